@@ -14,4 +14,4 @@ loading a large ledger is one job of minutes.
 **Cost.** Two atomic additions for each call to the disk.
 
 **What failed.** At first a write that gave way to another folder's hung log did not count as waiting, so a recruit beside a hung witness seemed sound.
-Only `testing/regressions/membership/recruit_with_a_hung_disk_is_never_replaced.py` shows that.
+`a_write_that_gives_way_to_another_folders_hung_log_is_no_progress` and `testing/regressions/membership/recruit_with_a_hung_disk_is_never_replaced.py` show that.

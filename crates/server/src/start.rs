@@ -111,17 +111,11 @@ fn existing_folders(cluster: &Cluster, me: NodeId) -> Vec<MemberId> {
 
 /// Whether a spare could become a replica. One that ran out of memory then would take its witnesses down with it.
 fn has_room(cluster: &Cluster, me: NodeId, machine: Machine, existing: &[MemberId]) -> bool {
-    let (node, tuning) = (cluster.node(me), &cluster.tuning);
+    let node = cluster.node(me);
     if node.is_witness_only || existing.iter().any(|member| !member.replica.is_witness()) {
         return !node.is_witness_only;
     }
-    let new_witnesses = cluster.grid.shards_served_by(me).len().saturating_sub(existing.len()) as u64;
-    let beside = tuning.feed_bytes.saturating_add(new_witnesses * tuning.witness_bytes);
-    // Without `reserve_disk` the operator has chosen to find a full disk late.
-    let Budgets { account_memory, id_memory } = cluster.budgets;
-    let at_most = config::disk_for(Size(account_memory), Size(id_memory), Size(tuning.log_bytes)).0;
-    let unbudgeted = if cluster.reserve_disk { at_most } else { tuning.log_bytes };
-    let needed = cluster.disk_budget.unwrap_or(unbudgeted).saturating_add(beside);
+    let needed = disk_needed(cluster, me, existing);
     let free = net::host::free_disk(&node.data_dir).unwrap_or(0);
     let lack = match machine.check_memory(cluster.budgets) {
         Err(error) => error.to_string(),
@@ -132,6 +126,18 @@ fn has_room(cluster: &Cluster, me: NodeId, machine: Machine, existing: &[MemberI
     };
     tracing::warn!("this spare can be a witness, but cannot replace a replica: {lack}");
     false
+}
+
+/// The free disk that a spare needs for a replica, and for the witnesses that have no folder yet.
+fn disk_needed(cluster: &Cluster, me: NodeId, existing: &[MemberId]) -> u64 {
+    let tuning = &cluster.tuning;
+    let new_witnesses = cluster.grid.shards_served_by(me).len().saturating_sub(existing.len()) as u64;
+    let beside = tuning.feed_bytes.saturating_add(new_witnesses * tuning.witness_bytes);
+    // Without `reserve_disk` the operator has chosen to find a full disk late.
+    let Budgets { account_memory, id_memory } = cluster.budgets;
+    let at_most = config::disk_for(Size(account_memory), Size(id_memory), Size(tuning.log_bytes)).0;
+    let unbudgeted = if cluster.reserve_disk { at_most } else { tuning.log_bytes };
+    cluster.disk_budget.unwrap_or(unbudgeted).saturating_add(beside)
 }
 
 /// Memory is touched only once there is a ledger, so a spare takes none until it is recruited.
@@ -186,4 +192,26 @@ fn open_router(
     let wakeup = inbox.wakeup();
     gateways::open(listener, config, credentials, Arc::new(move || wakeup.ring()))
         .map_err(NodeError::Resources)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use config::{Address, Draft, Override};
+    use types::Grid;
+
+    use super::*;
+
+    #[test]
+    fn without_a_disk_budget_a_spare_needs_room_for_a_checkpoint_of_all_its_memory() {
+        let needed = |account_memory: u64| {
+            let address = |port| Address::new("127.0.0.1", port).unwrap();
+            let ports = |node: NodeId| [1, 2, 3, 4, 5].map(|port| address(node.0 * 10 + 10 + port));
+            let draft = Draft::new(Grid { spares: 1, ..Grid::new(2, 1) }, &address(1), ports);
+            let draft = draft.with(&[Override::new("account_memory", Size(account_memory))]);
+            disk_needed(&draft.check(Path::new(config::FILE_NAME)).unwrap(), NodeId::spare(0), &[])
+        };
+        assert!(needed(9 << 30) >= needed(1 << 30) + (8 << 30));
+    }
 }

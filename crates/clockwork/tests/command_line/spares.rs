@@ -221,3 +221,20 @@ fn a_recruit_that_fails_leaves_its_witness_serving() {
     fs::remove_file(blocked).unwrap();
     harness.wait_until_serving("spare0").unwrap();
 }
+
+#[test]
+fn a_recruit_with_a_full_disk_withdraws_and_its_spare_stays_a_witness() {
+    let layout = Layout::small(Grid { spares: 1, ..Grid::new(2, 2) }).set("replace_after_millis", 600_000);
+    let mut harness = Harness::started(&layout);
+    eventually("the spare", || harness.run("wait").code.filter(|&code| code == 0));
+    // The recruit is held until it knows that it is one. Only a replica's lines name no shard.
+    harness.run("fault disk spare0 hang-sync").exits(0);
+    let _asking = Background::start(harness.path(), "drain r1s0 --hand-over");
+    harness.expect_log("spare0", "event=\"adopted\" epoch=").unwrap();
+    harness.run("fault disk spare0 full").exits(0);
+    harness.expect_log("spare0", "only a witness until it is restarted").unwrap();
+    harness.run("fault clear spare0").exits(0);
+
+    harness.kill("r1s1");
+    status_when(harness.path(), "a witness", |status| status["shards"][1]["witnesses"] == json!(["spare0"]));
+}

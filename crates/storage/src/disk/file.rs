@@ -223,7 +223,12 @@ impl DiskFile for OpenFile {
             // This waits for as long as the sync of any log on the device hangs.
             self.activity.count(|| self.io_priority.give_way(bytes.len()));
         }
-        self.activity.count(|| self.file.write_all_at(bytes, offset))
+        let outcome = self.activity.count(|| self.file.write_all_at(bytes, offset));
+        if self.is_log && outcome.is_err() {
+            // No sync follows, and the other folders of the device would wait for it for ever.
+            self.io_priority.note_log_sync();
+        }
+        outcome
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -236,5 +241,58 @@ impl DiskFile for OpenFile {
 
     fn drop_cached_pages(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+}
+
+#[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "a real disk waits in real time")]
+mod tests {
+    use std::thread::{self, JoinHandle};
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Two folders on one device. The first has a log, and the second has used up its turn after that log's last sync.
+    fn neighbours(root: &Path) -> (FileDisk, FileDisk) {
+        let device = Device::default();
+        let [witness, recruit] =
+            ["a", "b"].map(|it| FileDisk::open(root.join(it)).unwrap().on(device.clone()));
+        witness.create(LOG, 1, Access::Buffered).unwrap().sync().unwrap();
+        recruit.create("first", 1, Access::Buffered).unwrap().write_at(0, &[0]).unwrap();
+        (witness, recruit)
+    }
+
+    fn start_writing(disk: &FileDisk) -> JoinHandle<()> {
+        let part = disk.create("second", 1, Access::Buffered).unwrap();
+        thread::spawn(move || part.write_at(0, &[0]).unwrap())
+    }
+
+    fn comes_true(mut holds: impl FnMut() -> bool) -> bool {
+        (0..3_000).any(|_| {
+            thread::sleep(Duration::from_millis(10));
+            holds()
+        })
+    }
+
+    #[test]
+    fn a_write_that_gives_way_to_another_folders_hung_log_is_no_progress() {
+        let root = tempfile::tempdir().unwrap();
+        let (witness, recruit) = neighbours(root.path());
+        let log = witness.open(LOG, Access::Buffered).unwrap();
+        log.write_at(0, &[0]).unwrap();
+        let writing = start_writing(&recruit);
+        assert!(comes_true(|| !recruit.activity().has_moved()));
+        log.sync().unwrap();
+        writing.join().unwrap();
+    }
+
+    #[test]
+    fn a_failed_write_of_one_folders_log_holds_up_no_other_folder() {
+        let root = tempfile::tempdir().unwrap();
+        let (witness, recruit) = neighbours(root.path());
+        let unwritable = FileDisk::read_only(&witness.root).on(witness.device.clone());
+        unwritable.open(LOG, Access::Buffered).unwrap().write_at(0, &[0]).unwrap_err();
+        let writing = start_writing(&recruit);
+        assert!(comes_true(|| writing.is_finished()));
     }
 }
