@@ -1,6 +1,6 @@
 //! An operator's procedures must end, must not stop payments, and must not report health that is not there.
 
-use std::thread;
+use std::{fs, thread};
 
 use harness::rig::Harness;
 use harness::{Layout, Process};
@@ -138,5 +138,34 @@ fn a_disk_is_given_up_only_by_name_and_with_consent() {
     assert!(shard(&harness)["retired"].as_array().unwrap().contains(&json!("r1s0")));
     harness.run("recover give-up r1s0 --risk-acknowledged-answers").exits(0);
     assert!(!shard(&harness)["retired"].as_array().unwrap().contains(&json!("r1s0")));
+    assert_eq!(harness.balance(), 1000);
+}
+
+#[test]
+fn a_move_of_a_retired_replica_does_not_lose_its_disk_in_silence() {
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("replace_after_millis", 600_000);
+    let mut harness = Harness::started(&layout);
+    harness.wait_until_all_serve().unwrap();
+    harness.run("fault partition r1s0 r0s0,spare0,arbiter").exits(0);
+    status_when(harness.path(), "r1s0 to be retired", |status| {
+        status["shards"][0]["retired"].as_array().is_some_and(|it| it.contains(&json!("r1s0")))
+    });
+    let moving = "move r1s0 --host 127.0.1.1";
+    harness.run(moving).fails_with("its shard counts on its disk");
+
+    harness.kill("r1s0");
+    harness.run(moving).exits(0).says("KEEP the old disk of r1s0");
+}
+
+#[test]
+fn the_removal_of_a_dead_replica_asks_for_the_file_to_be_copied_instead_of_waiting_for_it() {
+    let mut harness = Harness::started(&Layout::small(Grid::new(3, 1)).set("min_copies", 3));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    let [hosts, operators] = ["cluster.toml", "operator.toml"].map(|name| harness.path().join(name));
+    fs::copy(&hosts, &operators).unwrap();
+    harness.kill("r2s0");
+
+    harness.run("replica remove --cluster operator.toml --seconds 20").exits(0).says("Copy the cluster file");
+    fs::rename(operators, hosts).unwrap();
     assert_eq!(harness.balance(), 1000);
 }

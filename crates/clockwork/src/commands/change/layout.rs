@@ -17,7 +17,7 @@ use types::{Grid, NodeId, NodeSet, ReplicaId};
 use super::drain::{drain, expect_dispensable, is_gone, read_configurations, wait_until_drained};
 use super::feed::OlderFeed;
 use super::output_mode::{OutputMode, name_list};
-use super::successor::{hand_over, is_needed_as_copy};
+use super::successor::{hand_over, is_counted, is_needed_as_copy, is_retired_replica};
 use super::wait::Timeout;
 use crate::cluster_file::{ClusterFile, names};
 use crate::hosts::{FIRST_PORT, addresses_on};
@@ -125,15 +125,22 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
 impl MoveArgs {
     /// Drains the process. Returns the spare that has its place, if the shard needed one.
     fn take_out(&self, cluster: &Cluster, process: NodeId) -> anyhow::Result<Option<NodeId>> {
-        let is_needed = is_needed_as_copy(cluster, process)?;
-        if is_needed && !self.drain_first {
+        if is_needed_as_copy(cluster, process)? && !self.drain_first {
             let successor = hand_over(cluster, process, self.timeout, self.output_mode);
             return successor
                 .map(Some)
                 .context("nothing was moved (--drain-first does without a spare's copy)");
         }
+        ensure!(
+            self.drain_first
+                || !is_retired_replica(cluster, process)?
+                || admin::process_status(cluster, process).is_err(),
+            "nothing was moved, as {} has yet to catch up and its shard counts on its disk; run `clockwork wait` first, \
+             or add --drain-first and keep that disk",
+            self.node
+        );
         drain(cluster, NodeSet::only(process), self.timeout, self.output_mode)?;
-        if is_needed {
+        if is_counted(cluster, process)? {
             self.output_mode.say(format!(
                 "KEEP the old disk of {}. It counts as a copy until `clockwork wait` ends.",
                 self.node
@@ -250,8 +257,13 @@ fn remove_by_file(
     let after = write(draft, file, output_mode)?;
     let removed = before.grid.nodes() - after.grid.nodes();
     thread::sleep(TIME_TO_FOLLOW_FILE);
-    let is_unaware = |node| admin::process_status(before, node).is_ok_and(|it| !it.is_draining());
-    if survey(removed, is_unaware).iter().any(|&(_, is_unaware)| is_unaware) {
+    // The removed nodes may be dead, and then only the others show whether the file has reached the hosts.
+    let is_unaware = |node| {
+        let Ok(report) = admin::process_status(before, node) else { return false };
+        let has_old_file = report.status.as_ref().is_some_and(|it| it.replicas != after.grid.replicas);
+        if removed.contains(node) { !report.is_draining() } else { has_old_file }
+    };
+    if survey(before.grid.nodes(), is_unaware).iter().any(|&(_, is_unaware)| is_unaware) {
         Change::default().tell(&after, file, output_mode);
         let names = names(before, removed);
         output_mode.say(format!(

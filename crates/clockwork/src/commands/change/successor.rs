@@ -25,6 +25,25 @@ pub fn is_needed_as_copy(cluster: &Cluster, node: NodeId) -> anyhow::Result<bool
     Ok(configuration.machines(others) < configuration.settings.min_copies.into())
 }
 
+/// Whether some shard counts on the disk of `node`, which need not be a member for that (Rule 18).
+pub fn is_counted(cluster: &Cluster, node: NodeId) -> anyhow::Result<bool> {
+    is_among(cluster, node, Configuration::listed)
+}
+
+/// Whether `node` is no member, but has a copy of the state that its shard counts on.
+pub fn is_retired_replica(cluster: &Cluster, node: NodeId) -> anyhow::Result<bool> {
+    is_among(cluster, node, |it| (it.listed() - it.member_set()).replicas())
+}
+
+fn is_among(
+    cluster: &Cluster,
+    node: NodeId,
+    list: impl Fn(&Configuration) -> ReplicaSet,
+) -> anyhow::Result<bool> {
+    let configurations = read_configurations(cluster, NodeSet::only(node))?;
+    Ok(configurations.iter().any(|it| cluster.grid.nodes_of(it.shard, list(it)).contains(node)))
+}
+
 /// Drains `node` once a spare has caught up with its shard. Returns that spare, when it has the place.
 pub fn hand_over(
     cluster: &Cluster,

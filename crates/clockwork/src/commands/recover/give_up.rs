@@ -70,7 +70,10 @@ fn expect_gone(cluster: &Cluster, configuration: &Configuration, name: &str) -> 
     let testimonies = cluster.find(name).ok().and_then(testify).unwrap_or_default();
     let is_sound = |part| {
         let standing = testimonies.get(&part).map(|it| it.standing);
-        standing.is_some_and(|it| it.is_member() || matches!(it, Standing::Joining { trusted: true, .. }))
+        // One that is still reading its disk may have everything.
+        standing.is_some_and(|it| {
+            it.is_member() || matches!(it, Standing::Recovering | Standing::Joining { trusted: true, .. })
+        })
     };
     ensure!(
         !counted(configuration, name).iter().any(is_sound),
