@@ -14,6 +14,13 @@ arbiter, so an arbiter that is down stops nobody within f failures. There is no 
 
 **Cost.** Up to 6 s more after `accept-loss`. A shard now stops after 5 s if the arbiter is out of reach while a replica and enough other processes to make `min_copies` are silent, which is beyond f.
 
+## Two holes in the first fix
+
+With one spare, the old members never needed the arbiter, as the retired replica alone is too few for an epoch that answers. But the operator who accepts the loss goes on to add a machine, and
+frozen members then woke and answered. Now a member that has stood still for a lease needs the arbiter while any replica is silent, which costs nothing within f failures. And a lone member was left
+to Rule 5, which a standby's clock satisfies. It now needs the lease like any other. The scenarios are `rule-20-frozen-members-ask-before-they-answer` and `rule-20-lone-member-hears-a-standby`.
+Members that are cut off but never frozen are [still open](accepted-loss-and-a-new-machine.md).
+
 ## What is left, and why it must be
 
 If both clocks of every old replica stand still through the freeze, or run slower than five sixths of the new members', those can still answer after the new members have begun.

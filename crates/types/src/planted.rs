@@ -52,6 +52,10 @@ pub enum Bug {
     AnswerWithoutLease,
     /// Rule 20: after an accepted loss, the new members answer while the old ones' lease may still run.
     AnswerBeforeFence,
+    /// Rule 20: members that were frozen answer on, if the silent processes are too few for an epoch.
+    WakeWithoutAsking,
+    /// Rule 20: a lone member is left to Rule 5, which a standby's clock satisfies.
+    LoneMemberNeedsNoLease,
     /// An accepted loss cannot go on from a replica that has lost its place.
     DisplacedCopyIsUseless,
     /// A replica that is to be moved gets no recruit while it serves.

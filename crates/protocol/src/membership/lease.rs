@@ -6,6 +6,8 @@
 //!
 //! The arbiter renews the lease by showing the members their own epoch. So that payments outlast the arbiter, the shard's
 //! other processes renew it too, if those that are left over are too few to answer in an epoch of their own.
+//! An operator may add to those, given the time. So a member that has stood still for a whole lease, and may have been taken
+//! for dead, does not count on their being few.
 
 use std::time::Duration;
 
@@ -34,8 +36,13 @@ impl Stamp {
 }
 
 /// Whether the processes that are neither members nor `loyal` could answer for the shard, after an accepted loss. A loyal one
-/// has said, within the lease, that it knows of no later epoch.
-pub fn may_have_rivals(configuration: &Configuration, grid: Grid, loyal: ReplicaSet) -> bool {
+/// has said, within the lease, that it knows of no later epoch. If this member `was_frozen`, one with a replica is enough.
+pub fn may_have_rivals(
+    configuration: &Configuration,
+    grid: Grid,
+    loyal: ReplicaSet,
+    was_frozen: bool,
+) -> bool {
     let (shard, roster) = (configuration.shard, configuration.roster(grid.replicas));
     let processes = |nodes: ReplicaSet| nodes.iter().map(|it| it.as_replica()).collect::<ReplicaSet>();
     let spares = grid.spares_of(shard).iter().filter_map(|spare| grid.replica_id(spare, shard));
@@ -43,5 +50,6 @@ pub fn may_have_rivals(configuration: &Configuration, grid: Grid, loyal: Replica
     let others = all - processes(configuration.member_set() | loyal);
     // Once places have changed hands, any process may still have a replica's folder.
     let has_replica = !(others & roster).is_empty() || !configuration.replacements.is_empty();
-    has_replica && others.len() >= configuration.settings.min_copies.into()
+    let enough = if was_frozen { 1 } else { configuration.settings.min_copies };
+    has_replica && others.len() >= enough.into()
 }
