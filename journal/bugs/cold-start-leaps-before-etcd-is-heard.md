@@ -13,5 +13,5 @@ Held money was spent in that time.
 
 **Cost.** While a member of etcd is silent, a node starts half a second later.
 
-**What remains.** By reading, a member can also be missing from the first reply after a pause or a partition of over 3 s, and from some replies in a cluster of over 375 nodes, whose
-members are asked less often than that.
+**What remains.** By reading, a cluster of over 375 nodes asks its members so seldom that one can go unheard for over 3 s. A pause does no such harm, since a node forgets a clock only
+after it has itself run for 3 s. The script's argument `pause` stages that.

@@ -1,7 +1,8 @@
 """Ledger time makes no leap while a clock contradicts it (Rule 5), also just after a cold start, and if that clock is far away.
 
 Each replica shares its machine with a member of etcd. Both nodes restart with their machines' clocks eight days ahead. The third member's
-clock is right, and its replies take 300 ms. The promise is that a hold of seven days keeps its money.
+clock is right, and its replies take 300 ms. The promise is that a hold of seven days keeps its money. With the argument `pause`, the nodes
+stand still for 4 s instead.
 
 libfaketime cannot reach etcd, so a relay on each machine moves the `Date` of its member's replies.
 The script needs root, `unshare`, `nsenter`, `ip`, `etcd` and `etcdctl`. Each machine is a network namespace. It also needs libfaketime.
@@ -123,9 +124,10 @@ for m in MEMBERS: threading.Thread(target=listen, args=(c.on(m)[-1], m), daemon=
 for m in MEMBERS: c.start(m, '--listen-client-urls=http://127.0.0.1:25090')
 c.up(); open_account(7, 1000)
 if said(ask('r0s0', 6, new_id(), 7, 1000, struct.pack('<I', 7 * 86_400_000))) != 'ok': give_up('the hold was not placed')
-for n in c.nodes: c.kill(n)
-set_clock(8 * 86400)
-for n in c.nodes: c.start(n)
+is_pause = 'pause' in sys.argv
+for n in c.nodes: c.sig(n, signal.SIGSTOP) if is_pause else c.kill(n)
+set_clock(8 * 86400); time.sleep(4 if is_pause else 0)
+for n in c.nodes: c.sig(n, signal.SIGCONT) if is_pause else c.start(n)
 payment = pay('r0s0', 7, 1000, new_id(int(time.time() * 1000) + 8 * 86_400_000))
 for n in c.nodes: c.kill(n)
 set_clock(0)
