@@ -12,6 +12,9 @@ loss has left no word are in doubt.
 At first that was lost with a restore, since the copies' names include the cluster: after a loss, a backup and its restore, the file was again called done. Now each
 cluster notes its name and its number of shards for each file, and a restored one reads the old copies (`clear/layouts.rs`).
 
+A row that was left out because a 0220 had posted it was also called `posted_before` after that 0220 was lost. Such rows of an open batch are now looked up again, and declined if
+their posting is gone.
+
 **Test.** `command_line/clear.rs`.
 
 **Cost.** A marker on every shard for each batch, so each shard keeps one for every 1,024 rows that the cluster clears. Finding their places takes

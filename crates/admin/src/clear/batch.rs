@@ -74,13 +74,26 @@ impl Batch {
         RowId::new(self.digest, place, self.rows[index].1.as_ref().ok()).at(millis)
     }
 
-    /// Whether the ledger says for good which of its rows are left out. A run may have stopped before it had noted them all.
+    /// Whether any run has claimed it.
     pub fn is_claimed(&self, poster: &mut Poster) -> anyhow::Result<bool> {
-        let standing = poster.standing_of(self)?;
-        let Some(marked) = standing.marked else { return Ok(false) };
-        Ok(standing.has_copies
-            || RowSet::missing(mask_in(marked.value), self.marker(), LEFT_OUT, &mut poster.sender)?.mask()
-                == 0)
+        Ok(poster.standing_of(self)?.marked.is_some())
+    }
+
+    /// The rows whose completions matter. A run may have stopped before it had noted which rows are left out, and an accepted
+    /// loss may have undone a completion for which one was.
+    pub fn rows_to_look_up(&self, poster: &mut Poster) -> anyhow::Result<RowSet> {
+        let (standing, all) = (poster.standing_of(self)?, RowSet::of(self.rows.iter().map(|_| true)));
+        let (batch, ledger) = (self.marker(), &mut poster.sender);
+        let Some(marked) = standing.marked else { return Ok(all) };
+        if marked.is_done {
+            Ok(RowSet::default())
+        } else if standing.has_copies
+            || RowSet::missing(mask_in(marked.value), batch, LEFT_OUT, ledger)?.mask() == 0
+        {
+            RowSet::read(batch, COMPLETED, ledger)
+        } else {
+            Ok(all)
+        }
     }
 
     /// Claims it for the present time, unless some run has.
@@ -231,7 +244,7 @@ impl Batch {
 
     fn why_left_out(&self, index: usize, claim: &Claim) -> String {
         match self.completion(index) {
-            _ if claim.completed.contains(index) => POSTED_BEFORE.into(),
+            Some(Completion::Same) if claim.completed.contains(index) => POSTED_BEFORE.into(),
             _ if claim.accounts[index].is_none() => Outcome::UNKNOWN_CARD.to_string(),
             Some(Completion::Disputed) => DISPUTED.into(),
             Some(Completion::Unchecked) => UNCHECKED.into(),

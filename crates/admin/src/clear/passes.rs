@@ -210,8 +210,9 @@ impl<'a, O: Observer> Clearing<'a, O> {
         while self.names_holds
             && let Some(batch) = self.next_batch(&mut rows, first_row)?
         {
-            if !batch.is_claimed(poster)? {
-                suspects.extend(poster.suspects_in(&batch)?);
+            let wanted = batch.rows_to_look_up(poster)?;
+            if wanted.mask() != 0 {
+                suspects.extend(poster.suspects_in(&batch, &wanted)?);
             }
             for (index, (_, row)) in (first_row..).zip(&batch.rows) {
                 let hold = row.as_ref().ok().and_then(|row| row.hold);

@@ -18,6 +18,7 @@ use super::history;
 use super::layouts::Layouts;
 use super::repeats::Repeats;
 use super::report::{DISPUTED, Entry, POSTED_BEFORE, READY};
+use super::row_set::RowSet;
 use super::rows::{Holder, Row, Terms};
 use super::standing::Standing;
 use crate::bulk::Sender;
@@ -162,12 +163,14 @@ impl Poster {
         Ok(())
     }
 
-    /// The rows of `batch` whose authorizations may have been completed.
-    pub(super) fn suspects_in(&mut self, batch: &Batch) -> anyhow::Result<Vec<Suspect>> {
+    /// Those `wanted` rows of `batch` whose authorizations may have been completed.
+    pub(super) fn suspects_in(&mut self, batch: &Batch, wanted: &RowSet) -> anyhow::Result<Vec<Suspect>> {
         let rows = (batch.first_row..).zip(&batch.rows).zip(self.accounts_of(batch)?);
         let named: Vec<_> = rows
             .filter_map(|((index, (_, row)), account)| Some((index, row.as_ref().ok()?, account?)))
-            .filter(|(_, row, _)| row.hold.is_some())
+            .filter(|(index, row, _)| {
+                row.hold.is_some() && wanted.contains((index - batch.first_row) as usize)
+            })
             .collect();
         let reads =
             self.sender.settle(&named, |_| 0, |client, _, &(.., account)| client.read_statement(account))?;

@@ -128,6 +128,32 @@ fn what_one_shard_has_lost_of_a_file_is_posted_once_after_a_restore_too() {
 }
 
 #[test]
+fn a_row_whose_completion_one_shard_has_lost_is_no_longer_called_posted() {
+    let layout = Layout::small(Grid::new(2, 2)).set("feed_bytes", "32MiB");
+    let mut harness = with_accounts(Harness::started(&layout), 33);
+    let place =
+        |account| harness.decide(&format!("hold place --account {account} --amount 9")).exits(0).json();
+    let holds: Vec<_> =
+        (1..=32).map(|account| (account, place(account)["id"].as_str().unwrap().to_owned())).collect();
+    // Each has markers of its own, so that some of those outlast the loss.
+    let between = "33,1,\n".repeat(63);
+    let rows: String = holds.iter().map(|(account, hold)| format!("{account},5,{hold}\n{between}")).collect();
+    write(&harness, "day.csv", format!("account,amount,hold\n{rows}"));
+    harness.lose_what(|harness| {
+        for (account, hold) in &holds {
+            harness.decide(&format!("post --account {account} --amount 5 --hold {hold}")).exits(0);
+        }
+        harness.run("clear day.csv").exits(0);
+    });
+
+    harness.run("clear day.csv --skip-errors").exits(1);
+    let report = fs::read_to_string(harness.path().join("day.csv.report")).unwrap();
+    for (account, line) in (1..).zip(report.lines().skip(1).step_by(64)) {
+        assert!(!line.contains("posted_before") || taken(&harness, account) == 5, "{line}");
+    }
+}
+
+#[test]
 fn rows_that_another_file_has_posted_while_a_file_was_interrupted_are_declined() {
     let harness = with_accounts(Harness::started(&Layout::small(PAIR).set("feed_bytes", "32MiB")), 1);
     let rows = |numbers: Range<u64>| {
