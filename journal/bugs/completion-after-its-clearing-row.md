@@ -21,3 +21,4 @@ answers `00`, or `94` if the amount differs.
 **Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the partial row is expected to fail.
 
 **Cost.** Cleared holds fill what open ones leave of their quarter of `account_memory`, and checkpoints grow with them. Their accounts do not take the short way for authorizations. Neither was timed.
+A restore keeps them, so a smaller cluster needs room for them too.

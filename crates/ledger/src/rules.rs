@@ -14,7 +14,7 @@ use types::{
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
-use crate::annex::{Author, Day, HOLD_BYTES};
+use crate::annex::{Author, Day};
 use crate::earlier::{Earlier, Reversal};
 use crate::idempotency::{
     Detail, Framed, IdempotencyTable, Likeness, Recalled, RequestKey, StoredResponse, has_whole_second,
@@ -27,6 +27,8 @@ use crate::{Memory, OutOfMemory, Rules, hashing};
 
 /// How many expired holds that nobody has looked at are swept away before each entry.
 const SWEPT_BEFORE_ENTRY: u64 = 64;
+/// No request takes more of `account_memory`.
+const MOST_BYTES_ADDED: u64 = ACCOUNT_BYTES + LABEL_BYTES + Request::MAX_PROFILE_BYTES as u64;
 /// Below this many bytes, a budget can be multiplied without overflow.
 const BEYOND_ANY_ADDRESS_SPACE: u64 = 1 << 57;
 /// How many partial reversals one ID may have. They share its place in a hash table.
@@ -267,11 +269,11 @@ impl State {
         }
     }
 
-    /// Forgets the oldest cleared holds for as long as they keep a new one out.
-    fn make_room_for_hold(&mut self, now_millis: u64) {
+    /// Forgets the oldest cleared holds for as long as they may keep out what a request adds.
+    fn make_room(&mut self, adds_hold: bool, now_millis: u64) {
         while let Some(account) = self.accounts.annexes().first_cleared()
-            && !(self.has_space_for(HOLD_BYTES)
-                && self.accounts.annexes().has_space_for_hold(Author::UNKNOWN))
+            && (!self.has_space_for(MOST_BYTES_ADDED)
+                || adds_hold && !self.accounts.annexes().has_space_for_hold(Author::UNKNOWN))
         {
             self.holder(account, now_millis).forget_oldest_cleared();
         }
@@ -626,6 +628,7 @@ impl State {
             // Its advice has come first, and taken its place.
             return Err(Outcome::ID_CONFLICT);
         }
+        self.make_room(false, valid.now_millis);
         let (decided, before, after) = match (change, self.find_account(command)) {
             (Change::Card(card, asked), _) => (
                 self.change_card(command, card, asked).map(|()| Detail::default()),
@@ -699,7 +702,7 @@ impl State {
         if kind.opens_hold() || matches!(valid.change, Change::FollowUp(FollowUp::Clear(_))) {
             // So the sweep keeps up with any rate of holds, and no hold is declined for the sake of expired ones.
             self.sweep(1, valid.now_millis);
-            self.make_room_for_hold(valid.now_millis);
+            self.make_room(true, valid.now_millis);
         }
         let author = Author::named(if self.rules >= Rules::Third { valid.author } else { "" });
         let placement = self.placement(valid, earlier);

@@ -1,7 +1,7 @@
 //! Remembering the authorizations that a clearing file has posted, since their completions may still be on their way.
 //!
 //! A *cleared* hold is stored as an open one is, but holds nothing, and is in no statement and not in the feed. It takes only
-//! space that no open hold needs, and so the oldest is forgotten early where that runs out.
+//! space that nothing else needs, and so the oldest is forgotten early where that runs out.
 
 use types::{Alias, ClearedRow, Outcome, RequestId, SECONDS_IN_A_DAY, Statement};
 

@@ -118,3 +118,16 @@ fn cleared_holds_give_way_to_open_ones_in_their_account_and_in_their_shard() {
         (1..=accounts).cycle().take(most as usize).for_each(|account| _ = place(&mut shard, account));
     }
 }
+
+#[test]
+fn cleared_holds_keep_no_account_out() {
+    let accounts_that_fit = |purchases| {
+        let mut shard = shard();
+        for account in (1..=20).cycle().take(purchases) {
+            let hold = place(&mut shard, account);
+            assert_eq!(clear(&mut shard, account, row(hold)), Outcome::OK);
+        }
+        (21..).take_while(|&account| shard.open(account, 0, 0, &[]) == Outcome::OK).count()
+    };
+    assert_eq!(accounts_that_fit(200), accounts_that_fit(0));
+}
