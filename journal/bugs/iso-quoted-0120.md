@@ -13,3 +13,5 @@ Severity: wrong money. Status: fixed.
 **Cost.** Such an advice takes two requests. Each hold takes 40 more bytes of memory, for which it is not charged, and about six more in a checkpoint.
 
 **Its siblings.** A reversal that quoted an 0120 which itself quoted an increment got `25`, and an 0220 that quoted an increment or its advice left the first hold standing. The ledger now notes which increase such an advice stands for, and a completion ends the hold that its quoted increment added to, with one more request. The tests are `an_increment_with_an_advice_that_quotes_it_and_a_reversal_of_each` and `a_completion_that_quotes_an_increment_or_its_advice`.
+
+**A bug in the first fix.** The alias stood for one time only. If the advice's repeat had a new time and came between its two requests, at another edge or after a failure, it was taken for an increment and held twice. A completion that quoted the other copy missed the hold. An alias now keeps the time apart, and matches within 180 s. The test is `an_advice_with_a_name_of_its_own_is_one_advice_under_all_its_times`.

@@ -97,15 +97,29 @@ impl Alias {
     /// No ID gives this.
     pub const NONE: Self = Self(0);
 
-    /// The short form of `id`.
+    const SECOND_BITS: u32 = 24;
+    const SECONDS: u64 = 1 << Self::SECOND_BITS;
+
+    /// The short form of `id`: its low 40 bits, and then the low 24 of its second.
     pub fn of(id: RequestId) -> Self {
-        Self((id.0 as u64 ^ (id.0 >> 64) as u64).max(1))
+        Self((((id.0 as u64) << Self::SECOND_BITS) | (id.millis() / 1_000 % Self::SECONDS)).max(1))
+    }
+
+    /// Whether it stands for `id`, or for a copy of that message with another time.
+    pub fn names(self, id: RequestId) -> bool {
+        let other = Self::of(id);
+        let apart = self.0.wrapping_sub(other.0) % Self::SECONDS;
+        self != Self::NONE
+            && self.0 >> Self::SECOND_BITS == other.0 >> Self::SECOND_BITS
+            && apart.min(Self::SECONDS - apart) <= FollowUp::REPEAT_SECONDS
     }
 }
 
 impl FollowUp {
     /// How many one ID may have, besides reversals. They share its place in a hash table.
     pub const MOST: usize = 8;
+    /// How much later than its original's the time of a repeat may be: the retry window, and a minute to spare.
+    pub const REPEAT_SECONDS: u64 = 180;
 
     /// The request that carries it, whose payload is kept in `buffer`.
     pub fn request(self, account: AccountId, id: RequestId, buffer: &mut Vec<u8>) -> Request<'_> {

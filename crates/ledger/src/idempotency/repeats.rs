@@ -9,15 +9,14 @@
 //!
 //! A terminal may use a trace number again, so a repeat passes over any request that it is [not like](Likeness).
 
-use types::{HashKey, Kind, Outcome, RequestId};
+use types::{FollowUp, HashKey, Kind, Outcome, RequestId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Detail, Framed, IdempotencyTable, RequestKey, StoredResponse};
 
 const SECOND: u64 = 1_000;
 const PERIOD_MILLIS: u64 = 8 * SECOND;
-/// How much later than its original's the time of a repeat may be: the retry window, and a minute to spare.
-const SPAN_MILLIS: u64 = 180 * SECOND;
+const SPAN_MILLIS: u64 = FollowUp::REPEAT_SECONDS * SECOND;
 
 /// Whether it can be the ID of an ISO 8583 message.
 #[inline]

@@ -17,7 +17,7 @@ impl LiveAccount<'_> {
             return name;
         }
         let goes_by_it = |(id, Hold { provenance, .. }): &(RequestId, Hold)| {
-            provenance.alias == Alias::of(name) || (provenance.is_repeated && are_one_message(*id, name))
+            provenance.alias.names(name) || (provenance.is_repeated && are_one_message(*id, name))
         };
         self.annexes.holds(self.account).find(goes_by_it).map_or(name, |(id, _)| id)
     }
@@ -235,7 +235,7 @@ impl LiveAccount<'_> {
         earlier: &Earlier,
     ) -> Result<RequestId, Outcome> {
         let found = self.find_hold(increased, false);
-        match found.filter(|(_, hold)| hold.provenance.alias == Alias::of(id)) {
+        match found.filter(|(_, hold)| hold.provenance.alias.names(id)) {
             // It came before its hold, and has placed that with its own amount.
             Some((increased, mut hold)) => {
                 hold.provenance = Provenance { granted: 0, alias: Alias::NONE, ..hold.provenance };
@@ -271,7 +271,7 @@ impl LiveAccount<'_> {
             Advice::Part => amount <= asked,
             Advice::Refund => true,
         };
-        let is_the_holds = alias == Alias::of(id) || (alias == Alias::NONE && has_its_amount);
+        let is_the_holds = alias.names(id) || (alias == Alias::NONE && has_its_amount);
         match (is_the_holds, is_reversed) {
             (true, true) => _ = self.close_hold(quoted),
             (true, false) => {
@@ -327,7 +327,7 @@ impl LiveAccount<'_> {
     pub(super) fn reverse_increase(&mut self, id: RequestId, approval: Approval, day: Day) -> Option<Detail> {
         let increased = self.resolve(approval.hold);
         let hold = self.annexes.hold(self.account, increased)?;
-        if hold.provenance.alias == Alias::of(id) {
+        if hold.provenance.alias.names(id) {
             return self.close_hold(increased);
         }
         (!hold.is_refund).then(|| self.give_back(increased, hold, approval.amount.min(hold.remaining), day))

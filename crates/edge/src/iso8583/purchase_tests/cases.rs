@@ -248,3 +248,22 @@ fn advices_are_matched_to_what_an_earlier_release_decided() {
         assert_eq!(bank.books(), books(0, 3_500));
     }
 }
+
+#[test]
+fn an_advice_with_a_name_of_its_own_is_one_advice_under_all_its_times() {
+    let advice = Wire::new(100, 1, 4_000).quoted_by(120, 2);
+    let repeat = advice.again(121).at(9);
+    for (first, second, requests) in (1..4).flat_map(|n| [(&advice, &repeat, n), (&repeat, &advice, n)]) {
+        for quoted in [&advice, &repeat] {
+            let bank = &mut Bank::new();
+            bank.requests_left = requests;
+            bank.ask(first);
+            bank.requests_left = usize::MAX;
+            assert_eq!(bank.code(second), "00");
+            assert_eq!(bank.books(), books(0, 4_000), "after {requests}");
+            let later = bank.forget();
+            assert_eq!(bank.code(&quoted.quoted_by(220, 3).at(later)), "00");
+            assert_eq!(bank.books(), books(4_000, 0), "after {requests}");
+        }
+    }
+}
