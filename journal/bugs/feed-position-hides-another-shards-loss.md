@@ -7,11 +7,10 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Only the shard that the position names was asked whether it has that entry.
 
-**Fix.** Every shard is asked where it has accepted losses (`Call::Ended`, from its configuration). A position between such a cut and that shard's next entry is refused.
+**Fix.** Every shard is asked where it has accepted losses (`Call::Ended`, from its configuration). A position between such a cut and that shard's next entry is refused. A cut that is no longer listed counts as one.
 
 **Test.** `a_reader_that_stopped_at_one_shards_change_is_told_of_what_another_has_given_up`, in `crates/clockwork/tests/command_line/archive.rs`.
 
 **Cost.** One more call to each shard at the start. A reader that got to such a position *after* the loss is refused too, and goes on with `--from SLOT`.
 
-**Limits.** A position has no room for its history, so this goes by slots. It misses a loss that is more than 32 epochs old, and a position that is not between the cut and the next entry: that
-takes a surviving log with entries that were never committed, or lost slots that were ahead of real time. `FeedReader::resume`, and so the archiver, has none of these limits.
+[A position outside those slots](feed-position-names-no-history.md) is still open.

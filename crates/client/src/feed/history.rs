@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Instant;
 
 use types::feed::{Block, BlockHeader, Call, FeedPosition, Reply};
-use types::{Branch, Ended, Lineage, ShardId, Slot};
+use types::{Branch, Configuration, Ended, Lineage, ShardId, Slot};
 
 use super::replicas::Replicas;
 use super::{BETWEEN_BARRIERS, FeedError, Sources, UNFITTING};
@@ -132,10 +132,13 @@ impl Sources {
             return Ok(());
         }
         let check = |shard| {
-            let loss = self.ended(shard)?.into_iter().rfind(|it| it.loss.is_some() && it.cut.slot < slot);
-            let Some(kept) = loss.map(|it| it.cut.slot) else { return Ok(()) };
+            let ended = self.ended(shard)?;
+            if !ended.iter().any(|it| it.loss.is_some()) && !may_have_forgotten(&ended, slot) {
+                return Ok(());
+            }
             let next = self.entry_from(shard, slot)?;
-            let is_between = next.after.slot == kept && slot < next.point.slot;
+            let (kept, begins_epoch) = (next.after.slot, next.point == next.branch_first);
+            let is_between = begins_epoch && slot < next.point.slot && may_be_loss(&ended, kept);
             if is_between { Err(FeedError::MayBeLost { shard, kept, slot }) } else { Ok(()) }
         };
         self.of_each_shard(check).map(drop)
@@ -148,11 +151,32 @@ impl Sources {
     }
 }
 
+/// Whether an epoch whose last entry is in slot `kept` may have ended in an accepted loss.
+fn may_be_loss(ended: &[Ended], kept: Slot) -> bool {
+    may_have_forgotten(ended, kept) || ended.iter().any(|it| it.cut.slot == kept && it.loss.is_some())
+}
+
+/// Whether an epoch may have ended by `slot` that is no longer listed.
+fn may_have_forgotten(ended: &[Ended], slot: Slot) -> bool {
+    ended.len() >= Configuration::ENDED_KEPT && slot <= ended[0].cut.slot
+}
+
 #[cfg(test)]
 mod tests {
-    use types::{Digest, Point};
+    use types::{Digest, Epoch, Point};
 
     use super::*;
+
+    #[test]
+    fn an_epoch_that_is_no_longer_listed_may_have_ended_in_a_loss() {
+        let ordinary = |number| {
+            let cut = Point { slot: Slot(10 * number), digest: Digest(1) };
+            Ended { epoch: Epoch(number), cut, loss: None }
+        };
+        let ended: Vec<_> = (5..).map(ordinary).take(Configuration::ENDED_KEPT).collect();
+        assert_eq!([40, 60].map(|kept| may_be_loss(&ended, Slot(kept))), [true, false]);
+        assert!(!may_be_loss(&ended[1..], Slot(0)), "a young shard has forgotten nothing");
+    }
 
     #[test]
     fn what_is_saved_ends_with_the_branch_that_vouches_for_the_slot_however_far_ahead_the_fetching_is() {

@@ -95,8 +95,8 @@ pub enum FeedError {
     OtherHistory(ShardId),
     /// The reader may have got to its position in a history that a shard has given up.
     #[error(
-        "shard {} has lost any changes after slot {kept}, as `recover accept-loss` allowed, and that position may have been \
-         read before; undo what you took from that shard after slot {kept}, go on from slot {slot} with no place, and \
+        "shard {} may have given up changes after slot {kept} by `recover accept-loss`, and that position may have been \
+         read before; if so, undo what you took from that shard after slot {kept}; go on from slot {slot} with no place, and \
          skip the records that you have",
         shard.0
     )]

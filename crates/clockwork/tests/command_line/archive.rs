@@ -89,7 +89,9 @@ fn lose_an_archived_account() -> (Harness, u64, String) {
 fn a_reader_that_stopped_at_one_shards_change_is_told_of_what_another_has_given_up() {
     let (harness, _, position) = lose_an_archived_account();
     for option in ["after", "from"] {
-        harness.run(&format!("feed --{option} {position} --until-now")).fails_with("shard 0 has lost");
+        harness
+            .run(&format!("feed --{option} {position} --until-now"))
+            .fails_with("shard 0 may have given up");
     }
     let slot = position.split('.').next().unwrap();
     let records = harness.run(&format!("feed --from {slot} --until-now")).exits(0).stdout;
@@ -190,4 +192,16 @@ fn a_change_that_another_history_has_in_slots_that_the_archive_has_passed_is_rea
     harness.run("archive --to out --until-now").exits(0);
     wait_for_amounts(harness.path(), &[3, 5, 1000]);
     assert_eq!(count_lost_files(harness.path()), 1);
+}
+
+/// `journal/bugs/feed-position-names-no-history.md`
+#[test]
+#[should_panic = "it goes on from another history"]
+fn a_position_of_another_history_is_refused_wherever_it_lies() {
+    let mut harness = serving_with_a_feed();
+    switch_disks(&mut harness, "common", "common");
+    let lost = harness.decide("authorize --account 1 --amount 2").exits(0).json();
+    switch_disks(&mut harness, "given-up", "common");
+    let ran = harness.run(&format!("feed --from {}.{} --until-now", lost["slot"], lost["place"]));
+    assert_ne!(ran.code, Some(0), "it goes on from another history");
 }
