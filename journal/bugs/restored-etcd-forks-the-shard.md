@@ -4,7 +4,7 @@ Severity: lost data. Status: fixed.
 
 All three members were restored from a snapshot of an epoch with `r0s0` and the witness `spare0`, after `r0s0` had gone on with `spare1`. `r1s0` then started, caught up with `spare0` and won the next epoch again. The same 1,000 was spent twice.
 
-**Cause.** A restored etcd has the same IDs and begins again at term 2, which is the term that the values of a young etcd name. So the old value was sure. The only check was whether the caller had seen most members close a stream. A process that started later had not. By the code, neither had one whose streams had timed out in a partition, or one that had last seen another term.
+**Cause.** A restored etcd has the same IDs and begins again at term 2, which is the term that the values of a young etcd name. So the old value was sure. The only check was whether the caller had seen most members close a stream. A process that started later had not. Neither had one whose streams had timed out in a partition, which forked a shard too.
 
 **Fix.** A caller relies on a value only if it saw it being written, and has lost no stream to the member that shows it since. Any other writes its swap in doubt (`etcd/watch.rs`).
 

@@ -377,6 +377,8 @@ pub enum Bug {
     CompareOnlyEpochs,
     /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.
     IgnoreStandbysEvidence,
+    /// Rule 10: a cold start does not wait to hear a node that stands by because a spare has its place.
+    ColdStartAwaitsOnlySpares,
     /// Rule 10: a standby keeps that evidence only in memory.
     EvidenceOnlyInMemory,
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use types::planted::Bug;
 use types::{Configuration, Epoch, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
@@ -45,11 +46,13 @@ impl Evidence<'_> {
     /// Whether the shard has run before, and one of its spares has yet to say what it has.
     pub fn misses_standby(&self, cx: &Context) -> bool {
         let spares = cx.grid().spares_of(cx.shard());
-        let standbys = spares.iter().filter_map(|spare| cx.grid().replica_id(spare, cx.shard()));
+        let spares = spares.iter().filter_map(|spare| cx.grid().replica_id(spare, cx.shard()));
+        let replaced = (cx.grid().replica_ids() - cx.replicas())
+            .filter(|_| !Bug::ColdStartAwaitsOnlySpares.is_planted());
         let has_spoken = |it: ReplicaId| {
             self.report(cx, it.as_witness()).is_some_and(|report| report.standing != Standing::Recovering)
         };
-        !self.configuration.lineage.is_empty() && !standbys.into_iter().all(has_spoken)
+        !self.configuration.lineage.is_empty() && !spares.chain(replaced.iter()).all(has_spoken)
     }
 
     /// Members that have sealed the epoch.
