@@ -184,8 +184,11 @@ impl Inquiry<'_> {
     fn displaced_strangers(&self) -> usize {
         let (spares, replicas) = (self.spares(), self.replicas());
         let holders: ReplicaSet = self.newest.replacements.values().copied().collect();
-        let has_no_place =
-            |it| self.heard.get(&ReplicaId::as_witness(it)).is_some_and(|it| !it.report.has_place);
+        // One that has yet to give up its replica of this shard has no place in another.
+        let has_no_place = |it: ReplicaId| {
+            self.heard.contains_key(&it)
+                || self.heard.get(&it.as_witness()).is_some_and(|it| !it.report.has_place)
+        };
         let known = (self.candidates() - spares - replicas).filter(has_no_place);
         (spares & (self.placed_spares | holders)).len().saturating_sub(known.len())
     }
