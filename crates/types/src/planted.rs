@@ -291,8 +291,14 @@ pub enum Bug {
     CopierKeepsNoOldState,
     /// A witness that is no longer listed gives up entries from which a replica could fill a gap in the feed.
     WitnessDropsWhatTheFeedNeeds,
+    /// A witness that is called gives up entries that a replica is fetching, to fill a gap in the feed.
+    CalledWitnessDropsWhatIsFetched,
     /// A displaced replica erases its feed without a look at what the members have.
     EraseLastFeed,
+    /// A member that lacks a part of the feed calls itself whole, if no replica that it has heard since its start has that.
+    SilentHolderIsForgotten,
+    /// A replica that has crashed is taken to have erased its folder, as its process's witness still counts as alive.
+    CrashedHolderLooksErased,
     /// The feed keeps the blocks of entries that an accepted loss gave up.
     FeedKeepsWhatWasGivenUp,
     /// The last entries of an idle log have no batch behind them.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use storage::{FeedRepair, Job};
 use types::feed::Ranges;
+use types::planted::Bug;
 use types::{Epoch, ReplicaId, ReplicaSet, Slot};
 
 use super::fetch::{Fetch, Fetched};
@@ -22,8 +23,10 @@ pub struct Holders {
     pub epoch: Epoch,
     /// The replicas that it may ask. It asks nobody unless it is a member of an open epoch, or joins one that has a floor.
     pub heard: Option<ReplicaSet>,
-    /// Those that have no folder any more, or no place in the cluster file.
+    /// Those that have no folder, or no place in the cluster file.
     pub gone: ReplicaSet,
+    /// Those that may have a folder, even if it has never heard them.
+    pub possible: ReplicaSet,
     /// Whether its shard waits for it, so that it fetches as fast as it would copy a checkpoint.
     pub is_hurried: bool,
 }
@@ -45,6 +48,10 @@ pub struct Gaps {
     own: Ranges,
     /// What each other replica last said. That of one which has fallen silent still counts, as its disk may be intact.
     theirs: BTreeMap<ReplicaId, Ranges>,
+    /// Whether it has yet to learn, since it started, what some possible holder has.
+    misses_a_holder: bool,
+    /// No replica has any entry up to this slot, as the cluster was restored from a backup of it.
+    origin: Slot,
     /// Those that have answered in this round, and have not failed it since.
     sources: ReplicaSet,
     /// The last entry that this round has asked for. It goes on with older ones.
@@ -58,12 +65,14 @@ pub struct Gaps {
 }
 
 impl Gaps {
-    pub fn new() -> Self {
+    pub fn new(origin: Slot) -> Self {
         Self {
             step: Step::Resting,
             pace: Pace::default(),
             own: Ranges::default(),
             theirs: BTreeMap::new(),
+            misses_a_holder: false,
+            origin,
             sources: ReplicaSet::EMPTY,
             asked_for: Slot::NEVER,
             is_informed: None,
@@ -88,8 +97,13 @@ impl Gaps {
         self.theirs.keys().copied().collect()
     }
 
-    /// Whether another replica has entries that this one lacks and has space for, or may have.
+    /// Whether another replica has entries that this one lacks and has space for, or may have, even one that is down.
     pub fn is_short(&self) -> bool {
+        self.expects_more() || self.misses_a_holder && self.own.gaps().any(|gap| gap.through > self.origin)
+    }
+
+    /// The same, of the replicas that it has heard.
+    fn expects_more(&self) -> bool {
         let may_lack = self.own.runs.is_empty() || self.own.gaps().next().is_some();
         (may_lack && self.is_informed != Some(true))
             || self.theirs.values().any(|theirs| self.own.lacking_of(theirs).next().is_some())
@@ -106,13 +120,17 @@ impl Gaps {
     pub fn is_awaited(&self, after: Slot) -> bool {
         let is_older = self.own.runs.last().is_some_and(|newest| after < newest.after);
         let mut all = self.theirs.values().chain([&self.own]).flat_map(|ranges| &ranges.runs);
-        is_older && self.is_short() && (self.is_informed != Some(true) || all.any(|run| run.after <= after))
+        let is_known_to_exist = all.any(|run| run.after <= after);
+        is_older && self.expects_more() && (self.is_informed != Some(true) || is_known_to_exist)
     }
 
     /// Once a slot.
-    pub fn advance(&mut self, cx: &mut Context, Holders { epoch, heard, gone, is_hurried }: Holders) {
+    pub fn advance(&mut self, cx: &mut Context, holders: Holders) {
+        let Holders { epoch, heard, gone, possible, is_hurried } = holders;
         self.is_hurried = is_hurried;
-        self.theirs.retain(|&peer, _| !gone.contains(peer));
+        self.theirs.extend(gone.iter().map(|peer| (peer, Ranges::default())));
+        self.misses_a_holder =
+            !(possible - self.holders()).is_empty() && !Bug::SilentHolderIsForgotten.is_planted();
         let is_new_member = self.is_informed.is_none() && heard.is_some();
         match (&mut self.step, heard) {
             (Step::Resting, _) if self.pace.allows(cx.awake) || is_new_member => {

@@ -66,7 +66,7 @@ impl Feed {
             writing: None,
             next_write: cx.awake,
             scrub: Scrub { next: Some(Slot::NEVER), is_first_round: true, pace: Pace::default() },
-            gaps: Gaps::new(),
+            gaps: Gaps::new(ledger.lineage().origin.map_or(Slot(0), |origin| origin.slot)),
             retention: Retention::default(),
             remaking: remake.map(|left| Remaking::new(cx, left)),
         })

@@ -3,7 +3,7 @@
 use storage::Job;
 use types::feed::{Call, Frontier, Ranges};
 use types::planted::Bug;
-use types::{Configuration, Ended, ReplicaId, Requests};
+use types::{Configuration, Ended, ReplicaId, ReplicaSet, Requests, Slot};
 
 use super::{Node, ShardState};
 use crate::feed::{Feed, HANDOVER_READER, Holders};
@@ -109,18 +109,45 @@ impl Node {
         }
     }
 
-    /// Whether this witness, which the shard neither lists nor calls, keeps its stretch, as a replica may need it for the feed.
+    /// Whether this witness keeps its stretch for the sake of a replica's feed, although the configuration would let it go.
     pub(super) fn keeps_stretch_for_feed(&self) -> bool {
+        self.cx.config.tuning.feed_bytes > 0
+            && (self.is_stretch_being_fetched() || self.may_stretch_be_needed())
+            && !Bug::WitnessDropsWhatTheFeedNeeds.is_planted()
+    }
+
+    /// Whether some member may need the stretch one day, and the shard neither lists nor calls this witness.
+    fn may_stretch_be_needed(&self) -> bool {
         let Some(configuration) = &self.configuration else { return false };
         let replicas = configuration.member_set().replicas();
-        let content = self
-            .peers
-            .such_that(replicas, configuration.epoch, |it| it.standing.is_member() && !it.needs_stretches);
-        self.cx.config.tuning.feed_bytes > 0
-            && content != replicas
+        let is_content = |it: &Report| it.standing.is_member() && it.needs_stretch_after.is_none();
+        self.peers.such_that(replicas, configuration.epoch, is_content) != replicas
             && !configuration.listed().contains(self.cx.me())
             && self.callers().is_empty()
-            && !Bug::WitnessDropsWhatTheFeedNeeds.is_planted()
+    }
+
+    /// Even a shard that calls this witness waits for that, unless the replica makes no progress.
+    fn is_stretch_being_fetched(&self) -> bool {
+        let is_stuck = |after| {
+            self.stretch_wanted
+                .is_some_and(|(slot, since)| slot == after && self.cx.since(since) > self.cx.timing.stuck_job)
+        };
+        self.stretch_wanted_after().is_some_and(|after| !is_stuck(after))
+            && !Bug::CalledWitnessDropsWhatIsFetched.is_planted()
+    }
+
+    /// The earliest slot after which a replica wants entries that this witness can give it.
+    fn stretch_wanted_after(&self) -> Option<Slot> {
+        let witness = self.shard_state.copy()?.witness()?;
+        let wanted = self.peers.all_heard().filter_map(|(_, heard)| heard.report.needs_stretch_after);
+        wanted.filter(|after| (witness.base().slot..witness.log.committed().slot).contains(after)).min()
+    }
+
+    /// Once a slot, for a witness that is awake.
+    pub(super) fn time_fetch_of_stretch(&mut self) {
+        let earlier = |after| self.stretch_wanted.filter(|&(slot, _)| slot == after);
+        self.stretch_wanted =
+            self.stretch_wanted_after().map(|after| earlier(after).unwrap_or((after, self.cx.awake)));
     }
 
     fn holders(&self) -> Holders {
@@ -128,12 +155,25 @@ impl Node {
             |it: &Report| it.standing != Standing::Recovering && it.unhealthy != Some(Unhealthy::Disk);
         let heard = self.shard_peers_such_that(has_disk).replicas();
         let (alive, known) = (self.peers.alive(), self.cx.known());
+        // A resting witness counts as alive for longer than a replica. Only a later word shows that its process runs on.
+        let running = match Bug::CrashedHolderLooksErased.is_planted() {
+            true => alive,
+            false => self.peers.heard_within(&self.cx, self.cx.timing.crash / 2),
+        };
         let is_gone =
-            |it: ReplicaId| !known.contains(it) || alive.contains(it.as_witness()) && !alive.contains(it);
+            |it: ReplicaId| !known.contains(it) || running.contains(it.as_witness()) && !alive.contains(it);
         let asked = self.feed().map(|feed| feed.gaps.holders()).unwrap_or_default();
         let is_hurried = !self.is_member() && !self.has_lost_place() && self.lacks_feed_after_floor();
         let heard = (self.report.standing == Standing::Open || is_hurried).then_some(heard);
-        Holders { epoch: self.epoch(), heard, gone: asked.filter(is_gone), is_hurried }
+        let possible = self.possible_holders();
+        Holders { epoch: self.epoch(), heard, gone: (asked | possible).filter(is_gone), possible, is_hurried }
+    }
+
+    /// The shard's replicas, its own nodes and its spares. It hears another shard's node only once that has become a spare.
+    fn possible_holders(&self) -> ReplicaSet {
+        let spares = self.cx.grid().spares_of(self.shard());
+        let usual = self.cx.known().replicas().filter(|it| it.is_home() || spares.contains(self.cx.node(it)));
+        (usual | self.cx.replicas()).without(self.cx.me())
     }
 
     fn hand_over_feed(&mut self) {

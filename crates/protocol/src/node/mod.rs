@@ -133,6 +133,8 @@ pub struct Node {
     backup_source: BackupSource,
     /// How far a displaced replica is from giving up its feed.
     handover: Handover,
+    /// The slot after which a replica wants this witness's entries for its feed, and since when.
+    stretch_wanted: Option<(Slot, Moment)>,
     /// What it tells the others, as of the last `advance`.
     report: Report,
     /// Whether it is a member of an epoch that has enough replicas to answer.
@@ -213,6 +215,7 @@ impl Node {
             source: Source::default(),
             backup_source: BackupSource::default(),
             handover: Handover::default(),
+            stretch_wanted: None,
             report: Report::default(),
             takes_requests: false,
             has_diverged: false,
@@ -503,6 +506,7 @@ impl Node {
         let time = self.keep_time(now);
         self.find_holdup(now);
         if self.cx.is_witness() {
+            self.time_fetch_of_stretch();
             if self.report.standing == Standing::Open && !Bug::WitnessNeverAsksTime.is_planted() {
                 self.ask_for_time(now, !self.is_within_limit(time));
             }

@@ -5,6 +5,7 @@ use types::planted::Bug;
 use types::{Configuration, Epoch, Point, ReplicaSet, Slot};
 
 use super::{CatchUp, LocalCopy, Node, Role, ShardState};
+use crate::feed::Feed;
 use crate::membership::failure_detector::Evidence;
 use crate::ordering::witness::Witness;
 use crate::transport::datagram::{Report, Standing};
@@ -60,7 +61,7 @@ impl Node {
                 (report.committed, report.log_from) = (log.committed(), copy.log_from());
                 report.is_half_full = copy.witness().is_some_and(Witness::is_half_full);
                 report.on_every_replica = copy.witness().and_then(Witness::on_every_replica);
-                report.needs_stretches = self.feed().is_some_and(|it| it.needs_entries_after().is_some());
+                report.needs_stretch_after = self.feed().and_then(Feed::needs_entries_after);
                 report.awaits_commit_for_space = replica.is_some_and(|it| it.awaits_commit_for_space(cx));
                 match role {
                     // No epoch can name a node that says nothing of its log.

@@ -116,7 +116,7 @@ impl Witness {
         let floor = keep::floor(configuration, cx.me());
         let latest = keep::latest_base(configuration, cx.me(), self.log.settled().point, is_open);
         // Each move costs a few syncs. The floor moves once in an epoch, but the last committed entry in every slot.
-        let latest = latest.filter(|_| floor.is_some() || self.is_half_full() && !self.keeps_stretch);
+        let latest = latest.filter(|_| (floor.is_some() || self.is_half_full()) && !self.keeps_stretch);
         if self.moving.is_none()
             && let Some(to) =
                 self.start_after(if self.is_corrupt { Some(self.log.settled().point) } else { latest })

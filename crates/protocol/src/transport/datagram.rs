@@ -126,8 +126,8 @@ pub struct Report {
     pub is_half_full: bool,
     /// Whether it is a replica whose log has no space, and gets none before more of its entries are committed.
     pub awaits_commit_for_space: bool,
-    /// Whether it is a replica that needs the witnesses' old entries, to make a part of its feed again.
-    pub needs_stretches: bool,
+    /// The slot after which a replica needs the witnesses' old entries, to make a part of its feed again.
+    pub needs_stretch_after: Option<Slot>,
     /// Whether it is a witness whose process could be a replica of this shard.
     pub can_replace: bool,
     /// Whether it is a replica that wants a recruit for its own place, so that it can leave without taking a copy away.
@@ -285,7 +285,7 @@ mod tests {
             is_half_full: true,
             on_every_replica: None,
             awaits_commit_for_space: true,
-            needs_stretches: true,
+            needs_stretch_after: Some(point.slot),
             can_replace: true,
             wants_successor: true,
         };

@@ -257,6 +257,8 @@ pub enum Forbidden {
     Unhealthy { nodes: Vec<String> },
     /// One of these joiners says that it is not ready to be admitted.
     Unready { nodes: Vec<String> },
+    /// One of these nodes serves, and does not say that its shard is short of a copy of the feed.
+    WholeFeed { nodes: Vec<String> },
     /// A datagram is sent on a link that is being recorded.
     Datagrams,
     /// A router gives up a session with a replica.

@@ -395,6 +395,13 @@ impl<'a> Player<'a> {
                     .filter(|node| progress(node).is_some_and(|it| it.stage != Stage::Ready));
                 demand!(bad.is_empty(), Forbidden, "{} is not ready\n{}", names(grid, bad), world.describe());
             }
+            Forbidden::WholeFeed { nodes } => {
+                let says_so = |node| {
+                    world.status(node).is_some_and(|it| it.state == State::Serving && !it.feed_is_short)
+                };
+                let bad = self.nodes(nodes).filter(says_so);
+                demand!(bad.is_empty(), Forbidden, "{} says that it lacks no feed", names(grid, bad));
+            }
             Forbidden::LostSessions => {
                 demand!(world.sessions_lost() <= ban.sessions_lost, Forbidden, "{}", world.describe())
             }
