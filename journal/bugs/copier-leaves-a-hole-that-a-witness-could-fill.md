@@ -15,4 +15,8 @@ missing blocks. A replica that applies an entry whose block it lacks also stores
 
 **The other way.** The copier could wait for the witness. But a paused witness looks like a dead one, and the shard would then stop for ever.
 
-**What is left.** A witness that is called again, before the replica has fetched its stretch, gives that up, as the shard would otherwise refuse payments. So does a second such copy with the first old state.
+**A witness that is called again** gave up its stretch before the replica had fetched it, which is just what happens when the copier's source fails next. A report now says after which entry a
+replica needs the stretches. A witness that has the next one neither skips nor moves its base, even if it is called or listed, unless the replica gets no further for 5 s. Such a failover
+takes up to a second longer, and the time of the fetch. The scenario is `called-witness-drops-what-the-feed-needs`.
+
+**What is left.** See [witness-is-called-while-the-copier-is-down](witness-is-called-while-the-copier-is-down.md).

@@ -14,4 +14,8 @@ A replica that has lost its place serves its feed, and erases it only when membe
 
 **Cost.** One call to each other replica every second. A replaced replica keeps its memory and disk for as long as the fetch takes, and cannot replace one of another shard meanwhile. It can be a witness.
 
-**What is left.** What a silent replica has is only remembered in memory. A member that restarts while the only holder is down does not call itself short until it hears that holder, which still erases nothing.
+**A holder that is down** was at first forgotten in two ways, and the shard was then shown as whole. A member that restarted knew nothing of it. And a holder that crashed was taken to have erased its folder, because
+its process's resting witness counts as alive for longer than its replica. A member that lacks changes is now short until it has heard from each of the shard's own nodes and spares, and only a witness that speaks after its replica
+has fallen silent shows that the folder is gone. So a member of a cluster whose feed was turned on late, or is truly lost, calls itself short if it starts while one of those is down. The scenario is `restarted-member-forgets-who-has-the-feed`.
+
+**What is left.** See [silent-holder-is-another-shards-node](silent-holder-is-another-shards-node.md).

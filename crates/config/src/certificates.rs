@@ -44,6 +44,11 @@ impl Cluster {
         Ok(self.load_credentials(role.name())?.1)
     }
 
+    /// The credentials of `clockwork archive`. Unless others are chosen, they are those that the nodes keep the feed for.
+    pub fn credentials_of_archiver(&self) -> Result<Credentials, TrustError> {
+        Ok(self.load_credentials(self.archiver.as_deref().unwrap_or(Role::Settlement.name()))?.1)
+    }
+
     /// The etcd, if its certificates are in the cluster's folder and not somebody else's affair.
     pub fn own_etcd(&self) -> Option<&Etcd> {
         let is_own = |etcd: &&Etcd| etcd.files == self.certificates.folder.etcd_client();

@@ -11,7 +11,6 @@ use client::feed::Sources;
 use net::host::Priority;
 use net::http::{self, Response};
 use net::metrics::Exposition;
-use tls::Role;
 
 use crate::cluster_file::ClusterFile;
 use crate::output::say;
@@ -55,7 +54,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     // Every thread inherits it, so a node on the same machine always runs first.
     Priority::Background.adopt();
     let cluster = args.cluster.load()?;
-    let credentials = cluster.credentials_for(Role::Settlement)?.watch()?;
+    let credentials = cluster.credentials_of_archiver()?.watch()?;
     let patience = if args.until_now { PATIENCE_UNTIL_NOW } else { PATIENCE };
     let sources = Sources::follow(credentials, cluster.follow_feed())?.with_patience(patience);
     let (place, stop) = (Place::at(&args.to)?, Stop::on_signals()?);
@@ -74,6 +73,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             .spawn(move || http::serve(listener, move |path| page(&archive, path)))?;
     }
     let &Args { until_now, accept_gap, .. } = args;
+    if cluster.archiver.is_none() && !until_now {
+        tracing::warn!(
+            "the cluster file names no `archiver`, so the nodes may drop changes before they are archived"
+        );
+    }
     let options = Options { until_now, accept_gap, confirms: cluster.archiver.is_some() };
     archive::follow(writer, cluster.id, &sources, options, || stop.is_asked())?;
     Ok(ExitCode::SUCCESS)

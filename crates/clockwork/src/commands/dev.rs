@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, EtcdUrl, Override};
 use edge::http::Key;
 use harness::{ArbiterKind, Layout, LocalCluster, LocalEdge, Process};
+use tls::Role;
 use types::{NodeId, RequestId, ShardId};
 
 use crate::output::{MOST_LISTED, say, say_budgets, table};
@@ -94,7 +95,8 @@ impl Args {
     fn overrides(&self) -> Vec<Override> {
         let crash_after = self.crash_after.map(|slots| Override::new("crash_after", slots));
         let etcd = (!self.etcd.is_empty()).then(|| Override::etcd(&self.etcd));
-        self.overrides.iter().cloned().chain(crash_after).chain(etcd).collect()
+        let archiver = self.archive.then(|| Override::new("archiver", Role::Settlement.name()));
+        archiver.into_iter().chain(self.overrides.iter().cloned()).chain(crash_after).chain(etcd).collect()
     }
 
     fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {

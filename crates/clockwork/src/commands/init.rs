@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, Draft, EtcdUrl, NodeConfig, Override};
-use tls::{Authority, DEFAULT_LIFETIME, Role};
+use tls::{Authority, DEFAULT_LIFETIME, Identity, Role};
 use types::{Epoch, Grid, HashKey, NodeSet, ShardSet};
 
 use crate::cluster_file::ClusterFile;
@@ -18,6 +18,9 @@ use crate::output::{count, say, say_budgets, size, table};
 use crate::placement::{Placement, Weakness, any_machines};
 use crate::sizing::{Demand, ROUTER_CORES, Spread, USUAL_FEED, spares_for, witness_bytes_for_any_load};
 use crate::survey::survey;
+
+/// The archiver has a certificate of its own, so that no other reader can let the nodes drop a change.
+const ARCHIVER: &str = "archiver";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -57,6 +60,9 @@ pub struct Args {
     /// Where each process has its folder, such as /var/lib/clockwork for the systemd units [default: beside the file]
     #[arg(long, value_name = "DIR", requires = "hosts")]
     data_dir: Option<PathBuf>,
+    /// The cluster will have an archive. Nodes then keep the feed until `clockwork archive` has it, and refuse payments rather than drop it
+    #[arg(long, requires = "hosts")]
+    archive: bool,
     /// Set any key of the cluster file, such as `disk_budget=20GiB`, or `feed_bytes=0` for no feed
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
@@ -130,13 +136,18 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
         path.display()
     );
     let draft = args.draft()?.with(&[Override::new("feed_bytes", USUAL_FEED)]);
+    let draft = draft.with(args.archive.then(|| Override::new("archiver", ARCHIVER)).as_slice());
     let (draft, warnings) = args.fit(draft.with(&args.overrides))?;
     let cluster = draft.check(path)?;
     args.expect_promise_kept(&cluster)?;
     let has_configuration =
         !args.no_configuration && cluster.arbiter.built_in().is_some_and(is_on_this_machine);
     if !args.own_authority {
-        let authority = Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
+        let mut authority = Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
+        if cluster.archiver.as_deref() == Some(ARCHIVER) {
+            let archiver = Identity::new(cluster.id, Role::Settlement, ARCHIVER)?;
+            authority.issue(&[archiver], SystemTime::now() + DEFAULT_LIFETIME)?;
+        }
         if let Some(etcd) = cluster.own_etcd() {
             authority.certify_etcd(&etcd.secure_hosts(), SystemTime::now() + DEFAULT_LIFETIME)?;
         }
@@ -171,6 +182,14 @@ fn say_feed(cluster: &Cluster, demand: Option<&Demand>) {
             |demand: &Demand| format!(", {} s at the peak", count(demand.reach_of_feed(cluster).as_secs()));
         let (kept, reach) = (size(cluster.tuning.feed_bytes), demand.map(reach).unwrap_or_default());
         say!("Each keeps the last {kept} of the feed{reach}. `clockwork archive` keeps it for good.");
+        match &cluster.archiver {
+            Some(name) => say!(
+                "Run that with holders/{name}.pem, as payments stop once the nodes' feeds are full without it."
+            ),
+            None => say!(
+                "If you run that, set `archiver` in the file (--archive), or the nodes do not wait for it."
+            ),
+        }
     }
 }
 

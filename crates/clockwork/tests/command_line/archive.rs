@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
+use config::Cluster;
 use harness::Layout;
 use harness::rig::Harness;
 use rustix::process::Signal;
@@ -204,4 +205,34 @@ fn a_position_of_another_history_is_refused_wherever_it_lies() {
     switch_disks(&mut harness, "given-up", "common");
     let ran = harness.run(&format!("feed --from {}.{} --until-now", lost["slot"], lost["place"]));
     assert_ne!(ran.code, Some(0), "it goes on from another history");
+}
+
+#[test]
+fn init_and_dev_name_the_archiver_of_a_cluster_that_has_an_archive() {
+    let archiver_in = |folder: &Path| Cluster::load(&folder.join("cluster.toml")).unwrap().archiver;
+    let folder = tempfile::tempdir().unwrap();
+    let layout = "--hosts 192.0.2.1,192.0.2.2 --spares 192.0.2.3 --arbiter 192.0.2.9";
+    clockwork(folder.path(), &format!("init {layout} --archive")).exits(0);
+    assert_eq!(archiver_in(folder.path()).as_deref(), Some("archiver"));
+    assert!(folder.path().join("certificates/holders/archiver.pem").exists());
+
+    let folder = tempfile::tempdir().unwrap();
+    let sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
+    let mut dev = Background::start(folder.path(), &format!("dev --dir . --shards 1 --archive {sizes}"));
+    dev.wait_for("Every node is serving");
+    assert_eq!(archiver_in(folder.path()).as_deref(), Some("settlement"));
+}
+
+#[test]
+fn the_archiver_speaks_with_the_certificate_that_the_nodes_wait_for() {
+    let harness = Harness::started(&Layout::small(PAIR).with_feed().set("archiver", "keeper"));
+    harness.run("archive --to out --until-now").fails_with("keeper.pem");
+    harness.run("certificate issue keeper --role settlement").exits(0);
+    harness.decide("open --account 1 --balance 1").exits(0);
+    harness.run("archive --to out --until-now").exits(0);
+    let is_confirmed = |node: &str| {
+        let mut files = std::fs::read_dir(harness.path().join(node).join("feed")).unwrap();
+        files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with("archived-"))
+    };
+    eventually("the confirmation", || (is_confirmed("r0s0") && is_confirmed("r1s0")).then_some(()));
 }
