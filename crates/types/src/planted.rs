@@ -295,6 +295,8 @@ pub enum Bug {
     CalledWitnessDropsWhatIsFetched,
     /// A displaced replica erases its feed without a look at what the members have.
     EraseLastFeed,
+    /// The successor of a replica that is moved is ready before it has the older feed.
+    SuccessorLacksTheFeed,
     /// A member that lacks a part of the feed calls itself whole, if no replica that it has heard since its start has that.
     SilentHolderIsForgotten,
     /// A replica that has crashed is taken to have erased its folder, as its process's witness still counts as alive.

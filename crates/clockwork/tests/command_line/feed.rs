@@ -323,6 +323,12 @@ fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
     harness.run("replica remove --lose-older-feed").exits(0).says("Drained r1s0");
 }
 
+fn with_slow_copies(cluster_file: &str) -> String {
+    let slow_down =
+        |line| if str::starts_with(line, "copy_bytes_per_s") { "copy_bytes_per_s = \"64KiB\"" } else { line };
+    cluster_file.lines().map(slow_down).collect::<Vec<_>>().join("\n")
+}
+
 #[test]
 fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
     let mut harness = start(PAIR, "4MiB");
@@ -331,13 +337,28 @@ fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
     harness.wipe(R0S0).unwrap();
     // The accounts take seconds at this rate, and the feed minutes.
     let file = fs::read_to_string(harness.local().file()).unwrap();
-    let slow_down =
-        |line| if str::starts_with(line, "copy_bytes_per_s") { "copy_bytes_per_s = \"64KiB\"" } else { line };
-    let slow = file.lines().map(slow_down).collect::<Vec<_>>().join("\n");
-    fs::write(harness.path().join("slow.toml"), slow).unwrap();
+    fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
     let _node = Background::start(harness.path(), "node --name r0s0 --cluster slow.toml");
     status_when(harness.path(), "both to serve", |status| states(status) == ["serving"; 2]);
     harness.run("status").exits(0).says("r0s0: it has yet to fetch the older feed");
+}
+
+#[test]
+fn a_replaced_node_is_not_moved_while_the_members_fetch_its_feed() {
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("feed_bytes", "4MiB").set("log_bytes", "1MiB");
+    let mut harness = Harness::started(&layout.set("replace_after_millis", 5_000));
+    load(harness.path(), "--rate 10000 --seconds 3");
+    // The accounts take seconds at this rate, and the feed minutes.
+    harness.kill("spare0");
+    let file = fs::read_to_string(harness.local().file()).unwrap();
+    fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
+    let _spare = Background::start(harness.path(), "spare --name spare0 --cluster slow.toml");
+    harness.kill(R1S0);
+    let says = |harness: &Harness, words| harness.run("status").stdout.contains(words).then_some(());
+    eventually("the replacement", || says(&harness, "spare0: it has yet to fetch the older feed"));
+    harness.start(R1S0).unwrap();
+    eventually("the old node", || says(&harness, "keeps its disk until the members have its feed"));
+    harness.run(&format!("move {}", elsewhere(&harness, R1S0))).fails_with("r1s0 has lost its place");
 }
 
 #[test]

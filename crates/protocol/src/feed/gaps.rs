@@ -17,6 +17,9 @@ use super::{BETWEEN_SEARCHES, repair_bytes_per_s};
 use crate::context::{Context, Pace};
 use crate::{CallId, Event, TransferReply, TransferRequest};
 
+/// A joiner does without a replica whose calls fail in so many rounds, or one such would keep it out for ever.
+const MOST_FAILED_ROUNDS: u8 = 5;
+
 /// What a node knows of the others, for one slot.
 #[derive(Clone, Copy)]
 pub struct Holders {
@@ -60,6 +63,9 @@ pub struct Gaps {
     is_informed: Option<bool>,
     /// Whether a round has asked for all that its sources had.
     has_had_round: bool,
+    /// Whether a call has failed in this round, and in how many earlier ones that happened.
+    has_failure: bool,
+    failed_rounds: u8,
     is_hurried: bool,
     has_gap: bool,
 }
@@ -77,6 +83,8 @@ impl Gaps {
             asked_for: Slot::NEVER,
             is_informed: None,
             has_had_round: false,
+            has_failure: false,
+            failed_rounds: 0,
             is_hurried: false,
             has_gap: false,
         }
@@ -112,7 +120,7 @@ impl Gaps {
     /// Whether it has the entries after `slot`, or has asked every replica that had them.
     pub fn has_fetched_after(&self, slot: Slot) -> bool {
         let lacks_none = !self.own.runs.is_empty() && self.own.gaps().all(|gap| gap.through <= slot);
-        lacks_none || self.has_had_round || self.asked_for <= slot
+        lacks_none || self.has_had_round || self.asked_for <= slot && !self.has_failure
     }
 
     /// Whether a reader should wait for what follows the slot `after`, or ask elsewhere, as the older feed is on its way.
@@ -140,6 +148,7 @@ impl Gaps {
             (Step::Looked, Some(heard)) => self.step = Step::Surveying(Survey::new(cx, heard, epoch)),
             (Step::Surveying(survey), Some(heard)) if survey.is_over(cx, heard) => {
                 self.is_informed = Some(survey.has_every_answer());
+                self.has_failure = !survey.has_every_answer() || heard.is_empty();
                 self.sources = survey.answers.keys().copied().collect();
                 self.theirs.append(&mut survey.answers);
                 self.step = Step::Choosing;
@@ -162,7 +171,9 @@ impl Gaps {
             }
             Some(_) => {}
             None => {
-                self.has_had_round = true;
+                let is_flawed = self.has_failure || !(self.sources - heard).is_empty();
+                self.failed_rounds = self.failed_rounds.saturating_add(is_flawed.into());
+                self.has_had_round |= !is_flawed || self.failed_rounds >= MOST_FAILED_ROUNDS;
                 self.rest(cx);
             }
         }
@@ -182,7 +193,8 @@ impl Gaps {
                     self.step = Step::Storing;
                     cx.run(Job::RepairFeed { gap: self.asked_for, blocks });
                 }
-                Some(Fetched::Gone | Fetched::Failed) => {
+                Some(outcome @ (Fetched::Gone | Fetched::Failed)) => {
+                    self.has_failure |= matches!(outcome, Fetched::Failed);
                     self.sources = self.sources.without(fetch.source);
                     (self.step, self.asked_for) = (Step::Choosing, self.asked_for.next());
                 }
@@ -204,5 +216,59 @@ impl Gaps {
     fn rest(&mut self, cx: &Context) {
         self.step = Step::Resting;
         self.pace.rest_until(cx.awake + BETWEEN_SEARCHES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::feed::Run;
+
+    use super::*;
+    use crate::Action;
+
+    fn with_run(after: u64, through: u64) -> Ranges {
+        Ranges { runs: vec![Run { after: Slot(after), through: Slot(through) }], ..Ranges::default() }
+    }
+
+    /// Plays one round of a joiner that lacks the entries up to slot 100.
+    fn play_round(
+        cx: &mut Context,
+        gaps: &mut Gaps,
+        reply: impl Fn(&TransferRequest) -> Option<TransferReply>,
+    ) {
+        let (source, gone) = (ReplicaSet::only(ReplicaId(1)), ReplicaSet::EMPTY);
+        let holders =
+            Holders { epoch: Epoch(1), heard: Some(source), gone, possible: source, is_hurried: true };
+        cx.awake = cx.awake + BETWEEN_SEARCHES;
+        for _ in 0..10 {
+            gaps.advance(cx, holders);
+            match cx.actions.pop_front() {
+                Some(Action::Call { call, request, .. }) => {
+                    gaps.handle_reply(cx, call, reply(&request.request).as_ref())
+                }
+                Some(_) => {
+                    let repair =
+                        FeedRepair { ranges: with_run(100, 200), damage: Vec::new(), has_gap: false };
+                    gaps.handle_repaired(cx, repair)
+                }
+                None => {}
+            }
+        }
+    }
+
+    #[test]
+    fn a_joiner_asks_again_after_a_broken_call_but_not_for_ever() {
+        for answers_survey in [false, true] {
+            let (mut cx, mut gaps) = (Context::example(), Gaps::new(Slot(0)));
+            let reply = |request: &TransferRequest| {
+                let is_answered = answers_survey && matches!(request, TransferRequest::FeedRanges(_));
+                is_answered.then(|| TransferReply::FeedRanges(with_run(0, 200)))
+            };
+            for _ in 0..MOST_FAILED_ROUNDS {
+                assert!(!gaps.has_fetched_after(Slot(50)));
+                play_round(&mut cx, &mut gaps, reply);
+            }
+            assert!(gaps.has_fetched_after(Slot(50)));
+        }
     }
 }

@@ -67,13 +67,23 @@ impl Node {
         self.unarchived_share() < 1.0 || Requests::new(&batch.commands).all(|request| request.kind.is_read())
     }
 
-    /// Whether a joiner has yet to fetch the feed that follows a retired replica's. Its admission would free the witnesses, whose
-    /// stretches are the only other source of that. The older feed can wait, as the retired replica keeps it.
-    pub(super) fn lacks_feed_after_floor(&self) -> bool {
-        let floor = self.configuration.as_ref().and_then(Configuration::floor);
-        self.feed().zip(floor).is_some_and(|(feed, floor)| !feed.gaps.has_fetched_after(floor.slot))
+    /// Whether a joiner has yet to fetch a part of the feed that its admission would leave on one machine.
+    ///
+    /// That is the part after a retired replica's, as the witnesses are then freed. The older feed can wait, as the retired
+    /// replica keeps it. A member's successor needs it all: no witness grows meanwhile, and that member's disk is about to go.
+    pub(super) fn lacks_feed_to_join(&self) -> bool {
+        let floor = self.configuration.as_ref().and_then(Configuration::floor).map(|floor| floor.slot);
+        let after = floor.or(self.succeeds_a_member().then_some(Slot(0)));
+        self.feed().zip(after).is_some_and(|(feed, after)| !feed.gaps.has_fetched_after(after))
             && !Bug::RecruitFreesWitnessBeforeFeed.is_planted()
             && !Bug::CopierSkipsFeed.is_planted()
+    }
+
+    fn succeeds_a_member(&self) -> bool {
+        let Some(configuration) = &self.configuration else { return false };
+        let place = configuration.recruits.iter().find(|&(_, &recruit)| recruit == self.cx.me());
+        place.is_some_and(|(&set, _)| configuration.members.contains_key(&configuration.holder_of(set)))
+            && !Bug::SuccessorLacksTheFeed.is_planted()
     }
 
     /// Whether it is a member that has yet to fetch a part of the feed.
@@ -163,7 +173,7 @@ impl Node {
         let is_gone =
             |it: ReplicaId| !known.contains(it) || running.contains(it.as_witness()) && !alive.contains(it);
         let asked = self.feed().map(|feed| feed.gaps.holders()).unwrap_or_default();
-        let is_hurried = !self.is_member() && !self.has_lost_place() && self.lacks_feed_after_floor();
+        let is_hurried = !self.is_member() && !self.has_lost_place() && self.lacks_feed_to_join();
         let heard = (self.report.standing == Standing::Open || is_hurried).then_some(heard);
         let possible = self.possible_holders();
         Holders { epoch: self.epoch(), heard, gone: (asked | possible).filter(is_gone), possible, is_hurried }

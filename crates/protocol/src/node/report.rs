@@ -9,7 +9,7 @@ use crate::feed::Feed;
 use crate::membership::failure_detector::Evidence;
 use crate::ordering::witness::Witness;
 use crate::transport::datagram::{Report, Standing};
-use crate::{Event, Heard, Now, Progress, State, Status, Unhealthy};
+use crate::{Event, Heard, Now, Progress, Stage, State, Status, Unhealthy};
 
 impl Node {
     pub(super) fn joiner_standing(&self, copy: &LocalCopy, catch_up: &CatchUp) -> Standing {
@@ -17,10 +17,8 @@ impl Node {
         let trusted = copy.born_in() < self.epoch().max(Epoch(1))
             || (self.cx.is_witness() && Bug::TrustWipedWitness.is_planted());
         let is_skipping = copy.witness().is_some_and(Witness::is_skipping);
-        let ready = catch_up.is_ready(&self.cx)
-            && self.drain.is_none()
-            && !is_skipping
-            && !self.lacks_feed_after_floor();
+        let ready =
+            catch_up.is_ready(&self.cx) && self.drain.is_none() && !is_skipping && !self.lacks_feed_to_join();
         Standing::Joining { durable: copy.log().durable(), ready, trusted }
     }
 
@@ -195,7 +193,11 @@ impl Node {
             ShardState::Recovering | ShardState::Leaving(_) => (State::Joining, Some(Progress::default())),
             ShardState::Empty(rebuild) => (State::Joining, Some(rebuild.progress(cx))),
             ShardState::Loaded(copy, Role::Joiner(catch_up)) => {
-                (State::Joining, Some(catch_up.progress(cx, copy.log())))
+                let mut progress = catch_up.progress(cx, copy.log());
+                if progress.stage == Stage::Ready && self.lacks_feed_to_join() {
+                    progress.stage = Stage::CatchingUp;
+                }
+                (State::Joining, Some(progress))
             }
             ShardState::Loaded(_, Role::Open(_)) if self.is_stalled() => (State::Stalled, None),
             ShardState::Loaded(_, Role::Open(_)) => (State::Serving, None),

@@ -29,6 +29,7 @@ impl OlderFeed {
         if self.lose_older_feed || cluster.tuning.feed_bytes == 0 {
             return Ok(());
         }
+        expect_no_last_copy_among(cluster, leaving)?;
         let sources = sources(cluster)
             .context("nothing was changed; --lose-older-feed goes on without a look at the feed")?;
         let survey = FeedSurvey::take(cluster, &sources, |survey, node| {
@@ -89,6 +90,19 @@ impl OlderFeed {
             expect_none_short(cluster)
         })
     }
+}
+
+/// A replica that has lost its place is in no survey of the feed, and may have what the members are still fetching.
+fn expect_no_last_copy_among(cluster: &Cluster, leaving: NodeSet) -> anyhow::Result<()> {
+    for (node, report) in survey(leaving, |node| admin::process_status(cluster, node)) {
+        ensure!(
+            report.ok().and_then(|it| it.status).is_none_or(|status| !status.keeps_feed_for_members),
+            "{} has lost its place, but has changes that are missing from the members' feeds; nothing was changed, so run \
+             `clockwork wait` first, or add --lose-older-feed",
+            cluster.grid.name(node)
+        );
+    }
+    Ok(())
 }
 
 /// Only the members know of a replica that has lost its place, or is down, and has changes that they lack.
