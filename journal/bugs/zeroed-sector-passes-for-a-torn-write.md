@@ -15,5 +15,4 @@ wherever they are: recovery erases a torn batch with sectors that are stamped fo
 
 **What failed.** At first zeros in a later lap were always damage, and the log's model test showed that a checkpoint can skip a batch that is never written. Recovery now stamps those pages.
 
-**What is left.** If the process ends within 10 slots of its last entry, and the disk then puts back exactly what a sector of that batch had before, the folder is byte for byte
-one that a power cut leaves. No reader of it can tell them apart, so only the other copies make up for that.
+**What is left.** See [torn-write-in-the-first-lap](torn-write-in-the-first-lap.md).
