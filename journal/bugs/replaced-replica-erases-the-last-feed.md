@@ -11,6 +11,7 @@ Two disk losses in turn lost 70%, with the shard shown as whole in between.
 A replica that has lost its place serves its feed, and erases it only when members on `min_copies` machines cover it. `wait`, `move` and `replica remove` compare those ranges too.
 
 **Tests.** The scenario `displaced-replica-erases-the-last-feed`, the unit tests of `types/src/feed/ranges.rs`, and `a_new_disk_is_reported_as_short_until_it_has_the_feed`.
+That test at first slowed the copy by changing a line that its cluster file did not have, and so raced with the fetch.
 
 **Cost.** One call to each other replica every second. A replaced replica keeps its memory and disk for as long as the fetch takes, and cannot replace one of another shard meanwhile. It can be a witness.
 

@@ -323,19 +323,17 @@ fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
     harness.run("replica remove --lose-older-feed").exits(0).says("Drained r1s0");
 }
 
+/// The accounts take seconds at this rate, and the feed about a minute.
 fn with_slow_copies(cluster_file: &str) -> String {
-    let slow_down =
-        |line| if str::starts_with(line, "copy_bytes_per_s") { "copy_bytes_per_s = \"64KiB\"" } else { line };
-    cluster_file.lines().map(slow_down).collect::<Vec<_>>().join("\n")
+    format!("copy_bytes_per_s = \"128KiB\"\n{cluster_file}")
 }
 
 #[test]
 fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
-    let mut harness = start(PAIR, "4MiB");
+    let mut harness = start(PAIR, "2MiB");
     load(harness.path(), "--rate 10000 --seconds 3");
     harness.kill(R0S0);
     harness.wipe(R0S0).unwrap();
-    // The accounts take seconds at this rate, and the feed minutes.
     let file = fs::read_to_string(harness.local().file()).unwrap();
     fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
     let _node = Background::start(harness.path(), "node --name r0s0 --cluster slow.toml");
@@ -345,10 +343,9 @@ fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
 
 #[test]
 fn a_replaced_node_is_not_moved_while_the_members_fetch_its_feed() {
-    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("feed_bytes", "4MiB").set("log_bytes", "1MiB");
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("feed_bytes", "2MiB").set("log_bytes", "1MiB");
     let mut harness = Harness::started(&layout.set("replace_after_millis", 5_000));
     load(harness.path(), "--rate 10000 --seconds 3");
-    // The accounts take seconds at this rate, and the feed minutes.
     harness.kill("spare0");
     let file = fs::read_to_string(harness.local().file()).unwrap();
     fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
