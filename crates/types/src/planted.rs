@@ -26,7 +26,7 @@ pub enum Bug {
     WaitForClosedSlots,
     /// Rule 5: the arbiter's clock counts as a machine of its own, wherever it runs.
     CountArbitersMachineTwice,
-    /// Rule 5: a replica takes an old reading from the witness in its own process for its machine's.
+    /// Rule 5: a replica takes the older of two readings of a machine, such as its own witness's, for that machine's.
     HeedOwnOlderReading,
     /// Rule 5: most clocks are enough for a leap of ledger time.
     LeapOnMajority,

@@ -58,7 +58,10 @@ impl Node {
         let timekeepers = || self.walls_of(self.timekeepers(), now);
         // A machine that is heard twice, as a replica and as a witness, must not keep its say by the older reading.
         let is_behind = |&(_, reading): &OfMachine| !self.steady.has_say(reading.time);
-        let behind: Vec<u32> = timekeepers().filter(is_behind).map(|(machine, _)| machine).collect();
+        let behind: Vec<u32> = timekeepers()
+            .filter(|it| is_behind(it) && !Bug::HeedOwnOlderReading.is_planted())
+            .map(|(machine, _)| machine)
+            .collect();
         let has_say = |it: &OfMachine| !is_behind(it) && !behind.contains(&it.0);
         let mut counted = Vec::new();
         count_once(&mut counted, timekeepers().filter(has_say), usize::MAX);
