@@ -101,10 +101,10 @@ async def apis_decline_what_they_do_not_understand(trial):
         ("another card in track 2", 200, {35: "4111111111111111=3012101"}),
         ("a private field", 200, {48: "TIP=50"}),
         ("a replacement amount in a purchase", 200, {95: f"{50:012}{0:030}"}),
-        ("a reversal of a refund", 400, {3: "200000", **payment.quotation()}),
     ]:
         if not (await caller.iso(why, "12", caller.name(type), 100, more)).get(44):
             raise Stuck(f"{why} was declined without a reason")
+    await caller.iso("a refund's reversal that quotes a payment", "94", caller.name(400), 100, {3: "200000", **payment.quotation()})
     await caller.iso("a billing amount without its currency", "30", caller.name(200), 100, {6: f"{130:012}"})
     await caller.iso("a billing currency without its amount", "30", caller.name(200), 100, {49: "840", 51: "392"})
     await caller.expect_balance(8_900)
