@@ -107,6 +107,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | --- | --- |
 | [bugs](bugs.md) | Every real bug, and how it was found. |
 | [audit](audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
+| [promise-checks](promise-checks.md) | Each run against the list of promises, and a verdict for every one. |
 | [release-0.1](release-0.1.md) | Which commit it is, and what it passed. |
 | [production-timing](production-timing.md) | Chaos scenarios that stay true through false evictions, and a timeout for every test. |
 | [one-harness](one-harness.md) | One way for chaos runs, benchmarks and tests to start a real cluster. |

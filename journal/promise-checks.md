@@ -1,0 +1,96 @@
+# Checks of the promises from outside
+
+[The 95 promises](../docs/promises.md) were checked by somebody who wrote none of the code. Every node, spare, router, edge and arbiter was a process of its own. Clients recorded
+what they sent and got back while those failed under load, and the record was then checked.
+
+## At bd7595f
+
+**No run lost, doubled or contradicted an answer.** Two stalls and one false report were found. The host was busy with other work, at a load of 40 to 350 on 32 cores.
+The clusters' files were in memory, except for the power cuts.
+
+### What was found
+
+1. **A full arbiter still stopped a healthy shard (P31).** `power/arbiter_with_a_full_disk_stops_a_healthy_shard.py` showed its bug in 4 runs of 5. With 1.5 s between the filling of the disk and the pause, it held
+   in 4 of 4. By reading, the arbiter reuses a probe that succeeded just before the disk filled.
+2. **A joiner whose copy outlasts the log may copy for ever (P26).** With three replicas, no spare, `min_copies = 2`, a log of 4 MiB and 20,000 requests a second, an emptied replica with a disk slowed by 60 ms was still joining
+   after 45 s and 31 copies. At e3b3163 it served after 3 s, twice. This is the cost of no longer letting a joiner stop its shard. Payments went on.
+3. **`status` once exited with 1 although every shard served (P82).** That was during an election in a sound etcd. By reading, it takes the leaders of two terms for a split. 23 staged elections did not show it again.
+
+### Random faults
+
+An outside client speaks the gateway protocol, HTTP and ISO 8583, beside feed readers, an archiver, backups, restores, imports and clearing files. Its checker replays every answer, and noticed all 20 breaches that were planted in a record.
+In all there were 1,348 faults, 1,977,510 decided answers, 22 replacements and 26 restores. A process of the arbiter came back old 22 times, and empty 17 times.
+
+| Layout | Episodes | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- | --- |
+| 2x1, spares 1 | all | 509899426 | 126 | 94,030 | Held |
+| 2x1, spares 2 | old_arbiter | 576956465 | 39 | 98,835 | Held |
+| 3x1, spares 2, etcd | old_arbiter, storm | 670224519 | 44 | 106,709 | Held, once the model knew change 1 |
+| 2x2, spares 1, routers 2 | all | 846002417 | 251 | 191,224 | Held, once the model knew change 1 |
+| 2x1, spares 1, replaced after 1.5 s | ambush, storm, replace | 992201653 | 155 | 231,978 | Held |
+| 3x1, spares 2, replaced after 1.5 s | ambush, storm, replace | 315179568 | 154 | 127,364 | Held |
+| 3x1, spares 2, etcd | all | 623043807 | 38 | 81,561 | Held |
+| 2x2, spares 2, routers 2, replaced after 1.5 s | ambush, storm, replace | 534617938 | 80 | 179,863 | Held |
+| 2x1, spares 0 | all | 914920146 | 92 | 119,892 | Held |
+| 3x1, spares 3 | old_arbiter, evict_then_destroy, accept_loss, outage | 854181420 | 106 | 175,871 | Held |
+| 2x1, spares 1 | old_arbiter, lose_arbiter, change, upkeep | 187545903 | 69 | 181,227 | Held |
+| 2x1, spares 2, etcd | old_arbiter, ambush | 267496082 | 72 | 183,455 | Held |
+| 2x1, spares 1, replaced after 1.5 s, long profiles | ambush, storm, replace, evict_then_destroy | 723734571 | 122 | 205,501 | Held |
+
+The checker was written for e3b3163, and is not in this repository. It was changed in these ways, for behaviour that changed on purpose:
+
+1. A partial reversal that comes first reduces its debit, and an `authorize_up_to` then names what it took in the end.
+2. A final 0220 that finds no open hold reverses that hold's ID. The checker demands that record then, and forbids it otherwise.
+3. A replica that was only replaced no longer counts among the f failures, which is stricter.
+4. The episode `old_arbiter` is new. The arbiter, alone or with a spare, or one or all members of etcd, come back old or empty while the side that knows better is away. No operator may help.
+5. A blocked card's reversal must show no balance, and must give the money back.
+6. An empty arbiter now catches up before `init --configuration` can refuse. The command must then change nothing, and must refuse where too few are left to catch it up.
+
+### Single promises, and power cuts
+
+| Run | Layout | Result |
+| --- | --- | --- |
+| The ledger's rules, the edges and the commands | 2x1, a spare | 19 of 19 checks held. |
+| Cards | 2x2, a spare | 2 of 2, after change 5. |
+| Security | 2x1, a spare | 11 of 11, after change 6. |
+| Drains, restarts and changes under load | 2x2, a spare, two routers | 13 of 13. |
+| Faults within the bounds, with the default timing | 2x1, a spare | 3 of 3. |
+| `accept-loss`, and restores beside an archive | 2x1, 2x2 | 4 of 4. |
+| `demo`, `dev`, and backups of formats 1 to 5 | | 8 of 8. |
+| `testing/regressions/run.py BINARY power` | Each script's own | 5 of 6, and finding 1. Seed 266446 had 57 power cuts, 26 full disks and 531,678 answers. |
+
+### testing/audit
+
+There was time for 147 of its 191 scenarios. Each has its layout in its name. Most of those left out repeat a fault with the operator's tools or the APIs in the traffic.
+
+| Scenarios | Seed | Passed | Answers | Failed |
+| --- | --- | --- | --- | --- |
+| Kills, pauses, partitions, bad disks, cards, datagrams, floods, etcd | 662657778 | 63 of 65 | 9,329,552 | A, B |
+| Every `spares_` scenario | 1992029021 | 31 of 31 | 8,513,368 |  |
+| Every `purchases_` scenario, and eight of the APIs | 533560902 | 12 of 13 | 4,660,379 | C |
+| The operator's commands and the feed | 3841681053 | 18 of 19 | 6,534,216 | D |
+| Clocks and routers | 2441069635 | 13 of 14 | 3,249,174 | E |
+| The feed, shards, and A and B again | 40181021 | 8 of 8 | 1,515,130 |  |
+
+- **A.** `etcd_loses_its_majority_3x1` met finding 3 before its first fault. With the later seed it passed.
+- **B.** `swap_answered_late_3x1` missed its stage: it froze the arbiter 45 ms after the seal, and the swap had taken 33. With the later seed it passed.
+- **C.** `apis_decline_what_they_do_not_understand_2x1` was out of date. A refund can now be reversed, so such a reversal that quotes a payment is refused with `94` instead of `12`. It still has no effect. The mended
+  scenario timed out twice before its first step: its own timer of 10 ms fired fewer than 50 times in 37 s, while the cluster decided over 200,000 requests in one epoch. At a higher priority it passed.
+- **D.** `upkeep_drains_keep_two_replicas_3x1` is finding 2.
+- **E.** In `routers_lose_a_path_2x2`, one request of 441,588 passed its deadline of 2 s, while the load tool itself ran up to 0.3 s late. At a higher priority the slowest took 1.58 s, and 1.52 s at e3b3163, so this is put down to the host.
+
+### Verdicts
+
+*Held* means that these runs tried the promise and saw no breach. It says nothing against the README's known issues, which need cases that these runs did not stage.
+
+| Promises | Verdict |
+| --- | --- |
+| P1 to P25 | Held. |
+| P26 | **Broken:** finding 2. |
+| P27 to P30 | Held. |
+| P31 | **Broken** with a full arbiter: finding 1. Held with one that is down, old or empty. |
+| P32 to P81 | Held. Of P36 only floods of payments were tried, and of P78 only the Rust client. No archive or backup was in a bucket. |
+| P82 | **Broken** once, on the safe side: finding 3. It never reported health falsely. |
+| P83 to P93 | Held. Of P87 only missing and foreign certificates were tried, and no replay on the network. |
+| P94 | Not checked here. CI runs it. |
+| P95 | Held for `dev` and the README's first payments. The guides' other examples were not checked. |
