@@ -8,8 +8,8 @@ Severity: false report. Status: fixed.
 harness dated its excuse for injected skew by the wall clock, and the history by an anchored monotonic one. In seed 7700000207, simulated gateways
 kept 450 late requests going round a shard that answered 55 a second.
 
-**Fix.** The first test has a request decided before each fault. The harness and its loads share one anchored clock. Simulated gateways send no late
-request again once traffic has been off for 2,000 slots; each that was sent must still be answered.
+**Fix.** The first test has a request decided before each fault. The harness and its loads share one anchored clock. Simulated gateways begin no late
+request once traffic has been off for 2,000 slots; each that was sent must still be settled.
 
 **Test.** The same tests, with the same demands. The step of the wall clock was not staged.
 

@@ -228,7 +228,6 @@ impl World {
         let rest = self.rng.about(self.parameters.slots(30));
         let is_passing = matches!(outcome, Outcome::UNKNOWN | Outcome::UNAVAILABLE | Outcome::OVERLOADED);
         match purpose {
-            _ if is_passing && ask.late.is_some() && self.has_given_up_late_requests() => {}
             Purpose::Traffic if outcome == Outcome::UNKNOWN && !ask.is_read() => {
                 self.submit(rest, ask, Purpose::Settlement);
             }

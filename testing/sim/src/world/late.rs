@@ -27,7 +27,7 @@ impl World {
 
     /// Once traffic has ended the archive hardly moves, so most late requests are refused again and again. On a slow shard
     /// hundreds of them would keep each other waiting for minutes.
-    pub(super) fn has_given_up_late_requests(&self) -> bool {
+    fn has_given_up_late_requests(&self) -> bool {
         self.gateways.stopped_at.is_some_and(|at| self.now > at + self.parameters.slots(2_000))
     }
 
