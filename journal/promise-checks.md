@@ -94,3 +94,13 @@ There was time for 147 of its 191 scenarios. Each has its layout in its name. Mo
 | P83 to P93 | Held. Of P87 only missing and foreign certificates were tried, and no replay on the network. |
 | P94 | Not checked here. CI runs it. |
 | P95 | Held for `dev` and the README's first payments. The guides' other examples were not checked. |
+
+## At 10b33e5
+
+A short check after 26 more commits, with the same checker. The three findings above were not tried again.
+
+| Run | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- |
+| Random faults: 2x2, a spare, two routers | 1052698117 | 80 | 132,863 | Held |
+| `old_arbiter`: 2x1, two spares, etcd | 997937272 | 43 | 97,851 | Held |
+| Single promises: the rules, cards, security, `accept-loss` and restores | | | | 36 of 36 |
