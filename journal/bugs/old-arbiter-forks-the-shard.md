@@ -12,11 +12,10 @@ Members that are all restored from a snapshot may reach that term again, so a ca
 **Tests.** The scenarios `rule-21-*`, the unit tests in `membership/vouching/tests.rs`, two tests of both backends in `crates/clockwork/tests/command_line/arbiters.rs`, the fault `arbiter_forgets` in random runs, and the model in `doubts.rs`. On real processes, `arbiter_with_old_folder_forks_the_shard.py` and `etcd_member_with_an_old_folder_forks_the_shard.py`.
 
 **Cost.** Each open replica reads the arbiter once a second. A failover that meets a doubt takes up to about 0.1 s longer. A shard now waits if the arbiter restarts, or etcd elects a leader, while a replica and enough spares to serve with it are silent.
-A restarted spare on the arbiter's machine counts as silent then, so in that layout a power cut of everything waits for an absent replica or for an operator. So does one with two of three replicas absent. A replica that had won an epoch which never answered, and which the arbiter forgot, stops until its folder is moved aside.
+A restarted spare counts as silent then, so a power cut of everything waits for an absent replica or for an operator. The fault test `one_spare_stands_in_for_a_replica_set` demanded service there, and had to be replaced. Believing a spare that is a member passed that test, but forked the shard in `rule-21-member-spare-goes-back`, where every process sees just the same. A replica that had won an epoch which never answered, and which the arbiter forgot, stops until its folder is moved aside.
 
 **What was not chosen.** Each configuration could name the 2f+1 processes from which its successor must be drawn. That leaves further spares unused until an epoch lists them, and still needs to know when the arbiter has restarted.
 
 **What is left.**
-- The arbiter's disk and a member spare's may go back together although the cluster file gives them different machines. That is [open](member-spare-goes-back-unseen.md).
 - A test cluster with `min_copies` below `replicas` believes a restarted arbiter whose configuration is the replica's own, unless that replica has slept. "The peer died while the arbiter was down" and "the peer went on alone, and the arbiter forgot it" look the same there, and the fault tests of such clusters demand service in the first case.
 - A node that a spare has displaced stands by under a name that other shards' configurations lack. Rule 21 counts one for each spare that it has heard to have a place. It misses one only if that replacement happened wholly within the time that the arbiter has forgotten, and while that spare was silent too.

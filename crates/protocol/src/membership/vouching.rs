@@ -134,12 +134,10 @@ impl Inquiry<'_> {
             let mut places = self.parts_of(it).map(|heard| heard.report.place);
             places.any(|place| place.is_with_arbiter || self.arbiters.contains(&place.machine))
         });
-        // The arbiter's machine is one of the f that may fail. A spare often shares it, and no cluster file need say so. That is
-        // not assumed once the silent replica has been left out, or no shard would outlast a power cut while one is away.
-        let is_member_silent = !(silent & self.newest.member_set().replicas()).is_empty();
+        // The arbiter's machine is one of the f that may fail. A spare often shares it, and no cluster file need say so.
         let (other_failures, is_replica_silent) = (needed.saturating_sub(2), !(silent & replicas).is_empty());
         let fails_with_arbiter =
-            if is_member_silent { beside_arbiter | (restarted - replicas) } else { beside_arbiter };
+            if is_replica_silent { beside_arbiter | (restarted - replicas) } else { beside_arbiter };
         let failures = (other_failures + usize::from(!fails_with_arbiter.is_empty())).min(needed - 1);
         let may_be_old = if other_failures > 0 { restarted } else { fails_with_arbiter };
 

@@ -123,10 +123,10 @@ fn a_former_spare_is_awaited_if_a_replica_has_heard_it() {
 }
 
 #[test]
-fn a_power_cut_does_not_wait_for_a_replica_that_was_left_out_unless_a_spare_is_beside_the_arbiter() {
+fn a_restarted_spare_is_not_believed_even_about_a_replica_that_was_left_out() {
     let mut scene = Scene::new(2, 1);
     scene.newest.members = [0, SPARE].map(|it| (ReplicaId(it), Incarnation(1))).into();
     let scene = scene.restarted(&[0, SPARE]);
-    assert!(scene.is_enough());
-    assert!(!scene.with(SPARE, |report| report.place.is_with_arbiter = true).is_enough());
+    assert!(!scene.is_enough());
+    assert!(scene.restarted(&[1]).is_enough());
 }

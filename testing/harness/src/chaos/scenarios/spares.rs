@@ -47,11 +47,16 @@ scenarios! {
     one_spare_stands_in_for_a_replica_set(harness: grid(2, 4).with_spares(1).with_routers(2).relaxed(Because::TooManyNodes)) {
         harness.kill_together(["r1s0", "r1s1", "r1s2", "r1s3"]);
         harness.expect_service()?;
+        let rest = ["spare0", "r0s0", "r0s1", "r0s2", "r0s3", "router0", "router1"];
+        harness.kill_together(rest);
+        rest.into_iter().try_for_each(|process| harness.start(process))?;
+        harness.expect_same_answers("replica set 0 and the witnesses")?;
+        // If the arbiter restarts too, it and the spare may have gone back together, which only replica set 1 could tell (Rule 21).
         harness.kill_everything();
-        for process in ["arbiter", "spare0", "r0s0", "r0s1", "r0s2", "r0s3", "router0", "router1"] {
-            harness.start(process)?;
-        }
-        harness.expect_same_answers("replica set 0 and the witnesses")
+        rest.into_iter().chain(["arbiter"]).try_for_each(|process| harness.start(process))?;
+        harness.expect_no_service("r0s0")?;
+        harness.operate(&["recover", "rebuild-configuration", "--risk-lost-answers-without", "r1s0,r1s1,r1s2,r1s3"])?;
+        harness.expect_same_answers("replica set 0 and the witnesses, on the operator's word")
     }
 
     /// A replica stays away and a spare replaces it. The old machine returns as a spare, and replaces the other replica in turn.
