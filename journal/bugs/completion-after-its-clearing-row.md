@@ -9,7 +9,7 @@ It is fixed for a final row, within the limits below.
 **Cause.** The ledger forgot a hold that had ended, and the edge posts a completion without a hold, as it must for a hold that expired.
 
 **Fix.** A final row leaves a *cleared* hold, which holds nothing and is in no statement (`ledger/src/live_account/cleared.rs`). A posting that names it is declined, and the edge
-answers `00`, or `94` if the amount differs.
+answers `00`, or `94` if the amount differs. It goes by every name that the open hold had: at first it lacked those of its advice's repeats, and a 0220 that quoted one was posted again.
 
 **Still open.** A 0220 is posted again if:
 

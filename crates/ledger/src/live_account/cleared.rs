@@ -37,11 +37,13 @@ impl LiveAccount<'_> {
     /// It keeps the other names that the hold had.
     fn remember(&mut self, id: RequestId, row: ClearedRow, had: Provenance) {
         let alias = if had.alias == Alias::NONE { row.alias } else { had.alias };
+        // An advice goes by the times of its repeats too, as it did while the hold was open.
+        let is_repeated = had.is_repeated || had.alias != Alias::NONE;
         let cleared = Hold {
             remaining: row.amount,
             is_refund: row.is_refund,
             is_cleared: true,
-            provenance: Provenance { alias, is_repeated: had.is_repeated, ..Provenance::default() },
+            provenance: Provenance { alias, is_repeated, ..Provenance::default() },
             ..self.new_hold(self.now_millis + REMEMBERED_MILLIS)
         };
         if self.find_place_for_hold() {
@@ -66,10 +68,9 @@ impl LiveAccount<'_> {
     /// An open hold with this very name is another purchase than one whose name is merely like it.
     fn find_cleared(&self, name: RequestId, is_refund: bool) -> Option<Hold> {
         let goes_by_it = |(id, hold): &(RequestId, Hold)| {
-            hold.is_refund == is_refund
-                && (hold.provenance.alias == Alias::of(name)
-                    || *id == name
-                    || (hold.provenance.is_repeated && are_one_message(*id, name)))
+            let Provenance { alias, is_repeated, .. } = hold.provenance;
+            let is_a_repeat = is_repeated && (are_one_message(*id, name) || alias.names(name));
+            hold.is_refund == is_refund && (alias == Alias::of(name) || *id == name || is_a_repeat)
         };
         let is_open = self.annexes.hold(self.account, name).is_some();
         self.cleared_holds().find(goes_by_it).filter(|_| !is_open).map(|(_, hold)| hold)

@@ -131,3 +131,16 @@ fn cleared_holds_keep_no_account_out() {
     };
     assert_eq!(accounts_that_fit(200), accounts_that_fit(0));
 }
+
+#[test]
+fn a_completion_that_quotes_a_repeat_of_its_holds_advice_is_declined_after_its_row() {
+    let mut shard = shard();
+    let (hold, advice) = (shard.new_id(), shard.new_id());
+    let repeat = RequestId::new(advice.millis() + 2_000, advice.0);
+    let stand_in = FollowUp::StandIn { amount: 1, lifetime_millis: 60_000, alias: Alias::of(advice) };
+    assert_eq!(shard.ask(&stand_in.request(AccountId(1), hold, &mut Vec::new()).into()).outcome, Outcome::OK);
+    assert_eq!(clear(&mut shard, 1, row(repeat)), Outcome::OK);
+    for name in [hold, advice, repeat] {
+        assert_eq!(complete(&mut shard, 1, name, 1), Outcome::ALREADY_POSTED);
+    }
+}
