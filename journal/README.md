@@ -105,7 +105,9 @@ sides of a trade-off were committed, the entry names the commit that has both an
 
 | | |
 | --- | --- |
-| [bugs](bugs.md) | Every real bug, and how it was found. |
+| [bugs](bugs.md) | Every real bug up to e3b3163, and how it was found. |
+| [bugs/](bugs/README.md) | The bugs since then, one file for each, by severity. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The main job before and after those were fixed. |
 | [audit](audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
 | [promise-checks](promise-checks.md) | Each run against the list of promises, and a verdict for every one. |
 | [release-0.1](release-0.1.md) | Which commit it is, and what it passed. |

@@ -1,6 +1,6 @@
 # Bugs
 
-Every real bug that a test, the simulator, a fuzzer or an audit found: what it was, how it was found, and the fix.
+Every real bug that a test, the simulator, a fuzzer or an audit found: what it was, how it was found, and the fix. The bugs since e3b3163 have [a file each](bugs/README.md).
 
 ## What pins each bug
 

@@ -10,8 +10,8 @@ In a cluster of two shards and one spare, `r1s1` is moved to the spare and back.
 
 **What failed.** A former spare first ceased to stand in once it had a place again. That took the last witness from a cluster whose spare had died, as `blank-node-is-a-witness-of-another-shard` showed.
 
-**What is left.** A replica that restarts, and has not heard the former spare since, does not count it. To assume one then would stop every shard that has a power cut while a replica is away.
+The count alone was not enough either, as a replica that has restarted has forgotten whom it heard (`rule-21-restarted-replica-forgets-a-former-spare`). If no replica has kept running, one such node is now assumed.
 
-**Cost.** One byte in a heartbeat during a doubt.
+**Cost.** One byte in a heartbeat during a doubt. In a cluster of several shards, one that has a replica away waits if its other replica and the arbiter restart together.
 
 **Test.** The scenario `rule-21-former-spare-must-vouch`.

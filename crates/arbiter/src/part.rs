@@ -55,4 +55,13 @@ mod tests {
         stored.recruits.insert(0, grid.replica_id(grid.find("r1s1").unwrap(), ShardId(0)).unwrap());
         assert_eq!(parts(&stored), [true, true, false, true]);
     }
+
+    /// An open bug: journal/bugs/empty-arbiter-takes-any-nodes-word.md.
+    #[test]
+    #[should_panic = "it has a part"]
+    fn a_node_of_another_shard_has_no_part_while_nothing_is_stored() {
+        let grid = Grid { spares: 1, ..Grid::new(2, 2) };
+        let holder = Identity::node(ClusterId(7), grid, grid.find("r1s1").unwrap());
+        assert!(!has_part(&holder, grid, ShardId(0), None), "it has a part");
+    }
 }

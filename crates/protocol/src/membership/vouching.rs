@@ -142,7 +142,7 @@ impl Inquiry<'_> {
         let may_be_old = if other_failures > 0 { restarted } else { fails_with_arbiter };
 
         let has_replica = is_replica_silent || (failures > 0 && !(may_be_old & replicas).is_empty());
-        let strangers = self.displaced_strangers().max(self.former_spares());
+        let strangers = self.displaced_strangers().max(self.former_spares(is_replica_silent));
         has_replica && self.machines(silent) + strangers + failures.min(may_be_old.len()) >= needed
     }
 
@@ -171,11 +171,15 @@ impl Inquiry<'_> {
             .len()
     }
 
-    /// A node of another shard that has been a spare goes on standing by when it has a place again. Only the replicas know of it.
-    fn former_spares(&self) -> usize {
+    /// A node of another shard that has been a spare goes on standing by when it has a place again. Only the replicas know of it,
+    /// and one that has restarted may have forgotten.
+    fn former_spares(&self, is_replica_silent: bool) -> usize {
         let heard = self.replicas().iter().filter_map(|it| self.heard.get(&it)).filter(|it| self.vouches(it));
-        let counts = heard.filter_map(|it| Some(it.report.vouch?.silent_strangers.into()));
-        counts.max().filter(|_| !Bug::OverlookFormerSpare.is_planted()).unwrap_or(0)
+        let vouches: Vec<_> = heard.filter_map(|it| it.report.vouch).collect();
+        let may_exist = self.grid.shards > 1 && self.grid.spares > 0;
+        let is_forgotten = may_exist && is_replica_silent && vouches.iter().all(|it| !it.remembers);
+        let count = vouches.iter().map(|it| it.silent_strangers).fold(is_forgotten.into(), u8::max);
+        if Bug::OverlookFormerSpare.is_planted() { 0 } else { count.into() }
     }
 
     /// How many processes may stand by under names that are not known. Each spare that has a place has made a spare of a node.

@@ -1,0 +1,21 @@
+# What the fixes since e3b3163 cost in speed
+
+The main job was timed at e3b3163 and at 6752d07, alternately and three times each, on one idle machine of 32 cores whose host had other tenants. Nothing was tuned. It had 10 million accounts
+instead of 80 million, so this says nothing of the full size.
+
+    clockwork bench --accounts 10M --gateways 2000 --rate 3M --seconds 12 --scenario steady    # and kill
+
+| | e3b3163 | 6752d07 |
+| --- | --- | --- |
+| Calm, p50 | 6.5, 10.5, 8.1 ms | 9.8, 6.8, 12.5 ms |
+| Calm, p99 | 12.8, 19.1, 17.4 ms | 19.0, 14.2, 24.1 ms |
+| Calm, the nodes' cores | 10.3, 10.3, 10.2 | 10.5, 10.5, 10.1 |
+| Through a kill, p50 | 12.6, 12.5, 13.0 ms | 17.3, 15.9, 35.4 ms |
+| Through a kill, p99 | 77, 81, 80 ms | 82, 83, 127 ms |
+| Through a kill, the slowest request | 169, 163, 200 ms | 173, 172, 256 ms |
+| Opening the accounts | 4.2, 4.4, 4.2 s | 5.0, 4.8, 5.2 s |
+
+Every run decided its 3 million requests a second with no refusal, and every answer was checked. The calm latencies follow how long the machine waited for its host, which was 10, 60 and 54 s in the old runs,
+and 37, 9 and 139 s in the new. So they show no difference. **After a kill the median is 3 to 5 ms higher, and opening accounts takes about a sixth longer.** Neither was traced to a fix.
+
+What each fix costs in availability is in [its own file](bugs/README.md).
