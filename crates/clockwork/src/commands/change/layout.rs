@@ -257,13 +257,16 @@ fn remove_by_file(
     let after = write(draft, file, output_mode)?;
     let removed = before.grid.nodes() - after.grid.nodes();
     thread::sleep(TIME_TO_FOLLOW_FILE);
-    // The removed nodes may be dead, and then only the others show whether the file has reached the hosts.
-    let is_unaware = |node| {
-        let Ok(report) = admin::process_status(before, node) else { return false };
-        let has_old_file = report.status.as_ref().is_some_and(|it| it.replicas != after.grid.replicas);
-        if removed.contains(node) { !report.is_draining() } else { has_old_file }
+    // A removed node that drains has the file. One that is dead cannot tell, and then only the rest of its shard can. Those keep
+    // their old number of replicas until it has left, which may wait some seconds for the next epoch.
+    let is_unaware = |node| match admin::process_status(before, node) {
+        Ok(report) => !report.is_draining(),
+        Err(_) => before.grid.replicas_of(before.grid.shard_of(node)).without(node).iter().any(|other| {
+            let status = admin::process_status(before, other).ok().and_then(|report| report.status);
+            status.is_some_and(|it| it.replicas != after.grid.replicas)
+        }),
     };
-    if survey(before.grid.nodes(), is_unaware).iter().any(|&(_, is_unaware)| is_unaware) {
+    if survey(removed, is_unaware).iter().any(|&(_, is_unaware)| is_unaware) {
         Change::default().tell(&after, file, output_mode);
         let names = names(before, removed);
         output_mode.say(format!(
