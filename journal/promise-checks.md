@@ -104,3 +104,36 @@ A short check after 26 more commits, with the same checker. The three findings a
 | Random faults: 2x2, a spare, two routers | 1052698117 | 80 | 132,863 | Held |
 | `old_arbiter`: 2x1, two spares, etcd | 997937272 | 43 | 97,851 | Held |
 | Single promises: the rules, cards, security, `accept-loss` and restores | | | | 36 of 36 |
+
+## At 4d04477
+
+The same checker ran once more, with fresh seeds, on a host with a load of up to 240 on 32 cores. **No run lost, doubled or contradicted an answer.** Of its 17 runs 16 held, and one crashed.
+
+| Run | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- |
+| Random faults: 2x1, a spare | 244418699 | 375 | 441,791 | Held |
+| 2x2, a spare, two routers | 393285439 | 266 | 393,339 | Held |
+| 3x1, two spares, etcd | 16615243 | 363 | 389,783 | Held |
+| 2x1, a spare, replaced after 1.5 s | 941459781 | 316 | 467,568 | Held |
+| 3x1, two spares, replaced after 1.5 s | 666154527 | 333 | 367,728 | Held |
+| 2x2, two spares, two routers, replaced after 1.5 s | 477175616 | 326 | 405,438 | Held |
+| `old_arbiter`: 2x1, two spares | 574724105 | 241 | 341,062 | Held |
+| `old_arbiter`: 2x1, two spares, etcd | 774333141 | | | **The checker crashed** |
+| The same, with the crash mended | 774333141 | 90 | 311,344 | **Stalled** |
+| Single promises, in six runs | | | | 57 of 57 |
+| testing/audit: spares | 2155010595 | | 1,285,324 | 6 of 6 |
+| testing/audit: purchases, APIs, upkeep, clocks and routers | 3177102864 | | 1,352,343 | 6 of 6 |
+| The `power` scripts | 724325 | | 577,238 | 6 of 6 |
+| The three `python_` scripts, which ran beside those 17 | | | | 3 of 3 |
+
+**The run with etcd.** The checker crashed after 25 s, before it had checked its record, as it tried to delete the folder of an emptied member that had not yet made one. A copy that allows for a missing folder ran once with the same seed.
+It found no wrong answer, but reported P24: the shard did not serve 60 s after the faults had ended. Two of etcd's three members were empty by then, and waited for an operator, as docs/operating.md says. That is beyond the conditions of P32.
+
+Both runs got there through a stall that is not mended. **A single member of etcd that comes back with an old folder may not catch up.** It then panics at each start with `tocommit is out of range`, while the other two serve.
+The checker excuses every exit of etcd and does not wait for all three members, so it went on to harm a second one. Its verdicts on P24 and P35 therefore say nothing of single members of etcd.
+
+**The three findings at bd7595f.**
+
+1. The full arbiter is fixed. Its script held in 6 runs of 6.
+2. The joiner that copies for ever is [still open](bugs/joiner-never-catches-up.md), so P26 is still broken. It was joining after 45 s and 34 copies, and no payment was refused.
+3. `status` now asks etcd again before it calls an election a split. It was right in 8 staged elections of 8, but such elections did not show the bug before the fix either.
