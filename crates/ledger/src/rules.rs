@@ -242,7 +242,7 @@ impl State {
     fn live(&mut self, row: Row, now_millis: u64) -> LiveAccount<'_> {
         let free_bytes = self.budgets.account_memory.saturating_sub(self.account_bytes());
         let (account, annexes) = self.accounts.edit(row);
-        LiveAccount::new(account, annexes, now_millis, free_bytes, |expiry| {
+        LiveAccount::new(account, annexes, now_millis, self.rules, free_bytes, |expiry| {
             self.notes.iter_mut().for_each(|notes| notes.expiries.push(expiry));
         })
     }
@@ -698,7 +698,6 @@ impl State {
     /// Returns the account's balances before the change too.
     fn change_account(&mut self, row: Row, valid: &Valid, earlier: &Earlier) -> (Decided, Balances) {
         let request @ Request { kind, id, account, amount, .. } = valid.command.request;
-        let settles = self.rules >= Rules::Third && !kind.is_follow_up();
         if kind.opens_hold() || matches!(valid.change, Change::FollowUp(FollowUp::Clear(_))) {
             // So the sweep keeps up with any rate of holds, and no hold is declined for the sake of expired ones.
             self.sweep(1, valid.now_millis);
@@ -731,8 +730,7 @@ impl State {
                 return (self.write_profile(row, account, profile).map(|_| Detail::default()), before);
             }
         };
-        let decided =
-            decided.map(|done| if settles { live.settle(&request, done, earlier, arrears) } else { done });
+        let decided = decided.map(|done| live.settle(&request, done, earlier, arrears));
         let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));
         (if has_missed { Err(self.miss_of_advice(valid, earlier)) } else { decided }, before)
     }

@@ -8,11 +8,13 @@ pub enum Rules {
     First,
     /// Those of backups of format 4. They added postings, refunds, cards and late requests.
     Second,
-    /// Those of backups from format 5 on.
+    /// Those of backups of format 5. They added follow-ups and cleared holds.
     Third,
+    /// Those of backups from format 6 on.
+    Fourth,
 }
 
 impl Rules {
     /// Those of a running cluster.
-    pub const LATEST: Self = Self::Third;
+    pub const LATEST: Self = Self::Fourth;
 }

@@ -12,7 +12,9 @@ use crate::backup::{BackupError, Place};
 const FILE_NAME: &str = "manifest";
 const MAGIC: [u8; 8] = *b"CLKWBKUP";
 /// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
-pub(crate) const FORMAT: u32 = 5;
+pub(crate) const FORMAT: u32 = 6;
+/// The format whose logs go by [`Rules::Third`].
+const FORMAT_THIRD_RULES: u32 = 5;
 /// The format whose logs go by [`Rules::Second`].
 const FORMAT_SECOND_RULES: u32 = 4;
 /// The last format whose logs go by [`Rules::First`].
@@ -82,7 +84,8 @@ impl Manifest {
         match self.format {
             ..=FORMAT_FIRST_RULES => Rules::First,
             FORMAT_SECOND_RULES => Rules::Second,
-            _ => Rules::Third,
+            FORMAT_THIRD_RULES => Rules::Third,
+            _ => Rules::Fourth,
         }
     }
 
@@ -116,7 +119,7 @@ impl Manifest {
         let format = reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)?;
         let mut contents = match format {
             FORMAT_WITHOUT_KEY..=FORMAT_SECOND_RULES => with_lineages(reader.rest()).ok_or_else(garbled)?,
-            FORMAT => reader.rest().to_vec(),
+            FORMAT_THIRD_RULES..=FORMAT => reader.rest().to_vec(),
             other => return Err(BackupError::OtherFormat(other)),
         };
         if format == FORMAT_WITHOUT_KEY {

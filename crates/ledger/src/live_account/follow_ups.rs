@@ -6,6 +6,7 @@
 use types::{Advice, Alias, Approval, FollowUp, FollowUps, Kind, Outcome, Request, RequestId};
 
 use super::{Decided, LiveAccount};
+use crate::Rules;
 use crate::annex::{Controls, Day, Hold, Provenance};
 use crate::earlier::Earlier;
 use crate::idempotency::{Detail, are_one_message};
@@ -53,6 +54,9 @@ impl LiveAccount<'_> {
     /// Applies what was waiting for a request that has just been approved, to an account that had `arrears` before.
     pub fn settle(&mut self, request: &Request, done: Detail, earlier: &Earlier, arrears: u64) -> Detail {
         let &Request { kind, id, amount: asked, .. } = request;
+        if self.rules < Rules::Third || kind.is_follow_up() {
+            return done;
+        }
         let approved = if kind == Kind::AUTHORIZE { asked } else { done.amount };
         let left = if kind.is_debit() {
             let left = earlier.left_of(kind, approved);

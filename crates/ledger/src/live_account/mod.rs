@@ -19,6 +19,7 @@ use types::{
     Approval, Currency, Instruction, Kind, NO_CAP, OpenHold, Outcome, RequestId, SECONDS_IN_A_DAY, Statement,
 };
 
+use crate::Rules;
 use crate::accounts::{Account, Status};
 use crate::annex::{Annexes, Author, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold};
 use crate::idempotency::Detail;
@@ -32,6 +33,7 @@ pub struct LiveAccount<'a> {
     account: &'a mut Account,
     annexes: &'a mut Annexes,
     now_millis: u64,
+    rules: Rules,
     /// What was left of `account_memory` when this was made.
     free_bytes: u64,
     /// Whether the request that is being decided was made with a blocked card.
@@ -46,6 +48,7 @@ impl<'a> LiveAccount<'a> {
         account: &'a mut Account,
         annexes: &'a mut Annexes,
         now_millis: u64,
+        rules: Rules,
         free_bytes: u64,
         expired: impl FnMut(Expiry),
     ) -> Self {
@@ -53,6 +56,7 @@ impl<'a> LiveAccount<'a> {
             account,
             annexes,
             now_millis,
+            rules,
             free_bytes,
             is_card_blocked: false,
             author: Author::UNKNOWN,
