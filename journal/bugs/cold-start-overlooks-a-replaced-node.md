@@ -11,5 +11,3 @@ A spare had taken a replica's place, and that node stood by instead. One replica
 **Test.** The scenario `rule-10-replaced-node-is-a-standby-too`.
 
 **Cost.** A cold start takes 300 ms longer while such a node is away.
-
-**What is left.** The wait is for 300 ms even if a standby is heard to be still reading its disk, so the evidence of one with a slow disk comes too late.

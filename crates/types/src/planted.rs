@@ -387,6 +387,8 @@ pub enum Bug {
     IgnoreStandbysEvidence,
     /// Rule 10: a cold start does not wait to hear a node that stands by because a spare has its place.
     ColdStartAwaitsOnlySpares,
+    /// Rule 10: a cold start does not wait for a node that is heard to be still reading its disk.
+    ColdStartOutrunsSlowDisk,
     /// Rule 10: a standby keeps that evidence only in memory.
     EvidenceOnlyInMemory,
 }

@@ -44,6 +44,10 @@ pub enum Profile {
     Replacement,
     /// A witness is lost, wiped, slow or out of space while it stands in, and another must take over.
     BadSpare,
+    /// Up to f machines fail in any way and stay so, amid false alarms, and the rest must serve. It runs only when it is named.
+    LastingFaults,
+    /// Partitions come and go, and the arbiter's machine goes back to an old disk behind one. It runs only when it is named.
+    OldArbiter,
     /// A storm on 64 nodes with 2,000 gateways. It runs only when it is named.
     Large,
     /// The same on 512 nodes in 256 shards, mostly behind routers of their own. It runs only when it is named.

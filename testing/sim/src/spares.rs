@@ -77,7 +77,10 @@ impl Profile {
 
     /// Whether its scenario is about spares, and so always has them.
     pub(crate) fn needs_spares(self) -> bool {
-        matches!(self, Self::Destruction | Self::Replacement | Self::BadSpare)
+        matches!(
+            self,
+            Self::Destruction | Self::Replacement | Self::BadSpare | Self::LastingFaults | Self::OldArbiter
+        )
     }
 
     /// Whether its scenario makes sense with them. The others are about a race that needs a lone survivor.
@@ -109,6 +112,9 @@ impl Parameters {
         let crash = self.slots(self.tuning.crash_after);
         let replace_after = match self.profile {
             Profile::Replacement => rng.span(crash * 4 + self.slots(100), self.slots(1_500)),
+            Profile::LastingFaults | Profile::OldArbiter if rng.one_in(2) => {
+                rng.span(crash * 4 + self.slots(100), self.slots(1_500))
+            }
             Profile::Storm | Profile::Large | Profile::OneShard if !rng.one_in(3) => {
                 rng.span(crash * 2 + self.slots(50), self.slots(1_000))
             }
@@ -141,6 +147,9 @@ impl Parameters {
             let host = rng.node((grid.nodes() | grid.spare_ids()).without(extra)).expect("a grid has nodes");
             self.spares.lodger = rng.one_in(3).then_some((extra, host));
             self.spares.without_room = rng.one_in(4).then_some(extra);
+        }
+        if self.profile == Profile::OldArbiter && rng.one_in(2) {
+            self.spares.arbiters_host = Some(NodeId::spare(0));
         }
     }
 

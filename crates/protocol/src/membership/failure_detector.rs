@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Epoch, ReplicaId, ReplicaSet};
+use types::{Configuration, Epoch, Point, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
 use crate::membership::peers::{Heard, Peers};
@@ -53,6 +53,19 @@ impl Evidence<'_> {
             self.report(cx, it.as_witness()).is_some_and(|report| report.standing != Standing::Recovering)
         };
         !self.configuration.lineage.is_empty() && !spares.chain(replaced.iter()).all(has_spoken)
+    }
+
+    /// Whether the shard has run before, and a node that is heard is still reading a disk that has not hung.
+    pub fn hears_a_reader(&self) -> bool {
+        // One that copies a checkpoint or sets its clock has the same standing, but has read its disk.
+        let is_reading = |report: Report| {
+            (report.standing, report.committed, report.source)
+                == (Standing::Recovering, Point::default(), None)
+                && report.unhealthy != Some(Unhealthy::Disk)
+        };
+        !self.configuration.lineage.is_empty()
+            && self.peers.all_heard().any(|(_, heard)| is_reading(heard.report))
+            && !Bug::ColdStartOutrunsSlowDisk.is_planted()
     }
 
     /// Members that have sealed the epoch.

@@ -440,6 +440,7 @@ impl Reconfiguration {
         [
             // A standby may know of a commit that the members' disks have lost (Rule 10).
             (plan.cold && evidence.misses_standby(cx), cx.timing.rest * 3),
+            (plan.cold && evidence.hears_a_reader(), cx.timing.replace_after.max(cx.timing.stuck_job)),
             // Those that are busy with their disks will be members when they are done.
             (!plan.sealing.is_empty() || (plan.cold && !plan.fetching.is_empty()), cx.timing.hung),
             (!plan.fetching.is_empty(), self.back_off.wait_for(cx, plan.fetching)),

@@ -34,10 +34,24 @@ pub enum Command {
     Traffic { switch: Switch },
     /// Sends so many payments with new IDs at once.
     Send { count: u32 },
-    /// Gives every cluster file so many replica sets, until the next `heal`.
-    SetReplicas { count: u8 },
-    /// Gives every cluster file this `min_copies`.
-    SetMinCopies { count: u8 },
+    /// Gives these processes' cluster files so many replica sets, until the next `heal`.
+    SetReplicas {
+        count: u8,
+        #[arg(default_value = "*")]
+        nodes: Vec<String>,
+    },
+    /// The same for spares. The cluster has the most that a file ever has, so one that is to be added must be left out first.
+    SetSpares {
+        count: u16,
+        #[arg(default_value = "*")]
+        nodes: Vec<String>,
+    },
+    /// Gives their cluster files this `min_copies`.
+    SetMinCopies {
+        count: u8,
+        #[arg(default_value = "*")]
+        nodes: Vec<String>,
+    },
     /// The operator gives up the disk of this replica.
     GiveUp { node: String },
     /// The arbiter answers reads, but can write nothing, until the next `heal`.

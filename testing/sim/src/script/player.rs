@@ -76,14 +76,14 @@ impl<'a> Player<'a> {
                 self.wait_for(&Condition::Answers, TIMEOUT)?;
             }
             Command::Send { count } => (0..*count).for_each(|_| self.pay(ShardId(0), Purpose::Traffic)),
-            Command::SetReplicas { count } => self
-                .world
-                .grid()
-                .processes()
-                .iter()
-                .for_each(|process| self.world.set_replicas(process, *count)),
-            Command::SetMinCopies { count } => {
-                self.world.machines().iter().for_each(|process| self.world.set_min_copies(process, *count))
+            Command::SetReplicas { count, nodes } => {
+                self.nodes(nodes).iter().for_each(|process| self.world.set_replicas(process, *count))
+            }
+            Command::SetSpares { count, nodes } => {
+                self.nodes(nodes).iter().for_each(|process| self.world.set_spares(process, *count))
+            }
+            Command::SetMinCopies { count, nodes } => {
+                self.nodes(nodes).iter().for_each(|process| self.world.set_min_copies(process, *count))
             }
             Command::GiveUp { node } => self.named(node).iter().for_each(|node| self.world.give_up(node)),
             Command::SetWitnessBytes { size } => self.world.parameters.tuning.witness_bytes = size.0,

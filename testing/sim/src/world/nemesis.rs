@@ -38,8 +38,15 @@ pub enum Move {
     Strike(Fault, NodeId),
     /// Strike without waiting for the victim's next outputs.
     Inject(Fault, NodeId),
+    InjectForGood(Fault, NodeId),
     EndFault(Fault, NodeId),
     Restart(NodeId),
+    /// Start the node if it is down, strike it again, and do the same after the period.
+    Relapse {
+        fault: Fault,
+        node: NodeId,
+        period: Duration,
+    },
     /// Cut or restore the node's links, and do the opposite after the period.
     Flap {
         node: NodeId,
@@ -86,6 +93,13 @@ impl World {
         self.inflict(fault, node, Duration::from_secs(3_600))
     }
 
+    /// Has a fault end the process again and again, however often it is started, until the world is healed.
+    pub fn begin_crash_loop(&mut self, fault: Fault, node: NodeId) {
+        self.keep_crashed_nodes_down();
+        let period = self.rng.span(self.parameters.slots(10), self.parameters.slots(1_000));
+        self.plan(Duration::ZERO, Move::Relapse { fault, node, period });
+    }
+
     /// Until the world is healed, a process that ends is not started again.
     pub fn keep_crashed_nodes_down(&mut self) {
         self.nemesis.restarts_none = true;
@@ -105,7 +119,7 @@ impl World {
         self.arbiter.is_full = false;
         for node in self.grid().processes().iter() {
             self.set_layers(node, |faults| *faults = Faults::default());
-            self.set_replicas(node, self.grid().replicas);
+            self.set_grid(node, self.grid());
             self.clear_disk_traps(node);
             self.pause(node, Duration::ZERO);
             let host = &mut self.hosts[node];
@@ -157,6 +171,15 @@ impl World {
             Move::Inject(fault, node) => self.inject(node, fault)?,
             Move::EndFault(fault, node) => self.end_fault(fault, node),
             Move::Restart(node) => self.start(node),
+            Move::Relapse { fault, node, period } => {
+                self.start(node);
+                let life =
+                    if matches!(fault, Fault::Kill | Fault::PowerCut) { period / 2 } else { Duration::ZERO };
+                let life = self.rng.about(life);
+                self.plan(life, Move::InjectForGood(fault, node));
+                self.plan(period, next);
+            }
+            Move::InjectForGood(fault, node) => self.strike_for_good(fault, node)?,
             Move::Flap { node, period, until } => self.flap(node, period, until),
         }
         Ok(())

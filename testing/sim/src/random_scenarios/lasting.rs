@@ -1,0 +1,89 @@
+//! The promise of f failures, whatever their kind. Nothing that has failed is mended until the rest have shown that they serve.
+
+use rand::Rng;
+use types::{NodeId, NodeSet, ShardId};
+
+use super::steps::{pass_some_time, warm_up};
+use super::witnesses::{any_shard, any_with_a_part, demand_lasting_service, raise_false_alarm};
+use crate::failure::Step;
+use crate::fault::Fault;
+use crate::world::World;
+
+const HOUR_NANOS: u64 = 3_600_000_000_000;
+
+/// What can be wrong with one machine for good.
+const LASTING: [Fault; 20] = [
+    Fault::Kill,
+    Fault::PowerCut,
+    Fault::Pause,
+    Fault::Loss,
+    Fault::Bursts,
+    Fault::Delay,
+    Fault::BlackHole,
+    Fault::Isolation,
+    Fault::OneWay,
+    Fault::PartialCut,
+    Fault::Flapping,
+    Fault::CutFromArbiter,
+    Fault::CutFromArbiter,
+    Fault::Skew,
+    Fault::Drift,
+    Fault::MonotonicJump,
+    Fault::MonotonicDrift,
+    Fault::SlowDisk,
+    Fault::HungDisk,
+    Fault::HungDisk,
+];
+
+/// What ends a process each time that it is started.
+const RECURRING: [Fault; 5] =
+    [Fault::Kill, Fault::PowerCut, Fault::FullDisk, Fault::FullDisk, Fault::FailedSync];
+
+/// Many faults stop nothing until the next change of epoch, so sound machines keep looking dead for a moment.
+pub fn faults(world: &mut World) -> Step {
+    warm_up(world)?;
+    let (shard, mut failed) = (any_shard(world), NodeSet::EMPTY);
+    for _ in 1..world.parameters.settings.min_copies {
+        raise_false_alarms(world, shard, failed)?;
+        let victim = any_with_a_part(world, shard);
+        if !failed.contains(victim) {
+            failed = failed | break_machine(world, victim)?;
+        }
+    }
+    for _ in 0..2 {
+        raise_false_alarms(world, shard, failed)?;
+        demand_lasting_service(world)?;
+    }
+    Ok(())
+}
+
+/// The end of a false alarm would mend a machine that has `failed`, so those have none.
+fn raise_false_alarms(world: &mut World, shard: ShardId, failed: NodeSet) -> Step {
+    for _ in 0..world.rng.random_range(0..=2) {
+        let victim = any_with_a_part(world, shard);
+        if !failed.contains(victim) {
+            raise_false_alarm(world, victim)?;
+        }
+    }
+    pass_some_time(world)
+}
+
+/// Returns the processes on that machine.
+fn break_machine(world: &mut World, victim: NodeId) -> Step<NodeSet> {
+    let processes = world.parameters.spares.on_machine_of(world.grid(), victim);
+    match world.rng.random_range(0..8) {
+        0 => {
+            let step = world.rng.signed(1_000_000..=10 * HOUR_NANOS);
+            world.step_wall_clocks(processes, step);
+        }
+        1 | 2 => {
+            let fault = world.rng.pick(&RECURRING);
+            processes.iter().for_each(|process| world.begin_crash_loop(fault, process));
+        }
+        _ => {
+            let fault = world.rng.pick(&LASTING);
+            processes.iter().try_for_each(|process| world.strike_for_good(fault, process))?;
+        }
+    }
+    Ok(processes)
+}
