@@ -13,4 +13,4 @@ Severity: security. Status: fixed.
 **Cost.** If the arbiter's disk is too old to name any process that still has the newest configuration, and none of the shard's own nodes or spares has it, the shard needs
 `clockwork recover rebuild-configuration`.
 
-**What remains.** While nothing is stored for a shard, [any node of its pool may write it](empty-arbiter-takes-any-nodes-word.md).
+The same held [while nothing was stored](empty-arbiter-takes-any-nodes-word.md).

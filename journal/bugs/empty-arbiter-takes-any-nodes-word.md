@@ -1,11 +1,15 @@
-# An empty arbiter takes the word of any node of the pool
+# An empty arbiter took the word of any node of the pool
 
-Severity: security. Status: open.
+Severity: security. Status: fixed.
 
-**How it shows.** It was found by reading. While an arbiter has nothing stored for a shard, as after it has lost its disk, the stolen key of another shard's node may write that shard's configuration.
+**How it showed.** While an arbiter had nothing stored for a shard, as after it had lost its disk, the stolen key of another shard's node could write that shard's configuration.
 
-**Cause.** Any node of the pool may have taken a place in that shard, and may be the only one that can catch the arbiter up. Only the lost record could say which.
+**Cause.** Any node of the pool may have taken a place in that shard, and only the lost record could say which.
 
-**What was tried.** It is [fixed](doubt-gives-any-node-a-part.md) wherever something is stored. To refuse here too would leave a shard whose replicas have all been replaced waiting for an operator, and was not tried.
+**Fix.** Such a node has no part until a stored configuration names it. The shard's home nodes and spares follow its configurations even while they serve no part of it, so one of them catches the arbiter up.
 
-**Test.** `a_node_of_another_shard_has_no_part_while_nothing_is_stored`, which is expected to fail.
+Asking the node's home shard whether it has been displaced was rejected, since the same key can write that shard's configuration.
+
+**Test.** `an_empty_built_in_arbiter_gives_no_part_to_another_shards_node`, and its twin for etcd.
+
+**Cost.** If every home node and every spare of a shard is gone or has missed its last epoch, and the arbiter's disk is lost too, the shard needs `clockwork recover rebuild-configuration`.

@@ -8,6 +8,6 @@ Once, under load, `status` exited with 1 although every shard served. etcd was e
 
 **Fix.** If it finds two leaders, `status` asks again after a second.
 
-**Test.** None shows it. The tests of a real split still pass.
+**Test.** `two_leaders_are_shown_only_if_they_outlast_an_election`.
 
 **Cost.** `status` takes a second longer on a split etcd.

@@ -191,6 +191,9 @@ pub enum ArbiterError {
     /// Its port could not be opened.
     #[error("cannot listen on {0}: {1}; free that port, or change it in [arbiter] in the cluster file")]
     Listen(Address, io::Error),
+    /// A process that a member of etcd needs could not be started.
+    #[error("this member of etcd cannot start {0}: {1}")]
+    Start(&'static str, io::Error),
     /// Another process holds its folder.
     #[error("another process is using {0}; stop it first, as one folder can have only one arbiter")]
     InUse(PathBuf),

@@ -11,8 +11,8 @@ pub(crate) fn is_at_home(caller: &Identity, grid: Grid, shard: ShardId) -> bool 
 /// Whether it is at home there, is a spare that stands by for it, or has been given a part by the `stored` configuration.
 ///
 /// Another shard's node may come to serve this one, but only once this shard's own replicas have named it. What is stored
-/// counts even while it is in doubt. If it is too old to name a node, one of the shard's own or a spare catches the arbiter up. If nothing
-/// is stored, nothing says who was named.
+/// counts even while it is in doubt. If it is too old to name a node, or if nothing is stored, one of the shard's own nodes
+/// or a spare catches the arbiter up. They follow its configurations even while they serve no part of it.
 pub(crate) fn has_part(
     caller: &Identity,
     grid: Grid,
@@ -27,7 +27,7 @@ pub(crate) fn has_part(
         let mut named = stored.listed().iter().chain(stored.roster(largest.replicas).iter());
         named.any(|node| largest.replica_id(process, shard) == Some(node.as_replica()))
     };
-    is_at_home(caller, grid, shard) || stands_by(process, grid, shard) || stored.is_none_or(is_named)
+    is_at_home(caller, grid, shard) || stands_by(process, grid, shard) || stored.is_some_and(is_named)
 }
 
 fn stands_by(process: NodeId, grid: Grid, shard: ShardId) -> bool {
@@ -56,9 +56,7 @@ mod tests {
         assert_eq!(parts(&stored), [true, true, false, true]);
     }
 
-    /// An open bug: journal/bugs/empty-arbiter-takes-any-nodes-word.md.
     #[test]
-    #[should_panic = "it has a part"]
     fn a_node_of_another_shard_has_no_part_while_nothing_is_stored() {
         let grid = Grid { spares: 1, ..Grid::new(2, 2) };
         let holder = Identity::node(ClusterId(7), grid, grid.find("r1s1").unwrap());

@@ -1,7 +1,7 @@
 //! How to run a member of an etcd that serves one cluster alone.
 
 use std::ffi::OsString;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -10,7 +10,9 @@ use std::{env, thread};
 use config::{Address, Cluster, EtcdMember, EtcdUrl};
 use tls::{EtcdFiles, MemberCredentials};
 
-use super::empty_folder::{is_empty, wait_to_start};
+use super::empty_folder::{is_empty, rejoin, wait_to_start};
+use super::member::Member;
+use super::old_folder;
 use crate::ArbiterError;
 
 /// A replica and etcd's leader may fail together, and then payments wait for the election. It ends 50 to 100 ms
@@ -24,35 +26,101 @@ const HOUSEKEEPING: [&str; 3] = ["--auto-compaction-retention=1h", "--logger=zap
 /// The guard of a member that has just been killed may hold its port for a moment.
 const TIME_TO_FREE_A_PORT: Duration = Duration::from_secs(2);
 
+/// A trial is mostly over sooner. Until then the member has no guard, so that no caller relies on a process that is about to end.
+const UNGUARDED_TRIAL: Duration = Duration::from_secs(2);
+
 /// All that is needed to run one member.
-pub struct MemberStart {
-    /// etcd itself.
-    pub etcd: Command,
-    /// The member's port, for its [`Guard`](super::Guard), and where etcd listens instead.
-    pub guarded: Option<(TcpListener, SocketAddr)>,
+pub struct MemberStart<'a> {
+    cluster: &'a Cluster,
+    index: usize,
+    flags: &'a [OsString],
 }
 
-impl MemberStart {
-    /// For the member that has this place in the cluster file's list. If its folder is empty, this waits until it may start.
-    /// `flags` are the operator's, who thereby takes over what they decide.
-    pub fn prepare(cluster: &Cluster, index: usize, flags: &[OsString]) -> Result<Self, ArbiterError> {
-        let (member, files) = own_member(cluster, index)?;
-        let is_set = |name: &str| {
-            flags.iter().any(|flag| flag.to_string_lossy().trim_start_matches('-').starts_with(name))
-        };
-        let mut etcd = command(cluster, member, &files)?;
-        let guard = (cluster.own_etcd().is_some() && !is_set("listen-client-urls")).then_some(&member.url);
-        // The guard would end on files that it cannot read, and leave etcd running out of reach.
-        guard.map(|_| MemberCredentials::for_holders(&files, &cluster.certificates.folder)).transpose()?;
-        if is_empty(&member.data_dir) && !["initial-cluster", "data-dir", "wal-dir"].into_iter().any(is_set) {
-            etcd.arg(format!("--initial-cluster-state={}", wait_to_start(cluster, index)?));
-        }
-        let guarded =
-            guard.map(|url| Ok::<_, ArbiterError>((listen(url)?, inner_address(url, index)?))).transpose()?;
-        etcd.args(guarded.iter().map(|(_, inner)| format!("--listen-client-urls=https://{inner}")))
-            .args(flags);
-        Ok(Self { etcd, guarded })
+impl<'a> MemberStart<'a> {
+    /// For the member that has this place in the cluster file's list. `flags` are the operator's, who thereby takes over what they decide.
+    pub fn new(cluster: &'a Cluster, index: usize, flags: &'a [OsString]) -> Self {
+        Self { cluster, index, flags }
     }
+
+    /// Returns etcd's command once the member may start, which may take long if its folder is empty or old.
+    ///
+    /// `as_child` gives the same command for a process that ends with this one. `start_guard` is given the member's port, for its
+    /// [`Guard`](super::Guard), and where etcd listens instead.
+    pub fn prepare(
+        &self,
+        as_child: impl FnOnce(&Command) -> io::Result<Command>,
+        start_guard: impl FnOnce(TcpListener, SocketAddr) -> io::Result<()>,
+    ) -> Result<Command, ArbiterError> {
+        let (member, files) = own_member(self.cluster, self.index)?;
+        let is_guarded = self.cluster.own_etcd().is_some() && !self.sets("listen-client-urls");
+        if is_guarded {
+            // The guard would end on files that it cannot read, and leave etcd running out of reach.
+            MemberCredentials::for_holders(&files, &self.cluster.certificates.folder)?;
+        }
+        let inner = inner_address(&member.url, self.index)?;
+        let mut start_guard = Some(start_guard).filter(|_| is_guarded);
+        let mut guard = || match start_guard.take() {
+            Some(start) => {
+                start(listen(&member.url)?, inner).map_err(|it| ArbiterError::Start("its guard", it))
+            }
+            None => Ok(()),
+        };
+        let mut etcd = command(self.cluster, member, &files)?;
+        if !["initial-cluster", "data-dir", "wal-dir"].into_iter().any(|name| self.sets(name)) {
+            self.replace_old_folder(inner, as_child, &mut guard)?;
+            if is_empty(&member.data_dir) {
+                etcd.arg(format!("--initial-cluster-state={}", wait_to_start(self.cluster, self.index)?));
+            }
+        }
+        guard()?;
+        etcd.args(is_guarded.then(|| listening_at(inner))).args(self.flags);
+        Ok(etcd)
+    }
+
+    fn sets(&self, name: &str) -> bool {
+        self.flags.iter().any(|flag| flag.to_string_lossy().trim_start_matches('-').starts_with(name))
+    }
+
+    /// Empties a folder that etcd finds [too old](old_folder), once the others have made a new place for the member.
+    fn replace_old_folder(
+        &self,
+        inner: SocketAddr,
+        as_child: impl FnOnce(&Command) -> io::Result<Command>,
+        mut guard: impl FnMut() -> Result<(), ArbiterError>,
+    ) -> Result<(), ArbiterError> {
+        let (member, files) = own_member(self.cluster, self.index)?;
+        let others: Vec<_> = members(self.cluster).iter().filter(|it| it.url != member.url).collect();
+        let is_forced = self.sets("force-new-cluster");
+        if is_empty(&member.data_dir) || is_forced || !old_folder::may_have_leader(&others) {
+            return Ok(());
+        }
+        let (mut etcd, began, mut guarded) = (command(self.cluster, member, &files)?, Instant::now(), Ok(()));
+        etcd.args(self.flags).arg(listening_at(inner));
+        let guard_a_long_trial = || {
+            if began.elapsed() >= UNGUARDED_TRIAL && guarded.is_ok() {
+                guarded = guard();
+            }
+        };
+        let on_trial = Member::at(inner, &member.url, &files);
+        let is_too_old = as_child(&etcd)
+            .and_then(|mut etcd| old_folder::is_too_old(&mut etcd, &on_trial, guard_a_long_trial))
+            .map_err(|error| ArbiterError::Start("a trial", error))?;
+        guarded?;
+        if is_too_old {
+            rejoin(self.cluster, self.index)?;
+            old_folder::set_aside(&member.data_dir)
+                .map_err(|it| ArbiterError::Disk(member.data_dir.clone(), it))?;
+        }
+        Ok(())
+    }
+}
+
+fn listening_at(inner: SocketAddr) -> String {
+    format!("--listen-client-urls=https://{inner}")
+}
+
+pub(super) fn members(cluster: &Cluster) -> &[EtcdMember] {
+    cluster.arbiter.etcd().map_or(&[], |etcd| &etcd.members)
 }
 
 /// The member that has this place in the list, and its files.
@@ -84,9 +152,8 @@ fn inner_address(url: &EtcdUrl, index: usize) -> Result<SocketAddr, ArbiterError
 
 /// Members talk to each other on the port after the one in their URL.
 fn command(cluster: &Cluster, member: &EtcdMember, files: &EtcdFiles) -> Result<Command, ArbiterError> {
-    let members = cluster.arbiter.etcd().map_or(&[][..], |etcd| &etcd.members);
     let EtcdMember { name, url, data_dir } = member;
-    let peers = members.iter().map(|member| Ok(format!("{}={}", member.name, peer_url(member)?)));
+    let peers = members(cluster).iter().map(|member| Ok(format!("{}={}", member.name, peer_url(member)?)));
     let peers = peers.collect::<Result<Vec<_>, ArbiterError>>()?;
 
     let mut etcd = Command::new(env::var_os(config::ETCD_VARIABLE).unwrap_or_else(|| "etcd".into()));

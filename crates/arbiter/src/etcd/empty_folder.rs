@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use tls::{EtcdCredentials, EtcdFiles, MemberCredentials};
 
 use super::MemberError;
-use super::command::{listen, own_member, peer_url};
+use super::command::{listen, members, own_member, peer_url};
 use super::member::Member;
 use crate::ArbiterError;
 
@@ -39,14 +39,12 @@ pub fn is_empty(folder: &Path) -> bool {
 
 /// Waits until the empty member with this number may start. Returns etcd's `--initial-cluster-state`.
 pub fn wait_to_start(cluster: &Cluster, index: usize) -> Result<&'static str, ArbiterError> {
-    let (own, files) = own_member(cluster, index)?;
-    let members = cluster.arbiter.etcd().map_or(&[][..], |etcd| &etcd.members);
-    let peers = members.iter().map(peer_url).collect::<Result<Vec<_>, _>>()?;
-    let meeting = Arc::new(Meeting { index, files, peers, met: Mutex::new([index].into()) });
+    let (own, _) = own_member(cluster, index)?;
+    let meeting = Arc::new(Meeting::new(cluster, index)?);
     let (listener, credentials) =
         (listen(&meeting.peers[index])?, MemberCredentials::for_members(&meeting.files)?);
     listener.set_nonblocking(true).map_err(|error| ArbiterError::Listen(own.url.address().clone(), error))?;
-    let calls: Vec<_> = (members.iter().cloned().enumerate().filter(|&(other, _)| other != index))
+    let calls: Vec<_> = (members(cluster).iter().cloned().enumerate().filter(|&(other, _)| other != index))
         .map(|(other, member)| {
             let meeting = Arc::clone(&meeting);
             thread::spawn(move || meeting.keep_calling(other, &member))
@@ -73,6 +71,18 @@ pub fn wait_to_start(cluster: &Cluster, index: usize) -> Result<&'static str, Ar
     }
 }
 
+/// Waits until the others, who must serve without it, have given the member with this number a new place.
+pub fn rejoin(cluster: &Cluster, index: usize) -> Result<(), ArbiterError> {
+    tracing::warn!("this member's folder is too old for etcd, so it asks the other members for a new place");
+    let meeting = Meeting::new(cluster, index)?;
+    let others = members(cluster).iter().enumerate().filter(|&(other, _)| other != index);
+    let others: Vec<_> = others.map(|(_, member)| Member::new(&member.url, &meeting.files)).collect();
+    while !others.iter().any(|other| meeting.rejoin(other).unwrap_or(false)) {
+        thread::sleep(BETWEEN_LOOKS * 5);
+    }
+    Ok(())
+}
+
 struct Meeting {
     index: usize,
     files: EtcdFiles,
@@ -83,6 +93,12 @@ struct Meeting {
 }
 
 impl Meeting {
+    fn new(cluster: &Cluster, index: usize) -> Result<Self, ArbiterError> {
+        let (_, files) = own_member(cluster, index)?;
+        let peers = members(cluster).iter().map(peer_url).collect::<Result<_, _>>()?;
+        Ok(Self { index, files, peers, met: Mutex::new([index].into()) })
+    }
+
     /// Returns once all members have been met, or the etcd of the `other` has made a place for this one.
     fn keep_calling(&self, other: usize, member: &EtcdMember) {
         let member = Member::new(&member.url, &self.files);

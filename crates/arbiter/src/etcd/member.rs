@@ -9,7 +9,7 @@ use std::{io, thread};
 use config::EtcdUrl;
 use net::{NetError, TimedStream};
 use tls::{EtcdCredentials, EtcdFiles};
-use types::UnixTime;
+use types::{MachineTime, UnixTime};
 
 use super::MemberError;
 use super::http::{Response, Stream};
@@ -19,8 +19,10 @@ use crate::CALL_TIMEOUT;
 /// An attempt that is lost with a leader takes its stream along. These last through a short election.
 const KEPT_STREAMS: usize = 3;
 const WARM_EVERY: Duration = Duration::from_millis(500);
-/// A larger cluster tries its streams less often, so that all its nodes together ask a member 125 times a second.
+/// A larger cluster tries its streams less often, so that all its nodes together ask a member about 125 times a second.
 const WARM_GAP_FOR_A_NODE: Duration = Duration::from_millis(8);
+/// But a member's clock must be heard again before its last reading is too old to count (Rule 5).
+const LONGEST_WARM_GAP: Duration = MachineTime::MAX_AGE.saturating_sub(CALL_TIMEOUT.saturating_mul(2));
 
 /// A member answers this by itself, with or without a leader.
 pub(super) const STATUS_PATH: &str = "/v3/maintenance/status";
@@ -113,7 +115,7 @@ impl Member {
     /// Starts a thread that keeps streams open and tried, and takes up a new address or certificate, for as long
     /// as the member has another owner.
     pub fn keep_warm(self: &Arc<Self>, nodes: usize) -> io::Result<()> {
-        let gap = WARM_EVERY.max(WARM_GAP_FOR_A_NODE * nodes as u32);
+        let gap = warm_gap(nodes);
         let member = Arc::downgrade(self);
         let warm = move || {
             // Failures are for the next call to report, and for `clockwork status`.
@@ -183,5 +185,23 @@ impl Member {
 
     fn kept(&self) -> MutexGuard<'_, Kept> {
         self.kept.lock().expect("nothing panics while it holds the streams")
+    }
+}
+
+fn warm_gap(nodes: usize) -> Duration {
+    (WARM_GAP_FOR_A_NODE * nodes as u32).clamp(WARM_EVERY, LONGEST_WARM_GAP)
+}
+
+#[cfg(test)]
+mod tests {
+    use types::Grid;
+
+    use super::*;
+
+    #[test]
+    fn in_a_cluster_of_any_size_a_members_clock_is_heard_again_before_it_is_too_old() {
+        for nodes in 1..=Grid::MAX_NODES {
+            assert!(CALL_TIMEOUT + warm_gap(nodes) + CALL_TIMEOUT <= MachineTime::MAX_AGE, "{nodes} nodes");
+        }
     }
 }

@@ -15,6 +15,7 @@ mod empty_folder;
 mod guard;
 mod http;
 mod member;
+mod old_folder;
 mod pace;
 mod pin;
 mod transaction;
@@ -22,7 +23,7 @@ mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 pub use command::MemberStart;
@@ -42,6 +43,9 @@ use self::pin::{Origin, Pin};
 use self::transaction::{Found, Transaction};
 use self::watch::Watch;
 use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, PROBE_LASTS, Report, decide};
+
+/// With the timing that `clockwork` gives etcd it is a tenth of this.
+const LONGEST_ELECTION: Duration = Duration::from_secs(1);
 
 /// Why one member gave no reply that can be used.
 #[derive(Debug, thiserror::Error)]
@@ -90,6 +94,17 @@ pub fn survey(etcd: &config::Etcd) -> Vec<Result<MemberStatus, MemberError>> {
         let asked: Vec<_> = etcd.members.iter().map(|member| ask(&member.url)).collect();
         asked.into_iter().map(|asked| asked.join().expect("asking a member does not panic")).collect()
     })
+}
+
+/// The same, but it shows two leaders only if that outlasts an election. Members answer at different moments, and a leader takes a
+/// while to notice that it has been deposed.
+pub fn survey_past_election(etcd: &config::Etcd) -> Vec<Result<MemberStatus, MemberError>> {
+    let first = survey(etcd);
+    if first.iter().flatten().filter(|it| it.is_leader).count() <= 1 {
+        return first;
+    }
+    thread::sleep(LONGEST_ELECTION);
+    survey(etcd)
 }
 
 /// The stored value, if any, and the member's clock in the bytes of a reply to a transaction.
@@ -304,3 +319,6 @@ impl Arbiter for Etcd {
         self.members.iter().try_for_each(|member| member.keep_warm(self.nodes))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,9 +7,8 @@ use std::os::unix::process::{CommandExt, parent_id};
 use std::process::{self, Command, ExitCode};
 use std::{env, io};
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use arbiter::etcd::{Guard, MemberStart};
-use config::Cluster;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::cluster_file::ClusterFile;
@@ -22,11 +21,11 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     member: Option<usize>,
     /// Be the guard of that member, which listens here
-    #[arg(long, hide = true, requires_all = ["member", "guard_of"])]
+    #[arg(long, hide = true, requires_all = ["member", "child_of"])]
     guard: Option<SocketAddr>,
-    /// And has this process ID
+    /// End with the process that has this ID. Without `--guard`, become the command after `--`
     #[arg(long, hide = true)]
-    guard_of: Option<u32>,
+    child_of: Option<u32>,
     /// More flags for etcd. They win over the usual ones
     #[arg(last = true, requires = "member", value_name = "ETCD FLAGS")]
     flags: Vec<OsString>,
@@ -35,15 +34,32 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
     let Some(member) = args.member else { match arbiter::serve(&cluster)? {} };
-    if let Some((inner, parent)) = args.guard.zip(args.guard_of) {
-        return guard(&cluster, member, inner, parent);
+    if let Some(parent) = args.child_of {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        return match (args.guard, &args.flags[..]) {
+            _ if parent_id() != parent => Ok(ExitCode::SUCCESS),
+            (Some(inner), _) => {
+                Guard::new(&cluster, member, inner)?.run(&io::stdin().as_fd().try_clone_to_owned()?.into())
+            }
+            (None, [program, flags @ ..]) => become_etcd(Command::new(program).args(flags)),
+            (None, []) => bail!("--child-of needs --guard or a command"),
+        };
     }
     // For etcd and its guard alike, as each connection takes a descriptor of both.
     net::host::raise_descriptor_limit();
-    let MemberStart { mut etcd, guarded } = MemberStart::prepare(&cluster, member, &args.flags)?;
-    if let Some((listener, inner)) = guarded {
-        start_guard(args, member, listener, inner).context("cannot start the guard of etcd")?;
-    }
+    let as_child = |etcd: &Command| {
+        let mut child = child(args, member)?;
+        child.arg("--").arg(etcd.get_program()).args(etcd.get_args());
+        Ok(child)
+    };
+    // The guard gets the member's port as its standard input.
+    let start_guard = |listener: TcpListener, inner| {
+        child(args, member)?.arg(format!("--guard={inner}")).stdin(OwnedFd::from(listener)).spawn().map(drop)
+    };
+    become_etcd(&mut MemberStart::new(&cluster, member, &args.flags).prepare(as_child, start_guard)?)
+}
+
+fn become_etcd(etcd: &mut Command) -> anyhow::Result<ExitCode> {
     let error = etcd.exec();
     bail!(
         "cannot start {}: {error}; install Debian's etcd-server, or name the program in {}",
@@ -52,22 +68,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     )
 }
 
-/// This process becomes etcd, so the guard is its child. It gets the member's port as its standard input.
-fn start_guard(args: &Args, member: usize, listener: TcpListener, inner: SocketAddr) -> io::Result<()> {
-    let mut guard = Command::new(env::current_exe()?);
-    guard.args(["arbiter", "--cluster"]).arg(&args.cluster.path);
-    guard.args([
-        format!("--member={member}"),
-        format!("--guard={inner}"),
-        format!("--guard-of={}", process::id()),
-    ]);
-    guard.stdin(OwnedFd::from(listener)).spawn().map(drop)
-}
-
-fn guard(cluster: &Cluster, member: usize, inner: SocketAddr, parent: u32) -> anyhow::Result<ExitCode> {
-    set_parent_process_death_signal(Some(Signal::KILL))?;
-    if parent_id() != parent {
-        return Ok(ExitCode::SUCCESS);
-    }
-    Guard::new(cluster, member, inner)?.run(&io::stdin().as_fd().try_clone_to_owned()?.into())
+/// This process becomes etcd, so whatever else the member needs is a child, which ends with it.
+fn child(args: &Args, member: usize) -> io::Result<Command> {
+    let mut child = Command::new(env::current_exe()?);
+    child.args(["arbiter", "--cluster"]).arg(&args.cluster.path);
+    child.args([format!("--member={member}"), format!("--child-of={}", process::id())]);
+    Ok(child)
 }

@@ -100,6 +100,35 @@ fn a_doubt_of_etcd_gives_no_part_to_another_shards_node() {
     a_doubt_gives_no_part_to_another_shards_node(ArbiterKind::OwnEtcd);
 }
 
+fn an_empty_arbiter_is_caught_up_by_a_spare_and_not_by_another_shards_node(arbiter_kind: ArbiterKind) {
+    let mut harness = start_with(Grid { spares: 1, ..Grid::new(2, 3) }, arbiter_kind);
+    let cluster = &harness.cluster().clone();
+    harness.local().arbiters().for_each(|process| harness.wipe(process).unwrap());
+    start_again(&mut harness);
+    let mut newest = configuration(cluster, 2, 0);
+    let stranger = cluster.grid.replica_id(cluster.grid.find("r1s1").unwrap(), ShardId(0));
+    newest.recruits.insert(0, stranger.unwrap());
+    let catch_up = |name| {
+        let mut caller = connect(cluster, name);
+        let doubt = eventually("a reply", || caller.report(ShardId(0)).ok()).doubt;
+        doubt.map(|doubt| caller.ask(&ArbiterRequest::CatchUp(doubt, newest.clone())))
+    };
+    assert!(catch_up("r1s1").expect("it is in doubt").is_err());
+    assert_eq!(read(cluster), None);
+    eventually("the end of the doubt", || catch_up("spare0").is_none().then_some(()));
+    assert_eq!(read(cluster), Some(newest));
+}
+
+#[test]
+fn an_empty_built_in_arbiter_gives_no_part_to_another_shards_node() {
+    an_empty_arbiter_is_caught_up_by_a_spare_and_not_by_another_shards_node(ArbiterKind::BuiltIn);
+}
+
+#[test]
+fn an_empty_etcd_gives_no_part_to_another_shards_node() {
+    an_empty_arbiter_is_caught_up_by_a_spare_and_not_by_another_shards_node(ArbiterKind::OwnEtcd);
+}
+
 /// A restore of all members from a snapshot leaves no trace in etcd's replies.
 #[test]
 fn a_swap_in_etcd_is_in_doubt_if_its_caller_has_not_seen_the_last_one_written() {

@@ -1,6 +1,7 @@
 //! What only etcd does: its members fail one by one, it has an authority of its own, and clusters share it.
 
 use std::fs;
+use std::path::Path;
 use std::process::{Child, Command};
 
 use config::{Backend, Cluster, Etcd};
@@ -92,6 +93,40 @@ fn a_member_with_an_empty_folder_waits_for_the_others_and_then_joins_them_as_a_n
     assert_eq!(read(&through(cluster, 1)), newest);
     harness.kill(Process::Etcd(0));
     assert_eq!(swap(cluster, configuration(cluster, 2, 0)), Some(configuration(cluster, 2, 0)));
+}
+
+#[test]
+fn a_member_with_an_old_folder_keeps_that_aside_and_joins_the_others_as_a_new_one() {
+    let mut harness = start(ArbiterKind::OwnEtcd);
+    let cluster = &harness.cluster().clone();
+    (0..3).for_each(|member| _ = read(&through(cluster, member)));
+    let leader = eventually("a leader", || harness.local().etcd_leader());
+    let member = usize::from(leader == Process::Etcd(0));
+    let (process, folder) =
+        (Process::Etcd(member), &cluster.arbiter.etcd().unwrap().members[member].data_dir);
+    let old = &harness.path().join("old");
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success())
+    };
+    harness.kill(process);
+    copy(folder, old);
+    harness.start(process).unwrap();
+    // The first time, the leader knows that it has had more. The second time, that folder's ID has been removed.
+    for epoch in 1..=2 {
+        let newest = swap(cluster, configuration(cluster, epoch, 0));
+        assert_eq!(read(&through(cluster, member)), newest);
+        harness.wipe(process).unwrap();
+        copy(old, folder);
+        harness.start(process).unwrap();
+        assert_eq!(read(&through(cluster, member)), newest);
+        // If the others happen to hold an election, the new leader brings the old folder up to date.
+        let has_rejoined = fs::read_dir(folder).unwrap().count() > 1;
+        let kept =
+            fs::read_dir(folder).unwrap().filter(|it| it.as_ref().unwrap().path().join("wal").exists());
+        assert_eq!(kept.count(), 1 + usize::from(has_rejoined));
+    }
+    harness.kill(Process::Etcd(2));
+    assert_eq!(swap(cluster, configuration(cluster, 3, 0)), Some(configuration(cluster, 3, 0)));
 }
 
 #[test]

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
-use std::time::Duration;
 
 use arbiter::etcd::{MemberError, MemberStatus};
 use arbiter::{ArbiterError, Report};
@@ -26,8 +25,6 @@ const COLUMNS: usize = 10;
 const MOST_SHARDS_NAMED: usize = 5;
 /// A summary has at most so many notes, and so many shards and routers in its table.
 const MOST_IN_A_SUMMARY: usize = 10;
-/// With the timing that `clockwork` gives etcd it is a tenth of this.
-const LONGEST_ELECTION: Duration = Duration::from_secs(1);
 
 /// What a node or a router says of itself, or why it does not.
 type Found = Result<ProcessReport, AdminError>;
@@ -87,12 +84,9 @@ impl<'a> Overview<'a> {
             let arbiter =
                 scope.spawn(|| arbiter::connect(cluster, operator.clone()).report_all(cluster.grid));
             let ask_members = |etcd: &'a config::Etcd| {
-                let survey = || arbiter::etcd::survey(&cluster.etcd_as(etcd, &operator));
-                let first = survey();
-                // Members answer at different moments, and a leader takes a while to notice that it has been deposed.
-                let is_electing = first.iter().flatten().filter(|it| it.is_leader).count() > 1;
-                is_electing.then(|| thread::sleep(LONGEST_ELECTION));
-                etcd.members.iter().zip(if is_electing { survey() } else { first })
+                etcd.members
+                    .iter()
+                    .zip(arbiter::etcd::survey_past_election(&cluster.etcd_as(etcd, &operator)))
             };
             let etcd =
                 scope.spawn(move || cluster.arbiter.etcd().into_iter().flat_map(ask_members).collect());
