@@ -198,6 +198,6 @@ def test_it_has_the_whole_feed_once_through_kills_of_the_archiver_and_a_failover
     rows = [dict(zip(result.columns, row)) for row in result.fetchall()]
     for row, line in zip(rows, feed):
         given = {name: value.hex() if isinstance(value, bytes) else value for name, value in row.items() if value is not None}
-        assert given | {"position": line["position"]} == {"arrears_change": 0} | line
+        assert given | {name: line[name] for name in ("position", "bookmark")} == {"arrears_change": 0} | line
     # The later reader's own barrier may have let holds expire.
     assert 10_000 < len(rows) <= len(feed) and all(line["kind"] == "expire_hold" for line in feed[len(rows) :])

@@ -9,7 +9,7 @@ use types::feed::{Block, BlockHeader, Call, FeedPosition, Reply};
 use types::{Branch, Configuration, Ended, Lineage, ShardId, Slot};
 
 use super::replicas::Replicas;
-use super::{BETWEEN_BARRIERS, FeedError, Sources, UNFITTING};
+use super::{BETWEEN_BARRIERS, Bookmark, FeedError, HistoryId, Sources, UNFITTING};
 
 /// A reader fetches ahead of what it has returned, so it keeps many more branches than a lineage has.
 const MOST_BRANCHES: usize = 1 << 14;
@@ -36,6 +36,16 @@ impl Followed {
 
     pub(super) fn all_of(&self, shard: ShardId) -> Lineage {
         self.0[shard.index()].lock().unwrap().iter().copied().collect()
+    }
+
+    /// By shard, the branch of the first entry in `slot` or after it. The reader has passed that slot.
+    pub(super) fn reaching(&self, slot: Slot) -> Vec<Branch> {
+        let of_shard = |branches: &Mutex<Vec<Branch>>| {
+            let branches = branches.lock().unwrap();
+            let index = branches.partition_point(|branch| branch.through < slot);
+            *branches.get(index).expect("a slot comes out only when every shard has got as far")
+        };
+        self.0.iter().map(of_shard).collect()
     }
 
     /// Each change of branch that comes after one of these `slots`, which the reader has passed: the shard, its last slot before
@@ -106,7 +116,7 @@ impl Sources {
     /// Refuses `last` as the position of a reader's last change, if the shard that it names has no entry there.
     pub(super) fn expect_entry_at(&self, last: FeedPosition) -> Result<(), FeedError> {
         let shard = last.shard();
-        if last == FeedPosition::start_of(last.slot) || shard.0 >= self.grid.shards {
+        if !last.is_within_slot() || shard.0 >= self.grid.shards {
             return Ok(());
         }
         let head = match self.entry_from(shard, last.slot) {
@@ -124,22 +134,48 @@ impl Sources {
         }
     }
 
-    /// Refuses the position of a change if some shard was between an accepted loss and its next entry then. Whoever read that far
-    /// before the loss has changes that were given up, and the position does not tell when it was read.
-    pub(super) fn expect_no_loss_around(&self, position: FeedPosition) -> Result<(), FeedError> {
-        let slot = position.slot;
-        if position == FeedPosition::start_of(slot) {
+    /// Refuses a position that may have been read in another history. The start of a slot says nothing of what was read.
+    pub(super) fn expect_unambiguous(&self, position: FeedPosition) -> Result<(), FeedError> {
+        if position == FeedPosition::start_of(position.slot) {
             return Ok(());
         }
+        self.expect_no_loss_around(position)?;
+        let Some(refusal) = self.ambiguity()?.refusal_of(position) else { return Ok(()) };
+        self.expect_entry_at(position).and(Err(refusal))
+    }
+
+    /// By shard, the branch that the reader who made `bookmark` had got to. It fails if some shard has another there.
+    pub(super) fn branches_at(
+        &self,
+        Bookmark { position, history }: Bookmark,
+    ) -> Result<Vec<Branch>, FeedError> {
+        let branches =
+            self.of_each_shard(|shard| self.entry_from(shard, position.slot).map(|it| it.branch()))?;
+        if HistoryId::of(&branches) == history {
+            return Ok(branches);
+        }
+        // These can say what to undo.
+        self.expect_no_loss_around(position)?;
+        self.expect_entry_at(position).and(Err(FeedError::OtherBookmark))
+    }
+
+    /// Refuses the position of a change if some shard was between an accepted loss and its next entry then, or its own shard was
+    /// between two epochs. Whoever read that far before the loss has changes that were given up.
+    fn expect_no_loss_around(&self, position: FeedPosition) -> Result<(), FeedError> {
+        let slot = position.slot;
         let check = |shard| {
-            let ended = self.ended(shard)?;
-            if !ended.iter().any(|it| it.loss.is_some()) && !may_have_forgotten(&ended, slot) {
+            let (ended, is_own) =
+                (self.ended(shard)?, position.is_within_slot() && shard == position.shard());
+            if !is_own && !ended.iter().any(|it| it.loss.is_some()) && !may_have_forgotten(&ended, slot) {
                 return Ok(());
             }
             let next = self.entry_from(shard, slot)?;
             let (kept, begins_epoch) = (next.after.slot, next.point == next.branch_first);
-            let is_between = begins_epoch && slot < next.point.slot && may_be_loss(&ended, kept);
-            if is_between { Err(FeedError::MayBeLost { shard, kept, slot }) } else { Ok(()) }
+            match begins_epoch && slot < next.point.slot {
+                true if may_be_loss(&ended, kept) => Err(FeedError::MayBeLost { shard, kept, slot }),
+                true if is_own => self.expect_entry_at(position),
+                _ => Ok(()),
+            }
         };
         self.of_each_shard(check).map(drop)
     }

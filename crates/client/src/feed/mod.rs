@@ -12,18 +12,19 @@
 //! let grid = Grid::new(2, 1);
 //! let sources = Sources::new(credentials, grid, ["ledger-a:7403", "ledger-b:7403"])?;
 //!
-//! let mut from = sources.oldest()?;
-//! let mut reader = FeedReader::start(&sources, from)?;
+//! let mut reader = FeedReader::start(&sources, sources.oldest()?)?;
+//! let mut bookmarks = reader.bookmarks();
 //! loop {
 //!     for change in reader.read(Duration::from_secs(1))? {
 //!         println!("{} moves account {} by {}", change.position, change.account.0, change.posted_change);
-//!         // Store this together with what the change did, and start there the next time.
-//!         from = change.position.next();
+//!         // Store this together with what the change did, and give it to `FeedReader::start_at` the next time.
+//!         let from = bookmarks.of(change.position).next();
 //!     }
 //! }
 //! # }
 //! ```
 
+mod bookmark;
 mod history;
 mod merge;
 mod reader;
@@ -40,6 +41,7 @@ use types::feed::{Call, Reply};
 pub use types::feed::{Change, FeedPosition, Ranges, Reach};
 use types::{Grid, Malformed, NodeId, ShardId, Slot};
 
+pub use self::bookmark::{Ambiguity, Bookmark, Bookmarks, HistoryId};
 pub use self::history::Followed;
 pub use self::merge::{Cursor, FeedRange, Merge, Progress};
 pub use self::reader::FeedReader;
@@ -108,6 +110,31 @@ pub enum FeedError {
         /// The position's slot.
         slot: Slot,
     },
+    /// The position is from after an accepted loss, or shortly before, and does not say which history it is of.
+    #[error(
+        "shard {} has accepted a loss of its changes after slot {kept}, and a position alone does not say whether it was read \
+         before that; give the record's bookmark, or undo what you took from that shard before the loss and after that slot, and go on \
+         from a slot with no place",
+        shard.0
+    )]
+    AmbiguousAfterLoss {
+        /// The shard with the latest such loss.
+        shard: ShardId,
+        /// Its last entry before the loss.
+        kept: Slot,
+    },
+    /// The position does not say which of the clusters that came from one backup it is of.
+    #[error(
+        "this cluster was restored from a backup at slot {0}, and a position alone does not say which cluster it is of; \
+         give the record's bookmark, or a slot with no place"
+    )]
+    AmbiguousAfterRestore(Slot),
+    /// Some shard does not have what was read up to the bookmark.
+    #[error(
+        "that position is not this cluster's, or is of a history that `recover accept-loss` has given up; \
+         read again from the oldest position, and compare"
+    )]
+    OtherBookmark,
     /// The reader's last change is none of this cluster's.
     #[error(
         "this cluster has no change at {position}, where shard {}'s last entry before it is at slot {kept}; either the position \

@@ -10,7 +10,9 @@ use types::feed::{Call, Change, FeedPosition, Reply};
 use types::{Lineage, Point, ShardId, Slot};
 
 use super::replicas::Replicas;
-use super::{Cursor, FeedError, FeedRange, Followed, Merge, Progress, Sources, UNFITTING};
+use super::{
+    Bookmark, Bookmarks, Cursor, FeedError, FeedRange, Followed, Merge, Progress, Sources, UNFITTING,
+};
 
 /// Pages of each shard that are fetched before they are wanted.
 const PAGES_AHEAD: usize = 4;
@@ -47,10 +49,18 @@ struct Demand {
 
 impl FeedReader {
     /// A reader whose first change is the first at or after `from`, which must not lie in the future. A position within a
-    /// slot is taken for an earlier reader's, and refused with [`FeedError::MayBeLost`] if that one may have read another history.
+    /// slot is taken for an earlier reader's, and refused if that one [may have read another history](Sources::ambiguity).
     pub fn start(sources: &Sources, from: FeedPosition) -> Result<Self, FeedError> {
         let reader = Self::resume(sources, from, &[])?;
-        sources.expect_no_loss_around(from).map(|()| reader)
+        sources.expect_unambiguous(from).map(|()| reader)
+    }
+
+    /// The same from a [bookmark](Self::bookmarks), which is refused unless every shard still has what was read up to it.
+    pub fn start_at(sources: &Sources, from: Bookmark) -> Result<Self, FeedError> {
+        sources.expect_reached(from.position)?;
+        let branches = sources.branches_at(from)?.into_iter();
+        let read: Vec<_> = branches.map(|branch| Lineage::from_iter([branch])).collect();
+        Self::resume(sources, from.position, &read)
     }
 
     /// The same for one that goes on behind the change at `last`. It fails if the cluster has no such change.
@@ -61,7 +71,7 @@ impl FeedReader {
     }
 
     /// The same for one that takes over from an earlier reader. `read` is what that one had [followed](Followed::through) up to
-    /// the slot before `from`. If any shard has another history by now, reading fails with [`FeedError::LostInRecovery`] or
+    /// the position before `from`. If any shard has another history by now, reading fails with [`FeedError::LostInRecovery`] or
     /// [`FeedError::OtherHistory`] before it returns anything.
     pub fn resume(sources: &Sources, from: FeedPosition, read: &[Lineage]) -> Result<Self, FeedError> {
         sources.expect_reached(from)?;
@@ -146,6 +156,11 @@ impl FeedReader {
         Slot(next)
     }
 
+    /// What makes a bookmark for each change that it returns. A later reader can [start at](Self::start_at) one.
+    pub fn bookmarks(&self) -> Bookmarks {
+        Bookmarks::new(self.followed())
+    }
+
     /// Which history it reads.
     pub fn followed(&self) -> Followed {
         self.followed.clone()
@@ -176,7 +191,8 @@ impl Fetcher {
         mut expected: Option<Point>,
     ) -> Result<(), FeedError> {
         // The first entry from the earlier reader's last slot on is the one that vouches for all that it has.
-        let first = Slot(from.slot.0.saturating_sub(expected.is_some().into()));
+        let is_slot_before = expected.is_some() && !from.is_within_slot();
+        let first = Slot(from.slot.0.saturating_sub(is_slot_before.into()));
         let mut cursor = Cursor::new(FeedPosition::start_of(first));
         loop {
             let (needed, mut bytes) = (Slot(self.demand.needed.load(Ordering::Relaxed)), 0);

@@ -10,7 +10,9 @@ use rustix::process::Signal;
 use types::feed::FeedPosition;
 use types::{Grid, NodeSet, ShardId};
 
-use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, clockwork, decide, eventually, status_when};
+use crate::support::{
+    Background, CommandLine, PAIR, R0S0, R1S0, clockwork, command, decide, eventually, status_when,
+};
 
 const SIZES: &str =
     "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB --set feed_bytes=4MiB";
@@ -195,9 +197,7 @@ fn a_change_that_another_history_has_in_slots_that_the_archive_has_passed_is_rea
     assert_eq!(count_lost_files(harness.path()), 1);
 }
 
-/// `journal/bugs/feed-position-names-no-history.md`
 #[test]
-#[should_panic = "it goes on from another history"]
 fn a_position_of_another_history_is_refused_wherever_it_lies() {
     let mut harness = serving_with_a_feed();
     switch_disks(&mut harness, "common", "common");
@@ -205,6 +205,46 @@ fn a_position_of_another_history_is_refused_wherever_it_lies() {
     switch_disks(&mut harness, "given-up", "common");
     let ran = harness.run(&format!("feed --from {}.{} --until-now", lost["slot"], lost["place"]));
     assert_ne!(ran.code, Some(0), "it goes on from another history");
+}
+
+#[test]
+fn a_bookmark_is_refused_if_any_shard_has_another_history_up_to_it() {
+    let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
+    let last_record = |harness: &Harness| harness.run("feed --from start --until-now").exits(0).json();
+    let resume = |harness: &Harness, option, record: &serde_json::Value| {
+        harness.run(&format!("feed --{option} {} --until-now", record["bookmark"].as_str().unwrap()))
+    };
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    let common = last_record(&harness);
+    switch_disks(&mut harness, "common", "common");
+    harness.decide("authorize --account 1 --amount 2").exits(0);
+    let lost = last_record(&harness);
+    switch_disks(&mut harness, "given-up", "common");
+    harness.decide("authorize --account 1 --amount 3").exits(0);
+    let kept = last_record(&harness);
+
+    assert_eq!(resume(&harness, "after", &common).exits(0).json(), kept);
+    assert_eq!(resume(&harness, "from", &kept).exits(0).json(), kept);
+    assert_eq!(resume(&harness, "after", &kept).exits(0).stdout, "");
+    resume(&harness, "after", &lost).fails_with("has no change at");
+    // The same slot and place, as a lost history has them whose clocks were ahead.
+    let (_, history) = lost["bookmark"].as_str().unwrap().split_once('@').unwrap();
+    let twin = format!("feed --after {}@{history} --until-now", kept["position"].as_str().unwrap());
+    harness.run(&twin).fails_with("has given up");
+}
+
+#[test]
+fn after_a_loss_records_of_both_forms_name_their_history_and_a_position_alone_is_refused() {
+    let (harness, ..) = lose_an_archived_account();
+    let last = harness.run("feed --from start --until-now").exits(0).json();
+    let bare = format!("{}.{}", last["slot"], last["place"]);
+    for option in ["after", "from"] {
+        harness.run(&format!("feed --{option} {bare} --until-now")).fails_with("give the record's bookmark");
+    }
+    let binary =
+        command(harness.path(), "feed --from start --until-now --format binary", &[]).output().unwrap();
+    let history = hex::encode(binary.stdout.last_chunk::<5>().unwrap());
+    assert_eq!([&last["position"], &last["bookmark"]], [&format!("{bare}@{history}"); 2]);
 }
 
 #[test]

@@ -262,6 +262,8 @@ fn clusters_restored_from_one_backup_refuse_each_others_positions() {
         let running = Harness::restored(&folder);
         decide(&folder, "credit --account 1 --amount 5").exits(0);
         let change = clockwork(&folder, "feed --from oldest --until-now").exits(0).json();
+        let bare = format!("feed --until-now --after {}.{}", change["slot"], change["place"]);
+        clockwork(&folder, &bare).fails_with("give the record's bookmark");
         (folder, format!("feed --until-now --after {}", change["position"].as_str().unwrap()), running)
     });
     // One of the two positions lies among the slots that the other cluster skipped, and one beyond its end.

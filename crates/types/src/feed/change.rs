@@ -32,6 +32,11 @@ impl FeedPosition {
         Self { slot, place: -(1 << 48) + (i64::from(shard.0) << 32) + index as i64 }
     }
 
+    /// Whether it has a place that a change can have, and so is more than the start of a slot.
+    pub fn is_within_slot(self) -> bool {
+        self >= Self::of_expiry(self.slot, ShardId(0), 0)
+    }
+
     /// The shard that made the change at this position.
     pub fn shard(self) -> ShardId {
         ShardId((self.place >> 32) as u16)

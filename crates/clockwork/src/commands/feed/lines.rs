@@ -2,13 +2,15 @@
 
 use std::io::{self, Write};
 
-use client::feed::Change;
+use client::feed::{Bookmark, Change};
 use serde::Serialize;
 use types::{Annotations, Currency, RequestId};
 
 #[derive(Serialize)]
 struct Line<'a> {
     position: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bookmark: Option<String>,
     slot: u64,
     place: i64,
     time_micros: u64,
@@ -42,12 +44,24 @@ struct Line<'a> {
     cap_day: Option<u64>,
 }
 
-pub fn write(change: &Change, out: &mut impl Write) -> io::Result<()> {
+/// How a reader can go on behind a change.
+#[derive(Clone, Copy)]
+pub struct Resumption {
+    pub bookmark: Bookmark,
+    /// Whether its position alone would be refused.
+    pub is_ambiguous: bool,
+}
+
+pub fn write(change: &Change, resumption: Option<Resumption>, out: &mut impl Write) -> io::Result<()> {
     let (mut id, mut hold) = ([0; 32], [0; 32]);
     let Annotations { currency, category, retrieval_number, merchant, on_behalf_of, author, .. } =
         change.annotations();
     let line = Line {
-        position: change.position.to_string(),
+        position: match resumption {
+            Some(Resumption { bookmark, is_ambiguous: true }) => bookmark.to_string(),
+            _ => change.position.to_string(),
+        },
+        bookmark: resumption.map(|it| it.bookmark.to_string()),
         slot: change.position.slot.0,
         place: change.position.place,
         time_micros: change.time.0 / 1_000,
@@ -77,7 +91,7 @@ pub fn write(change: &Change, out: &mut impl Write) -> io::Result<()> {
 /// The same object, to be part of another.
 pub fn to_value(change: &Change) -> serde_json::Value {
     let mut line = Vec::new();
-    write(change, &mut line).expect("memory takes any write");
+    write(change, None, &mut line).expect("memory takes any write");
     serde_json::from_slice(&line).expect("it is JSON")
 }
 

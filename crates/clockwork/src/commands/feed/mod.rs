@@ -9,10 +9,13 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use client::feed::{Change, FeedPosition, FeedReader, Sources};
+use client::feed::{
+    Ambiguity, Bookmark, Bookmarks, Change, FeedError, FeedPosition, FeedReader, HistoryId, Sources,
+};
 use tls::Role;
-use types::Slot;
+use types::{Malformed, Slot};
 
+use self::lines::Resumption;
 use crate::cluster_file::ClusterFile;
 use crate::feed_survey::FeedSurvey;
 use crate::output::say;
@@ -27,12 +30,13 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// Where to begin: `start` (the cluster's first change), `oldest` (as far back as the feed reaches), `now`, a
-    /// SLOT, or SLOT.PLACE
+    /// SLOT, or a record's bookmark or position
     #[arg(long, value_name = "POSITION")]
     from: Option<Start>,
-    /// Go on behind the last record that you have, at SLOT.PLACE
+    /// Go on behind the last record that you have: give its bookmark, or its position. SLOT.PLACE alone is refused where it
+    /// may be of a history that was given up
     #[arg(long, value_name = "POSITION")]
-    after: Option<FeedPosition>,
+    after: Option<Point>,
     /// End once everything that had been answered at the start is written, instead of following for ever
     #[arg(long)]
     until_now: bool,
@@ -69,7 +73,22 @@ enum Format {
 enum Start {
     Oldest,
     Now,
-    At(FeedPosition),
+    At(Point),
+}
+
+/// A point in the feed, as it was given.
+#[derive(Clone, Copy, Debug)]
+enum Point {
+    Bare(FeedPosition),
+    Bookmarked(Bookmark),
+}
+
+impl FromStr for Point {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        if text.contains('@') { text.parse().map(Self::Bookmarked) } else { text.parse().map(Self::Bare) }
+    }
 }
 
 impl FromStr for Start {
@@ -77,10 +96,12 @@ impl FromStr for Start {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         Ok(match text {
-            "start" => Self::At(FeedPosition::start_of(Slot(0))),
+            "start" => Self::At(Point::Bare(FeedPosition::start_of(Slot(0)))),
             "oldest" => Self::Oldest,
             "now" => Self::Now,
-            _ => Self::At(text.parse().map_err(|_| "give start, oldest, now, a SLOT, or SLOT.PLACE")?),
+            _ => Self::At(
+                text.parse().map_err(|_| "give start, oldest, now, a SLOT, SLOT.PLACE, or a bookmark")?,
+            ),
         })
     }
 }
@@ -102,15 +123,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let survey = FeedSurvey::take(&cluster, &sources, |_, _| !args.no_scrub);
         return Ok(reach::show(&cluster, &survey, args.json));
     }
-    let mut out = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
-    let followed = args.follow(&sources, args.start(&sources)?, |changes| {
-        let written = changes.iter().try_for_each(|change| match args.format {
-            Format::Binary => out.write_all(&change.to_bytes()),
-            Format::Json => lines::write(change, &mut out),
-        });
-        written.and_then(|()| out.flush()).context("cannot write to standard output")
-    });
-    match followed {
+    match args.follow(&sources) {
         // With `--until-now`, success says that every record was written.
         Err(error) if is_broken_pipe(&error) && !args.until_now => Ok(ExitCode::SUCCESS),
         followed => followed.map(|()| ExitCode::SUCCESS),
@@ -118,36 +131,71 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
-    fn start(&self, sources: &Sources) -> anyhow::Result<FeedPosition> {
-        Ok(match self.from {
-            Some(Start::Oldest) => sources.oldest()?,
-            Some(Start::Now) => sources.now()?,
-            Some(Start::At(position)) => position,
-            None => self.after.expect("one of the two is required").next(),
+    fn start(&self, sources: &Sources) -> Result<(FeedReader, FeedPosition), FeedError> {
+        let from = match (self.from, self.after) {
+            (Some(Start::Oldest), _) => Point::Bare(sources.oldest()?),
+            (Some(Start::Now), _) => Point::Bare(sources.now()?),
+            (Some(Start::At(point)), _) => point,
+            (None, Some(Point::Bookmarked(last))) => Point::Bookmarked(last.next()),
+            (None, Some(Point::Bare(last))) => {
+                return Ok((FeedReader::start_after(sources, last)?, last.next()));
+            }
+            (None, None) => unreachable!("one of the two is required"),
+        };
+        Ok(match from {
+            Point::Bare(from) => (FeedReader::start(sources, from)?, from),
+            Point::Bookmarked(from) => (FeedReader::start_at(sources, from)?, from.position),
         })
     }
 
-    /// Gives `write` each batch, and an empty one now and then.
-    fn follow(
-        &self,
-        sources: &Sources,
-        from: FeedPosition,
-        mut write: impl FnMut(&[Change]) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
+    fn follow(&self, sources: &Sources) -> anyhow::Result<()> {
+        const UNWRITABLE: &str = "cannot write to standard output";
+        let (mut reader, from) = self.start(sources)?;
         let end = self.until_now.then(|| sources.answered()).transpose()?;
         let stop = Stop::on_signals()?;
-        let mut reader = match self.after {
-            Some(last) => FeedReader::start_after(sources, last)?,
-            None => FeedReader::start(sources, from)?,
-        };
         tracing::info!("reading the feed from {from}");
+        let mut marker = Marker { sources, bookmarks: reader.bookmarks(), ambiguity: None };
+        let mut out = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
         while !end.is_some_and(|end| reader.has_passed(end)) {
             if stop.is_asked() {
                 return end.map_or(Ok(()), |_| bail!("stopped before the end; go on from the last record"));
             }
-            write(reader.read(BETWEEN_LOOKS)?)?;
+            for change in reader.read(BETWEEN_LOOKS)? {
+                match self.format {
+                    Format::Binary => out.write_all(&marker.record_of(change)),
+                    Format::Json => lines::write(change, Some(marker.resumption_of(change)?), &mut out),
+                }
+                .context(UNWRITABLE)?;
+            }
+            out.flush().context(UNWRITABLE)?;
         }
         Ok(())
+    }
+}
+
+/// Adds to each change which history it is of.
+struct Marker<'a> {
+    sources: &'a Sources,
+    bookmarks: Bookmarks,
+    /// It is asked for again with each new epoch, since that may follow a loss.
+    ambiguity: Option<(HistoryId, Ambiguity)>,
+}
+
+impl Marker<'_> {
+    fn record_of(&mut self, change: &Change) -> [u8; Change::BYTES] {
+        let mut record = change.to_bytes();
+        record[Change::BYTES - HistoryId::BYTES..]
+            .copy_from_slice(&self.bookmarks.of(change.position).history.0);
+        record
+    }
+
+    fn resumption_of(&mut self, change: &Change) -> Result<Resumption, FeedError> {
+        let bookmark = self.bookmarks.of(change.position);
+        if self.ambiguity.as_ref().is_none_or(|(history, _)| *history != bookmark.history) {
+            self.ambiguity = Some((bookmark.history, self.sources.ambiguity()?));
+        }
+        let is_ambiguous = self.ambiguity.as_ref().is_some_and(|(_, it)| it.covers(change.position));
+        Ok(Resumption { bookmark, is_ambiguous })
     }
 }
 

@@ -1,0 +1,185 @@
+//! Where a reader stopped, together with the history that it had read.
+//!
+//! A position is only a slot and a place, and a history that was given up may have used the same ones. A reader gets a slot only once
+//! every shard has shown an entry in it or after it. Two logs agree up to that entry if it is of the same [branch](types::Branch) in both. So
+//! those branches, one for each shard, name all that the reader has read.
+
+use std::fmt::{self, Display};
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use types::feed::FeedPosition;
+use types::{Branch, Digest, Ended, Malformed, ShardId, Slot};
+
+use super::{FeedError, Followed, Sources};
+
+/// A digest of what every shard had decided up to some slot. It changes only when a shard's epoch does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryId(pub [u8; HistoryId::BYTES]);
+
+impl HistoryId {
+    /// As many as a binary record has to spare.
+    pub const BYTES: usize = 5;
+
+    pub(super) fn of(branches: &[Branch]) -> Self {
+        let words = branches.iter().flat_map(|branch| [branch.first.slot.0, branch.first.digest.0]);
+        let digest = Digest::default().then(&words.flat_map(u64::to_le_bytes).collect::<Vec<_>>());
+        Self(*digest.0.to_le_bytes().first_chunk().expect("a digest is longer"))
+    }
+}
+
+/// A position that says which history it is of, written `SLOT.PLACE@HISTORY`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bookmark {
+    /// Where it is.
+    pub position: FeedPosition,
+    /// What came up to the end of that slot.
+    pub history: HistoryId,
+}
+
+impl Bookmark {
+    /// Where a reader that has the change at this bookmark goes on.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self { position: self.position.next(), ..self }
+    }
+}
+
+impl Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.position, hex::encode(self.history.0))
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        const FORM: Malformed =
+            Malformed("a bookmark is SLOT.PLACE@HISTORY, with ten hexadecimal digits at the end");
+        let (position, digits) = text.split_once('@').filter(|(it, _)| it.contains('.')).ok_or(FORM)?;
+        let mut history = [0; HistoryId::BYTES];
+        hex::decode_to_slice(digits, &mut history).map_err(|_| FORM)?;
+        let position = position.parse().ok().filter(|it: &FeedPosition| it.is_within_slot()).ok_or(FORM)?;
+        Ok(Self { position, history: HistoryId(history) })
+    }
+}
+
+/// Makes the bookmarks of the changes that one reader returns.
+#[derive(Debug)]
+pub struct Bookmarks {
+    followed: Followed,
+    /// The last that was worked out, and the slots for which it is known to hold.
+    latest: Option<(HistoryId, RangeInclusive<Slot>)>,
+}
+
+impl Bookmarks {
+    pub(super) fn new(followed: Followed) -> Self {
+        Self { followed, latest: None }
+    }
+
+    /// The bookmark of a change that the reader has just returned.
+    pub fn of(&mut self, position: FeedPosition) -> Bookmark {
+        let slot = position.slot;
+        self.latest.take_if(|(_, slots)| !slots.contains(&slot));
+        let (history, _) = self.latest.get_or_insert_with(|| {
+            let branches = self.followed.reaching(slot);
+            let end = branches.iter().map(|branch| branch.through).min().unwrap_or(slot);
+            (HistoryId::of(&branches), slot..=end)
+        });
+        Bookmark { position, history: *history }
+    }
+}
+
+/// Which positions of a cluster may also be those of a history that it has given up, and so need their [`Bookmark`].
+#[derive(Clone, Debug, Default)]
+pub struct Ambiguity {
+    /// The slot of the backup that it was restored from. Another cluster from the same backup may use any of its slots.
+    restored_at: Option<Slot>,
+    losses: Vec<AcceptedLoss>,
+}
+
+/// Nobody knows how far the lost history went, as its clocks may have been ahead. So no later slot is safe.
+#[derive(Clone, Copy, Debug)]
+struct AcceptedLoss {
+    shard: ShardId,
+    /// The end of the log that the shard went on from.
+    kept: Slot,
+    /// The end of the epoch before that log's last. The lost history may never have committed some entries after it, if the
+    /// configuration was rebuilt too. It then had other shards' changes in their slots.
+    surely_common: Slot,
+}
+
+impl AcceptedLoss {
+    fn all_in(shard: ShardId, ended: &[Ended]) -> Vec<Self> {
+        let earlier_cuts = [Slot(0)].into_iter().chain(ended.iter().map(|it| it.cut.slot));
+        let losses = ended.iter().zip(earlier_cuts).filter(|(it, _)| it.loss.is_some());
+        losses.map(|(it, surely_common)| Self { shard, kept: it.cut.slot, surely_common }).collect()
+    }
+
+    fn concerns(&self, position: FeedPosition) -> bool {
+        position.slot > if position.shard() == self.shard { self.kept } else { self.surely_common }
+    }
+}
+
+impl Ambiguity {
+    /// Whether `position` alone does not say which history it is of.
+    pub fn covers(&self, position: FeedPosition) -> bool {
+        self.refusal_of(position).is_some()
+    }
+
+    pub(super) fn refusal_of(&self, position: FeedPosition) -> Option<FeedError> {
+        let loss = self.losses.iter().filter(|loss| loss.concerns(position)).max_by_key(|loss| loss.kept);
+        let after_loss =
+            loss.map(|&AcceptedLoss { shard, kept, .. }| FeedError::AmbiguousAfterLoss { shard, kept });
+        after_loss.or_else(|| self.restored_at.map(FeedError::AmbiguousAfterRestore))
+    }
+}
+
+impl Sources {
+    /// Which positions are ambiguous now. An accepted loss adds to them.
+    pub fn ambiguity(&self) -> Result<Ambiguity, FeedError> {
+        let losses =
+            self.of_each_shard(|shard| self.ended(shard).map(|it| AcceptedLoss::all_in(shard, &it)))?;
+        let restored_at = self.lineage(ShardId(0))?.origin.map(|origin| origin.slot);
+        Ok(Ambiguity { restored_at, losses: losses.concat() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{Epoch, Loss, Point};
+
+    use super::*;
+    use crate::feed::merge::tests::request;
+
+    fn branch(first: u64, digest: u64, through: u64) -> Branch {
+        Branch { first: Point { slot: Slot(first), digest: Digest(digest) }, through: Slot(through) }
+    }
+
+    #[test]
+    fn two_histories_give_a_position_the_same_bookmark_only_before_any_shard_parts() {
+        let bookmarks = |later_branch| {
+            let followed = Followed::new(2, &[]);
+            followed.extend(ShardId(0), &[branch(1, 1, 99)]);
+            followed.extend(ShardId(1), &[branch(1, 2, 10), later_branch]);
+            let mut bookmarks = Bookmarks::new(followed);
+            [10, 11, 30].map(|slot| bookmarks.of(request(slot, 0, 0)))
+        };
+        let (one, other) = (bookmarks(branch(20, 3, 99)), bookmarks(branch(20, 4, 99)));
+        assert_eq!([0, 1, 2].map(|index| one[index] == other[index]), [true, false, false]);
+        assert_eq!(one.map(|it| it.to_string().parse()), one.map(Ok));
+    }
+
+    #[test]
+    fn after_a_loss_every_later_position_is_ambiguous_and_so_are_other_shards_in_the_last_epoch() {
+        let ended = [(10, None), (20, Some(Loss::MembersStopped)), (30, None)].map(|(slot, loss)| Ended {
+            epoch: Epoch(slot),
+            cut: Point { slot: Slot(slot), digest: Digest(1) },
+            loss,
+        });
+        let ambiguity = Ambiguity { restored_at: None, losses: AcceptedLoss::all_in(ShardId(0), &ended) };
+        let covered = |shard| [10, 20, 21, 1 << 40].map(|slot| ambiguity.covers(request(slot, shard, 0)));
+        assert_eq!([covered(0), covered(1)], [[false, false, true, true], [false, true, true, true]]);
+    }
+}
