@@ -14,4 +14,4 @@ backup in those leaves a gap. No late request is settled with what came before s
 `no_request_is_settled_with_what_came_before_a_backup_of_a_history_that_was_given_up`.
 
 **Cost.** One call for each change of epoch. An archiver that is over 32 epochs behind takes each for a loss, which matters only to a backup taken between two epochs. It goes by slots, with
-[the same limits](feed-position-names-no-history.md) as a reader's position for uncommitted entries and clocks that were ahead.
+[the same limits](feed-position-names-no-history.md) as a reader's position once had, for uncommitted entries and clocks that were ahead.

@@ -13,4 +13,4 @@ Severity: wrong answer. Status: fixed.
 
 **Cost.** One more call to each shard at the start. A reader that got to such a position *after* the loss is refused too, and goes on with `--from SLOT`.
 
-[A position outside those slots](feed-position-names-no-history.md) is still open.
+[A position outside those slots](feed-position-names-no-history.md) was fixed later, by bookmarks.

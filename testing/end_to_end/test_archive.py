@@ -108,6 +108,20 @@ def test_an_edge_answers_a_lookup_only_while_the_shard_confirms_the_archives_his
                 os.kill(pid, signal.SIGCONT)
 
 
+def test_after_a_restore_that_names_the_archive_neither_a_query_nor_python_shows_what_it_has_undone(tmp_path):
+    with Cluster(tmp_path, crash_after=5000) as cluster:
+        cluster.request("open --account 1 --balance 1000")
+        cluster.run("backup --to saved")
+        cluster.request("authorize --account 1 --amount 2")
+        cluster.run("archive --to out --until-now")
+        cluster.run("restore --from saved --dir new --archive out --set account_memory=16MiB --set id_memory=32MiB --set log_bytes=16MiB")
+    for condition in ("true", "date >= '2000-01-01'", "date < '2999-01-01' AND account = 1"):
+        with pytest.raises(duckdb.Error):
+            duckdb.sql(f"SELECT sum(amount) FROM '{tmp_path}/out/changes/*/*.parquet' WHERE {condition}").fetchall()
+    with pytest.raises(clockwork.ArchiveError, match="may have given up"):
+        clockwork.Archive(tmp_path / "out").transactions(1)
+
+
 def test_the_guide_shows_what_happens(cluster):
     assert_session_works(cluster, blocks("archive.md", "console").replace("ledger/", "").replace("http://127.0.0.1:8080", cluster.http))
     python = blocks("archive.md", "python").replace("ledger/", "")

@@ -62,6 +62,18 @@ pub enum ArchiveError {
     /// It may have changes that the shard has given up.
     #[error("the archive is not known to have the history that shard {} has now; see that the archiver runs", .0.0)]
     Unconfirmed(ShardId),
+    /// A command has left a [notice](crate::Notice) under this name.
+    #[error(
+        "the cluster may have given up changes that the archive has, as its file {0} says; see that the archiver runs, with \
+         --after-restore once after a restore"
+    )]
+    Noticed(String),
+    /// The nodes keep the feed for the archive, and yet a new one cannot have its start.
+    #[error(
+        "this archive is new, but the feed reaches back only to slot {0}; if an earlier archive has what came before, put that \
+         back; otherwise run `clockwork archive --accept-gap` once"
+    )]
+    StartIsGone(Slot),
     /// The writer has yet to learn the ledger's time, at its first start or after a gap or a restore.
     #[error("the archive has only just been started; try again")]
     Starting,

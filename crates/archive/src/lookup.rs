@@ -11,7 +11,7 @@ use types::{AccountId, ClusterId, Kind, Outcome, RequestId, ShardId, Slot, UnixT
 
 use crate::manifest::{self, Entry, Extent, Manifest};
 use crate::table::{Filter, Table};
-use crate::{ArchiveError, Result};
+use crate::{ArchiveError, Result, notice};
 
 /// How many runs are read at once. The threads mostly wait for the disk or the bucket.
 const THREADS: usize = 16;
@@ -28,6 +28,7 @@ const ATTEMPTS: usize = 3;
 pub struct Archive {
     place: Place,
     cluster: Option<ClusterId>,
+    heeds_notices: bool,
     /// A published name recurs if the archive is written anew or repaired, so each is kept with what its file had then.
     tables: Mutex<HashMap<String, (Extent, Arc<Table>)>>,
     /// A process that cannot start them reads one run after another.
@@ -129,13 +130,19 @@ impl Archive {
     pub fn at(place: Place) -> Self {
         let threads = rayon::ThreadPoolBuilder::new().num_threads(THREADS).thread_name(|_| "lookup".into());
         let threads = threads.build().ok();
-        Self { place, cluster: None, tables: Mutex::default(), threads }
+        Self { place, cluster: None, heeds_notices: true, tables: Mutex::default(), threads }
     }
 
     /// Has every lookup fail while the archive is that of another cluster, such as the one before a restore.
     #[must_use]
     pub fn of_cluster(self, cluster: ClusterId) -> Self {
         Self { cluster: Some(cluster), ..self }
+    }
+
+    /// For a caller that [asks the shard](Self::expect_history) before each lookup. One shard's loss then stops no lookup of another.
+    #[must_use]
+    pub fn ignoring_notices(self) -> Self {
+        Self { heeds_notices: false, ..self }
     }
 
     /// How far it has every change of every shard.
@@ -231,6 +238,10 @@ impl Archive {
 
     /// Everything that `look` reads is listed by one manifest, so it sees each change once.
     pub(crate) fn with_manifest<T>(&self, look: impl Fn(&Manifest) -> Result<T>) -> Result<T> {
+        // The writer removes a notice after its repair, so the manifest is read second.
+        if self.heeds_notices {
+            notice::expect_none(&self.place)?;
+        }
         for _ in 1..ATTEMPTS {
             match look(&self.manifest()?) {
                 Err(ArchiveError::Missing(_) | ArchiveError::Replaced(_)) => {}

@@ -1,5 +1,6 @@
 //! The command line. Each command has a file in `commands`, or a crate of its own.
 
+mod archive_notice;
 mod cluster_file;
 mod commands;
 mod feed_survey;

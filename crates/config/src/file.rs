@@ -128,6 +128,9 @@ keys! {
         /// The name in the certificate of `clockwork archive`, such as "settlement", if the cluster has an archive. Nodes then keep
         /// the feed until it has archived that, and refuse payments rather than drop any.
         archiver: Option<String> = None,
+        /// Where that archive is: a folder, or s3://BUCKET/PREFIX. `recover accept-loss` and `restore` then stop lookups and queries
+        /// in it until it is repaired, and an archiver that writes elsewhere lets the nodes drop nothing.
+        archive: Option<String> = None,
         /// The folder with the certificates. Its files are read again whenever they change.
         certificates: PathBuf = "certificates".into(),
         /// The largest packet between nodes, such as 1500. By default each route's own.

@@ -64,6 +64,8 @@ pub struct Cluster {
     pub arbiter: ArbiterConfig,
     /// The name in the certificate of the archiver for which nodes keep the feed, if there is one.
     pub archiver: Option<String>,
+    /// The folder or the bucket of the cluster's archive, if the file names one.
+    pub archive: Option<String>,
     /// Where the certificates are.
     pub certificates: Certificates,
     /// How many bytes of frames one key encrypts before it is replaced.

@@ -87,6 +87,7 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
             0..=8_000,
         )?,
         archiver: file.archiver.clone(),
+        archive: file.archive.as_ref().map(|place| place_from(folder, place)),
         allow_faults: file.testing.allow_faults,
         fault_seed: file.testing.fault_seed,
     };
@@ -95,6 +96,11 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
     check_witness_bytes(&cluster)?;
     check_no_answer_is_risked(&cluster)?;
     Ok(cluster)
+}
+
+/// A bucket as it is, or a path that begins in the cluster file's `folder`.
+fn place_from(folder: &Path, place: &str) -> String {
+    if place.contains("://") { place.into() } else { folder.join(place).display().to_string() }
 }
 
 fn id(file: &File) -> Result<ClusterId, Mistake> {

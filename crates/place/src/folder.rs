@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, Metadata, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -43,7 +43,7 @@ impl Folder {
 
     pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<Version> {
         let path = self.0.join(name);
-        create_durably(parent(&path))?;
+        self.create_subfolder(parent(&path))?;
         let mut file = Builder::new().prefix(UNFINISHED).tempfile_in(&self.0)?;
         for piece in bytes.chunks(SYNC_EVERY_BYTES) {
             file.write_all(piece)?;
@@ -52,6 +52,20 @@ impl Folder {
         let file = file.persist(&path)?;
         sync(parent(&path))?;
         Ok(version(&file.metadata()?))
+    }
+
+    /// It gets the owner of the whole folder. One that root had made for itself would lock that owner's writer out.
+    fn create_subfolder(&self, path: &Path) -> io::Result<()> {
+        if path.is_dir() {
+            return Ok(());
+        }
+        create_durably(path)?;
+        let owner = self.0.metadata()?;
+        for created in path.ancestors().take_while(|it| it.starts_with(&self.0) && *it != self.0) {
+            // Only root may, and only root gets into another's private folder.
+            _ = lchown(created, Some(owner.uid()), Some(owner.gid()));
+        }
+        Ok(())
     }
 
     pub fn read_tail(&self, name: &str, length: Option<u64>) -> io::Result<Option<Tail>> {
@@ -134,4 +148,19 @@ fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
 
 fn version(file: &Metadata) -> Version {
     Version(format!("{}-{}-{}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_folders_that_root_makes_in_anothers_place_are_that_owners() {
+        let place = tempfile::tempdir().unwrap();
+        // Without root it stays ours.
+        _ = lchown(place.path(), Some(4_321), None);
+        Folder(place.path().into()).write("one/two/file", b"text").unwrap();
+        let owner_of = |name| place.path().join(name).metadata().unwrap().uid();
+        assert_eq!(["one", "one/two"].map(owner_of), [owner_of(""); 2]);
+    }
 }

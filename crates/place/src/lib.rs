@@ -6,7 +6,7 @@ mod folder;
 
 use std::fs::File;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -78,6 +78,15 @@ impl Place {
             Some(_) => return Err(PlaceError::UnknownScheme(name.into())),
         };
         Ok(Self { name: name.into(), kind })
+    }
+
+    /// Whether `name` is another spelling of this place.
+    pub fn is_called(&self, name: &str) -> bool {
+        let real = |path: &Path| path.canonicalize().ok();
+        match &self.kind {
+            Kind::Folder(Folder(path)) => real(path).is_some_and(|path| Some(path) == real(name.as_ref())),
+            Kind::Bucket(_) => self.name.trim_end_matches('/') == name.trim_end_matches('/'),
+        }
     }
 
     /// Whether it has nothing in it, or does not exist.

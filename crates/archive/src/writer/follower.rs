@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use client::feed::{FeedError, FeedPosition, FeedReader, Sources};
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use place::Place;
-use types::{ClusterId, Origin, Slot};
+use types::{ClusterId, Origin, ShardId, Slot};
 
 use super::batcher::Batch;
 use super::history::skipped_by_losses;
@@ -95,6 +95,22 @@ impl Writer {
         }
     }
 
+    /// Has a blank archive begin where the feed does.
+    ///
+    /// Nodes that wait for the archiver drop only what it has confirmed. If they lack the start, this place may be an empty mount
+    /// point, and confirming more would leave a gap in the real archive.
+    fn begin(&mut self, cluster: ClusterId, sources: &Sources, options: Options) -> Result<()> {
+        let oldest = sources.oldest()?.slot;
+        if options.confirms && !options.accept_gap {
+            let before_start = sources.lineage(ShardId(0))?.origin.map_or(Slot(0), |origin| origin.slot);
+            if oldest > before_start.next() {
+                return Err(ArchiveError::StartIsGone(oldest));
+            }
+        }
+        self.manifest.cluster = cluster;
+        self.skip_to(oldest)
+    }
+
     /// Follows with one reader, until that fails.
     fn follow_once(
         &mut self,
@@ -104,8 +120,7 @@ impl Writer {
         is_stopped: &impl Fn() -> bool,
     ) -> Result<()> {
         if self.manifest.is_blank() {
-            self.manifest.cluster = cluster;
-            self.skip_to(sources.oldest()?.slot)?;
+            self.begin(cluster, sources, options)?;
         } else if self.manifest.cluster != cluster {
             self.cross_restore(cluster, origin_of(sources)?)?;
         }
@@ -126,7 +141,11 @@ impl Writer {
                     if options.confirms {
                         _ = report.send(self.manifest.complete_slot);
                     }
-                    Ok(())
+                    match self.clear_notices(sources) {
+                        // The reader meets the same trouble, and the next batch tries again.
+                        Err(ArchiveError::Feed(_)) if !options.until_now => Ok(()),
+                        cleared => cleared,
+                    }
                 })
             });
             // It fails only if the committer has, and that tells why.

@@ -12,7 +12,7 @@ use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
 
 use super::Writer;
 use crate::manifest::{Loss, Span};
-use crate::{ArchiveError, Result};
+use crate::{ArchiveError, Result, notice};
 
 /// A shard that no longer has what the archive has read of it.
 struct Parting {
@@ -73,6 +73,23 @@ impl Writer {
                 self.skip_to(oldest.max(complete.next()))
             }
         }
+    }
+
+    /// Removes the [notices](crate::Notice) that are there now, if the shards have all that the archive has.
+    ///
+    /// A shard waits while a notice of its loss is posted. So one that has decided a barrier since has accepted that loss, or never will.
+    pub(super) fn clear_notices(&self, sources: &Sources) -> Result<()> {
+        let notices = notice::posted_for(&self.place, self.manifest.cluster)?;
+        if notices.is_empty() {
+            return Ok(());
+        }
+        sources.answered()?;
+        let (partings, unknown) = self.find_partings(sources)?;
+        if partings.is_empty() && unknown.is_none() {
+            notices.iter().try_for_each(|name| self.place.remove(name))?;
+            tracing::info!("the archive has nothing that the cluster has given up, and may be read again");
+        }
+        Ok(())
     }
 
     /// Also returns a shard of which nobody can tell, if there is one.

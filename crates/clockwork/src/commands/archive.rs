@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use archive::{Archive, Limits, Options, Place, Writer};
 use client::feed::Sources;
+use config::Cluster;
 use net::host::Priority;
 use net::http::{self, Response};
 use net::metrics::Exposition;
@@ -67,20 +68,28 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);
-        let archive = Archive::at(place);
+        let archive = Archive::at(place.clone());
         thread::Builder::new()
             .name("monitor".into())
             .spawn(move || http::serve(listener, move |path| page(&archive, path)))?;
     }
     let &Args { until_now, accept_gap, .. } = args;
-    if cluster.archiver.is_none() && !until_now {
-        tracing::warn!(
-            "the cluster file names no `archiver`, so the nodes may drop changes before they are archived"
-        );
-    }
-    let options = Options { until_now, accept_gap, confirms: cluster.archiver.is_some() };
+    let options = Options { until_now, accept_gap, confirms: is_awaited(&cluster, &place) };
     archive::follow(writer, cluster.id, &sources, options, || stop.is_asked())?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Whether the nodes keep the feed for the archive at `place`. A second archive must not let them drop what the first lacks.
+fn is_awaited(cluster: &Cluster, place: &Place) -> bool {
+    let why_not = match (&cluster.archiver, &cluster.archive) {
+        (None, _) => "no `archiver`".into(),
+        (_, Some(name)) if !place.is_called(name) => format!("{name} as its `archive`"),
+        _ => return true,
+    };
+    tracing::warn!(
+        "the cluster file names {why_not}, so the nodes may drop changes before they are archived here"
+    );
+    false
 }
 
 /// It reads the manifest, and so tells what an edge would find.

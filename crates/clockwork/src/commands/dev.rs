@@ -16,6 +16,8 @@ use types::{NodeId, RequestId, ShardId};
 use crate::output::{MOST_LISTED, say, say_budgets, table};
 use crate::stop::Stop;
 
+/// The archive's folder, beside the cluster file.
+const ARCHIVE: &str = "archive";
 const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 
 #[derive(Debug, clap::Args)]
@@ -56,7 +58,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let is_new = !LocalCluster::file_in(&args.dir).exists();
     let mut local = if is_new { args.create(&binary)? } else { args.resume(&binary)? };
     let mut edge = LocalEdge::new()?;
-    edge.archive = args.archive.then(|| local.file().with_file_name("archive"));
+    edge.archive = args.archive.then(|| local.file().with_file_name(ARCHIVE));
     let (http, iso8583) = (edge.http.clone(), edge.iso8583.clone());
     local.add_edge(edge);
     local.start_all()?;
@@ -95,8 +97,14 @@ impl Args {
     fn overrides(&self) -> Vec<Override> {
         let crash_after = self.crash_after.map(|slots| Override::new("crash_after", slots));
         let etcd = (!self.etcd.is_empty()).then(|| Override::etcd(&self.etcd));
-        let archiver = self.archive.then(|| Override::new("archiver", Role::Settlement.name()));
-        archiver.into_iter().chain(self.overrides.iter().cloned()).chain(crash_after).chain(etcd).collect()
+        let archive = [Override::new("archiver", Role::Settlement.name()), Override::new("archive", ARCHIVE)];
+        archive
+            .into_iter()
+            .filter(|_| self.archive)
+            .chain(self.overrides.iter().cloned())
+            .chain(crash_after)
+            .chain(etcd)
+            .collect()
     }
 
     fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {

@@ -72,7 +72,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             holder.role() == Role::Issuer,
             "{holder} may not use --archive; use an issuer's certificate"
         );
-        edge.use_archive(Archive::at(Place::at(place)?).of_cluster(cluster.id));
+        edge.use_archive(Archive::at(Place::at(place)?).of_cluster(cluster.id).ignoring_notices());
     }
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;

@@ -60,9 +60,10 @@ pub struct Args {
     /// Where each process has its folder, such as /var/lib/clockwork for the systemd units [default: beside the file]
     #[arg(long, value_name = "DIR", requires = "hosts")]
     data_dir: Option<PathBuf>,
-    /// The cluster will have an archive. Nodes then keep the feed until `clockwork archive` has it, and refuse payments rather than drop it
-    #[arg(long, requires = "hosts")]
-    archive: bool,
+    /// The cluster will have an archive. Nodes then keep the feed until `clockwork archive` has it, and refuse payments rather than drop it.
+    /// Give its folder or bucket too, so that `recover accept-loss` and `restore` can stop its readers until it is repaired
+    #[arg(long, value_name = "DIR", requires = "hosts")]
+    archive: Option<Option<String>>,
     /// Set any key of the cluster file, such as `disk_budget=20GiB`, or `feed_bytes=0` for no feed
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
@@ -136,7 +137,8 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
         path.display()
     );
     let draft = args.draft()?.with(&[Override::new("feed_bytes", USUAL_FEED)]);
-    let draft = draft.with(args.archive.then(|| Override::new("archiver", ARCHIVER)).as_slice());
+    let draft = draft.with(args.archive.as_ref().map(|_| Override::new("archiver", ARCHIVER)).as_slice());
+    let draft = draft.with(args.archive.clone().flatten().map(|it| Override::new("archive", it)).as_slice());
     let (draft, warnings) = args.fit(draft.with(&args.overrides))?;
     let cluster = draft.check(path)?;
     args.expect_promise_kept(&cluster)?;

@@ -6,6 +6,7 @@ use std::{env, fs};
 
 use admin::backup::{Backup, Rebuilt};
 use anyhow::{Context, ensure};
+use archive::Notice;
 use config::{Cluster, Override};
 use harness::{ArbiterKind, Layout, LocalCluster};
 use place::Place;
@@ -13,6 +14,7 @@ use tls::Role;
 use types::{Configuration, Epoch};
 
 use super::backup::report;
+use crate::archive_notice::ArchiveNotice;
 use crate::cluster_file::{ClusterFile, names, select};
 
 /// How often a configuration is offered to an arbiter that does not reply in time.
@@ -58,6 +60,8 @@ pub struct Args {
     configuration: bool,
     #[command(flatten)]
     cluster: ClusterFile,
+    #[command(flatten)]
+    notice: ArchiveNotice,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -72,7 +76,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             format!("Restored it. To start the new cluster, run `clockwork dev --dir {}`.", folder.display()),
         )
     } else if args.configuration {
-        create_configuration(&backup, &args.cluster.load()?)?;
+        create_configuration(&backup, &args.cluster.load()?, &args.notice)?;
         (
             Vec::new(),
             "Created the configuration. The nodes will serve once each shard has a restored folder.".into(),
@@ -108,6 +112,7 @@ impl Args {
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         let rebuilt = backup.restore(cluster, grid.nodes())?;
+        self.notice.post(cluster, Notice::RestoreAs(cluster.id))?;
         arbiter::initialize_with(cluster, &backup.manifest().configurations_for(cluster)?)?;
         Ok(rebuilt)
     }
@@ -116,7 +121,7 @@ impl Args {
 /// A first configuration, given to a shard that has moved on, would let an epoch be decided twice.
 ///
 /// The shards' configurations are created one by one, and each shard starts at once. So a run that was interrupted can be repeated.
-fn create_configuration(backup: &Backup, cluster: &Cluster) -> anyhow::Result<()> {
+fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNotice) -> anyhow::Result<()> {
     let (grid, mut configurations) = (cluster.grid, backup.manifest().configurations_for(cluster)?);
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     let existing: Vec<_> = arbiter.report_all(grid)?.into_iter().map(|report| report.configuration).collect();
@@ -128,6 +133,7 @@ fn create_configuration(backup: &Backup, cluster: &Cluster) -> anyhow::Result<()
     );
     let lacking = grid.nodes().filter(|node| existing[grid.shard_of(node).index()].is_none());
     super::init::ensure_no_node_is_past(cluster, lacking, epoch)?;
+    notice.post(cluster, Notice::RestoreAs(cluster.id))?;
     configurations.retain(|configuration| existing[configuration.shard.index()].is_none());
     for configuration in &configurations {
         // An offer whose reply was lost may have been stored, and the shard may have moved on since. The next reply says.

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::process::Command;
 
 use config::Cluster;
-use harness::Layout;
 use harness::rig::Harness;
+use harness::{Layout, Process};
 use rustix::process::Signal;
 use types::feed::FeedPosition;
 use types::{Grid, NodeSet, ShardId};
@@ -66,7 +66,11 @@ fn what_an_accepted_loss_gives_up_leaves_the_archive_whether_or_not_the_archiver
 
 /// Has shard 0 of two lose an account that the archive has. Returns that, and the position of a later change of shard 1.
 fn lose_an_archived_account() -> (Harness, u64, String) {
-    let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
+    lose_an_archived_account_of(&Layout::small(Grid::new(2, 2)).with_feed())
+}
+
+fn lose_an_archived_account_of(layout: &Layout) -> (Harness, u64, String) {
+    let mut harness = Harness::started(layout);
     let mut opened = 0;
     let mut open_in = |harness: &Harness, shard| {
         eventually("an account of that shard", || {
@@ -118,6 +122,70 @@ fn a_lookup_in_the_files_alone_shows_nothing_that_was_given_up() {
     let (harness, account, _) = lose_an_archived_account();
     let ran = harness.run(&format!("lookup --archive out --account {account} --cluster absent.toml"));
     assert!(!ran.stdout.contains("open"), "it shows a lost change");
+}
+
+/// Whether a query over `changes/*/*.parquet` can succeed.
+fn are_all_parquet(archive: &Path) -> bool {
+    let folders = archive.join("changes").read_dir().unwrap();
+    let mut files = folders.flat_map(|folder| folder.unwrap().path().read_dir().unwrap());
+    files.all(|file| std::fs::read(file.unwrap().path()).unwrap().starts_with(b"PAR1"))
+}
+
+#[test]
+fn the_files_of_an_archive_that_the_cluster_names_refuse_every_reader_from_a_loss_to_its_repair() {
+    let layout = Layout::small(Grid::new(2, 2)).with_feed().set("archive", "out");
+    let (harness, account, _) = lose_an_archived_account_of(&layout);
+    let lookup = format!("lookup --archive out --account {account} --cluster absent.toml");
+    harness.run(&lookup).fails_with("may have given up changes");
+    assert!(!are_all_parquet(&harness.path().join("out")));
+    harness.run("archive --to out --until-now").exits(0);
+    harness.run(&lookup).exits(0).says("Found nothing");
+    assert!(are_all_parquet(&harness.path().join("out")));
+}
+
+#[test]
+fn a_running_archiver_lets_readers_in_again_only_once_it_has_taken_the_loss_out() {
+    let mut harness = Harness::started(&Layout::small(PAIR).with_feed().set("archive", "out"));
+    let _archiver = Background::start(harness.path(), "archive --to out");
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness.lose_what(|harness| {
+        harness.decide("authorize --account 1 --amount 2").exits(0);
+        wait_for_amounts(harness.path(), &[2, 1000]);
+    });
+    let first_page = eventually("a lookup", || {
+        let ran = harness.run("lookup --archive out --account 1 --cluster absent.toml --json");
+        (ran.code == Some(0)).then(|| ran.json())
+    });
+    assert_eq!(first_page["changes"].as_array().unwrap().len(), 1, "{first_page}");
+}
+
+#[test]
+fn no_loss_is_accepted_behind_the_back_of_an_archive_that_is_out_of_reach_unless_that_is_asked_for() {
+    let mut harness = Harness::started(&Layout::small(PAIR).with_feed().set("archive", "elsewhere"));
+    harness.kill_everything();
+    harness.start(Process::Arbiter).unwrap();
+    harness.start(R0S0).unwrap();
+    status_when(harness.path(), "the cold start to wait", |it| it.to_string().contains("waits for r1s0"));
+    let accept = "recover accept-loss --shard 0 --lose-acknowledged-answers";
+    eventually("the refusal", || harness.run(accept).stderr.contains("--without-archive").then_some(()));
+    harness.run(&format!("{accept} --without-archive")).exits(0);
+}
+
+#[test]
+fn a_restore_that_names_the_archive_stops_its_readers_until_the_new_clusters_archiver_has_run() {
+    let old = serving_with_a_feed();
+    old.run("backup --to saved").exits(0);
+    old.decide("authorize --account 1 --amount 2").exits(0);
+    old.run("archive --to out --until-now").exits(0);
+    old.run(&format!("restore --from saved --dir new {SIZES} --set archive=../out")).exits(0);
+    old.run("archive --to out --until-now").exits(0);
+    old.run("lookup --archive out --account 1 --cluster absent.toml").fails_with("may have given up changes");
+
+    let new = &old.path().join("new");
+    let _restored = Harness::restored(new);
+    clockwork(new, "archive --to ../out --until-now --after-restore").exits(0);
+    assert!(are_all_parquet(&old.path().join("out")));
+    wait_for_amounts(old.path(), &[1000]);
 }
 
 #[test]
@@ -270,9 +338,35 @@ fn the_archiver_speaks_with_the_certificate_that_the_nodes_wait_for() {
     harness.run("certificate issue keeper --role settlement").exits(0);
     harness.decide("open --account 1 --balance 1").exits(0);
     harness.run("archive --to out --until-now").exits(0);
-    let is_confirmed = |node: &str| {
-        let mut files = std::fs::read_dir(harness.path().join(node).join("feed")).unwrap();
-        files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with("archived-"))
-    };
-    eventually("the confirmation", || (is_confirmed("r0s0") && is_confirmed("r1s0")).then_some(()));
+    eventually("the confirmation", || confirmed_slot(&harness, "r0s0").and(confirmed_slot(&harness, "r1s0")));
+}
+
+/// How far `node` knows the archive to have got.
+fn confirmed_slot(harness: &Harness, node: &str) -> Option<u64> {
+    let mut files = std::fs::read_dir(harness.path().join(node).join("feed")).unwrap();
+    files.find_map(|file| file.unwrap().file_name().to_str()?.strip_prefix("archived-")?.parse().ok())
+}
+
+#[test]
+fn neither_a_second_archive_nor_an_emptied_one_lets_the_nodes_drop_what_the_first_lacks() {
+    let layout =
+        Layout::small(PAIR).set("feed_bytes", "1MiB").set("archiver", "settlement").set("archive", "out");
+    let harness = Harness::started(&layout);
+    let slot = harness.decide("open --account 5000 --balance 1").exits(0).json()["slot"].as_u64().unwrap();
+    harness.run("archive --to second --until-now").exits(0);
+    // The nodes only ever raise it, so this shows only if nothing later was confirmed before.
+    harness.run(&format!("feed --give-up-through {}", slot - 1)).exits(0);
+    assert_eq!(eventually("the confirmation", || confirmed_slot(&harness, "r0s0")), slot - 1);
+
+    let mut archiver = Background::start(harness.path(), "archive --to ./out/");
+    eventually("the feed to drop its start", || {
+        harness.run(
+            "load --accounts 100 --opening-balance 1000000 --limit 0 --gateways 2 --rate 10000 --seconds 1",
+        );
+        harness.run("feed --from start --until-now").stderr.contains("no longer reaches back").then_some(())
+    });
+    archiver.end_with(Signal::KILL);
+    std::fs::rename(harness.path().join("out"), harness.path().join("unmounted")).unwrap();
+    harness.run("archive --to out --until-now").fails_with("this archive is new");
+    harness.run("archive --to out --until-now --accept-gap").exits(0);
 }

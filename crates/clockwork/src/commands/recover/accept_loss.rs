@@ -4,6 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
+use archive::Notice;
 use config::Cluster;
 use protocol::recover::{Consent, LossRefusal, Testimonies, accept_loss, why_waiting, with_displaced};
 use protocol::{Holdup, Stuck};
@@ -12,6 +13,7 @@ use tls::Role;
 use types::{NodeSet, ReplicaId, ShardId, Slot};
 
 use super::{each_shard, gather_testimonies, involved};
+use crate::archive_notice::ArchiveNotice;
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::say;
 use crate::survey::survey;
@@ -31,6 +33,8 @@ pub struct Args {
     /// Go ahead. Without this, the command only says what may be lost
     #[arg(long)]
     lose_acknowledged_answers: bool,
+    #[command(flatten)]
+    notice: ArchiveNotice,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -51,7 +55,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let outcome = each_shard(&shards, |shard| {
         let (consent, running) = examine(cluster, shard)?;
         expect_arbiter_sure(cluster, shard)?;
-        if args.lose_acknowledged_answers { go_on(cluster, consent, running) } else { Ok(()) }
+        if !args.lose_acknowledged_answers {
+            return Ok(());
+        }
+        args.notice.post(cluster, Notice::Loss)?;
+        go_on(cluster, consent, running)
     });
     if args.lose_acknowledged_answers {
         wait_out_fences(cluster, &shards);

@@ -1,0 +1,41 @@
+//! The options of the commands that give changes up, which first leave a [`Notice`] in the cluster's archive.
+
+use anyhow::Context;
+use archive::{Notice, Place};
+use config::Cluster;
+
+use crate::output::say;
+
+/// Where the archive is, if not where the cluster file says.
+#[derive(Debug, clap::Args)]
+pub struct ArchiveNotice {
+    /// The archive, which then refuses lookups and queries until the archiver has taken out what is given up [default: `archive` in
+    /// the cluster file]
+    #[arg(long, value_name = "DIR")]
+    archive: Option<String>,
+    /// Go on although the archive cannot be reached. Those who read its files then see lost changes until the archiver has run
+    #[arg(long, conflicts_with = "archive")]
+    without_archive: bool,
+}
+
+impl ArchiveNotice {
+    pub fn post(&self, cluster: &Cluster, notice: Notice) -> anyhow::Result<()> {
+        let Some(name) = self.archive.as_ref().or(cluster.archive.as_ref()).filter(|_| !self.without_archive)
+        else {
+            if cluster.archiver.is_some() || self.without_archive {
+                tracing::warn!(
+                    "the archive is not told, so its files may show lost changes until the archiver has run"
+                );
+            }
+            return Ok(());
+        };
+        notice.post(&Place::at(name)?).context(
+            "the archive must first be told that it may have lost changes; give --archive with its place as seen from this \
+             host, or --without-archive",
+        )?;
+        say!(
+            "The archive at {name} refuses lookups and queries until the archiver has taken out what is given up."
+        );
+        Ok(())
+    }
+}
