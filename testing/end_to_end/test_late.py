@@ -101,6 +101,21 @@ def test_a_late_request_gets_its_first_answer_and_without_a_current_archive_only
     assert first.balance(card) == 9_950
 
 
+def test_a_repeat_with_a_new_time_is_matched_by_the_archive_or_refused(cluster):
+    curl, line, without_archive = Curl(cluster.http), Line(cluster.edges[0].iso8583), Line(cluster.iso8583)
+    cluster.start(ARCHIVE)
+    card = curl.open(10_000)
+    response = line.ask(purchase := message("0200", card, 700))
+    forget_everything(cluster)
+    sole_copy = message("0201", card, 50)
+    repeat = purchase | {"t": "0201", "7": sole_copy["7"]}
+    for copy in (repeat, sole_copy):
+        without_archive.send(copy)
+        assert without_archive.receive()["39"] == "91"
+    assert line.ask(repeat)["63"] == response["63"]
+    assert (line.ask(sole_copy)["39"], curl.balance(card)) == ("00", 9_250)
+
+
 def test_an_archive_that_begins_after_a_request_says_nothing_about_it(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options=f"{SMALL} --set feed_bytes=1MiB") as cluster:
         curl = Curl(cluster.start_edge("--archive archive").http)

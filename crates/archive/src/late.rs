@@ -9,7 +9,7 @@
 
 use client::feed::FeedPosition;
 use client::{Decision, Reply};
-use types::{Branch, Late, LateStep, Lineage, NodeId, Outcome, Position, Request};
+use types::{Branch, FollowUp, Kind, Late, LateStep, Lineage, NodeId, Outcome, Position, Request, RequestId};
 
 use crate::manifest::Manifest;
 use crate::{Archive, ArchiveError, History, Result};
@@ -36,8 +36,32 @@ impl Archive {
             if history.changes.iter().any(|change| change.position.slot <= manifest.unconfirmed_through) {
                 return refusal(Outcome::TOO_OLD);
             }
-            Ok(history.settle(request, branch))
+            Ok(match history.settle(request, branch) {
+                Settlement::Send(late) if request.id.has_whole_second() => {
+                    Settlement::Send(self.add_namesakes(manifest, request, &history, late)?)
+                }
+                settlement => settlement,
+            })
         })
+    }
+
+    /// A card network may have sent the same message with another time.
+    fn add_namesakes(
+        &self,
+        manifest: &Manifest,
+        request: &Request,
+        own: &History,
+        late: Late,
+    ) -> Result<Late> {
+        if !own.changes.is_empty() {
+            return Ok(late.with_namesakes(request, &own.changes));
+        }
+        let late = late.with_namesakes(request, &self.namesakes_in(manifest, request.account, request.id)?);
+        let earliest = RequestId::new(request.id.millis().saturating_sub(FollowUp::FAR_REPEAT_MILLIS), 0);
+        let may_lack_original = request.kind.base() == Kind::FIND_ORIGINAL
+            && late.approval.is_none()
+            && own.coverage.begins_too_late_for(earliest);
+        Ok(Late { is_ambiguous: late.is_ambiguous || may_lack_original, ..late })
     }
 
     /// Fails unless the archive has the history of the shard that gave this answer to [`Lineage::request`].

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use client::feed::{Change, FeedPosition, Progress, Sources};
 use place::Place;
 use rayon::prelude::*;
-use types::{AccountId, ClusterId, Kind, Outcome, RequestId, ShardId, Slot, UnixTime};
+use types::{AccountId, ClusterId, FollowUp, Kind, Outcome, RequestId, ShardId, Slot, UnixTime};
 
 use crate::manifest::{self, Entry, Extent, Manifest};
 use crate::table::{Filter, Table};
@@ -182,15 +182,39 @@ impl Archive {
         id: RequestId,
     ) -> Result<History> {
         let may_have = |extent: &Extent| extent.id_millis.is_some_and(|span| span.contains(id.millis()));
+        let changes = self.find_by_id(manifest, account, &Filter::Id(id), may_have)?;
+        Ok(History { changes, coverage: Coverage::of(manifest)? })
+    }
+
+    /// The changes whose IDs have the name of `id`, and a time within a day of it. There may be others with that name too.
+    pub(crate) fn namesakes_in(
+        &self,
+        manifest: &Manifest,
+        account: AccountId,
+        id: RequestId,
+    ) -> Result<Vec<Change>> {
+        let (own, day) = (id.millis(), FollowUp::FAR_REPEAT_MILLIS);
+        let may_have =
+            |extent: &Extent| extent.id_millis.is_some_and(|span| span.0 <= own + day && own <= span.1 + day);
+        self.find_by_id(manifest, account, &Filter::Name(id), may_have)
+    }
+
+    fn find_by_id(
+        &self,
+        manifest: &Manifest,
+        account: AccountId,
+        filter: &Filter,
+        may_have: impl Fn(&Extent) -> bool + Copy,
+    ) -> Result<Vec<Change>> {
         let runs =
             [&manifest.entries, &manifest.stragglers].map(|list| manifest::runs(&self.place, list, may_have));
         let runs: Vec<_> = runs.into_iter().flatten().collect::<Result<_>>()?;
-        let mut changes = self.find(&runs, account, &Filter::Id(id))?;
+        let mut changes = self.find(&runs, account, filter)?;
         changes.retain(|change| !change.is_expiry());
         // A straggler may have been found in both lists.
         changes.sort_by_key(|change| change.position);
         changes.dedup();
-        Ok(History { changes, coverage: Coverage::of(manifest)? })
+        Ok(changes)
     }
 
     /// One page of an account's changes.

@@ -94,7 +94,9 @@ impl Caller {
                 let (caller, archive, order) = (self.clone(), Arc::clone(archive), Order::copy_of(request));
                 self.client.submit(request, move |reply| match reply {
                     // This runs on the client's thread, which must not wait for the archive.
-                    Reply::Refused(Outcome::TOO_OLD) => _ = archive.runtime.spawn(caller.settle(order, done)),
+                    Reply::Refused(refusal) if order.needs_archive(refusal) => {
+                        _ = archive.runtime.spawn(caller.settle(order, done))
+                    }
                     reply => done(reply),
                 });
             }

@@ -1,6 +1,8 @@
 //! What a listener or the command line makes of its input.
 
-use types::{AccountId, Annotations, CardId, CardRequest, FollowUp, Instruction, Kind, Request, RequestId};
+use types::{
+    AccountId, Annotations, CardId, CardRequest, FollowUp, Instruction, Kind, Outcome, Request, RequestId,
+};
 
 /// How long a hold lasts unless its caller says otherwise: a week.
 pub(crate) const HOLD_SECONDS: u32 = 7 * types::SECONDS_IN_A_DAY;
@@ -48,6 +50,12 @@ impl Order {
     /// The search for the request that this one repeats with a later time.
     pub fn search(&self) -> Self {
         Self::copy_of(FollowUp::search_for(self.request(), &mut Vec::new()))
+    }
+
+    /// Whether an archive may know what the ledger has forgotten. A repeat's original may be forgotten before the repeat is.
+    pub(crate) fn needs_archive(&self, refusal: Outcome) -> bool {
+        refusal == Outcome::TOO_OLD
+            || (refusal, self.head.kind.base()) == (Outcome::ARCHIVE_BEHIND, Kind::FIND_ORIGINAL)
     }
 
     /// The same under another ID.

@@ -14,7 +14,7 @@ pub struct Earlier {
     /// The day against whose cap the approval counts.
     pub day: Day,
     pub follow_ups: FollowUps,
-    /// The increase that an advice with this ID has quoted, and stands for. An archive does not know it.
+    /// The increase that an advice with this ID has quoted, and stands for.
     pub stands_for: Option<RequestId>,
     reversals: Vec<Reversal>,
     archived_standing: Option<u64>,
@@ -66,7 +66,8 @@ impl Earlier {
             amount: if matches!(kind, Kind::AUTHORIZE | Kind::CREDIT) { terms } else { amount },
             hold,
         });
-        Self { approval: earlier.follow_ups.overruling().or(approval), day, ..earlier }
+        let stands_for = earlier.stands_for.or(earlier.follow_ups.stands_for());
+        Self { approval: earlier.follow_ups.overruling().or(approval), day, stands_for, ..earlier }
     }
 
     /// An archive gives what stands of a debit, and only the partial reversal that leaves least.
@@ -88,7 +89,7 @@ impl Earlier {
             approval,
             day: Day(cap_day),
             follow_ups,
-            stands_for: None,
+            stands_for: follow_ups.stands_for(),
             reversals,
             archived_standing,
         }
@@ -101,7 +102,7 @@ impl Earlier {
 
     /// The ID under which a request of this kind belongs instead: what undoes or completes an advice is about its increase.
     pub fn redirects(&self, kind: Kind) -> Option<RequestId> {
-        self.stands_for.filter(|_| matches!(kind, Kind::REVERSE | Kind::DEDUCT_HOLD))
+        self.stands_for.filter(|_| kind.goes_to_quoted_increase())
     }
 
     /// The approval, less what reversals have given back of a debit.

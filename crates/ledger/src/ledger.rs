@@ -245,7 +245,7 @@ impl Ledger {
     /// From now on it decides by these rules, so that a log from their time leads to the state that it led to then.
     pub fn follow(&mut self, rules: crate::Rules) {
         self.state.rules = rules;
-        self.state.idempotency_table.has_keyed_stand_ins = rules >= crate::Rules::Third;
+        self.state.idempotency_table.rules = rules;
     }
 
     pub(crate) fn set_origin(&mut self, origin: types::Origin) {

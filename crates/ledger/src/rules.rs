@@ -17,7 +17,7 @@ use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::annex::{Author, Day};
 use crate::earlier::{Earlier, Reversal};
 use crate::idempotency::{
-    Detail, Framed, IdempotencyTable, Likeness, Recalled, RequestKey, StoredResponse, has_whole_second,
+    Detail, Framed, IdempotencyTable, Likeness, Recalled, RequestKey, Search, StoredResponse,
 };
 use crate::live_account::{Decided, LiveAccount};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
@@ -74,7 +74,7 @@ impl<'a> Change<'a> {
     fn parse(request: &Request<'a>, rules: Rules) -> Option<Self> {
         let &Request { kind, amount, payload, .. } = Some(request).filter(|request| request.is_valid())?;
         match FollowUp::parse(request) {
-            Some(_) if rules < Rules::Third => return None,
+            Some(follow_up) if rules < Rules::first_with(follow_up) => return None,
             Some(FollowUp::ReversePart { leaving, replaced }) => {
                 return Some(Self::Reverse(Reversal { leaving, replaced }));
             }
@@ -314,7 +314,7 @@ impl State {
         // An ID with a whole second may have been repeated with another.
         let is_fresh = is_timely(id, now_millis)
             && !self.idempotency_table.is_old(id, now_millis)
-            && !has_whole_second(id);
+            && !id.has_whole_second();
         let debit = Some(amount.cast_signed()).filter(|&debit| debit > 0 && is_fresh)?;
         let row = self.accounts.find(command.account, command.likely_row);
         let row = row.filter(|&row| self.accounts.get(row).is_plain())?;
@@ -434,7 +434,7 @@ impl State {
             let (Request { kind, id, account, .. }, outcome) = (request, Outcome::OK);
             let answer =
                 StoredResponse { account, id, kind, terms, outcome, balance: 0, framed, detail: None };
-            return self.find_original(&valid).map(|()| answer);
+            return self.find_original(&valid, late).map(|()| answer);
         }
         match (self.change_in_time(&valid), late) {
             (Err(Outcome::TOO_OLD), Some(late)) => self.change_late(&valid, late),
@@ -454,11 +454,14 @@ impl State {
         let has_lost = recalled.is_new && winner.is_some_and(|winner| winner != command.request.id);
         if has_lost || earlier.redirects(command.request.kind).is_some() {
             return Err(Outcome::RENAMED);
+        } else if recalled.is_new && self.idempotency_table.may_miss_repeat(&command.key, now_millis) {
+            return Err(Outcome::TOO_OLD);
         }
         let must_mark =
             self.idempotency_table.is_old(command.request.id, now_millis) && self.rules > Rules::First;
         if must_mark && !Bug::NoMarkForOldId.is_planted() {
             self.idempotency_table.mark(&self.hash_key, &command.key, framed, now_millis)?;
+            self.idempotency_table.mark_name(&self.hash_key, &command.key, framed, now_millis)?;
             recalled = self.idempotency_table.recall(&command.key)?;
         }
         let reservation = self.idempotency_table.reserve(&command.key, &recalled, now_millis)?;
@@ -475,7 +478,7 @@ impl State {
 
     /// What tells a message from another with its trace number. One that has another's ID says nothing of that one.
     fn likeness(&self, valid: &Valid) -> Likeness {
-        if self.rules < Rules::Third || !has_whole_second(valid.command.request.id) {
+        if self.rules < Rules::Third || !valid.command.request.id.has_whole_second() {
             return Likeness::default();
         }
         let request = FollowUp::sought_by(&valid.command.request).unwrap_or(valid.command.request);
@@ -493,8 +496,7 @@ impl State {
     fn change_late(&mut self, valid: &Valid, late: Late) -> Result<StoredResponse, Outcome> {
         let &Valid { ref command, terms, now_millis, .. } = valid;
         let (table, Request { kind, id, .. }) = (&self.idempotency_table, command.request);
-        let is_of_this_history = late.branch.is_some_and(|branch| self.lineage.has(branch));
-        if !is_of_this_history && self.rules >= Rules::Third {
+        if !self.is_of_this_history(&late) && self.rules >= Rules::Third {
             return Err(Outcome::ARCHIVE_BEHIND);
         }
         let since = late.complete_before_millis;
@@ -510,10 +512,20 @@ impl State {
         if kind.opens_hold() && open.is_some() {
             return Err(Outcome::ID_CONFLICT);
         }
+        let earlier = Earlier::archived(&late);
+        if earlier.redirects(kind).is_some() {
+            return Err(Outcome::RENAMED);
+        }
+        table.check_copies(&self.hash_key, &command.key, &late, now_millis)?;
+        self.idempotency_table.mark_name(&self.hash_key, &command.key, valid.framed, now_millis)?;
         let reservation = self.idempotency_table.reserve_late(&self.hash_key, &command.key, now_millis)?;
-        let stored_response = self.decide(valid, &Earlier::archived(&late))?;
+        let stored_response = self.decide(valid, &earlier)?;
         self.idempotency_table.remember_late(reservation, &stored_response, now_millis);
         Ok(stored_response)
+    }
+
+    fn is_of_this_history(&self, late: &Late) -> bool {
+        late.branch.is_some_and(|branch| self.lineage.has(branch))
     }
 
     /// The answer that a retry gets, if this is one. The error is the refusal of an ID that is taken.
@@ -601,16 +613,15 @@ impl State {
     }
 
     /// Answers with the ID under which a repeat is to be decided.
-    fn find_original(&mut self, valid: &Valid) -> Result<(), Outcome> {
+    fn find_original(&mut self, valid: &Valid, late: Option<Late>) -> Result<(), Outcome> {
         let &Valid { ref command, framed, now_millis, .. } = valid;
-        let likeness = self.likeness(valid);
-        let winner = self.idempotency_table.find_original(
-            &self.hash_key,
-            &command.key,
-            likeness,
-            framed,
-            now_millis,
-        )?;
+        if self.rules >= Rules::Fourth && late.is_some_and(|late| !self.is_of_this_history(&late)) {
+            return Err(Outcome::ARCHIVE_BEHIND);
+        }
+        let (hash_key, key, likeness) = (&self.hash_key, &command.key, self.likeness(valid));
+        let winner = self
+            .idempotency_table
+            .find_original(&Search { hash_key, key, likeness, late, now_millis }, framed)?;
         if let Some(row) = self.find_account(command).filter(|_| winner != command.request.id) {
             self.live(row, now_millis).note_repeat(winner);
         }

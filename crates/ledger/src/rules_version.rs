@@ -1,5 +1,7 @@
 //! Which rules a ledger decides by.
 
+use types::FollowUp;
+
 /// A log leads to the answers that were given, and to the state that was saved, only by the rules of its own time.
 /// A running cluster follows the latest. The earlier ones are kept for the logs in backups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,4 +19,12 @@ pub enum Rules {
 impl Rules {
     /// Those of a running cluster.
     pub const LATEST: Self = Self::Fourth;
+
+    /// Earlier ones refuse it as invalid.
+    pub(crate) fn first_with(follow_up: FollowUp) -> Self {
+        match follow_up {
+            FollowUp::NameIncrease(_) => Self::Fourth,
+            _ => Self::Third,
+        }
+    }
 }

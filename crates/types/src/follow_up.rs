@@ -54,6 +54,8 @@ pub enum FollowUp {
     },
     /// Ends the hold that this increase, or this advice of one, has added to.
     EndHold,
+    /// Says that this advice stands for the increase that it has quoted, so that whatever undoes or completes it goes there.
+    NameIncrease(RequestId),
     /// Asks whether this hold was asked for with this amount. If it is yet to come with that amount, it will be declined.
     DeclineHold(u64),
     /// Returns the ID of the request that this one repeats with a later time, or else its own. It is not in the feed.
@@ -118,8 +120,10 @@ impl Alias {
 impl FollowUp {
     /// How many one ID may have, besides reversals. They share its place in a hash table.
     pub const MOST: usize = 8;
-    /// How much later than its original's the time of a repeat may be: the retry window, and a minute to spare.
+    /// How much later than its original's the time of a repeat usually is: the retry window, and a minute to spare.
     pub const REPEAT_SECONDS: u64 = 180;
+    /// How much later it may be. A terminal's trace numbers are unique only within a day.
+    pub const FAR_REPEAT_MILLIS: u64 = crate::SECONDS_IN_A_DAY as u64 * 1_000;
 
     /// The request that carries it, whose payload is kept in `buffer`.
     pub fn request(self, account: AccountId, id: RequestId, buffer: &mut Vec<u8>) -> Request<'_> {
@@ -141,6 +145,7 @@ impl FollowUp {
             Self::CapHold(total) => (Kind::CAP_HOLD, total, Vec::new()),
             Self::DeductHold { amount, posting } => (Kind::DEDUCT_HOLD, amount, posting.to_le_bytes().into()),
             Self::EndHold => (Kind::DEDUCT_HOLD, 0, Vec::new()),
+            Self::NameIncrease(increase) => (Kind::NAME_INCREASE, 0, name(Some(increase))),
             Self::DeclineHold(amount) => (Kind::DECLINE_HOLD, amount, Vec::new()),
             Self::FindOriginal => (Kind::FIND_ORIGINAL, 0, Vec::new()),
             Self::Clear(ClearedRow { amount, hold, alias, is_refund, needs_hold }) => (
@@ -188,6 +193,9 @@ impl FollowUp {
             (Kind::CAP_HOLD, Some(total)) => Self::CapHold(total),
             (Kind::DEDUCT_HOLD, Some(amount)) => Self::DeductHold { amount, posting: reader.u64().ok()? },
             (Kind::DEDUCT_HOLD, _) if request.amount == 0 => Self::EndHold,
+            (Kind::NAME_INCREASE, _) if request.amount == 0 => {
+                Self::NameIncrease(RequestId(reader.u128().ok()?))
+            }
             (Kind::DECLINE_HOLD, Some(amount)) => Self::DeclineHold(amount),
             (Kind::REVERSE_REFUND, _) if request.amount == 0 => Self::ReverseRefund,
             (Kind::FIND_ORIGINAL, _) if Self::sought_by(request).is_some() => {
@@ -219,6 +227,7 @@ impl FollowUp {
         match self {
             Self::OverruleDebit { hold, .. } | Self::OverruleHold { quoted: hold, .. } => hold,
             Self::Clear(row) => Some(row.hold),
+            Self::NameIncrease(increase) => Some(increase),
             _ => None,
         }
     }
@@ -258,6 +267,9 @@ impl FollowUps {
                     hold.filter(|_| kind == Kind::OVERRULE_HOLD && self.hold == RequestId::default()),
                 );
             }
+            (Kind::NAME_INCREASE, Outcome::OK) => {
+                self.name_hold(hold.filter(|_| self.hold == RequestId::default()))
+            }
             (Kind::REVERSE_REFUND, _) => self.is_refund_reversed = true,
             (Kind::CAP_HOLD, Outcome::UNKNOWN_HOLD) => self.cap = least(self.cap),
             (Kind::DEDUCT_HOLD, Outcome::UNKNOWN_HOLD) => {
@@ -285,6 +297,12 @@ impl FollowUps {
             amount: self.overruled,
             hold: self.hold,
         })
+    }
+
+    /// The increase that an advice with this ID [stands for](FollowUp::NameIncrease).
+    pub fn stands_for(&self) -> Option<RequestId> {
+        Some(self.hold)
+            .filter(|&it| it != RequestId::default() && self.original.is_none() && self.overruled == 0)
     }
 
     /// Whether the ID has nothing but its original, if that.

@@ -84,7 +84,7 @@ named_codes! {
     READ_FULL_SUMMARY = 44, "read_full_summary";
     /// Returns a [`LinkedCard`](crate::LinkedCard).
     READ_CARD = 45, "read_card";
-    /// Makes `amount` what the debit with the same ID costs. This and the next six are [follow-ups](crate::FollowUp).
+    /// Makes `amount` what the debit with the same ID costs. This and the next seven are [follow-ups](crate::FollowUp).
     OVERRULE_DEBIT = 46, "overrule_debit";
     /// Makes `amount` what the hold or the increase with the same ID sets aside.
     OVERRULE_HOLD = 47, "overrule_hold";
@@ -98,6 +98,8 @@ named_codes! {
     DECLINE_HOLD = 51, "decline_hold";
     /// Returns the ID of the request that this one repeats.
     FIND_ORIGINAL = 52, "find_original";
+    /// Notes that the advice with the same ID stands for the increase whose ID is the payload.
+    NAME_INCREASE = 53, "name_increase";
     /// Returns the [`Lineage`](crate::Lineage) of the account's shard. The account need not exist.
     READ_LINEAGE = 62, "read_lineage";
     /// Raises a shard's [`Budgets`](crate::Budgets). Only a node submits it, for an operator.
@@ -147,7 +149,12 @@ impl Kind {
     /// Whether it has the ID of another request, and is no reversal. See [`FollowUp`](crate::FollowUp).
     #[inline]
     pub fn is_follow_up(self) -> bool {
-        (Self::OVERRULE_DEBIT.0..=Self::FIND_ORIGINAL.0).contains(&self.0)
+        (Self::OVERRULE_DEBIT.0..=Self::NAME_INCREASE.0).contains(&self.0)
+    }
+
+    /// Whether it undoes or completes, and so is about the increase that an advice with its ID has quoted.
+    pub fn goes_to_quoted_increase(self) -> bool {
+        matches!(self, Self::REVERSE | Self::DEDUCT_HOLD)
     }
 
     /// Whether it takes money from the posted balance.

@@ -6,7 +6,10 @@
 //! to [one history](crate::Lineage).
 
 use crate::feed::Change;
-use crate::{Annotations, Branch, FollowUps, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime};
+use crate::namesakes::original_of;
+use crate::{
+    Annotations, Branch, FollowUp, FollowUps, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime,
+};
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a
 /// request that has [`Kind::LATE`] added to its kind:
@@ -20,7 +23,9 @@ pub struct Late {
     pub complete_before_millis: u64,
     /// Whether it has a reversal in full, with whatever outcome.
     pub is_reversed: bool,
-    /// The request that a reversal would undo, if that was approved.
+    /// Whether the request may be a copy of one that it has under another time, or may have had. It is bit 6 of `reversed`.
+    pub is_ambiguous: bool,
+    /// The request that a reversal would undo, if that was approved. For a `find_original` its hold is the ID that was found.
     pub approval: Option<Approval>,
     /// The branch of the account's shard that the archive has read, and how far. Without one the ledger refuses.
     pub branch: Option<Branch>,
@@ -43,6 +48,7 @@ pub struct Approval {
 
 const NAMES_BRANCH: u64 = 1 << 63;
 const HAS_FOLLOW_UPS: u8 = 1 << 7;
+const IS_AMBIGUOUS: u8 = 1 << 6;
 
 impl Late {
     /// The length of its encoding.
@@ -57,7 +63,9 @@ impl Late {
         buffer.extend(&request.payload[..request.payload.len() - inner.len()]);
         buffer.extend((self.complete_before_millis | NAMES_BRANCH).to_le_bytes());
         let has_follow_ups = self.follow_ups != FollowUps::default();
-        buffer.extend([u8::from(self.is_reversed) | (HAS_FOLLOW_UPS * u8::from(has_follow_ups)), kind.0]);
+        let flags =
+            (HAS_FOLLOW_UPS * u8::from(has_follow_ups)) | (IS_AMBIGUOUS * u8::from(self.is_ambiguous));
+        buffer.extend([u8::from(self.is_reversed) | flags, kind.0]);
         buffer.extend(amount.to_le_bytes());
         buffer.extend(hold.0.to_le_bytes());
         buffer.extend(self.cap_day.to_le_bytes());
@@ -84,7 +92,8 @@ impl Late {
             complete_before_millis: first & !NAMES_BRANCH,
             branch,
             cap_day,
-            is_reversed: reversed & !HAS_FOLLOW_UPS != 0,
+            is_reversed: reversed & !(HAS_FOLLOW_UPS | IS_AMBIGUOUS) != 0,
+            is_ambiguous: reversed & IS_AMBIGUOUS != 0,
             follow_ups,
             approval,
         })
@@ -162,14 +171,36 @@ impl<'a> LateStep<'a> {
                 branch: Some(branch),
                 cap_day: original.map_or(0, |it| it.cap_day),
                 is_reversed: reversal.is_some(),
+                is_ambiguous: false,
                 approval: approval(original, &follow_ups, changes),
-                follow_ups: if follow_ups.is_empty() && !request.kind.is_follow_up() {
+                follow_ups: if follow_ups.is_empty()
+                    && follow_ups.stands_for().is_none()
+                    && !request.kind.is_follow_up()
+                {
                     FollowUps::default()
                 } else {
                     follow_ups
                 },
             }),
         }
+    }
+}
+
+impl Late {
+    /// Adds what the archive knows of other copies of `request`. `changes` are those under its ID, or if there are none, all
+    /// that [have its name](RequestId::has_name_of) within [a day](FollowUp::FAR_REPEAT_MILLIS) of it.
+    #[must_use]
+    pub fn with_namesakes(self, request: &Request, changes: &[Change]) -> Self {
+        let Some(Unwrapped { request, annotations, .. }) = request.unwrapped() else { return self };
+        let original = original_of(&request, annotations.retrieval_number, changes);
+        let late = Self { is_ambiguous: original.is_none(), ..self };
+        if request.kind != Kind::FIND_ORIGINAL {
+            return late;
+        }
+        let is_redirected = FollowUp::sought_by(&request).is_some_and(|it| it.kind.goes_to_quoted_increase());
+        let found = original.filter(|&id| changes.iter().any(|change| change.id == id));
+        let found = self.follow_ups.stands_for().filter(|_| is_redirected).or(found);
+        Self { approval: found.map(|hold| Approval { kind: request.kind, amount: 0, hold }), ..late }
     }
 }
 

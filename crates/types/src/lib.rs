@@ -23,6 +23,7 @@ mod kind;
 mod late;
 mod lineage;
 mod machine_time;
+mod namesakes;
 pub mod packed;
 pub mod planted;
 mod request;

@@ -38,6 +38,8 @@ type Parsed<T> = Result<T, ParquetError>;
 pub enum Filter {
     /// All with this ID.
     Id(RequestId),
+    /// All that [have the name](RequestId::has_name_of) of this ID.
+    Name(RequestId),
     /// The last so many within both bounds.
     Latest { before: FeedPosition, times: Range<UnixTime>, count: usize },
 }
@@ -46,7 +48,7 @@ impl Filter {
     /// The columns that it looks at.
     fn columns(&self) -> &'static [usize] {
         match self {
-            Self::Id(_) => &[ACCOUNT, ID],
+            Self::Id(_) | Self::Name(_) => &[ACCOUNT, ID],
             Self::Latest { .. } => &[ACCOUNT, SLOT, PLACE, TIME],
         }
     }
@@ -54,6 +56,7 @@ impl Filter {
     fn takes(&self, change: &Change) -> bool {
         match self {
             Self::Id(id) => change.id == *id,
+            Self::Name(id) => change.id.has_name_of(*id),
             Self::Latest { before, times, .. } => change.position < *before && times.contains(&change.time),
         }
     }

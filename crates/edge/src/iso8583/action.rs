@@ -78,6 +78,11 @@ impl Action {
         )
     }
 
+    /// Whether a repeat may be carried out although its original may have been.
+    pub(super) fn is_harmless_twice(self) -> bool {
+        matches!(self, Self::CloseHold { .. } | Self::Instruct(_, Instruction::Verify))
+    }
+
     /// The ID that a repeat with a new time would change.
     pub(super) fn id_mut(&mut self) -> Option<&mut RequestId> {
         match self {

@@ -52,6 +52,8 @@ impl Task {
         if let Some(id) = action.id_mut().filter(|_| self.is_repeat) {
             match steps.original_of(self.search(account, *id)).await {
                 Ok(original) => *id = original,
+                Err(Reply::Refused(Outcome::TOO_OLD | Outcome::ARCHIVE_BEHIND))
+                    if self.action.is_harmless_twice() => {}
                 Err(refusal) => return refusal.into(),
             }
         }
@@ -229,9 +231,9 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         let matched = self.overrule_hold(id, amount, Some(quoted), advice).await;
         match (placed.outcome(), matched.outcome()) {
             (Outcome::OK, _) => after_an_effect(matched),
+            (Outcome::TOO_OLD, Outcome::UNKNOWN_HOLD) => placed,
             // It quotes an increment, and its own reversal has overtaken it.
             (_, Outcome::NOTHING_TO_REVERSE) => unless_unfinished(matched, &self.reverse(quoted).await),
-            (Outcome::TOO_OLD, Outcome::UNKNOWN_HOLD) => placed,
             // The hold has ended, or else what is quoted is an increment.
             (Outcome::ID_CONFLICT, Outcome::UNKNOWN_HOLD) => {
                 match self.overrule_hold(quoted, amount, None, advice).await {
@@ -243,10 +245,21 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
                     {
                         matched
                     }
-                    overruled => overruled,
+                    overruled if overruled.outcome() == Outcome::OK => {
+                        unless_unfinished(overruled, &self.name_increase(id, quoted).await)
+                    }
+                    refused => refused,
                 }
             }
             _ => matched,
+        }
+    }
+
+    /// Only this tells an archive what the advice `id` stands for. Its reversal may have overtaken it.
+    async fn name_increase(&self, id: RequestId, increase: RequestId) -> Reply {
+        match self.follow_up(id, FollowUp::NameIncrease(increase)).await {
+            named if named.outcome() == Outcome::ALREADY_REVERSED => self.reverse(increase).await,
+            named => named,
         }
     }
 

@@ -14,6 +14,7 @@ use types::{AccountId, HashKey, HashUse, Kind, Outcome, RequestId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Detail, Framed, IdempotencyTable, RequestKey, Reservation, StoredResponse};
+use crate::Rules;
 use crate::annex::Day;
 
 const PERIODS_IN_WINDOW: u64 = 8;
@@ -43,7 +44,7 @@ impl IdempotencyTable {
             u128::from(hash_key.hash_words(HashUse::StandIn, [id.0 as u64, (id.0 >> 64) as u64, which]))
         };
         let unique =
-            if self.has_keyed_stand_ins { half(1) << 64 | half(0) } else { xxh3_128(&id.0.to_le_bytes()) };
+            if self.rules >= Rules::Third { half(1) << 64 | half(0) } else { xxh3_128(&id.0.to_le_bytes()) };
         RequestKey::new(hash_key, account, RequestId::new(start, unique))
     }
 
@@ -55,12 +56,53 @@ impl IdempotencyTable {
         framed: Framed,
         now_millis: u64,
     ) -> Result<(), Outcome> {
+        self.mark_with(hash_key, key, 0, framed, now_millis)
+    }
+
+    /// The same under its name alone, if it can be a card network's message, which may come again with another time.
+    pub fn mark_name(
+        &mut self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        framed: Framed,
+        now_millis: u64,
+    ) -> Result<(), Outcome> {
+        if !self.matches_far_repeats(key) {
+            return Ok(());
+        }
+        self.mark_with(hash_key, &name_of(hash_key, key), key.id.millis(), framed, now_millis)
+    }
+
+    fn mark_with(
+        &mut self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        terms: u64,
+        framed: Framed,
+        now_millis: u64,
+    ) -> Result<(), Outcome> {
         let &RequestKey { account, id, .. } = key;
         let (kind, outcome) = (MARK, Outcome::UNKNOWN);
-        let mark = StoredResponse { account, id, kind, terms: 0, outcome, balance: 0, framed, detail: None };
+        let mark = StoredResponse { account, id, kind, terms, outcome, balance: 0, framed, detail: None };
         let reservation = self.reserve_late(hash_key, key, now_millis)?;
         self.remember_late(reservation, &mark, now_millis);
         Ok(())
+    }
+
+    /// Refuses unless the archive has all that was decided under old IDs with the name of `key` and another time.
+    pub(super) fn check_name_is_archived(
+        &self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        complete_before_millis: u64,
+        now_millis: u64,
+    ) -> Result<(), Outcome> {
+        let marks =
+            self.stand_ins_since(hash_key, &name_of(hash_key, key), complete_before_millis, now_millis)?;
+        let is_unseen = |mark: &StoredResponse| {
+            mark.terms != key.id.millis() && decided_millis(mark) >= complete_before_millis
+        };
+        if marks.iter().any(is_unseen) { Err(Outcome::ARCHIVE_BEHIND) } else { Ok(()) }
     }
 
     /// The first answer to a late request of this kind and with these terms, if it has had one. It is refused unless nothing
@@ -73,6 +115,22 @@ impl IdempotencyTable {
         complete_before_millis: u64,
         now_millis: u64,
     ) -> Result<Option<StoredResponse>, Outcome> {
+        let stand_ins = self.stand_ins_since(hash_key, key, complete_before_millis, now_millis)?;
+        let is_unseen = |stored: &StoredResponse| decided_millis(stored) >= complete_before_millis;
+        match stand_ins.iter().find(|stored| (stored.kind.base(), stored.terms) == (kind, terms)) {
+            None if stand_ins.iter().any(is_unseen) => Err(Outcome::ARCHIVE_BEHIND),
+            first => Ok(first.copied()),
+        }
+    }
+
+    /// Those of `key` from the period of the archive's end on, or the refusal if some may be forgotten.
+    fn stand_ins_since(
+        &self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        complete_before_millis: u64,
+        now_millis: u64,
+    ) -> Result<Vec<StoredResponse>, Outcome> {
         let period = self.period_millis();
         let (first, last) = (complete_before_millis / period, now_millis / period);
         let spans_meet = complete_before_millis <= now_millis
@@ -82,15 +140,10 @@ impl IdempotencyTable {
         if !spans_meet && !Bug::TrustAnyArchive.is_planted() {
             return Err(Outcome::ARCHIVE_BEHIND);
         }
-        let stand_ins: Vec<_> = (first.max(last.saturating_sub(MOST_PERIODS))..=last)
+        Ok((first.max(last.saturating_sub(MOST_PERIODS))..=last)
             .flat_map(|number| self.all_under(&self.stand_in(hash_key, key.account, key.id, number * period)))
             .filter(|stored| stored.kind.is_late())
-            .collect();
-        let is_unseen = |stored: &StoredResponse| decided_millis(stored) >= complete_before_millis;
-        match stand_ins.iter().find(|stored| (stored.kind.base(), stored.terms) == (kind, terms)) {
-            None if stand_ins.iter().any(is_unseen) => Err(Outcome::ARCHIVE_BEHIND),
-            first => Ok(first.copied()),
-        }
+            .collect())
     }
 
     /// Makes space for a stand-in for `key`, or returns the refusal.
@@ -117,6 +170,11 @@ impl IdempotencyTable {
         let kind = Kind(stored_response.kind.0 | Kind::LATE);
         self.remember(reservation, &key, &StoredResponse { id: key.id, kind, detail, ..*stored_response });
     }
+}
+
+/// Stands for all its times.
+fn name_of(hash_key: &HashKey, key: &RequestKey) -> RequestKey {
+    RequestKey::new(hash_key, key.account, RequestId::new(0, key.id.0))
 }
 
 /// No reversal goes by a stand-in, so it has the time of its decision in place of the day.

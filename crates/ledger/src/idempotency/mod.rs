@@ -12,6 +12,7 @@
 
 mod buckets;
 mod late;
+mod namesakes;
 mod pages;
 mod repeats;
 mod stored_response;
@@ -22,15 +23,16 @@ use types::{HashKey, Kind, Malformed, Outcome, Settings};
 
 use buckets::Buckets;
 pub use buckets::RequestKey;
+use namesakes::Namesakes;
 use pages::{Pages, Stream};
-pub use repeats::{Likeness, are_one_message, has_whole_second};
+pub use repeats::{Likeness, Search, are_one_message};
 pub use stored_response::{Detail, Framed, StoredResponse};
 
 use crate::image::Sum;
 use crate::index::Vacancy;
 use crate::region::BATCH;
 use crate::undo::{UndoStep, Value};
-use crate::{Memory, OutOfMemory};
+use crate::{Memory, OutOfMemory, Rules};
 
 /// How `id_memory` is divided. A payment takes 26 to 29 bytes in its page and 14 in its bucket.
 /// A budget under 4 KiB is taken to be about that.
@@ -63,13 +65,14 @@ pub struct Reservation {
 pub struct IdempotencyTable {
     pub pages: Pages,
     buckets: Buckets,
+    namesakes: Namesakes,
     /// IDs from before this millisecond are too old.
     horizon_millis: Value<u64>,
     retry_window_millis: u64,
     /// How often it was full of IDs that it may not forget. This is no part of the state, and is never undone.
     pub refusals: u64,
-    /// False only for the logs of earlier backups.
-    pub has_keyed_stand_ins: bool,
+    /// See [`Ledger::follow`](crate::Ledger::follow).
+    pub rules: Rules,
 }
 
 /// What the pages and the buckets get of `budget`.
@@ -88,10 +91,11 @@ impl IdempotencyTable {
         Ok(Self {
             pages,
             buckets,
+            namesakes: Namesakes::new(settings.id_memory),
             horizon_millis: Value::new(0),
             retry_window_millis,
             refusals: 0,
-            has_keyed_stand_ins: true,
+            rules: Rules::LATEST,
         })
     }
 
@@ -103,16 +107,11 @@ impl IdempotencyTable {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self {
-            pages,
-            buckets,
-            horizon_millis,
-            retry_window_millis: _,
-            refusals: _,
-            has_keyed_stand_ins: _,
-        } = self;
+        let Self { pages, buckets, namesakes, horizon_millis, retry_window_millis: _, refusals: _, rules: _ } =
+            self;
         pages.undo_step(undo_step);
         buckets.undo_step(undo_step);
+        namesakes.undo_step(undo_step);
         horizon_millis.undo_step(undo_step);
     }
 
@@ -228,6 +227,7 @@ impl IdempotencyTable {
             *self.horizon_millis = horizon;
         }
         self.buckets.forget_before(horizon);
+        self.namesakes.forget_before(horizon);
         self.pages.forget_before(horizon);
     }
 
@@ -239,6 +239,7 @@ impl IdempotencyTable {
         stored_response: &StoredResponse,
     ) {
         let offset = self.pages.append(stream, stored_response);
+        self.namesakes.note(stored_response, *self.horizon_millis);
         match vacancy {
             Some(vacancy) => self.buckets.fill(vacancy, key, offset),
             None => self.buckets.insert(key, offset),
@@ -280,6 +281,7 @@ impl IdempotencyTable {
     pub fn load(&mut self, hash_key: &HashKey, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
         let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
         let digest = self.pages.load(number, bytes, |stored_response, offset| {
+            self.namesakes.note(stored_response, *self.horizon_millis);
             if stored_response.id.millis() >= *self.horizon_millis {
                 batch.push((RequestKey::new(hash_key, stored_response.account, stored_response.id), offset));
             }

@@ -8,20 +8,32 @@
 //! has lost is refused as `renamed`, and is sent again under the winner's ID.
 //!
 //! A terminal may use a trace number again, so a repeat passes over any request that it is [not like](Likeness).
+//!
+//! Copies that are further apart meet through the index of [namesakes](super::namesakes), or an archive. A repeat becomes a
+//! payment of its own only if those two have everything of the day before it. Otherwise it is refused.
 
-use types::{FollowUp, HashKey, Kind, Outcome, RequestId};
+use types::{FollowUp, HashKey, Kind, Late, Outcome, RequestId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Detail, Framed, IdempotencyTable, RequestKey, StoredResponse};
+use crate::Rules;
 
 const SECOND: u64 = 1_000;
 const PERIOD_MILLIS: u64 = 8 * SECOND;
 const SPAN_MILLIS: u64 = FollowUp::REPEAT_SECONDS * SECOND;
+const FAR_MILLIS: u64 = FollowUp::FAR_REPEAT_MILLIS;
+/// Bounds the work for a name that is used again and again.
+const MOST_NAMESAKES: usize = 16;
 
-/// Whether it can be the ID of an ISO 8583 message.
-#[inline]
-pub fn has_whole_second(id: RequestId) -> bool {
-    id.millis().is_multiple_of(SECOND)
+/// A repeat that looks for its original.
+#[derive(Clone, Copy)]
+pub struct Search<'a> {
+    pub hash_key: &'a HashKey,
+    pub key: &'a RequestKey,
+    pub likeness: Likeness,
+    /// The word of an archive with the ledger's own history.
+    pub late: Option<Late>,
+    pub now_millis: u64,
 }
 
 /// Whether one of these IDs can be that of a repeat of the other.
@@ -74,6 +86,17 @@ impl IdempotencyTable {
             .map(|pointer| (pointer.terms, pointer.detail.unwrap_or_default().amount))
     }
 
+    pub(super) fn matches_far_repeats(&self, key: &RequestKey) -> bool {
+        self.rules >= Rules::Fourth && key.id.has_whole_second()
+    }
+
+    /// The later times within a day at which the name of `key` may have been used, from `gap_millis` on.
+    fn later_times(&self, key: &RequestKey, gap_millis: u64) -> impl Iterator<Item = u64> {
+        let own = key.id.millis();
+        let most = if self.matches_far_repeats(key) { MOST_NAMESAKES } else { 0 };
+        self.namesakes.times(key.account, key.id, own + gap_millis..=own + FAR_MILLIS).take(most)
+    }
+
     /// The ID that has won, if `key` is that of a repeat or has had one.
     pub fn winner(
         &self,
@@ -82,41 +105,62 @@ impl IdempotencyTable {
         likeness: Likeness,
         now_millis: u64,
     ) -> Option<RequestId> {
-        let own = Some(key.id).filter(|&id| has_whole_second(id))?.millis();
+        let own = Some(key.id).filter(|id| id.has_whole_second())?.millis();
         let last = (own + SPAN_MILLIS).min(now_millis + RequestId::MOST_MILLIS_AHEAD);
         let may_be_its_repeat = |&(repeat, winner): &(u64, u64)| {
             // A repeat keeps the ID that it was given, so that its time has only one pointer.
             repeat == own || (repeat > own && !self.is_another(hash_key, key, winner, likeness))
         };
-        let (_, winner) = self.pointers(hash_key, key, own, last).filter(may_be_its_repeat).min()?;
+        let far =
+            self.later_times(key, SPAN_MILLIS).flat_map(|time| self.pointers(hash_key, key, time, time));
+        let (_, winner) =
+            self.pointers(hash_key, key, own, last).chain(far).filter(may_be_its_repeat).min()?;
         Some(RequestId::new(winner, key.id.0))
     }
 
-    /// The ID under which the repeat `key` is to be decided, or the refusal.
-    pub fn find_original(
-        &mut self,
+    /// Whether a repeat may have overtaken this new ID, and [`Self::winner`] cannot tell.
+    pub fn may_miss_repeat(&self, key: &RequestKey, now_millis: u64) -> bool {
+        self.matches_far_repeats(key)
+            && self.is_old(key.id, now_millis)
+            && key.id.millis() + SPAN_MILLIS < self.namesakes.complete_since(*self.horizon_millis)
+    }
+
+    /// Refuses a late request unless the archive has seen every other copy that its message may have had.
+    pub fn check_copies(
+        &self,
         hash_key: &HashKey,
         key: &RequestKey,
-        likeness: Likeness,
-        framed: Framed,
+        late: &Late,
         now_millis: u64,
-    ) -> Result<RequestId, Outcome> {
-        let &RequestKey { account, id, .. } = key;
-        if !has_whole_second(id) || self.check_age(key).is_err() || !self.all_under(key).is_empty() {
+    ) -> Result<(), Outcome> {
+        if !self.matches_far_repeats(key) || late.approval.is_some() {
+            return Ok(());
+        } else if late.is_ambiguous {
+            return Err(Outcome::TOO_OLD);
+        }
+        let end = late.complete_before_millis;
+        if self.later_times(key, SECOND).any(|time| !self.is_old(RequestId::new(time, 0), end)) {
+            return Err(Outcome::ARCHIVE_BEHIND);
+        }
+        self.check_name_is_archived(hash_key, key, end, now_millis)
+    }
+
+    /// The ID under which a repeat is to be decided, or the refusal. If its original may be forgotten, it needs an archive.
+    pub fn find_original(&mut self, search: &Search, framed: Framed) -> Result<RequestId, Outcome> {
+        let &Search { hash_key, key, likeness, now_millis, .. } = search;
+        let (&RequestKey { account, id, .. }, own) = (key, key.id.millis());
+        if self.check_age(key).is_err() && self.matches_far_repeats(key) {
+            return self.ask_archive(search).map(|found| found.unwrap_or(id));
+        } else if !id.has_whole_second() || self.check_age(key).is_err() || !self.all_under(key).is_empty() {
             return Ok(id);
         } else if let Some(winner) = self.winner(hash_key, key, likeness, now_millis) {
             return Ok(winner);
         }
-        let (own, first) = (id.millis(), id.millis().saturating_sub(SPAN_MILLIS));
-        let is_used = |&millis: &u64| {
-            !self.all_under(&RequestKey::new(hash_key, account, RequestId::new(millis, id.0))).is_empty()
+        let winner = match self.latest_alike(search, own.saturating_sub(SPAN_MILLIS), own) {
+            None if self.matches_far_repeats(key) => self.far_original(search)?,
+            near => near,
         };
-        let is_alike = |millis| !self.is_another(hash_key, key, millis, likeness);
-        let seconds = (first / SECOND..own / SECOND).rev().map(|second| second * SECOND);
-        let used = seconds.filter(is_used).find(|&millis| is_alike(millis));
-        let repeated = self.pointers(hash_key, key, first, own).filter(|&(_, winner)| is_alike(winner));
-        let latest = repeated.chain(used.map(|millis| (millis, millis))).max();
-        let winner = latest.map_or(own, |(_, winner)| winner);
+        let winner = winner.unwrap_or(own);
 
         let key = pointer_key(hash_key, key, own);
         let reservation = self.recall(&key).and_then(|recalled| self.reserve(&key, &recalled, now_millis));
@@ -125,6 +169,57 @@ impl IdempotencyTable {
             StoredResponse { account, id: key.id, kind, terms: own, outcome, balance: 0, framed, detail };
         self.remember(reservation.or(Err(Outcome::OVERLOADED))?, &key, &pointer);
         Ok(RequestId::new(winner, id.0))
+    }
+
+    /// The time of the winner among the latest message from `first` until `end` that the repeat is like, and its copies.
+    fn latest_alike(
+        &self,
+        &Search { hash_key, key, likeness, .. }: &Search,
+        first: u64,
+        end: u64,
+    ) -> Option<u64> {
+        let is_used = |&millis: &u64| {
+            !self
+                .all_under(&RequestKey::new(hash_key, key.account, RequestId::new(millis, key.id.0)))
+                .is_empty()
+        };
+        let is_alike = |millis| !self.is_another(hash_key, key, millis, likeness);
+        let seconds = (first / SECOND..end / SECOND).rev().map(|second| second * SECOND);
+        let used = seconds.filter(is_used).find(|&millis| is_alike(millis));
+        let repeated = self.pointers(hash_key, key, first, end).filter(|&(_, winner)| is_alike(winner));
+        repeated.chain(used.map(|millis| (millis, millis))).max().map(|(_, winner)| winner)
+    }
+
+    /// The time of an original beyond the usual span. `None` only if there certainly was none within a day.
+    fn far_original(&self, search: &Search) -> Result<Option<u64>, Outcome> {
+        let (key, own) = (search.key, search.key.id.millis());
+        let first = own.saturating_sub(FAR_MILLIS);
+        let mut times = self.namesakes.times(key.account, key.id, 0..=own.saturating_sub(SPAN_MILLIS)).rev();
+        let alike = |time| Some((time, self.latest_alike(search, time, time + SECOND)?));
+        let found = times.by_ref().take(MOST_NAMESAKES).find_map(alike);
+        match found {
+            Some((time, winner)) if time >= first => Ok(Some(winner)),
+            // It may as well be another day's payment with the same trace number.
+            Some(_) => Err(Outcome::ID_CONFLICT),
+            None if times.next().is_some_and(|time| time >= first) => Err(Outcome::ID_CONFLICT),
+            None if self.namesakes.complete_since(*self.horizon_millis) <= first => Ok(None),
+            // Its own ID is not too old.
+            None => Ok(self.ask_archive(search).or(Err(Outcome::ARCHIVE_BEHIND))?.map(RequestId::millis)),
+        }
+    }
+
+    /// The original that the archive has. `None` only if it would have had whatever the table has forgotten.
+    fn ask_archive(
+        &self,
+        &Search { hash_key, key, late, now_millis, .. }: &Search,
+    ) -> Result<Option<RequestId>, Outcome> {
+        let late = late.ok_or(Outcome::TOO_OLD)?;
+        self.check_copies(hash_key, key, &late, now_millis)?;
+        let forgotten = RequestId::new(self.namesakes.complete_since(*self.horizon_millis), 0);
+        match late.approval {
+            None if !self.is_old(forgotten, late.complete_before_millis) => Err(Outcome::ARCHIVE_BEHIND),
+            found => Ok(found.map(|it| it.hold)),
+        }
     }
 }
 

@@ -137,7 +137,7 @@ impl Detail {
 }
 
 fn names_hold(kind: Kind) -> bool {
-    matches!(kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD)
+    matches!(kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD | Kind::NAME_INCREASE)
 }
 
 fn states_amount(kind: Kind) -> bool {

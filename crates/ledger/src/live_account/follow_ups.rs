@@ -118,6 +118,13 @@ impl LiveAccount<'_> {
                 self.close_hold(found.ok_or(Outcome::ID_CONFLICT)?.0);
                 Ok(Detail::default())
             }
+            FollowUp::NameIncrease(_) if earlier.is_reversed => Err(Outcome::ALREADY_REVERSED),
+            FollowUp::NameIncrease(_)
+                if earlier.follow_ups.original.is_some() || earlier.approval.is_some() =>
+            {
+                Err(Outcome::ID_CONFLICT)
+            }
+            FollowUp::NameIncrease(hold) => Ok(Detail { hold, ..Detail::default() }),
             FollowUp::DeclineHold(amount) => match (self.find_hold(id, false), earlier.approval) {
                 (Some((_, hold)), _) if hold.provenance.asked != amount => Err(Outcome::NOTHING_TO_REVERSE),
                 (None, None) => Err(Outcome::UNKNOWN_HOLD),

@@ -87,7 +87,10 @@ impl Model {
             };
             let first = self.first_answer(ask, is_late);
             if first.is_none() && ask.id.millis() + WINDOW_MILLIS < self.now_millis {
-                self.stand_ins.push((self.now_millis, !is_refused && outcome != Outcome::OVERLOADED));
+                let stand_in = (self.now_millis, !is_refused && outcome != Outcome::OVERLOADED);
+                // What can be a card network's message has one for its name too.
+                self.stand_ins
+                    .extend(std::iter::repeat_n(stand_in, 1 + usize::from(ask.id.has_whole_second())));
             }
             match first {
                 _ if is_refused => return refusal(outcome),

@@ -142,7 +142,8 @@ impl Bank {
     }
 
     pub fn open_next_card_in(&mut self, currency: Option<Currency>) {
-        self.wait_for_the_retry_window();
+        // What is forgotten of earlier cards is then too old to have been this one's.
+        self.wait(2 * u64::from(types::SECONDS_IN_A_DAY));
         (self.card.account.0, self.opened) = (self.card.account.0 + 1, self.now);
         self.changes.clear();
         let opening = Order::open(self.card.account, self.new_id(), OPENING as i64, 0, &[]);
@@ -179,8 +180,14 @@ impl Bank {
         assert_eq!(self.apply(Order::instruct(self.card.account, id, post).request()).outcome(), Outcome::OK);
     }
 
-    fn wait_for_the_retry_window(&mut self) {
-        self.now = UnixTime((self.now.millis() / 1_000 + 200) * 1_000_000_000);
+    /// Returns the card's age in seconds.
+    pub fn wait(&mut self, seconds: u64) -> u64 {
+        self.now = UnixTime((self.now.millis() / 1_000 + seconds) * 1_000_000_000);
+        (self.now.millis() - self.opened.millis()) / 1_000
+    }
+
+    fn wait_for_the_retry_window(&mut self) -> u64 {
+        self.wait(200)
     }
 
     /// Lets time and other traffic pass until the ledger has forgotten the next minute's IDs. Returns the card's age in seconds.
@@ -195,8 +202,7 @@ impl Bank {
             }
             self.apply_frame(&commands);
         }
-        self.wait_for_the_retry_window();
-        (self.now.millis() - self.opened.millis()) / 1_000
+        self.wait_for_the_retry_window()
     }
 
     /// Replaces the ledger with one that is loaded from its checkpoint.
@@ -242,7 +248,9 @@ impl Bank {
         };
         self.requests_left = left;
         match self.apply(order.request()) {
-            Reply::Refused(Outcome::TOO_OLD) if self.has_archive => self.settle(order.request()),
+            Reply::Refused(refusal) if self.has_archive && order.needs_archive(refusal) => {
+                self.settle(order.request())
+            }
             reply => reply,
         }
     }
@@ -250,7 +258,7 @@ impl Bank {
     fn settle(&mut self, request: Request) -> Reply {
         // The archive has everything before this moment.
         self.now = self.now + Duration::from_millis(1);
-        let changes = Vec::from_iter(self.changes.iter().filter(|change| change.id == request.id).cloned());
+        let changes = self.archived(|id| id == request.id);
         match LateStep::of(&request, &changes, self.now, self.ledger.lineage().newest().unwrap()) {
             LateStep::Answered { change, payload } => {
                 let position = Position { slot: change.position.slot, place: change.position.place as u64 };
@@ -263,8 +271,18 @@ impl Bank {
                 })
             }
             LateStep::Conflict => Reply::Refused(Outcome::ID_CONFLICT),
-            LateStep::Send(late) => self.apply(late.wrap(request, &mut Vec::new())),
+            LateStep::Send(late) => {
+                let namesakes = self.archived(|id| id.has_name_of(request.id));
+                let late =
+                    late.with_namesakes(&request, if changes.is_empty() { &namesakes } else { &changes });
+                self.apply(late.wrap(request, &mut Vec::new()))
+            }
         }
+    }
+
+    fn archived(&self, is_wanted: impl Fn(RequestId) -> bool) -> Vec<Change> {
+        let changes = self.changes.iter().filter(|it| it.account == self.card.account && !it.is_expiry());
+        changes.filter(|it| is_wanted(it.id)).cloned().collect()
     }
 
     /// Returns the results.

@@ -267,3 +267,15 @@ fn an_advice_with_a_name_of_its_own_is_one_advice_under_all_its_times() {
         }
     }
 }
+
+#[test]
+fn an_archive_finds_an_increment_through_the_advice_that_quotes_it() {
+    let stay = Wire::new(100, 1, 3_000);
+    let (mut bank, increment) = (Bank::new(), stay.quoted_by(100, 2).of(2_000));
+    let advice = increment.quoted_by(120, 3);
+    [&stay, &increment, &advice].into_iter().for_each(|wire| _ = bank.ask(wire));
+    bank.has_archive = true;
+    bank.forget();
+    bank.ask(&advice.quoted_by(420, 4));
+    assert_eq!(bank.books().held, 3_000);
+}

@@ -60,15 +60,11 @@ fn check(purchase: &[Told]) {
 
 /// The messages in `first` arrive once, and before the others.
 fn check_after(first: &[Told], purchase: &[Told]) {
-    check_deliveries(first, purchase, &Delivery::ALL);
-}
-
-fn check_deliveries(first: &[Told], purchase: &[Told], deliveries: &[Delivery]) {
     let twice_through = |once: Vec<usize>| [&once[..], &once].concat();
     let orders = Vec::from_iter(sequences(purchase.len(), 1).into_iter().map(twice_through));
     let interleavings = if purchase.len() <= 4 { sequences(purchase.len(), 2) } else { Vec::new() };
     let all = [first, purchase].concat();
-    for &delivery in deliveries {
+    for delivery in Delivery::ALL {
         let mut bank = Bank::new();
         for sequence in orders.iter().chain(interleavings.iter().filter(|_| delivery == Delivery::Prompt)) {
             let sequence =
@@ -304,7 +300,7 @@ fn an_increment_with_an_advice_that_quotes_it_and_a_reversal_of_each() {
             tells(advice.quoted_by(420, 4), &[]).and_with(2, Undone(Increment)),
             tells(increment.quoted_by(420, 5), &[Undone(Increment)]),
         ];
-        check_deliveries(&first, &rest, &Delivery::ALL[..4]);
+        check_after(&first, &rest);
     }
 }
 
@@ -315,11 +311,7 @@ fn a_completion_that_quotes_an_increment_or_its_advice() {
     let (asked, advised) = ([Asked(Increment)], [Approved(Increment, 2_000)]);
     let [request, advice] = [tells(increment.clone(), &asked), tells(increment.again(120), &advised)];
     let of_its_own_name = tells(increment.quoted_by(120, 3), &advised);
-    for (increments, deliveries) in [
-        (vec![request.clone()], &Delivery::ALL[..]),
-        (vec![advice], &Delivery::ALL),
-        (vec![request, of_its_own_name], &Delivery::ALL[..4]),
-    ] {
+    for increments in [vec![request.clone()], vec![advice], vec![request, of_its_own_name]] {
         let completion = increments.last().unwrap().wire.quoted_by(220, 4).of(4_000);
         let instalment = increments.last().unwrap().wire.quoted_by(220, 5).of(900).with(60, "PARTIAL");
         let first = [vec![tells(stay.clone(), &[Asked(Hold)])], increments].concat();
@@ -327,7 +319,7 @@ fn a_completion_that_quotes_an_increment_or_its_advice() {
             tells(completion, &[Approved(Debit, 4_000), Ended]),
             tells(instalment, &[Approved(Instalment, 900)]),
         ];
-        check_deliveries(&first, &rest, deliveries);
+        check_after(&first, &rest);
     }
 }
 

@@ -3,5 +3,6 @@
 mod bank;
 mod cases;
 mod every_order;
+mod far_repeats;
 mod network;
 mod open_bugs;

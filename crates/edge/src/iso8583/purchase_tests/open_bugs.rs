@@ -42,10 +42,11 @@ fn an_account_without_a_currency_does_not_add_yen_to_euros() {
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_repeat_with_a_new_time_is_known_after_its_original_is_forgotten() {
+fn a_repeat_is_known_over_a_day_after_its_original_is_forgotten() {
     let (mut bank, payment) = (Bank::new(), Wire::new(200, 1, 1_000));
     bank.ask(&payment);
-    let later = bank.forget();
+    bank.forget();
+    let later = bank.wait(86_400);
     bank.ask(&payment.again(201).at(later));
     assert_eq!(bank.books().debited, 1_000, "the books are wrong");
 }
@@ -55,18 +56,6 @@ fn a_repeat_with_a_new_time_is_known_after_its_original_is_forgotten() {
 fn a_partial_reversal_counts_the_increment_that_it_overtakes() {
     let reversal = stay().quoted_by(420, 3).of(5_000).leaving(2_500);
     ends_with(&[&stay(), &reversal, &stay().quoted_by(120, 2).of(2_000)], 0, 2_500);
-}
-
-#[test]
-#[should_panic = "the books are wrong"]
-fn an_archive_finds_an_increment_through_the_advice_that_quotes_it() {
-    let (mut bank, increment) = (Bank::new(), stay().quoted_by(100, 2).of(2_000));
-    let advice = increment.quoted_by(120, 3);
-    [&stay(), &increment, &advice].into_iter().for_each(|wire| _ = bank.ask(wire));
-    bank.has_archive = true;
-    bank.forget();
-    bank.ask(&advice.quoted_by(420, 4));
-    assert_eq!(bank.books().held, 3_000, "the books are wrong");
 }
 
 #[test]

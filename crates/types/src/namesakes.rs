@@ -1,0 +1,60 @@
+//! What an archive knows of the other copies of a card network's message.
+//!
+//! The ID of such a message is a whole second and a hash of its name. A *namesake* is an ID with that name and another time.
+
+use crate::feed::Change;
+use crate::{FollowUp, Kind, Request, RequestId};
+
+impl RequestId {
+    /// Whether it can be the ID of an ISO 8583 message.
+    #[inline]
+    pub fn has_whole_second(self) -> bool {
+        self.millis().is_multiple_of(1_000)
+    }
+
+    /// Whether both can be those of ISO 8583 messages that differ at most in their times.
+    pub fn has_name_of(self, other: Self) -> bool {
+        self.has_whole_second() && other.has_whole_second() && Self::new(self.millis(), other.0) == self
+    }
+}
+
+/// The ID that `request` belongs under, by the `changes` of its namesakes. `None` if that cannot be told.
+///
+/// A later namesake may be a repeat that has overtaken it, or a new payment. The feed does not say which.
+pub(crate) fn original_of(
+    request: &Request,
+    retrieval_number: &str,
+    changes: &[Change],
+) -> Option<RequestId> {
+    let own = request.id;
+    if changes.iter().any(|change| change.id == own) {
+        return Some(own);
+    }
+    let sought = FollowUp::sought_by(request).unwrap_or(*request);
+    let is_another = |id| {
+        changes.iter().any(|change| change.id == id && belongs_to_another(change, &sought, retrieval_number))
+    };
+    match changes.iter().map(|change| change.id).filter(|&id| !is_another(id)).max() {
+        None => Some(own),
+        Some(latest) if latest > own => None,
+        // It may quote a repeat by the type of its original.
+        Some(_) if request.kind.is_reversal() => None,
+        Some(_) if request.kind != Kind::FIND_ORIGINAL => Some(own),
+        Some(latest) => (own.millis() - latest.millis() <= FollowUp::FAR_REPEAT_MILLIS).then_some(latest),
+    }
+}
+
+/// A reversal or a follow-up has another message's ID, and says nothing of that one.
+fn belongs_to_another(change: &Change, sought: &Request, retrieval_number: &str) -> bool {
+    let is_about_another = |kind: Kind| kind.is_reversal() || kind.is_follow_up();
+    if is_about_another(change.kind) || (is_about_another(sought.kind) && sought.kind != Kind::FIND_ORIGINAL)
+    {
+        return false;
+    }
+    let theirs = change.annotations().retrieval_number;
+    // The advice of an increment may have placed a hold under this ID, with its own amount.
+    let has_its_amount =
+        change.kind == sought.kind && !matches!(change.kind, Kind::FORCE_HOLD | Kind::CLOSE_HOLD);
+    (!theirs.is_empty() && !retrieval_number.is_empty() && theirs != retrieval_number)
+        || (has_its_amount && change.amount != sought.amount.cast_signed())
+}
