@@ -371,6 +371,12 @@ pub enum Bug {
     SlowOnceIsSlowAgain,
     /// A witness stays retired although the member witnesses have all of its stretch.
     RetireCoveredWitness,
+    /// Rule 18: an epoch that answers nothing releases a silent witness that is not known to have anything after the floor.
+    ShortEpochDropsSilentWitness,
+    /// Rule 18: a witness that is not listed moves its base past the floor, although it may be named for its old one.
+    OfferedStretchShrinks,
+    /// A replica begins a short epoch for a recruit that does not hear it.
+    MuteReplicaRecruits,
     /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.
     BelieveRestartedArbiter,
     /// Rule 21: a spare that has restarted is believed like one that kept running.

@@ -27,13 +27,16 @@ pub fn floor(configuration: &Configuration, me: ReplicaId) -> Option<Point> {
 ///
 /// With no floor, every member has that entry. But a proposal may rest on an old report of a joiner's, and the base must not
 /// pass what that proposer took for committed. So unless it `is_open`, it goes no further than the last cut.
+///
+/// For the same reason the floor binds a witness that is not listed. It may be named for how far it has said that it reaches back.
 pub fn latest_base(
     configuration: &Configuration,
     me: ReplicaId,
     committed: Point,
     is_open: bool,
 ) -> Option<Point> {
-    match floor(configuration, me) {
+    let may_be_named = !configuration.listed().contains(me) && !Bug::OfferedStretchShrinks.is_planted();
+    match floor(configuration, me).or(configuration.floor().filter(|_| may_be_named)) {
         Some(floor) => Some(floor).filter(|floor| floor.slot <= committed.slot),
         None => Some(committed).filter(|it| is_open || it.slot <= configuration.last_cut().slot),
     }

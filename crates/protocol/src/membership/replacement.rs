@@ -65,10 +65,17 @@ impl View<'_> {
         Replacement { replacements, recruits }
     }
 
-    /// Whether an epoch with these `members` would name a recruit that the present one lacks.
+    /// Whether an epoch with these `members` would name a recruit that the present one lacks, and that could copy from them.
+    /// A replica that nobody hears would otherwise make itself the only member, which the others could never do without.
     pub(super) fn finds_new_recruit(&self, members: ReplicaSet) -> bool {
-        let is_new =
-            |(set, recruit): (&u8, &ReplicaId)| self.configuration.recruits.get(set) != Some(recruit);
+        let hears_members = |recruit: ReplicaId| {
+            let mut reports = [recruit, recruit.as_witness()].into_iter().filter_map(|it| self.report(it));
+            reports.any(|it| (members.replicas() - it.hears).is_empty())
+                || Bug::MuteReplicaRecruits.is_planted()
+        };
+        let is_new = |(set, recruit): (&u8, &ReplicaId)| {
+            self.configuration.recruits.get(set) != Some(recruit) && hears_members(*recruit)
+        };
         self.replacement(members).recruits.iter().any(is_new) && !Bug::NoRecruitWhileShort.is_planted()
     }
 

@@ -143,8 +143,16 @@ impl View<'_> {
                 && !Bug::RetireCoveredWitness.is_planted()
         };
         let floor = floor.filter(|floor| !is_covered(floor));
+        // A silent witness may have confirmed an entry that another replica has answered. A short epoch makes no new copy of that.
+        let may_have_cut = |it: ReplicaId| {
+            self.copies(members) < self.min_copies()
+                && self.disk_report(it).and_then(|report| report.standing.durable()).is_none()
+                && !Bug::ShortEpochDropsSilentWitness.is_planted()
+        };
+        let is_needed =
+            |it, last| floor.is_some_and(|floor| floor.slot < if may_have_cut(it) { cut } else { last }.slot);
         let Retirement { retired, bases } = &mut lists;
-        retired.retain(|it, last| !it.is_witness() || floor.is_some_and(|floor| last.slot > floor.slot));
+        retired.retain(|&it, &mut last| !it.is_witness() || is_needed(it, last));
         bases.retain(|&it, _| members.contains(it) || retired.contains_key(&it));
         lists
     }

@@ -84,7 +84,7 @@ fn main() -> ExitCode {
         let check = |bounds: witnesses::Bounds| {
             report(&bounds.to_string(), || search(Witnesses::new(bounds), threads))
         };
-        holds = witnesses::Bounds::SUITE.into_iter().all(check);
+        holds = witnesses::Bounds::REPLACEMENT_SUITE.into_iter().chain(witnesses::Bounds::SUITE).all(check);
     }
     if args.bounds.is_empty() && holds && !args.witnesses {
         args.bounds = SUITE.map(|bounds| bounds.parse().expect("the suite is well written")).into();

@@ -7,6 +7,7 @@ use crate::doubts::{self, Doubts};
 use crate::model::{Flaw, Protocol};
 use crate::search::{Findings, search};
 use crate::skew::{self, Skew};
+use crate::witnesses::replacement::{self, FULL_WITNESS_FREED, SHORT_FOR_RECRUIT};
 use crate::witnesses::{self, Witnesses};
 
 const PAIR: &str = "replicas=2,entries=2,epochs=3,restarts=2,bad_disks=2";
@@ -165,6 +166,57 @@ fn mistakes_with_witnesses_are_caught() {
         model.bug = Some(bug);
         println!("{bug:?}");
         assert_eq!(broken_promise(search(model, 1)), promise, "{bug:?}");
+    }
+}
+
+#[test]
+fn a_replacement_costs_no_copy() {
+    let findings = search(Witnesses::new(witnesses::Bounds::REPLACEMENT), 1);
+    let seen =
+        ["answer with a witness", "retired witness", "base moved", "replaced", "erased", SHORT_FOR_RECRUIT];
+    assert_kept("replacement", findings, &seen);
+}
+
+#[test]
+fn a_full_witness_costs_no_copy() {
+    let findings = search(Witnesses::new(witnesses::Bounds::FULL_WITNESS), 1);
+    assert_kept("a full witness", findings, &["answer with a witness", "base moved", "full witness"]);
+}
+
+#[test]
+fn mistakes_in_replacement_and_with_full_witnesses_are_caught() {
+    use replacement::{Flaw, PLACES_ARE_APART};
+    use witnesses::{Bounds, SURVIVES};
+    for (bug, flaw, bounds, promise) in [
+        (None, Some(Flaw::OverdueIsLost), Bounds::REPLACEMENT, SURVIVES),
+        (None, Some(Flaw::EraseOnceOverdue), Bounds::REPLACEMENT, SURVIVES),
+        (None, Some(Flaw::FullWitnessOverwrites), Bounds::FULL_WITNESS, SURVIVES),
+        (Some(Bug::CountOneMachineTwice), None, Bounds::REPLACEMENT, SURVIVES),
+        (Some(Bug::ShortEpochEndsACopy), None, Bounds::REPLACEMENT, SURVIVES),
+        (Some(Bug::ShortEpochDropsSilentWitness), None, Bounds::REPLACEMENT, SURVIVES),
+        (Some(Bug::OfferedStretchShrinks), None, Bounds::REPLACEMENT, SURVIVES),
+        (Some(Bug::RecruitBesideAbsentReplica), None, Bounds::CROWDED, PLACES_ARE_APART),
+    ] {
+        let mut model = Witnesses::new(bounds);
+        (model.bug, model.flaw) = (bug, flaw);
+        println!("{bug:?} {flaw:?}");
+        assert_eq!(broken_promise(search(model, 1)), promise, "{bug:?} {flaw:?}");
+    }
+}
+
+/// These cost no answer. They show as a way out that no run finds.
+#[test]
+fn a_shard_that_cannot_get_past_a_full_witness_is_caught() {
+    for (bug, bounds, way_out) in [
+        (Bug::NoRecruitWhileShort, witnesses::Bounds::CROWDED, SHORT_FOR_RECRUIT),
+        (Bug::FullWitnessIsIndispensable, witnesses::Bounds::FULL_WITNESS_FREED, FULL_WITNESS_FREED),
+    ] {
+        for bug in [None, Some(bug)] {
+            let mut model = Witnesses::new(bounds);
+            model.bug = bug;
+            let Findings { broken, witnessed, .. } = search(model, 1);
+            assert_eq!((broken, witnessed.contains(&way_out)), (None, bug.is_none()), "{bug:?}");
+        }
     }
 }
 

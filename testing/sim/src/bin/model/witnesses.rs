@@ -5,6 +5,10 @@
 //!
 //! No step destroys a machine. Instead every state is asked whether it would survive the failures that are left, by
 //! counting only on the nodes that the configuration lists, and on no replica's log.
+//!
+//! Some bounds add what [`replacement`] describes: a replica that is overdue, and a witness that fills.
+
+pub mod replacement;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -21,6 +25,7 @@ use types::{
     ReplicaSet, Settings, Slot,
 };
 
+use self::replacement::Flaw;
 use crate::model::SHARD;
 use crate::proposals::Proposals;
 use crate::tree::{Entry, Log, Tree};
@@ -49,11 +54,16 @@ pub struct Bounds {
     pub forgets_cuts: bool,
     /// Whether the first spare is on the first replica's machine.
     pub shares_machine: bool,
+    /// Whether the first spare has room for a replica, and any replica may be overdue.
+    pub replaces: bool,
+    /// How many entries a witness can hold, if there is a limit.
+    pub ring: Option<u8>,
 }
 
 pub struct Witnesses {
     pub bounds: Bounds,
     pub bug: Option<Bug>,
+    pub flaw: Option<Flaw>,
     records: Proposals,
     by_words: DashMap<(Shared, Vec<Word>, ReplicaSet), &'static [Shared]>,
 }
@@ -83,6 +93,7 @@ struct Word {
     committed: Point,
     base: Slot,
     vouched: Point,
+    is_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -129,6 +140,8 @@ pub enum Act {
     CopyBeside(ReplicaId),
     MoveBase,
     ClearDisk,
+    /// A replica that has lost its place gives up its folder.
+    Erase,
     Install(ReplicaId),
     Restart,
     Wipe,
@@ -147,6 +160,8 @@ impl Bounds {
         failures: 0,
         forgets_cuts: false,
         shares_machine: false,
+        replaces: false,
+        ring: None,
     };
     pub const ONE_SPARE: Self = Self { spares: 1, ..Self::TWO_SPARES };
     pub const ONE_FAILURE: Self = Self { entries: 1, failures: 1, ..Self::ONE_SPARE };
@@ -176,8 +191,8 @@ impl Bounds {
     }
 
     fn machine(self, node: ReplicaId) -> u16 {
-        let is_beside_first = self.shares_machine && self.ids().witnesses().iter().next() == Some(node);
-        if is_beside_first { 0 } else { node.0.into() }
+        let is_beside_first = self.shares_machine && self.first_spare() == node.as_replica();
+        if is_beside_first { 0 } else { node.as_replica().0.into() }
     }
 }
 
@@ -190,13 +205,15 @@ impl fmt::Display for Bounds {
         )?;
         write!(f, "{restarts} restarts, {failures} failures")?;
         f.write_str(if self.forgets_cuts { ", one cut kept" } else { "" })?;
+        f.write_str(if self.replaces { ", replacement" } else { "" })?;
+        self.ring.map_or(Ok(()), |entries| write!(f, ", witnesses that hold {entries}"))?;
         f.write_str(if self.shares_machine { ", a spare beside a replica" } else { "" })
     }
 }
 
 impl Witnesses {
     pub fn new(bounds: Bounds) -> Self {
-        Self { bounds, bug: None, records: Proposals::default(), by_words: DashMap::new() }
+        Self { bounds, bug: None, flaw: None, records: Proposals::default(), by_words: DashMap::new() }
     }
 
     /// The configurations that the real `plan` makes of any choice among the `words`. A node that is heard may be unhealthy,
@@ -207,7 +224,7 @@ impl Witnesses {
             return *known;
         }
         let views =
-            self.bounds.ids().iter().fold(vec![BTreeMap::new()], |views: Vec<BTreeMap<_, _>>, node| {
+            self.bounds.all_ids().iter().fold(vec![BTreeMap::new()], |views: Vec<BTreeMap<_, _>>, node| {
                 let own = key.1.iter().filter(|word| word.from == node);
                 let choices =
                     own.flat_map(|word| [false, true].map(|is_ill| self.heard(configuration, word, is_ill)));
@@ -217,9 +234,12 @@ impl Witnesses {
                 choices.flat_map(with).chain(views.iter().cloned()).collect()
             });
         let mut found = Vec::new();
-        for (heard, lost) in views.iter().flat_map(|heard| [(heard, ReplicaSet::EMPTY), (heard, lost)]) {
+        let absences = self.absences(configuration, lost);
+        for (heard, &(overdue, lost)) in
+            views.iter().flat_map(|heard| absences.iter().map(move |it| (heard, it)))
+        {
             let (sets, shunned) = (self.bounds.replicas, ReplicaSet::EMPTY);
-            let (overdue, loss_accepted) = (ReplicaSet::EMPTY, None);
+            let loss_accepted = None;
             let view =
                 View { configuration: &configuration, sets, heard, shunned, overdue, lost, loss_accepted };
             let Ok(mut next) = plan(view).map(|plan| plan.configuration) else { continue };
@@ -236,7 +256,7 @@ impl Witnesses {
     }
 
     fn heard(&self, configuration: Shared, word: &Word, is_ill: bool) -> Heard {
-        let &Word { from, incarnation, kind, durable, committed, base, vouched } = word;
+        let &Word { from, incarnation, kind, durable, committed, base, vouched, is_full } = word;
         let report = Report {
             standing: match kind {
                 Kind::Empty => Standing::Empty,
@@ -246,8 +266,9 @@ impl Witnesses {
                     Standing::Joining { durable, ready: true, trusted: kind == Kind::Trusted }
                 }
             },
-            hears: self.bounds.ids(),
-            unhealthy: is_ill.then_some(Unhealthy::Clock),
+            hears: self.bounds.all_ids(),
+            unhealthy: if is_ill { Some(Unhealthy::Clock) } else { is_full.then_some(Unhealthy::Full) },
+            can_replace: from.is_witness() && self.bounds.recruits().contains(from.as_replica()),
             place: self.bounds.place(from),
             committed,
             log_from: base,
@@ -274,6 +295,7 @@ impl Witnesses {
             }
         }
         offer(Act::MoveBase);
+        offer(Act::Erase);
         if world.restarts < self.bounds.restarts {
             offer(Act::Restart);
         }
@@ -293,6 +315,7 @@ impl Witnesses {
         };
         let blank = Node { base: Log::EMPTY, committed: Log::EMPTY, log: Log::EMPTY, ..reborn };
         match act {
+            Act::Confirm | Act::Fetch(_) if self.has_no_space(tree, &node) => return None,
             Act::Confirm => node.log = self.confirm(&mut world.tree, &node)?,
             Act::Commit => {
                 let next = tree.first_after(node.log, tree.slot(node.committed))?;
@@ -344,6 +367,9 @@ impl Witnesses {
                     tree.point(node.committed),
                     node.role == Role::Open,
                 );
+                let overwrites =
+                    self.flaw == Some(Flaw::FullWitnessOverwrites) && self.has_no_space(tree, &node);
+                let latest = if overwrites { Some(tree.point(node.committed)) } else { latest };
                 node.base = Log::at(latest.filter(|it| me.is_witness() && it.slot > tree.slot(node.base))?);
             }
             Act::ClearDisk => {
@@ -356,7 +382,9 @@ impl Witnesses {
                 .then_some(())?;
                 node = Node { role: Role::Empty, ..blank };
             }
+            Act::Erase => node = self.may_erase(&node).then_some(Node { role: Role::Empty, ..blank })?,
             Act::Install(from) => {
+                configuration.set_of(me)?;
                 let log = world.node(from).committed;
                 node = Node { role: Role::Joiner, committed: log, log, born_in: configuration.epoch, ..node };
             }
@@ -437,7 +465,11 @@ impl Witnesses {
         let cut = Log::at(world.configuration.last_cut());
         let answered =
             world.tree.iter().filter(|(log, it)| it.is_answered() && world.tree.begins_with(*log, cut));
-        let log = answered.map(|(log, _)| log).last().unwrap_or(cut);
+        // An epoch that answers nothing may have cut beyond the last answer, on too few machines.
+        let is_answered = |&log: &Log| world.tree.last_of(log).is_none_or(Entry::is_answered);
+        let is_short = world.configuration.members.len() < self.bounds.replicas.into();
+        let kept = world.tree.beginnings(cut).find(|log| !is_short || is_answered(log));
+        let log = answered.map(|(log, _)| log).last().or(kept).unwrap_or(cut);
         let machines: Vec<_> = self.bounds.ids().iter().map(|it| self.bounds.machine(it)).collect();
         let more = |sets: Vec<Vec<u16>>, _| {
             sets.iter().flat_map(|set| machines.iter().map(|&it| [set, &[it][..]].concat())).collect()
@@ -472,7 +504,7 @@ impl World {
         self.nodes.iter().find(|node| node.id == id).expect("steps name only nodes that exist")
     }
 
-    fn word_of(&self, node: &Node) -> Option<Word> {
+    fn word_of(&self, model: &Witnesses, node: &Node) -> Option<Word> {
         let is_trusted = node.born_in < node.configuration.epoch
             || (node.id.is_witness() && Bug::TrustWipedWitness.is_planted());
         let kind = match node.role {
@@ -492,13 +524,15 @@ impl World {
             committed,
             base: base.slot,
             vouched,
+            is_full: model.has_no_space(&self.tree, node)
+                && keep::floor(&node.configuration, node.id).is_some(),
         };
-        (node.configuration == self.configuration).then_some(word)
+        (node.configuration == self.configuration && model.exists(self, node)).then_some(word)
     }
 
     /// Adds what each node says now. An open member's word is no offer, so only its latest is ever used.
-    fn note_words(&mut self) {
-        let said: Vec<_> = self.nodes.iter().filter_map(|node| self.word_of(node)).collect();
+    fn note_words(&mut self, model: &Witnesses) {
+        let said: Vec<_> = self.nodes.iter().filter_map(|node| self.word_of(model, node)).collect();
         self.words.extend(said.into_iter().filter(|word| word.kind != Kind::Open));
         self.words.sort_unstable();
         self.words.dedup();
@@ -521,8 +555,9 @@ impl Model for Witnesses {
             ..Configuration::genesis(ClusterId(1), SHARD, settings, HashKey::new([1; 16]))
         });
         let node = |id: ReplicaId| {
+            let other = if id.is_witness() { Role::Joiner } else { Role::Empty };
             let (role, [base, committed, log]) =
-                (if id.is_witness() { Role::Joiner } else { Role::Open }, [Log::EMPTY; 3]);
+                (if id.is_home() { Role::Open } else { other }, [Log::EMPTY; 3]);
             Node {
                 id,
                 incarnation,
@@ -538,14 +573,14 @@ impl Model for Witnesses {
         let (tree, words, restarts, failed, lost) = Default::default();
         let mut world = World {
             configuration,
-            nodes: ids.iter().map(node).collect(),
+            nodes: self.bounds.all_ids().iter().map(node).collect(),
             tree,
             words,
             restarts,
             failed,
             lost,
         };
-        world.note_words();
+        world.note_words(self);
         vec![world]
     }
 
@@ -556,14 +591,16 @@ impl Model for Witnesses {
             let open = world
                 .nodes
                 .iter()
-                .filter_map(|node| world.word_of(node))
+                .filter_map(|node| world.word_of(self, node))
                 .filter(|word| word.kind == Kind::Open);
             let words = world.words.iter().copied().chain(open).collect();
             steps.extend(
                 self.proposals(world.configuration, words, world.lost).iter().copied().map(Step::Swap),
             );
         }
-        for node in world.nodes.iter().filter(|node| !world.lost.contains(node.id)) {
+        for node in
+            world.nodes.iter().filter(|node| !world.lost.contains(node.id) && self.exists(world, node))
+        {
             self.acts(world, node, &mut |act| steps.push(Step::By(node.id, act)));
         }
     }
@@ -581,13 +618,13 @@ impl Model for Witnesses {
         }
         // Nobody hears what is said in the last epoch.
         if next.configuration.epoch.0 < self.bounds.epochs.into() {
-            next.note_words();
+            next.note_words(self);
         }
         Some(next).filter(|next| next != world)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::always(ANSWERS_STAND, |_, world: &World| {
                 let (cut, epoch) = (Log::at(world.configuration.last_cut()), world.configuration.epoch);
                 let mut answered = world.tree.iter().filter(|(_, it)| it.is_answered() && it.epoch < epoch);
@@ -605,7 +642,9 @@ impl Model for Witnesses {
                     world.configuration.bases.get(&it.id).is_some_and(|&base| base < world.tree.slot(it.base))
                 })
             }),
-        ]
+        ];
+        properties.extend(replacement::properties());
+        properties
     }
 
     fn format_action(&self, step: &Step) -> String {
@@ -614,8 +653,8 @@ impl Model for Witnesses {
             Step::Swap(next) => {
                 let (members, cut) = (next.member_set(), next.last_cut().slot);
                 format!(
-                    "epoch {}: members {members:?}, cut {cut}, retired {:?}, bases {:?}",
-                    next.epoch, next.retired, next.bases
+                    "epoch {}: members {members:?}, cut {cut}, retired {:?}, bases {:?}, recruits {:?}",
+                    next.epoch, next.retired, next.bases, next.recruits
                 )
             }
         }
