@@ -67,6 +67,9 @@ const HAS_AUTHORS: u8 = 1 << 7;
 /// Set in the last field of the provenance of a hold that is cleared.
 const IS_CLEARED: u64 = 1 << 8;
 
+/// Set there if the provenance goes on with what came with the fourth rules.
+const HAS_MORE: u64 = 1 << 2;
+
 /// An open hold, or a pending refund.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Hold {
@@ -111,6 +114,8 @@ pub struct Provenance {
     pub alias: Alias,
     /// Whether its request may have come with more than one time.
     pub is_repeated: bool,
+    /// The name of its latest increment, which a completion may quote.
+    pub increment: Alias,
 }
 
 impl Hold {
@@ -315,9 +320,11 @@ impl Annexes {
                 out,
             );
             if has_provenance {
-                let Provenance { asked, granted, ceiling, alias, is_repeated } = provenance;
+                let Provenance { asked, granted, ceiling, alias, is_repeated, increment } = provenance;
+                let more = Some([increment.0]).filter(|more| *more != [0]);
                 let marks = u64::from(is_repeated) | (IS_CLEARED * u64::from(is_cleared));
-                append([asked, granted, ceiling, alias.0, marks], 0, out);
+                append([asked, granted, ceiling, alias.0, marks | more.map_or(0, |_| HAS_MORE)], 0, out);
+                more.into_iter().for_each(|more| append(more, 0, out));
             }
             if has_authors {
                 out.extend(author.0.to_le_bytes());
@@ -349,7 +356,9 @@ impl Annexes {
             let [asked, granted, ceiling, alias, marks] =
                 if flags & HAS_PROVENANCE == 0 { [0; 5] } else { take(reader)? };
             let (is_repeated, is_cleared) = (marks & 1 != 0, marks & IS_CLEARED != 0);
-            let provenance = Provenance { asked, granted, ceiling, alias: Alias(alias), is_repeated };
+            let [increment] = if marks & HAS_MORE == 0 { [0] } else { take(reader)? };
+            let (alias, increment) = (Alias(alias), Alias(increment));
+            let provenance = Provenance { asked, granted, ceiling, alias, is_repeated, increment };
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };
             let hold = Hold {
                 remaining,

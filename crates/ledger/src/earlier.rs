@@ -16,6 +16,8 @@ pub struct Earlier {
     pub follow_ups: FollowUps,
     /// The increase that an advice with this ID has quoted, and stands for.
     pub stands_for: Option<RequestId>,
+    /// Whether an advice with another name has placed this hold, and its own reversal has ended it. An archive does not know it.
+    pub is_vacated: bool,
     reversals: Vec<Reversal>,
     archived_standing: Option<u64>,
 }
@@ -36,12 +38,16 @@ impl Reversal {
 }
 
 impl Earlier {
+    /// The kind and the outcome of the note that a hold [is vacated](Self::is_vacated). No request has them.
+    pub const VACANCY: (Kind, Outcome) = (Kind::DECLINE_HOLD, Outcome::ALREADY_REVERSED);
+
     /// `all` are the stored responses under the ID.
     pub fn stored(original: Option<StoredResponse>, all: &[StoredResponse]) -> Self {
         let mut earlier = Self::default();
         for stored in all.iter().filter(|stored| !stored.kind.is_late()) {
             let Detail { stated, hold, .. } = stored.detail.unwrap_or_default();
             earlier.is_reversed |= stored.kind == Kind::REVERSE;
+            earlier.is_vacated |= (stored.kind, stored.outcome) == Self::VACANCY;
             if stored.kind == Kind::OVERRULE_HOLD
                 && stored.outcome != Outcome::OK
                 && hold != RequestId::default()
@@ -90,6 +96,7 @@ impl Earlier {
             day: Day(cap_day),
             follow_ups,
             stands_for: follow_ups.stands_for(),
+            is_vacated: false,
             reversals,
             archived_standing,
         }
@@ -98,6 +105,18 @@ impl Earlier {
     /// The hold that the approval has added to, if it is of an increase or of an advice that quoted a hold.
     pub fn increased(&self) -> Option<RequestId> {
         self.approval.filter(|it| it.kind == Kind::INCREASE_HOLD).map(|it| it.hold)
+    }
+
+    /// The hold that an increase has named, also if it was declined.
+    pub fn named_hold(&self) -> Option<RequestId> {
+        let is_increase = self.follow_ups.original == Some(Kind::INCREASE_HOLD);
+        self.increased()
+            .or(Some(self.follow_ups.hold).filter(|&it| is_increase && it != RequestId::default()))
+    }
+
+    /// Whether it is an increase that was declined before the third rules, and has had no advice since.
+    pub fn is_unnamed_increase(&self) -> bool {
+        self.follow_ups.original == Some(Kind::INCREASE_HOLD) && self.named_hold().is_none()
     }
 
     /// The ID under which a request of this kind belongs instead: what undoes or completes an advice is about its increase.
@@ -139,10 +158,10 @@ impl Earlier {
 
     /// Whether a request of this kind and amount was undone before it arrived.
     pub fn stops(&self, kind: Kind, amount: u64) -> bool {
-        let FollowUps { is_refund_reversed, declined, .. } = self.follow_ups;
+        let FollowUps { is_refund_reversed, is_ended, declined, .. } = self.follow_ups;
         (self.is_reversed && kind.is_reversible())
             || (is_refund_reversed
                 && matches!(kind, Kind::CREDIT | Kind::POST_REFUND | Kind::AUTHORIZE_REFUND))
-            || (declined == amount && (kind.opens_hold() || kind == Kind::INCREASE_HOLD))
+            || ((is_ended || declined == amount) && (kind.opens_hold() || kind == Kind::INCREASE_HOLD))
     }
 }

@@ -8,9 +8,9 @@
 
 use types::planted::Bug;
 use types::{
-    AccountId, Advice, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, FollowUp, HashKey,
-    Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId, Settings, ShardId,
-    Unwrapped,
+    AccountId, Advice, Annotations, Answer, Approval, Budgets, CardId, CardRequest, Class, Currency,
+    FollowUp, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId,
+    Settings, ShardId, Unwrapped,
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
@@ -452,7 +452,7 @@ impl State {
         let winner = self.idempotency_table.winner(&self.hash_key, &command.key, likeness, now_millis);
         let earlier = self.earlier(&command.key, &recalled);
         let has_lost = recalled.is_new && winner.is_some_and(|winner| winner != command.request.id);
-        if has_lost || earlier.redirects(command.request.kind).is_some() {
+        if has_lost || self.redirect(&command.request, &earlier, now_millis).is_some() {
             return Err(Outcome::RENAMED);
         } else if recalled.is_new && self.idempotency_table.may_miss_repeat(&command.key, now_millis) {
             return Err(Outcome::TOO_OLD);
@@ -465,6 +465,7 @@ impl State {
             recalled = self.idempotency_table.recall(&command.key)?;
         }
         let reservation = self.idempotency_table.reserve(&command.key, &recalled, now_millis)?;
+        let vacated = self.hold_to_vacate(valid, &earlier);
         let mut stored_response = self.decide(valid, &earlier)?;
         if likeness.reference != 0 {
             stored_response.detail.get_or_insert_default().reference = likeness.reference;
@@ -473,6 +474,9 @@ impl State {
             self.live(row, now_millis).note_repeat(command.request.id);
         }
         self.idempotency_table.remember(reservation, &command.key, &stored_response);
+        if let Some(hold) = vacated.filter(|_| stored_response.outcome == Outcome::OK) {
+            self.note_vacancy(hold, stored_response, now_millis);
+        }
         Ok(stored_response)
     }
 
@@ -585,6 +589,47 @@ impl State {
         self.look_up(account, id, now_millis).is_some_and(|(_, it)| it.approval.is_none() && !it.is_reversed)
     }
 
+    /// The ID under which the request belongs instead. The end of an increase waits for its hold, if that is yet to come.
+    fn redirect(&self, request: &Request, earlier: &Earlier, now_millis: u64) -> Option<RequestId> {
+        let awaited = earlier.named_hold().filter(|&hold| {
+            self.rules >= Rules::Fourth
+                && FollowUp::parse(request) == Some(FollowUp::EndHold)
+                && self.is_awaited(request.account, hold, now_millis)
+        });
+        earlier.redirects(request.kind).or(awaited)
+    }
+
+    /// The open hold that the advice with this request's ID has placed, if the request is about to undo that advice.
+    fn hold_to_vacate(&self, valid: &Valid, earlier: &Earlier) -> Option<RequestId> {
+        let Request { kind, id, account, .. } = valid.command.request;
+        let name = match valid.change {
+            _ if self.rules < Rules::Fourth => None,
+            Change::FollowUp(FollowUp::OverruleHold { quoted, .. }) if earlier.is_reversed => quoted,
+            _ => earlier.increased().filter(|_| kind == Kind::REVERSE),
+        }?;
+        let (placed, placement) = self.look_up(account, name, valid.now_millis)?;
+        let hold =
+            self.accounts.annexes().hold(self.accounts.get(self.find_account(&valid.command)?), placed)?;
+        (placement.follow_ups.original == Some(Kind::FORCE_HOLD) && hold.provenance.alias.names(id))
+            .then_some(placed)
+    }
+
+    /// If there is no space for this note, the hold's own advice is refused.
+    fn note_vacancy(&mut self, hold: RequestId, undoing: StoredResponse, now_millis: u64) {
+        let (table, key) =
+            (&mut self.idempotency_table, RequestKey::new(&self.hash_key, undoing.account, hold));
+        if let Ok(reservation) =
+            table.recall(&key).and_then(|recalled| table.reserve(&key, &recalled, now_millis))
+        {
+            let ((kind, outcome), detail) = (Earlier::VACANCY, Some(Detail::default()));
+            table.remember(
+                reservation,
+                &key,
+                &StoredResponse { id: hold, kind, terms: 0, outcome, detail, ..undoing },
+            );
+        }
+    }
+
     /// The increase that this request quotes, if it is the advice of a purchase and has a name of its own.
     fn quoted_increase(&self, valid: &Valid, earlier: &Earlier) -> Option<RequestId> {
         let Change::FollowUp(FollowUp::OverruleHold { quoted, advice: Advice::Whole | Advice::Part, .. }) =
@@ -597,8 +642,8 @@ impl State {
         (found.follow_ups.original == Some(Kind::INCREASE_HOLD)).then_some(id)
     }
 
-    /// The hold that this follow-up is about, and the amount with which it was placed, if that is remembered.
-    fn placement(&self, valid: &Valid, earlier: &Earlier) -> Option<(RequestId, u64)> {
+    /// The hold that this follow-up is about, and how it was placed, if that is remembered.
+    fn placement(&self, valid: &Valid, earlier: &Earlier) -> Option<(RequestId, Approval)> {
         let (Change::FollowUp(follow_up), Request { account, id, .. }) =
             (valid.change, valid.command.request)
         else {
@@ -609,7 +654,7 @@ impl State {
             Some(hold) => self.look_up(account, hold, valid.now_millis).map(|(id, it)| (id, it.approval))?,
             None => (id, earlier.approval),
         };
-        approval.filter(|it| it.kind.opens_hold()).map(|it| (id, it.amount))
+        approval.filter(|it| it.kind.opens_hold()).map(|it| (id, it))
     }
 
     /// Answers with the ID under which a repeat is to be decided.
@@ -625,8 +670,9 @@ impl State {
         if let Some(row) = self.find_account(command).filter(|_| winner != command.request.id) {
             self.live(row, now_millis).note_repeat(winner);
         }
-        let redirected = FollowUp::sought_by(&command.request)
-            .and_then(|sought| self.look_up(sought.account, winner, now_millis)?.1.redirects(sought.kind));
+        let redirected = FollowUp::sought_by(&command.request).and_then(|sought| {
+            self.redirect(&sought, &self.look_up(sought.account, winner, now_millis)?.1, now_millis)
+        });
         self.payload.extend(redirected.unwrap_or(winner).0.to_le_bytes());
         Ok(())
     }
@@ -716,6 +762,8 @@ impl State {
         }
         let author = Author::named(if self.rules >= Rules::Third { valid.author } else { "" });
         let placement = self.placement(valid, earlier);
+        let may_have_placed =
+            self.rules >= Rules::Fourth && kind == Kind::OVERRULE_HOLD && earlier.is_unnamed_increase();
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
         live.author = author;
@@ -734,7 +782,12 @@ impl State {
             (Change::Credit(amount), _) => live.credit(amount),
             (Change::Instruction(instruction), _) => live.follow(id, instruction),
             (Change::FollowUp(follow_up), _) => {
-                placement.into_iter().for_each(|(hold, placed)| live.recall_placement(hold, placed));
+                if let Some((hold, placed)) = placement {
+                    live.recall_placement(hold, placed.amount);
+                    if may_have_placed && (placed.kind, placed.amount) == (Kind::FORCE_HOLD, amount) {
+                        live.recall_advice(hold, id);
+                    }
+                }
                 live.follow_up(id, follow_up, earlier)
             }
             (Change::WriteProfile(profile), _) => {
@@ -753,7 +806,9 @@ impl State {
             && self.is_awaited(valid.command.request.account, earlier.follow_ups.hold, valid.now_millis);
         if is_early {
             Outcome::TOO_EARLY
-        } else if earlier.is_reversed && self.quoted_increase(valid, earlier).is_some() {
+        } else if (earlier.is_reversed || earlier.follow_ups.is_ended)
+            && self.quoted_increase(valid, earlier).is_some()
+        {
             // Its reversal found nothing, so the sender must now reverse the increase.
             Outcome::NOTHING_TO_REVERSE
         } else {

@@ -52,8 +52,10 @@ pub enum FollowUp {
         /// Tells two postings of one amount apart.
         posting: u64,
     },
-    /// Ends the hold that this increase, or this advice of one, has added to.
+    /// Ends this hold, or the one that this increase or advice is about. If that is yet to come, it will be declined.
     EndHold,
+    /// Asks whether an `EndHold` is waiting for this request, whose hold only the asker knows.
+    FindCompletion,
     /// Says that this advice stands for the increase that it has quoted, so that whatever undoes or completes it goes there.
     NameIncrease(RequestId),
     /// Asks whether this hold was asked for with this amount. If it is yet to come with that amount, it will be declined.
@@ -146,6 +148,7 @@ impl FollowUp {
             Self::DeductHold { amount, posting } => (Kind::DEDUCT_HOLD, amount, posting.to_le_bytes().into()),
             Self::EndHold => (Kind::DEDUCT_HOLD, 0, Vec::new()),
             Self::NameIncrease(increase) => (Kind::NAME_INCREASE, 0, name(Some(increase))),
+            Self::FindCompletion => (Kind::FIND_COMPLETION, 0, Vec::new()),
             Self::DeclineHold(amount) => (Kind::DECLINE_HOLD, amount, Vec::new()),
             Self::FindOriginal => (Kind::FIND_ORIGINAL, 0, Vec::new()),
             Self::Clear(ClearedRow { amount, hold, alias, is_refund, needs_hold }) => (
@@ -196,6 +199,7 @@ impl FollowUp {
             (Kind::NAME_INCREASE, _) if request.amount == 0 => {
                 Self::NameIncrease(RequestId(reader.u128().ok()?))
             }
+            (Kind::FIND_COMPLETION, _) if request.amount == 0 => Self::FindCompletion,
             (Kind::DECLINE_HOLD, Some(amount)) => Self::DeclineHold(amount),
             (Kind::REVERSE_REFUND, _) if request.amount == 0 => Self::ReverseRefund,
             (Kind::FIND_ORIGINAL, _) if Self::sought_by(request).is_some() => {
@@ -244,6 +248,8 @@ pub struct FollowUps {
     pub overruled: u64,
     /// Whether there is a `reverse_refund`.
     pub is_refund_reversed: bool,
+    /// Whether a final completion has overtaken it.
+    pub is_ended: bool,
     /// The least that a partial reversal leaves of a debit, and the amount that it replaces. Only an archive gives these.
     pub leaving: u64,
     /// See [`leaving`](Self::leaving).
@@ -255,6 +261,8 @@ pub struct FollowUps {
     /// The amount with which it is to be declined.
     pub declined: u64,
 }
+
+const IS_ENDED: u8 = 1 << 1;
 
 impl FollowUps {
     /// Takes in one decision, in any order.
@@ -272,6 +280,7 @@ impl FollowUps {
             }
             (Kind::REVERSE_REFUND, _) => self.is_refund_reversed = true,
             (Kind::CAP_HOLD, Outcome::UNKNOWN_HOLD) => self.cap = least(self.cap),
+            (Kind::DEDUCT_HOLD, Outcome::UNKNOWN_HOLD) if amount == 0 => self.is_ended = true,
             (Kind::DEDUCT_HOLD, Outcome::UNKNOWN_HOLD) => {
                 self.deducted = self.deducted.saturating_add(amount)
             }
@@ -310,19 +319,21 @@ impl FollowUps {
         *self == Self { original: self.original, hold: self.hold, ..Self::default() }
     }
 
-    /// `original's kind u8, or 0 | refund reversed u8 | hold u128 | overruled, leaving, replaced, cap, deducted, declined u64`.
+    /// `original's kind u8, or 0 | refund reversed + 2 × ended u8 | hold u128 | overruled, leaving, replaced, cap, deducted, declined u64`.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
-        out.extend([self.original.map_or(0, |kind| kind.0), self.is_refund_reversed.into()]);
+        let flags = u8::from(self.is_refund_reversed) | (IS_ENDED * u8::from(self.is_ended));
+        out.extend([self.original.map_or(0, |kind| kind.0), flags]);
         out.extend(self.hold.0.to_le_bytes());
         let amounts = [self.overruled, self.leaving, self.replaced, self.cap, self.deducted, self.declined];
         out.extend(amounts.map(u64::to_le_bytes).as_flattened());
     }
 
     pub(crate) fn decode(reader: &mut Reader) -> Option<Self> {
-        let [kind, is_refund_reversed] = reader.array().ok()?;
+        let [kind, flags] = reader.array().ok()?;
         Some(Self {
             original: (kind != 0).then_some(Kind(kind)),
-            is_refund_reversed: is_refund_reversed != 0,
+            is_refund_reversed: flags & !IS_ENDED != 0,
+            is_ended: flags & IS_ENDED != 0,
             hold: RequestId(reader.u128().ok()?),
             overruled: reader.u64().ok().filter(|amount| amount.cast_signed() >= 0)?,
             leaving: reader.u64().ok()?,

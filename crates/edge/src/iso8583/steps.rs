@@ -101,7 +101,11 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             }
             Action::StandIn { id, amount, quoted: None, advice } => self.stand_in(id, amount, advice).await,
             Action::StandIn { id, amount, quoted: Some(quoted), advice } => {
-                self.stand_in_quoting(id, amount, quoted, advice).await
+                self.unless_completed(self.stand_in_quoting(id, amount, quoted, advice).await, id, quoted)
+                    .await
+            }
+            Action::Instruct(id, increase @ Instruction::IncreaseHold(hold, _)) => {
+                self.unless_completed(self.instruct(id, increase).await, id, hold).await
             }
             Action::DeclineHold { id, amount, quoted } => self.decline_hold(id, amount, quoted).await,
             Action::AdviseRefund { id, amount, quoted, is_declined } => {
@@ -139,9 +143,9 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         let uncovered = if is_reversed && !is_overruling { amount } else { posting.amount };
         let rest = match is_final {
             true if is_overruling || is_reversed => {
-                self.end_increased(hold, self.close_hold(RequestId(id.0 ^ 1), hold).await).await
+                self.end_hold(hold, self.close_hold(RequestId(id.0 ^ 1), hold)).await
             }
-            true if posting.from_hold == 0 => self.end_increased(hold, self.reverse(hold).await).await,
+            true if posting.from_hold == 0 => self.end_hold(hold, self.reverse(hold)).await,
             false if posting.from_hold == 0 && uncovered > 0 => {
                 // These bits of its ID are the same in every repeat.
                 self.follow_up(hold, FollowUp::DeductHold { amount: uncovered, posting: id.0 as u64 }).await
@@ -151,13 +155,26 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         unless_unfinished(posted, &rest)
     }
 
-    /// A completion may quote an increment or its advice. What has been `given_back` is then only a part of its hold.
-    async fn end_increased(&self, quoted: RequestId, given_back: Reply) -> Reply {
-        if given_back.outcome() == Outcome::OK {
-            self.follow_up(quoted, FollowUp::EndHold).await
-        } else {
-            given_back
+    /// A completion may quote an increment or its advice. To `give_back` what it quotes would then leave the rest of the hold.
+    async fn end_hold(&self, quoted: RequestId, give_back: impl Future<Output = Reply>) -> Reply {
+        match self.follow_up(quoted, FollowUp::EndHold).await {
+            ended if ended.outcome() == Outcome::OK || is_unfinished(&ended) => ended,
+            _ => give_back.await,
         }
+    }
+
+    /// The `reply` to the increment or advice `id`. If its completion has overtaken it, only it knows which `hold` is to end.
+    async fn unless_completed(&self, reply: Reply, id: RequestId, hold: RequestId) -> Reply {
+        if ![Outcome::ALREADY_REVERSED, Outcome::NOTHING_TO_REVERSE].contains(&reply.outcome()) {
+            return reply;
+        }
+        let rest = match self.follow_up(id, FollowUp::FindCompletion).await {
+            found if found.outcome() == Outcome::OK => {
+                self.end_hold(hold, self.close_hold(RequestId(id.0 ^ 1), hold)).await
+            }
+            not_found => not_found,
+        };
+        unless_unfinished(reply, &rest)
     }
 
     /// The ID of the posting that an earlier release made in place of the debit `id`, if it made one, or else the refusal.
@@ -213,7 +230,15 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
 
     async fn stand_in(&self, id: RequestId, amount: u64, advice: Advice) -> Reply {
         match self.instruct(id, Instruction::ForceHold { amount, lifetime_millis: HOLD_MILLIS }).await {
-            Reply::Refused(Outcome::ID_CONFLICT) => self.overrule_hold(id, amount, None, advice).await,
+            Reply::Refused(Outcome::ID_CONFLICT) => {
+                match self.overrule_hold(id, amount, None, advice).await {
+                    // An increment's advice may have placed the hold, and been reversed. Only the hold's own advice quotes itself.
+                    Reply::Refused(Outcome::ID_CONFLICT) => {
+                        self.overrule_hold(id, amount, Some(id), advice).await
+                    }
+                    overruled => overruled,
+                }
+            }
             placed => placed,
         }
     }

@@ -23,7 +23,7 @@ impl LiveAccount<'_> {
         self.annexes.holds(self.account).find(goes_by_it).map_or(name, |(id, _)| id)
     }
 
-    fn find_hold(&self, name: RequestId, is_refund: bool) -> Option<(RequestId, Hold)> {
+    pub(super) fn find_hold(&self, name: RequestId, is_refund: bool) -> Option<(RequestId, Hold)> {
         let id = self.resolve(name);
         let mut hold = self.annexes.hold(self.account, id).filter(|hold| hold.is_refund == is_refund)?;
         if hold.provenance.asked == 0 {
@@ -66,6 +66,9 @@ impl LiveAccount<'_> {
             hold.provenance = Provenance { asked, granted: approved, ..hold.provenance };
             self.annexes.set_hold(self.account, id, hold);
             approved - self.trim(id, earlier.follow_ups)
+        } else if kind == Kind::INCREASE_HOLD {
+            self.deduct_instalments(done.hold, earlier);
+            return done;
         } else {
             return done;
         };
@@ -83,7 +86,7 @@ impl LiveAccount<'_> {
     }
 
     /// Brings a hold down to its cap, takes off what postings have used of it, and returns how much less is held.
-    fn trim(&mut self, id: RequestId, FollowUps { cap, deducted, .. }: FollowUps) -> u64 {
+    pub(super) fn trim(&mut self, id: RequestId, FollowUps { cap, deducted, .. }: FollowUps) -> u64 {
         let Ok(hold) = self.hold_with(id, 0) else { return 0 };
         let over_cap = if cap == 0 { 0 } else { (hold.remaining + hold.captured).saturating_sub(cap) };
         let given_back = over_cap.saturating_add(deducted).min(hold.remaining);
@@ -109,14 +112,13 @@ impl LiveAccount<'_> {
             FollowUp::ReverseRefund => self.reverse_refund(id, earlier),
             FollowUp::CapHold(cap) => self.trim_or_wait(id, FollowUps { cap, ..waiting }, earlier),
             FollowUp::DeductHold { amount, .. } => self.trim_or_wait(
-                earlier.increased().unwrap_or(id),
+                self.completed_hold(earlier).unwrap_or(id),
                 FollowUps { deducted: amount, ..waiting },
                 earlier,
             ),
-            FollowUp::EndHold => {
-                let found = earlier.increased().and_then(|hold| self.find_hold(hold, false));
-                self.close_hold(found.ok_or(Outcome::ID_CONFLICT)?.0);
-                Ok(Detail::default())
+            FollowUp::EndHold => self.end_hold(id, earlier),
+            FollowUp::FindCompletion => {
+                earlier.follow_ups.is_ended.then(Detail::default).ok_or(Outcome::ID_CONFLICT)
             }
             FollowUp::NameIncrease(_) if earlier.is_reversed => Err(Outcome::ALREADY_REVERSED),
             FollowUp::NameIncrease(_)
@@ -139,6 +141,10 @@ impl LiveAccount<'_> {
     fn trim_or_wait(&mut self, name: RequestId, trimming: FollowUps, earlier: &Earlier) -> Decided {
         match self.find_hold(name, false) {
             Some((id, _)) => _ = self.trim(id, trimming),
+            // The advice of a declined increase may yet come, and its hold before it.
+            None if trimming.deducted > 0 && self.completed_hold(earlier) != earlier.increased() => {
+                return Err(Outcome::UNKNOWN_HOLD);
+            }
             None if earlier.follow_ups.original == Some(Kind::INCREASE_HOLD) => return Err(Outcome::INVALID),
             // The hold has ended, so nothing needs to be remembered.
             None if earlier.approval.is_some() || earlier.is_reversed => return Err(Outcome::ID_CONFLICT),
@@ -208,6 +214,11 @@ impl LiveAccount<'_> {
                 self.overrule_increase(id, amount, quoted.ok_or(Outcome::INVALID)?, earlier)
             }
             (Some(Kind::INCREASE_HOLD), _) => self.overrule_increase(id, amount, increased, earlier),
+            (Some(Kind::FORCE_HOLD), Some(quoted))
+                if quoted == id && earlier.is_vacated && !earlier.is_reversed =>
+            {
+                self.place_again(id, amount).map(|()| id)
+            }
             (Some(Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO | Kind::FORCE_HOLD), _) => {
                 self.overrule_placement(id, amount, earlier).map(|()| id)
             }
@@ -256,7 +267,11 @@ impl LiveAccount<'_> {
             None if earlier.is_reversed => Err(Outcome::ALREADY_REVERSED),
             None => {
                 let (increased, hold) = found.ok_or(Outcome::UNKNOWN_HOLD)?;
+                let hold = self.with_increment(hold, id);
                 self.resize(increased, hold, earlier.approval.map_or(0, |it| it.amount), amount)?;
+                if earlier.approval.is_none() {
+                    self.deduct_instalments(increased, earlier);
+                }
                 Ok(increased)
             }
         }
@@ -274,7 +289,8 @@ impl LiveAccount<'_> {
     ) -> Result<RequestId, Outcome> {
         let (quoted, mut hold) =
             self.find_hold(quoted, advice == Advice::Refund).ok_or(Outcome::UNKNOWN_HOLD)?;
-        let is_reversed = earlier.is_reversed || earlier.follow_ups.is_refund_reversed;
+        let FollowUps { is_refund_reversed, is_ended, .. } = earlier.follow_ups;
+        let is_reversed = earlier.is_reversed || is_refund_reversed || is_ended;
         let Provenance { asked, granted, alias, .. } = hold.provenance;
         let has_its_amount = match advice {
             _ if granted == 0 => !is_reversed,
@@ -292,7 +308,10 @@ impl LiveAccount<'_> {
             }
             (false, _) if hold.is_refund => return Err(Outcome::UNKNOWN_HOLD),
             (false, true) => return Err(Outcome::ALREADY_REVERSED),
-            (false, false) => self.resize(quoted, hold, 0, amount)?,
+            (false, false) => {
+                self.resize(quoted, self.with_increment(hold, id), 0, amount)?;
+                self.deduct_instalments(quoted, earlier);
+            }
         }
         Ok(quoted)
     }

@@ -12,6 +12,7 @@
 
 mod cleared;
 mod follow_ups;
+mod increments;
 mod postings;
 
 use types::planted::Bug;
@@ -139,8 +140,9 @@ impl<'a> LiveAccount<'a> {
 
     /// Carries out the instruction with this `id`, which is not a reversal.
     pub fn follow(&mut self, id: RequestId, mut instruction: Instruction) -> Decided {
+        let completes = matches!(instruction, Instruction::Post { .. } | Instruction::Capture(..));
         if let Some(name) = instruction.hold_mut() {
-            *name = self.resolve(*name);
+            *name = if completes { self.resolve_completed(*name) } else { self.resolve(*name) };
         }
         let (controls, after) = (self.controls(), |lifetime_millis| id.millis() + u64::from(lifetime_millis));
         match instruction {
@@ -152,7 +154,7 @@ impl<'a> LiveAccount<'a> {
             Instruction::PlaceHold { amount, lifetime_millis, up_to } => {
                 self.place_hold(id, if up_to { 1 } else { amount }, amount, after(lifetime_millis))
             }
-            Instruction::IncreaseHold(hold, amount) => self.increase_hold(hold, amount),
+            Instruction::IncreaseHold(hold, amount) => self.increase_hold(id, hold, amount),
             Instruction::Capture(id, amount) => {
                 self.capture(id, self.hold_with(id, amount)?, amount);
                 Ok(Detail::moved(amount))
@@ -316,8 +318,8 @@ impl<'a> LiveAccount<'a> {
         self.annexes.hold(self.account, id).map(|hold| self.give_back(id, hold, hold.remaining, hold.day))
     }
 
-    fn increase_hold(&mut self, id: RequestId, amount: u64) -> Decided {
-        let mut hold = self.hold_with(id, 0)?;
+    fn increase_hold(&mut self, increment: RequestId, id: RequestId, amount: u64) -> Decided {
+        let mut hold = self.with_increment(self.hold_with(id, 0)?, increment);
         // The increment that a partial reversal had overtaken needs no advice after all.
         hold.provenance.ceiling = 0;
         self.approvable(amount, amount, hold.remaining + hold.captured)?;

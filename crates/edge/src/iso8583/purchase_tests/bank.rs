@@ -170,12 +170,23 @@ impl Bank {
         assert_eq!(self.apply(order.request()).outcome(), Outcome::OK);
     }
 
+    /// Places the hold that an 0120 quotes, as earlier releases did.
+    pub fn stand_in_as_earlier_releases_did(&mut self, quoted: &Wire, amount: u64) {
+        let hold = types::Instruction::ForceHold { amount, lifetime_millis: crate::order::HOLD_MILLIS };
+        let order = Order::instruct(self.card.account, self.id_as(100, quoted), hold);
+        assert_eq!(self.apply(order.request()).outcome(), Outcome::OK);
+    }
+
+    /// This is how they made an ID.
+    fn id_as(&self, message_type: u16, wire: &Wire) -> RequestId {
+        let name = format!("{message_type:04}{:06}{:011}", wire.trace, 0);
+        let millis = self.opened.millis() + wire.second * 1_000;
+        RequestId::new(millis, xxhash_rust::xxh3::xxh3_128(name.as_bytes()))
+    }
+
     /// Posts an 0220 as earlier releases did if its 0200 had been declined.
     pub fn post_as_earlier_releases_did(&mut self, advice: &Wire, amount: u64) {
-        // This is how they made its ID.
-        let name = format!("0220{:06}{:011}", advice.trace, 0);
-        let millis = self.opened.millis() + advice.second * 1_000;
-        let id = RequestId::new(millis, xxhash_rust::xxh3::xxh3_128(name.as_bytes()));
+        let id = self.id_as(220, advice);
         let post = types::Instruction::Post { amount, hold: None, is_final: true };
         assert_eq!(self.apply(Order::instruct(self.card.account, id, post).request()).outcome(), Outcome::OK);
     }

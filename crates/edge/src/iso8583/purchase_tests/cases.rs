@@ -279,3 +279,45 @@ fn an_archive_finds_an_increment_through_the_advice_that_quotes_it() {
     bank.ask(&advice.quoted_by(420, 4));
     assert_eq!(bank.books().held, 3_000);
 }
+
+#[test]
+fn the_advice_of_an_increment_with_which_an_earlier_release_placed_the_hold_is_held_once() {
+    let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000));
+    let increment = stay.quoted_by(100, 2).of(2_000);
+    bank.follow(Rules::Second);
+    assert_eq!(bank.code(&increment), "25");
+    bank.stand_in_as_earlier_releases_did(&stay, 2_000);
+    bank.follow(Rules::LATEST);
+    assert_eq!((bank.code(&increment.again(121)), bank.books()), ("00".into(), books(0, 2_000)));
+    assert_eq!((bank.code(&stay.again(120)), bank.books()), ("00".into(), books(0, 5_000)));
+}
+
+#[test]
+fn a_hold_is_placed_by_its_advice_after_its_increment_has_come_first_and_been_reversed() {
+    let stay = Wire::new(100, 1, 3_000);
+    let (advice, increment) = (stay.again(120), stay.quoted_by(120, 2).of(2_000));
+    let reversal = increment.quoted_by(420, 3);
+    for first in [[&increment, &reversal], [&reversal, &increment]] {
+        let bank = &mut Bank::new();
+        codes(bank, first);
+        assert_eq!(codes(bank, [&advice, &advice, &increment]), ["00"; 3]);
+        assert_eq!(bank.books(), books(0, 3_000));
+        assert_eq!(bank.code(&stay.quoted_by(420, 4)), "00");
+        assert_eq!(bank.books(), books(0, 0));
+    }
+}
+
+#[test]
+fn a_completion_finds_its_hold_by_the_latest_increment_when_all_names_are_forgotten() {
+    let stay = Wire::new(100, 1, 3_000);
+    for increment in [100, 120].map(|message_type| stay.quoted_by(message_type, 2).of(2_000)) {
+        let bank = &mut Bank::new();
+        assert_eq!(codes(bank, [&stay, &increment]), ["00"; 2]);
+        let later = bank.forget();
+        bank.restart();
+        assert_eq!(bank.code(&increment.quoted_by(220, 3).of(900).with(60, "PARTIAL").at(later)), "00");
+        assert_eq!(bank.books(), books(900, 4_100));
+        assert_eq!(bank.code(&increment.quoted_by(220, 4).of(4_000).at(later)), "00");
+        assert_eq!(bank.books(), books(4_900, 0));
+    }
+}

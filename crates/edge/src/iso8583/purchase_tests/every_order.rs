@@ -324,6 +324,34 @@ fn a_completion_that_quotes_an_increment_or_its_advice() {
 }
 
 #[test]
+fn a_completion_that_overtakes_the_increment_which_it_quotes() {
+    let stay = Wire::new(100, 1, 3_000);
+    let hold = tells(stay.clone(), &[Asked(Hold)]);
+    for amount in [2_000, 8_000] {
+        let increment = stay.quoted_by(100, 2).of(amount);
+        let request = tells(increment.clone(), &[Asked(Increment)]);
+        let advice = tells(increment.again(120), &[Approved(Increment, amount)]);
+        let completion =
+            tells(increment.quoted_by(220, 3).of(5_000), &[Approved(Debit, 5_000)]).and_with(1, Ended);
+        for quoted in [&request, &advice] {
+            check_after(std::slice::from_ref(&hold), &[quoted.clone(), completion.clone()]);
+        }
+        check_after(&[], &[hold.clone(), request, completion]);
+    }
+}
+
+#[test]
+fn an_instalment_that_overtakes_the_increment_which_it_quotes() {
+    let stay = Wire::new(100, 1, 3_000);
+    for message_type in [100, 120] {
+        let (mut bank, increment) = (Bank::new(), stay.quoted_by(message_type, 2).of(2_000));
+        let instalment = increment.quoted_by(220, 3).of(900).with(60, "PARTIAL");
+        [&stay, &instalment, &increment, &instalment].into_iter().for_each(|wire| _ = bank.ask(wire));
+        assert_eq!(bank.books().held, 4_100);
+    }
+}
+
+#[test]
 fn a_partial_reversal_that_leaves_more_than_the_hold_had_before_its_increment() {
     let stay = Wire::new(100, 1, 3_000);
     check(&[

@@ -60,9 +60,8 @@ fn a_partial_reversal_counts_the_increment_that_it_overtakes() {
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_completion_that_overtakes_the_increment_which_it_quotes_ends_its_hold() {
-    let increment = stay().quoted_by(100, 2).of(2_000);
-    ends_with(&[&stay(), &increment.quoted_by(220, 3).of(5_000), &increment], 5_000, 0);
+fn a_completion_that_quotes_a_lost_increment_ends_its_hold() {
+    ends_with(&[&stay(), &stay().quoted_by(100, 2).quoted_by(220, 3).of(5_000)], 5_000, 0);
 }
 
 #[test]
