@@ -1,13 +1,17 @@
 # A replica that has rejoined may never have heard a former spare
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
-**How it shows.** In a cluster of several shards, `r1s1` has once been a spare, and still stands by for shard 0. `r1s0` restarts and rejoins while it cannot hear `r1s1`. Then `r1s0` and the spare are paused, and `r0s0` answers with `r1s1` as
-its witness. The arbiter comes back with a disk from before that, while those two are out of reach. `r1s0` and the spare catch it up to the old epoch, from which the shard can fork. It was seen only in the simulator.
+**How it showed.** In a cluster of several shards, `r1s1` had once been a spare, and still stood by for shard 0. `r1s0` restarted and rejoined while it could not hear `r1s1`. Then `r1s0` and the spare were paused, and `r0s0` answered with `r1s1` as
+its witness. The arbiter came back with a disk from before that, while those two were out of reach. `r1s0` and the spare caught it up to the old epoch, from which the shard could fork. It was seen only in the simulator.
 
-**Cause.** A replica knows of former spares only by having heard them since it started. One is assumed if no replica has seen a configuration since its start, but a replica that has rejoined has seen one.
+**Cause.** A replica knew of former spares only by having heard them since it started.
 
-**A fix** would have the configuration name every node that may stand in, before it does. That changes the arbiter's format and the model, and was not tried. To assume a former spare always would stop such a cluster whenever a replica
-falls silent together with the arbiter, or with a member of etcd whose loss raises a doubt.
+**Fix.** A configuration announces every process that stands by, and a doubt counts all of those. A process may be a member only once `min_copies` machines have synced its announcement (Rule 21, `membership/eligibility.rs`).
+That replaces three guesses at how many such nodes there might be.
 
-**Test.** The scenario `rejoined-replica-never-heard-a-former-spare`, which is expected to fail.
+**What failed.** Counting the nodes that a replica had heard, and assuming one after a restart, each left a case. To assume one always would have stopped a cluster whenever a replica fell silent together with the arbiter.
+
+**Test.** The scenario `rejoined-replica-never-heard-a-former-spare`, and `an_epoch_has_no_process_that_a_doubt_could_overlook` in the model.
+
+**Cost.** A node that becomes a spare causes one or two changes of epoch in each other shard of its pool, and cannot stand in there for a second or two. The formats of folders, of the arbiter's records and of datagrams changed.

@@ -1,12 +1,14 @@
-# A shard is not shown as short if another shard's node has its older feed, and is down
+# A shard was not shown as short if another shard's node had its older feed, and was down
 
-Severity: false report. Status: open.
+Severity: false report. Status: fixed.
 
-**How it shows.** A node is replaced, becomes a spare, and takes a place in another shard. It goes down and loses that place too, with the only copy of that shard's older feed. Then every member that had heard it restarts.
-They do not call themselves short until it is back. `status` shows it as down, `wait` fails for that, and it erases nothing.
+**How it showed.** A node was replaced, became a spare, and took a place in another shard. It went down and lost that place too, with the only copy of that shard's older feed. Then every member that had heard it restarted.
+They did not call themselves short until it was back.
 
-**Cause.** A member waits to hear each of its shard's own nodes and spares. It never hears a node that serves another shard, so it cannot tell such a node from one that is down.
+**Cause.** A member waited to hear each of its shard's own nodes and spares, and did not know which other nodes had served it.
 
-**A fix** would have the configuration list each displaced replica until it has handed over its feed. That changes the arbiter's format and the model, and was not tried.
+**Fix.** It also waits for those that the configuration has [announced](rejoined-replica-never-heard-a-former-spare.md).
 
-**Test.** The scenario `silent-holder-is-another-shards-node`, which is expected to fail.
+**Test.** The scenario `silent-holder-is-another-shards-node`.
+
+**Cost.** A shard that lacks a part of its feed goes on calling itself short while such a node is down, even one that never had a replica of it.

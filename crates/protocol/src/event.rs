@@ -96,8 +96,8 @@ pub enum Reason {
     /// The disks of these nodes are to count no longer.
     #[error("{0} was given up")]
     GivenUp(Names),
-    /// The lists of retired nodes or of recruits are out of date.
-    #[error("the list of retired nodes or of recruits had changed")]
+    /// The lists of retired nodes, of recruits or of those that may stand in are out of date.
+    #[error("the list of retired nodes, of recruits or of standbys had changed")]
     Upkeep,
 }
 
@@ -179,6 +179,9 @@ pub enum DrainBlocker {
     Gateways,
 }
 
+const NEWCOMER_ADVICE: &str = ". A new process is ready, but those that are silent may not know of it, and could go on \
+    among themselves. Bring one of them back, or give up a replica that is gone with `clockwork recover give-up`";
+
 /// Why no next epoch can be proposed yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Stuck {
@@ -203,10 +206,16 @@ pub enum Stuck {
         shard: ShardId,
     },
     /// The next epoch would have fewer than `min_copies` members on different machines (Rule 16).
-    #[error("shard {} waits for a replica or a spare, as it has fewer than min_copies", .shard.0)]
+    #[error(
+        "shard {} waits for a replica or a spare, as it has fewer than min_copies{}",
+        .shard.0,
+        if *.has_newcomer { NEWCOMER_ADVICE } else { "" }
+    )]
     TooFewCopies {
         /// The shard.
         shard: ShardId,
+        /// Whether a process is ready that too few others know of (Rule 21).
+        has_newcomer: bool,
     },
     /// Replicas of the shard disagree, and nobody guesses which is right (Rule 4).
     #[error("the replicas of shard {} disagree", .shard.0)]

@@ -37,4 +37,4 @@ pub use recovery::{Recovered, Recovery, Stretch};
 pub use store::Store;
 
 /// The version of the on-disk formats that this program reads and writes.
-pub const FORMAT: u32 = 10;
+pub const FORMAT: u32 = 11;

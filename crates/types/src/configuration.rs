@@ -35,6 +35,10 @@ pub struct Configuration {
     /// Where each member, retired node, holder of a place and recruit was last heard. A retired node stays where its
     /// counted disk is, even if a new host has taken its name.
     pub places: BTreeMap<ReplicaId, Place>,
+    /// Every process that a later epoch may have, and that an arbiter in doubt must therefore reckon with (Rule 21).
+    pub announced: ReplicaSet,
+    /// Those of them that are so widely known that they may be members.
+    pub eligible: ReplicaSet,
     /// The epoch uses no slot before this one, which comes after every cut.
     pub first_slot: Slot,
     /// The number of the slot that begins in 1970. It is the same for all shards, and zero unless the cluster was restored.
@@ -94,6 +98,8 @@ impl Configuration {
             replacements: BTreeMap::new(),
             recruits: BTreeMap::new(),
             places: BTreeMap::new(),
+            announced: ReplicaSet::EMPTY,
+            eligible: ReplicaSet::EMPTY,
             first_slot: Slot(0),
             slot_offset: 0,
             ended: Vec::new(),

@@ -328,6 +328,12 @@ impl Grid {
         self.spare_ids().filter(|spare| self.shards_served_by(spare).contains(shard))
     }
 
+    /// Who the home nodes and the spares of `shard` would be as its replicas.
+    pub fn home_nodes_and_spares(self, shard: ShardId) -> ReplicaSet {
+        let spares = self.spares_of(shard).iter().filter_map(|spare| self.replica_id(spare, shard));
+        self.replica_ids() | spares.collect()
+    }
+
     /// Every process that may have a replica of `shard` by now, the likeliest first.
     pub fn search_order(self, shard: ShardId) -> Vec<NodeId> {
         let (home, spares) = (self.replicas_of(shard), self.spares_of(shard));

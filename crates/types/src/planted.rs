@@ -387,6 +387,8 @@ pub enum Bug {
     BelieveBlankProcess,
     /// Rule 21: a node of another shard is not asked once it has a place again, although it still stands by.
     OverlookFormerSpare,
+    /// Rule 21: an epoch may rest on a process, or on a lower `min_copies`, that too few others know of.
+    AnyoneIsEligible,
     /// Rule 21: peers compare only the numbers of their epochs.
     CompareOnlyEpochs,
     /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.

@@ -11,7 +11,7 @@ use crate::{Grid, NodeId, ReplicaId, ShardId};
 macro_rules! set {
     ($(#[$about:meta])* $set:ident of $member:ident below $limit:expr) => {
         $(#[$about])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         pub struct $set([u64; $limit.div_ceil(64)]);
 
         impl $set {
@@ -122,6 +122,11 @@ impl ReplicaSet {
     /// Those that are witnesses.
     pub fn witnesses(self) -> Self {
         self - self.replicas()
+    }
+
+    /// Their processes, each by the number that it has as a replica.
+    pub fn processes(self) -> Self {
+        self.iter().map(ReplicaId::as_replica).collect()
     }
 }
 

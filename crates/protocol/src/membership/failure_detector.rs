@@ -10,6 +10,7 @@ use types::{Configuration, Epoch, Point, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
 use crate::membership::peers::{Heard, Peers};
+use crate::membership::plan::View;
 use crate::transport::datagram::{Report, Standing};
 use crate::{Reason, Unhealthy};
 
@@ -145,7 +146,17 @@ impl Evidence<'_> {
         };
         let welcome = self.configuration.roster(cx.grid().replicas) | self.peers.alive().witnesses();
         let ready = self.peers.such_that(welcome - members, self.configuration.epoch, is_ready);
-        ready.filter(|joiner| self.members(cx, |report| report.hears.contains(joiner)) == members)
+        let welcome =
+            ready.filter(|joiner| self.members(cx, |report| report.hears.contains(joiner)) == members);
+        welcome.filter(|it| {
+            self.configuration.eligible.contains(it.as_replica()) || self.becomes_eligible(cx, it)
+        })
+    }
+
+    fn becomes_eligible(&self, cx: &Context, joiner: ReplicaId) -> bool {
+        let heard = self.all_heard(cx);
+        let view = View::calm(self.configuration, cx.grid().replicas, &heard);
+        view.eligibility().eligible.contains(joiner.as_replica())
     }
 }
 

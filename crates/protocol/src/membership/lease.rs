@@ -43,11 +43,10 @@ pub fn may_have_rivals(
     loyal: ReplicaSet,
     was_frozen: bool,
 ) -> bool {
-    let (shard, roster) = (configuration.shard, configuration.roster(grid.replicas));
-    let processes = |nodes: ReplicaSet| nodes.iter().map(|it| it.as_replica()).collect::<ReplicaSet>();
-    let spares = grid.spares_of(shard).iter().filter_map(|spare| grid.replica_id(spare, shard));
-    let all = roster | grid.replica_ids() | processes(configuration.listed()) | spares.collect();
-    let others = all - processes(configuration.member_set() | loyal);
+    let roster = configuration.roster(grid.replicas);
+    let named = roster | configuration.announced | configuration.listed().processes();
+    let all = named | grid.home_nodes_and_spares(configuration.shard);
+    let others = all - (configuration.member_set() | loyal).processes();
     // Once places have changed hands, any process may still have a replica's folder.
     let has_replica = !(others & roster).is_empty() || !configuration.replacements.is_empty();
     let enough = if was_frozen { 1 } else { configuration.settings.min_copies };

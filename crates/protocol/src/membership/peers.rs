@@ -109,11 +109,6 @@ impl Peers {
         (nodes & self.alive).filter(|node| self.report(node, epoch).is_some_and(&test))
     }
 
-    /// The nodes whose last report passes `test`, however long ago that came.
-    pub fn last_heard_such_that(&self, test: impl Fn(&Report) -> bool) -> ReplicaSet {
-        self.peers.iter().filter(|(_, peer)| test(&peer.heard.report)).map(|(&node, _)| node).collect()
-    }
-
     /// Notes a datagram. Returns whether it has the newest heartbeat so far.
     pub fn handle_header(&mut self, cx: &mut Context, from: ReplicaId, header: &FrameHeader) -> bool {
         let known = self.peers.get(&from);

@@ -71,7 +71,8 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         return Err(Stuck::Diverged { shard });
     }
     let Anchors { nodes: anchors, cold, is_loss } = view.anchors()?;
-    let joiners = view.such_that(|report| match report.standing {
+    let eligibility = view.eligibility();
+    let ready = view.such_that(|report| match report.standing {
         Standing::Joining { ready, trusted, durable } => {
             // In a cold start, a joiner that has caught up has nobody left to follow, and so does not stay ready.
             let reaches_cut = (report.committed.slot..=durable.slot)
@@ -81,6 +82,7 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         }
         _ => false,
     });
+    let joiners = ready.filter(|it| eligibility.eligible.contains(it.as_replica()));
     let replica_joiners = joiners & view.configuration.roster(view.sets);
     let healthy = view.largest_healthy_set(anchors, replica_joiners);
     let drained = view.let_go(healthy, anchors);
@@ -101,7 +103,7 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         // Only an epoch can name a recruit, and only a recruit may be able to end the shortage. A full witness stays.
         members = view.one_on_each_machine_if_short(view.fill(members, anchors, anchors), anchors);
         if !view.finds_new_recruit(members) {
-            return Err(Stuck::TooFewCopies { shard });
+            return Err(Stuck::TooFewCopies { shard, has_newcomer: ready != joiners });
         }
     }
     let anchors_kept = (chosen | members) & anchors;
@@ -126,8 +128,11 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         fetching = fetching | (view.such_that(|report| report.unhealthy.is_none()).witnesses() - old);
     }
     let spared = old.witnesses().filter(|it| !needs_old_witnesses || chosen.contains(it));
+    let next = view.next_configuration(members, cut, is_loss);
+    let announced = eligibility.announced | next.listed().processes();
+    let eligible = eligibility.eligible | next.listed().processes();
     Ok(Plan {
-        configuration: Configuration { lineage, ..view.next_configuration(members, cut, is_loss) },
+        configuration: Configuration { lineage, announced, eligible, ..next },
         cold,
         sealing,
         fetching: fetching - members,
@@ -144,7 +149,8 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
     let is_due = !(dropped.replicas() | (dropped & view.lost)).is_empty()
         || (needs_space && lists.floor() != old.floor())
         || (&places.recruits, &places.replacements) != (&old.recruits, &old.replacements)
-        || view.with_min_copies_for(members.replicas()).settings != old.settings;
+        || view.with_min_copies_for(members.replicas()).settings != old.settings
+        || view.has_newcomer();
     let names = |nodes: ReplicaSet| {
         Some(nodes - members).filter(|it| !it.is_empty()).map(|it| Names::all(old.shard, it))
     };
@@ -152,7 +158,13 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
     is_due.then(|| reason.or(names(view.overdue | view.lost).map(Reason::Overdue)).unwrap_or(Reason::Upkeep))
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    /// The view of a proposer that holds nothing against anyone.
+    pub fn calm(configuration: &'a Configuration, sets: u8, heard: &'a BTreeMap<ReplicaId, Heard>) -> Self {
+        let (shunned, overdue, lost) = Default::default();
+        Self { configuration, sets, heard, shunned, overdue, lost, loss_accepted: None }
+    }
+
     /// A report counts only in the epoch in which it was made.
     pub(super) fn report(&self, node: ReplicaId) -> Option<&Report> {
         let heard = self.heard.get(&node);
@@ -208,6 +220,7 @@ impl View<'_> {
         if let Some(copies) = staying.iter().next().and_then(wanted)
             && staying.iter().all(|it| wanted(it) == Some(copies))
             && (1..=self.copies(staying)).contains(&copies.into())
+            && (copies >= configuration.settings.min_copies || self.is_lower_number_known(copies))
             && !Bug::FixedMinCopies.is_planted()
         {
             configuration.settings.min_copies = copies;

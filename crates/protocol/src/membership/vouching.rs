@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{Configuration, Doubt, Grid, ReplicaId, ReplicaSet};
 
+use crate::membership::eligibility::in_any_file;
 use crate::membership::peers::Heard;
 use crate::transport::datagram::Standing;
 
@@ -27,8 +28,6 @@ pub struct Vouch {
     pub doubt: Doubt,
     /// Whether it has been running since an arbiter that was sure showed it a configuration. If not, it goes by its disk.
     pub remembers: bool,
-    /// How many nodes of other shards it has ever heard stand by, that it has not heard vouch.
-    pub silent_strangers: u8,
 }
 
 /// What a node knows when it asks whether a doubt may end.
@@ -42,8 +41,6 @@ pub struct Inquiry<'a> {
     pub grid: Grid,
     /// The latest word of each replica and witness that is alive, its own included.
     pub heard: &'a BTreeMap<ReplicaId, Heard>,
-    /// The spares that were last heard to have a replica in this shard's pool.
-    pub placed_spares: ReplicaSet,
     /// The machines of the arbiter.
     pub arbiters: &'a [u32],
 }
@@ -63,21 +60,26 @@ impl Inquiry<'_> {
     }
 
     fn replicas(&self) -> ReplicaSet {
-        self.newest.roster(self.grid.replicas) | self.newest.member_set().replicas()
+        let sets = self
+            .grid
+            .replicas
+            .max(in_any_file(self.newest, self.heard).filter(ReplicaId::is_home).len() as u8);
+        self.newest.roster(sets) | self.newest.member_set().replicas()
     }
 
     fn spares(&self) -> ReplicaSet {
-        let shard = self.newest.shard;
-        self.grid.spares_of(shard).iter().filter_map(|spare| self.grid.replica_id(spare, shard)).collect()
+        self.in_files().filter(|it| !it.is_home())
     }
 
-    /// The processes that a later epoch may have had, as far as their names are known.
+    fn in_files(&self) -> ReplicaSet {
+        self.grid.home_nodes_and_spares(self.newest.shard) | in_any_file(self.newest, self.heard)
+    }
+
+    /// The processes that a later epoch may have had. No other is [eligible](crate::eligibility) unless one of them knows of it.
     fn candidates(&self) -> ReplicaSet {
-        let others = self.newest.listed().iter().chain(self.heard.keys().copied());
-        self.grid.replica_ids()
-            | self.replicas()
-            | self.spares()
-            | others.map(ReplicaId::as_replica).collect()
+        let announced = self.newest.announced.filter(|_| !Bug::OverlookFormerSpare.is_planted());
+        let heard: ReplicaSet = self.heard.keys().copied().collect();
+        self.in_files() | self.replicas() | announced | (self.newest.listed() | heard).processes()
     }
 
     fn parts_of(&self, process: ReplicaId) -> impl Iterator<Item = &Heard> {
@@ -142,8 +144,7 @@ impl Inquiry<'_> {
         let may_be_old = if other_failures > 0 { restarted } else { fails_with_arbiter };
 
         let has_replica = is_replica_silent || (failures > 0 && !(may_be_old & replicas).is_empty());
-        let strangers = self.displaced_strangers().max(self.former_spares(is_replica_silent));
-        has_replica && self.machines(silent) + strangers + failures.min(may_be_old.len()) >= needed
+        has_replica && self.machines(silent) + failures.min(may_be_old.len()) >= needed
     }
 
     /// Whether a silent process may have answered together with those that are seen to have lost their disks.
@@ -169,30 +170,6 @@ impl Inquiry<'_> {
             .map(|it| place(it).map(|place| place.machine).ok_or(it))
             .collect::<BTreeSet<_>>()
             .len()
-    }
-
-    /// A node of another shard that has been a spare goes on standing by when it has a place again. Only the replicas know of it,
-    /// and one that has restarted may have forgotten.
-    fn former_spares(&self, is_replica_silent: bool) -> usize {
-        let heard = self.replicas().iter().filter_map(|it| self.heard.get(&it)).filter(|it| self.vouches(it));
-        let vouches: Vec<_> = heard.filter_map(|it| it.report.vouch).collect();
-        let may_exist = self.grid.shards > 1 && self.grid.spares > 0;
-        let is_forgotten = may_exist && is_replica_silent && vouches.iter().all(|it| !it.remembers);
-        let count = vouches.iter().map(|it| it.silent_strangers).fold(is_forgotten.into(), u8::max);
-        if Bug::OverlookFormerSpare.is_planted() { 0 } else { count.into() }
-    }
-
-    /// How many processes may stand by under names that are not known. Each spare that has a place has made a spare of a node.
-    fn displaced_strangers(&self) -> usize {
-        let (spares, replicas) = (self.spares(), self.replicas());
-        let holders: ReplicaSet = self.newest.replacements.values().copied().collect();
-        // One that has yet to give up its replica of this shard has no place in another.
-        let has_no_place = |it: ReplicaId| {
-            self.heard.contains_key(&it)
-                || self.heard.get(&it.as_witness()).is_some_and(|it| !it.report.has_place)
-        };
-        let known = (self.candidates() - spares - replicas).filter(has_no_place);
-        (spares & (self.placed_spares | holders)).len().saturating_sub(known.len())
     }
 }
 

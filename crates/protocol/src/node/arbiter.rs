@@ -1,7 +1,7 @@
 //! Rule 21: watching the arbiter, catching it up when it may have forgotten something, and noticing when it has.
 
 use types::planted::Bug;
-use types::{ArbiterRequest, Configuration, Doubt, Epoch, Point, ReplicaId, ReplicaSet};
+use types::{ArbiterRequest, Configuration, Epoch, Point, ReplicaId, ReplicaSet};
 
 use super::{Node, ShardState};
 use crate::membership::arbiter_client::Doubting;
@@ -16,21 +16,8 @@ impl Node {
     pub(super) fn vouch(&self) -> Option<Vouch> {
         let doubting = self.arbiter_client.doubting()?;
         let remembers = self.arbiter_client.has_seen_configuration();
-        (!matches!(self.shard_state, ShardState::Recovering)).then(|| Vouch {
-            doubt: doubting.doubt,
-            remembers,
-            silent_strangers: self.silent_strangers(doubting.doubt),
-        })
-    }
-
-    fn silent_strangers(&self, doubt: Doubt) -> u8 {
-        let silent = self.peers.last_heard_such_that(|it| it.vouch.is_none_or(|it| it.doubt != doubt));
-        let is_stranger = |process: ReplicaId| {
-            self.cx.grid().node(process, self.cx.shard()).is_node()
-                && !process.is_home()
-                && !self.cx.replicas().contains(process)
-        };
-        silent.witnesses().filter(|it| is_stranger(it.as_replica())).len() as u8
+        let has_read_disk = !matches!(self.shard_state, ShardState::Recovering);
+        has_read_disk.then_some(Vouch { doubt: doubting.doubt, remembers })
     }
 
     /// Once a slot. An open epoch does not need the arbiter, but the arbiter can best be caught up while the epoch is open.
@@ -48,13 +35,18 @@ impl Node {
         }
     }
 
-    /// Whom the arbiter's configuration names, while the node does not adopt it. They must be asked to vouch.
+    /// Who must be asked to vouch: those that the arbiter's configuration names while the node does not adopt it, and announced
+    /// nodes of other shards, which stop standing by if they lose their disks.
     pub(super) fn named_in_doubt(&self) -> ReplicaSet {
-        let stored = self.arbiter_client.doubting().and_then(|it| it.stored.as_ref());
+        let Some(doubting) = self.arbiter_client.doubting() else { return ReplicaSet::EMPTY };
         let named = |it: &Configuration| it.roster(self.cx.grid().replicas) | it.member_set();
-        stored
-            .filter(|it| self.configuration.as_ref().is_none_or(|own| own.epoch < it.epoch))
-            .map_or(ReplicaSet::EMPTY, named)
+        let unadopted =
+            doubting.stored.as_ref().filter(|it| self.configuration.is_none() || self.epoch() < it.epoch);
+        let announced = self.newest_in(doubting).filter(|_| !self.cx.is_witness()).map(|it| it.announced);
+        let usual = self.cx.grid().home_nodes_and_spares(self.cx.shard()) | self.cx.replicas();
+        let strangers =
+            (announced.unwrap_or_default() - usual).iter().map(ReplicaId::as_witness).collect::<ReplicaSet>();
+        unadopted.map_or(ReplicaSet::EMPTY, named) | (strangers - self.peers.alive())
     }
 
     fn catch_up_request(&mut self) -> Option<ArbiterRequest> {
@@ -74,12 +66,6 @@ impl Node {
             doubt: doubting.doubt,
             grid: self.cx.grid(),
             heard: &heard,
-            placed_spares: self
-                .peers
-                .last_heard_such_that(|it| it.has_place)
-                .iter()
-                .map(ReplicaId::as_replica)
-                .collect(),
             arbiters: &walls.iter().map(|&(machine, _)| machine).collect::<Vec<_>>(),
         };
         match inquiry.judge() {

@@ -179,11 +179,12 @@ impl Node {
         Holders { epoch: self.epoch(), heard, gone: (asked | possible).filter(is_gone), possible, is_hurried }
     }
 
-    /// The shard's replicas, its own nodes and its spares. It hears another shard's node only once that has become a spare.
+    /// The shard's replicas, its own nodes, its spares, and the nodes of other shards that have stood by for it.
     fn possible_holders(&self) -> ReplicaSet {
-        let spares = self.cx.grid().spares_of(self.shard());
-        let usual = self.cx.known().replicas().filter(|it| it.is_home() || spares.contains(self.cx.node(it)));
-        (usual | self.cx.replicas()).without(self.cx.me())
+        let announced = self.configuration.as_ref().filter(|_| !Bug::OverlookFormerSpare.is_planted());
+        let announced = announced.map_or(ReplicaSet::EMPTY, |it| it.announced) & self.cx.known();
+        (self.cx.grid().home_nodes_and_spares(self.shard()) | self.cx.replicas() | announced)
+            .without(self.cx.me())
     }
 
     fn hand_over_feed(&mut self) {

@@ -2,10 +2,11 @@
 
 use types::feed::Frontier;
 use types::planted::Bug;
-use types::{Configuration, Epoch, Point, ReplicaSet, Slot};
+use types::{Configuration, Epoch, Grid, Point, ReplicaSet, Slot};
 
 use super::{CatchUp, LocalCopy, Node, Role, ShardState};
 use crate::feed::Feed;
+use crate::membership::eligibility::Headcount;
 use crate::membership::failure_detector::Evidence;
 use crate::ordering::witness::Witness;
 use crate::transport::datagram::{Report, Standing};
@@ -42,6 +43,7 @@ impl Node {
             has_place: self.has_place,
             has_witness: self.has_witness,
             min_copies: cx.config.settings.min_copies,
+            headcount: Headcount::of(Grid { replicas: self.wanted_replicas, ..cx.grid() }),
             is_resting: self.peers.is_resting,
             wants_successor: self.wants_successor(),
             can_replace: self.can_replace && !is_draining,

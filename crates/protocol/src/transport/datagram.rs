@@ -14,12 +14,13 @@ use types::{
     ReplicaSet, ShardId, Slot, UnixTime,
 };
 
+use crate::membership::eligibility::Headcount;
 use crate::membership::vouching::Vouch;
 use crate::transport::link::LinkState;
 use crate::transport::session::SessionHeader;
 use crate::{Cause, Unhealthy};
 
-const VERSION: u8 = 15;
+const VERSION: u8 = 16;
 
 /// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 72;
@@ -112,6 +113,8 @@ pub struct Report {
     pub has_witness: bool,
     /// What its cluster file gives for `min_copies`.
     pub min_copies: u8,
+    /// How many processes that file has.
+    pub headcount: Headcount,
     /// The last entry that it knows to be committed.
     pub committed: Point,
     /// The slot after which it can give others every entry. For a witness that is its base.
@@ -273,11 +276,12 @@ mod tests {
             checkpoint: Some(point),
             place: Place { machine: u32::MAX, host: u32::MAX, zone: u16::MAX, is_with_arbiter: true },
             configuration: Some(configuration.fingerprint()),
-            vouch: Some(Vouch { doubt: Doubt([u8::MAX; 8]), remembers: true, silent_strangers: u8::MAX }),
+            vouch: Some(Vouch { doubt: Doubt([u8::MAX; 8]), remembers: true }),
             heard_committed: point.slot,
             has_place: true,
             has_witness: true,
             min_copies: u8::MAX,
+            headcount: Headcount::default(),
             committed: point,
             log_from: point.slot,
             needs_copies: true,

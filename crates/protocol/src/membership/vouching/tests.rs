@@ -3,6 +3,7 @@
 use types::{ClusterId, Epoch, HashKey, Incarnation, NodeId, Place, Settings, ShardId};
 
 use super::*;
+use crate::eligibility::Headcount;
 use crate::transport::datagram::Report;
 
 const DOUBT: Doubt = Doubt([1; 8]);
@@ -13,7 +14,6 @@ struct Scene {
     newest: Configuration,
     grid: Grid,
     heard: BTreeMap<ReplicaId, Heard>,
-    placed_spares: ReplicaSet,
 }
 
 impl Scene {
@@ -27,13 +27,13 @@ impl Scene {
             lineage: vec![first.fingerprint()],
             ..first
         };
-        Self { newest, grid, heard: BTreeMap::new(), placed_spares: ReplicaSet::EMPTY }
+        Self { newest, grid, heard: BTreeMap::new() }
     }
 
     fn hearing(mut self, nodes: &[u8], remembers: bool) -> Self {
         for &node in nodes {
             let report = Report {
-                vouch: Some(Vouch { doubt: DOUBT, remembers, silent_strangers: 0 }),
+                vouch: Some(Vouch { doubt: DOUBT, remembers }),
                 configuration: Some(self.newest.fingerprint()),
                 place: Place::of_its_own(NodeId(node.into())),
                 ..Report::default()
@@ -58,9 +58,8 @@ impl Scene {
     }
 
     fn is_enough(&self) -> bool {
-        let Self { newest, grid, heard, placed_spares } = self;
-        let (grid, placed_spares) = (*grid, *placed_spares);
-        Inquiry { newest, doubt: DOUBT, grid, heard, placed_spares, arbiters: &[] }.judge().is_ok()
+        let Self { newest, grid, heard } = self;
+        Inquiry { newest, doubt: DOUBT, grid: *grid, heard, arbiters: &[] }.judge().is_ok()
     }
 }
 
@@ -96,9 +95,7 @@ fn members_that_are_all_still_open_need_nobody_else() {
 
 #[test]
 fn a_word_counts_only_for_this_doubt_and_this_history() {
-    let earlier = |report: &mut Report| {
-        report.vouch = Some(Vouch { doubt: Doubt([0; 8]), remembers: true, silent_strangers: 0 })
-    };
+    let earlier = |report: &mut Report| report.vouch = Some(Vouch { doubt: Doubt([0; 8]), remembers: true });
     assert!(!Scene::new(2, 1).running(&[0, SPARE]).with(SPARE, earlier).is_enough());
     let other = Scene::new(3, 0).newest.fingerprint();
     assert!(
@@ -107,19 +104,21 @@ fn a_word_counts_only_for_this_doubt_and_this_history() {
 }
 
 #[test]
-fn a_spare_with_a_place_in_another_shard_has_made_a_standby_that_must_be_heard_too() {
-    let mut scene = Scene::new(2, 1).running(&[0, SPARE]);
-    scene.placed_spares = ReplicaSet::only(ReplicaId(SPARE).as_replica());
+fn a_node_of_another_shard_must_be_heard_too_once_it_is_announced() {
+    let mut scene = Scene::new(2, 1);
+    let stranger = scene.grid.replica_id(scene.grid.find("r1s1").unwrap(), ShardId(0)).unwrap();
+    scene.newest.announced = ReplicaSet::only(stranger);
+    scene = scene.running(&[0, SPARE]);
     assert!(!scene.is_enough());
-    let displaced = scene.grid.replica_id(scene.grid.find("r1s1").unwrap(), ShardId(0)).unwrap();
-    assert!(scene.running(&[displaced.as_witness().0]).is_enough());
+    assert!(scene.running(&[stranger.as_witness().0]).is_enough());
 }
 
 #[test]
-fn a_former_spare_is_awaited_if_a_replica_has_heard_it() {
-    let has_heard = |report: &mut Report| report.vouch.as_mut().unwrap().silent_strangers = 1;
-    assert!(!Scene::new(2, 1).running(&[0, SPARE]).with(0, has_heard).is_enough());
-    assert!(Scene::new(2, 1).running(&[0, 1]).with(0, has_heard).is_enough());
+fn a_spare_is_awaited_that_only_another_nodes_file_has() {
+    let headcount = Headcount::of(Scene::new(2, 2).grid);
+    let has_later_file = |report: &mut Report| report.headcount = headcount;
+    assert!(!Scene::new(2, 1).running(&[0, SPARE]).with(SPARE, has_later_file).is_enough());
+    assert!(Scene::new(2, 1).running(&[0, 1]).with(0, has_later_file).is_enough());
 }
 
 #[test]

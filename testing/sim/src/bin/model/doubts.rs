@@ -1,6 +1,6 @@
 //! Rule 21: an arbiter whose disk goes back, and processes that restart or go back with it.
 //!
-//! The decisions are the shipped code: [`Inquiry::judge`] and [`arbiter::decide`]. There are no logs. An epoch may have any
+//! The decisions are the shipped code: [`Inquiry::judge`], [`View::eligibility`] and [`arbiter::decide`]. There are no logs. An epoch may have any
 //! successor that Rules 6, 10 and 16 allow, and it has answered once all its members are open in it. Any word that a node has said
 //! in a doubt may be the last that another has heard, and a reply of the arbiter may be on its way for any time.
 
@@ -9,12 +9,14 @@ use std::fmt;
 
 use protocol::Heard;
 use protocol::datagram::{Report, Standing};
+use protocol::eligibility::{Eligibility, Headcount};
+use protocol::plan::View;
 use protocol::vouching::{Inquiry, Vouch};
 use stateright::{Model, Property};
 use types::planted::Bug;
 use types::{
-    ArbiterRequest, ClusterId, Configuration, Doubt, Epoch, Grid, HashKey, Incarnation, NodeId, Place,
-    ReplicaId, Settings,
+    ArbiterRequest, ClusterId, Configuration, Doubt, Epoch, Grid, HashKey, Incarnation, NodeId, Place, Point,
+    ReplicaId, ReplicaSet, Settings,
 };
 
 use crate::model::SHARD;
@@ -27,6 +29,8 @@ pub struct Doubts {
     /// Also `min_copies`.
     pub replicas: u8,
     pub spares: u8,
+    /// Whether a node of another shard stands by too.
+    pub has_stranger: bool,
     /// How many changes of epoch a history may have.
     pub changes: usize,
     /// How often the arbiter starts again, with any earlier disk.
@@ -37,8 +41,18 @@ pub struct Doubts {
     pub bug: Option<Bug>,
 }
 
-/// The members of each epoch so far, with their incarnations.
-type History = Vec<BTreeMap<ReplicaId, Incarnation>>;
+/// What matters here of one epoch's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Lists {
+    members: BTreeMap<ReplicaId, Incarnation>,
+    announced: ReplicaSet,
+    eligible: ReplicaSet,
+}
+
+type History = Vec<Lists>;
+
+/// The witness of a node of the other shard, which no cluster file names as a spare.
+const STRANGER: ReplicaId = ReplicaId(136);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 struct Node {
@@ -81,26 +95,41 @@ pub enum Step {
 
 impl Doubts {
     pub const ONE_SPARE: Self =
-        Self { replicas: 2, spares: 1, changes: 2, starts: 1, restarts: 1, bug: None };
+        Self { replicas: 2, spares: 1, has_stranger: false, changes: 2, starts: 1, restarts: 1, bug: None };
     pub const TWO_SPARES: Self = Self { spares: 2, changes: 1, ..Self::ONE_SPARE };
-    pub const SUITE: [Self; 3] =
-        [Self::ONE_SPARE, Self::TWO_SPARES, Self { replicas: 3, restarts: 0, ..Self::TWO_SPARES }];
+    pub const STRANGER: Self = Self { has_stranger: true, restarts: 0, ..Self::ONE_SPARE };
+    pub const SUITE: [Self; 4] = [
+        Self::ONE_SPARE,
+        Self::TWO_SPARES,
+        Self::STRANGER,
+        Self { replicas: 3, restarts: 0, ..Self::TWO_SPARES },
+    ];
 
     fn grid(&self) -> Grid {
-        Grid { spares: self.spares.into(), ..Grid::new(self.replicas, 1) }
+        Grid { spares: self.spares.into(), ..Grid::new(self.replicas, 2) }
     }
 
     fn witnesses(&self) -> impl Iterator<Item = ReplicaId> {
         let grid = self.grid();
-        grid.spare_ids().iter().filter_map(move |spare| Some(grid.replica_id(spare, SHARD)?.as_witness()))
+        let spares = grid
+            .spare_ids()
+            .iter()
+            .filter_map(move |spare| Some(grid.replica_id(spare, SHARD)?.as_witness()));
+        spares.chain(self.has_stranger.then_some(STRANGER))
     }
 
     fn configuration(&self, history: &History) -> Configuration {
-        let settings = Settings { min_copies: self.replicas, ..Settings::default() };
+        let settings = Settings { min_copies: self.replicas, shards: 2, ..Settings::default() };
         let first = Configuration::genesis(ClusterId(1), SHARD, settings, HashKey::new([1; 16]));
-        history.iter().fold(first, |last, members| Configuration {
+        history.iter().fold(first, |last, lists| Configuration {
             epoch: last.epoch.next(),
-            members: members.clone(),
+            members: lists.members.clone(),
+            retired: (self.grid().replica_ids().iter())
+                .filter(|it| !lists.members.contains_key(it))
+                .map(|it| (it, Point::default()))
+                .collect(),
+            announced: lists.announced,
+            eligible: lists.eligible,
             lineage: last.next_lineage(),
             ..last
         })
@@ -109,7 +138,7 @@ impl Doubts {
     /// Every successor that the nodes which have `history` could propose.
     fn successors(&self, state: &State, history: &History) -> Vec<History> {
         let present: Vec<_> = state.nodes.iter().filter(|(_, it)| it.history == *history).collect();
-        let members = history.last().expect("a history has an epoch");
+        let members = &history.last().expect("a history has an epoch").members;
         let has_ended = present.iter().any(|(id, it)| members.contains_key(id) && !it.is_open);
         let chosen =
             (0..1u32 << present.len()).filter(|it| has_ended && it.count_ones() == u32::from(self.replicas));
@@ -118,7 +147,18 @@ impl Doubts {
             named.map(|(_, (id, node))| (**id, node.incarnation)).collect()
         };
         let with_replica = chosen.map(members_of).filter(|it| it.keys().any(|id| !id.is_witness()));
-        with_replica.map(|members| [&history[..], &[members]].concat()).collect()
+        // A proposer may have heard only those that it names, or all of them.
+        let (configuration, everybody) = (self.configuration(history), members_of(u32::MAX));
+        let lists = |members: &BTreeMap<_, _>, heard: &BTreeMap<ReplicaId, _>| {
+            let heard = heard.keys().map(|id| (*id, self.heard(*id, &state.nodes[id]))).collect();
+            let Eligibility { announced, eligible } =
+                View::calm(&configuration, self.replicas, &heard).eligibility();
+            let is_allowed = members.keys().all(|id: &ReplicaId| eligible.contains(id.as_replica()));
+            is_allowed.then(|| Lists { members: members.clone(), announced, eligible })
+        };
+        let next: BTreeSet<_> =
+            with_replica.flat_map(|it| [lists(&it, &it), lists(&it, &everybody)]).flatten().collect();
+        next.into_iter().map(|lists| [&history[..], &[lists]].concat()).collect()
     }
 
     /// Whether some choice among the words lets the doubt end with `newest`.
@@ -132,21 +172,20 @@ impl Doubts {
             words.flat_map(with).chain(views.iter().cloned()).collect()
         });
         let (newest, doubt, grid) = (&self.configuration(newest), Doubt([state.starts; 8]), self.grid());
-        views.iter().any(|heard| {
-            let (placed_spares, arbiters) = Default::default();
-            Inquiry { newest, doubt, grid, heard, placed_spares, arbiters }.judge().is_ok()
-        })
+        views.iter().any(|heard| Inquiry { newest, doubt, grid, heard, arbiters: &[] }.judge().is_ok())
     }
 
     fn heard(&self, id: ReplicaId, node: &Node) -> Heard {
+        let is_named = node.history.last().is_some_and(|it| it.members.get(&id) == Some(&node.incarnation));
         let report = Report {
-            standing: if node.is_open { Standing::Open } else { Standing::Sealing },
+            standing: match (node.is_open, is_named) {
+                (true, _) => Standing::Open,
+                (false, true) => Standing::Sealed { durable: Point::default() },
+                (false, false) => Standing::Sealing,
+            },
+            headcount: Headcount::of(self.grid()),
             configuration: Some(self.configuration(&node.history).fingerprint()),
-            vouch: node.doubt.map(|start| Vouch {
-                doubt: Doubt([start; 8]),
-                remembers: node.remembers,
-                silent_strangers: 0,
-            }),
+            vouch: node.doubt.map(|start| Vouch { doubt: Doubt([start; 8]), remembers: node.remembers }),
             place: Place {
                 is_with_arbiter: self.witnesses().next() == Some(id),
                 ..Place::of_its_own(NodeId(id.0.into()))
@@ -181,7 +220,7 @@ impl Node {
     fn adopt(&mut self, id: ReplicaId, history: &History) -> Option<()> {
         history.starts_with(&self.history).then_some(())?;
         if history.len() > self.history.len() {
-            self.is_open = history.last()?.get(&id) == Some(&self.incarnation);
+            self.is_open = history.last()?.members.get(&id) == Some(&self.incarnation);
         }
         (self.history, self.remembers, self.doubt) = (history.clone(), true, None);
         Some(())
@@ -190,8 +229,9 @@ impl Node {
 
 impl fmt::Display for Doubts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { replicas, spares, changes, starts, restarts, .. } = self;
-        write!(f, "Rule 21, {replicas} replicas, {spares} spares, {changes} changes, ")?;
+        let Self { replicas, spares, has_stranger, changes, starts, restarts, .. } = self;
+        let stranger = if *has_stranger { " and another shard's node" } else { "" };
+        write!(f, "Rule 21, {replicas} replicas, {spares} spares{stranger}, {changes} changes, ")?;
         write!(f, "{starts} starts of the arbiter, {restarts} restarts")
     }
 }
@@ -202,7 +242,9 @@ impl Model for Doubts {
 
     fn init_states(&self) -> Vec<State> {
         let (replicas, incarnation) = (self.grid().replica_ids(), Incarnation(0));
-        let history: History = vec![replicas.iter().map(|id| (id, incarnation)).collect()];
+        let (members, known) =
+            (replicas.iter().map(|id| (id, incarnation)).collect(), self.grid().home_nodes_and_spares(SHARD));
+        let history = vec![Lists { members, announced: known, eligible: known }];
         let node = |id| {
             let (history, is_open) = (history.clone(), replicas.contains(id));
             (id, Node { incarnation, history, is_open, remembers: true, doubt: None })
@@ -282,7 +324,7 @@ impl Model for Doubts {
             }
             let is_with_it =
                 |member| next.nodes[member].is_open && next.nodes[member].history == node.history;
-            if node.history.last()?.keys().all(is_with_it) {
+            if node.history.last()?.members.keys().all(is_with_it) {
                 next.answered.insert(node.history.clone());
             }
         }
@@ -294,6 +336,9 @@ impl Model for Doubts {
             Property::always(NO_ANSWER_IS_FORGOTTEN, |_, state: &State| {
                 let sure = state.stored.as_ref().filter(|_| state.is_sure);
                 sure.is_none_or(|stored| state.answered.iter().all(|it| stored.starts_with(it)))
+            }),
+            Property::sometimes("a node of another shard answers", |_, state: &State| {
+                state.answered.iter().flatten().any(|it| it.members.contains_key(&STRANGER))
             }),
             Property::sometimes("caught up without a replica", |_, state: &State| {
                 let has_not_heard = |(id, it): (&ReplicaId, &Node)| {

@@ -2,10 +2,11 @@
 
 use dashmap::DashMap;
 use protocol::datagram::Report;
+use protocol::eligibility::Headcount;
 use protocol::plan::{Plan, View, plan};
 use protocol::recover::Consent;
 use protocol::{Heard, Stuck, Unhealthy};
-use types::{Configuration, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Grid, ReplicaId, Slot};
 
 use crate::model::{Flaw, Protocol};
 use crate::world::{Shared, Word};
@@ -82,6 +83,7 @@ impl Protocol {
     ) -> Configuration {
         // No arbiter here forgets a swap unseen, and states that differ only in their past are one.
         configuration.lineage.clear();
+        (configuration.announced, configuration.eligible) = Default::default();
         if self.has(Flaw::JoinerLowersCut) {
             for (node, heard) in fetching.iter().filter_map(|node| Some((node, heard[node.index()]?))) {
                 let ended = configuration.ended.last_mut().expect("a plan ends an epoch");
@@ -104,18 +106,15 @@ pub fn plan_from(
     heard: &[Option<Heard>],
     loss_accepted: Option<Consent>,
 ) -> Result<Plan, Stuck> {
-    let by_node =
-        (0..).map(ReplicaId).zip(heard).filter_map(|(node, heard)| Some((node, (*heard)?))).collect();
-    let (shunned, lost) = (ReplicaSet::EMPTY, ReplicaSet::EMPTY);
-    plan(View {
-        configuration,
-        sets: heard.len() as u8,
-        heard: &by_node,
-        shunned,
-        overdue: lost,
-        lost,
-        loss_accepted,
-    })
+    let sets = heard.len() as u8;
+    let headcount = Headcount::of(Grid::new(sets, 1));
+    let with_file = |heard: Heard| Heard { report: Report { headcount, ..heard.report }, ..heard };
+    let by_node = (0..)
+        .map(ReplicaId)
+        .zip(heard)
+        .filter_map(|(node, heard)| Some((node, with_file((*heard)?))))
+        .collect();
+    plan(View { loss_accepted, ..View::calm(configuration, sets, &by_node) })
 }
 
 /// A proposer's cluster file may have fewer replicas than there are. It then hears nothing of the others.

@@ -228,6 +228,14 @@ fn an_arbiter_that_goes_back_forgets_no_answer() {
 }
 
 #[test]
+fn an_epoch_has_no_process_that_a_doubt_could_overlook() {
+    let model = Doubts { changes: 1, ..Doubts::STRANGER };
+    assert_kept(&model.to_string(), search(model, 1), &["caught up without a replica"]);
+    let model = Doubts { bug: Some(Bug::AnyoneIsEligible), ..model };
+    assert_eq!(broken_promise(search(model, 1)), doubts::NO_ANSWER_IS_FORGOTTEN);
+}
+
+#[test]
 fn believing_a_restarted_arbiter_or_spare_is_caught() {
     for bug in [Bug::BelieveRestartedArbiter, Bug::BelieveRestartedSpare] {
         let model = Doubts { bug: Some(bug), ..Doubts::ONE_SPARE };

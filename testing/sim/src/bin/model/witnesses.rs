@@ -15,6 +15,7 @@ use std::fmt;
 
 use dashmap::DashMap;
 use protocol::datagram::{Report, Standing};
+use protocol::eligibility::Headcount;
 use protocol::plan::{View, plan};
 use protocol::trim::{Mark, trim};
 use protocol::{Heard, Unhealthy, keep};
@@ -179,8 +180,12 @@ impl Bounds {
         Self { replicas: 3, entries: 1, ..Self::TWO_SPARES },
     ];
 
+    fn grid(self) -> Grid {
+        Grid { spares: self.spares.into(), ..Grid::new(self.replicas, 1) }
+    }
+
     fn ids(self) -> ReplicaSet {
-        let grid = Grid { spares: self.spares.into(), ..Grid::new(self.replicas, 1) };
+        let grid = self.grid();
         let witnesses =
             grid.spare_ids().iter().filter_map(|spare| Some(grid.replica_id(spare, SHARD)?.as_witness()));
         grid.replica_ids() | witnesses.collect()
@@ -273,6 +278,7 @@ impl Witnesses {
             committed,
             log_from: base,
             on_every_replica: Some(vouched),
+            headcount: Headcount::of(self.bounds.grid()),
             ..Report::default()
         };
         Heard { incarnation, epoch: configuration.epoch, report }
@@ -550,6 +556,8 @@ impl Model for Witnesses {
             epoch: Epoch(1),
             members: ids.replicas().iter().map(|id| (id, incarnation)).collect(),
             places: ids.replicas().iter().map(|id| (id, self.bounds.place(id))).collect(),
+            announced: ids.processes(),
+            eligible: ids.processes(),
             first_slot: Slot(1),
             ended: vec![Ended { epoch: Epoch(0), cut: Point::default(), loss: None }],
             ..Configuration::genesis(ClusterId(1), SHARD, settings, HashKey::new([1; 16]))

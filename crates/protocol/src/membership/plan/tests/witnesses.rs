@@ -1,8 +1,9 @@
 //! Which witness and which recruit a plan prefers. That the lists are safe is for the model to show.
 
-use types::NodeId;
+use types::{Grid, NodeId};
 
 use super::*;
+use crate::eligibility::Headcount;
 
 const SPARES: [ReplicaId; 3] = [ReplicaId(192), ReplicaId(193), ReplicaId(194)];
 
@@ -22,8 +23,9 @@ impl Failover {
             let like = heard[usize::from(id.is_witness())].unwrap();
             let place = Place::of_its_own(NodeId(id.0.into()));
             let (committed, log_from) = (at(108), Slot(105));
-            let report =
-                Report { hears, place, committed, log_from, can_replace: id.is_witness(), ..like.report };
+            let (can_replace, headcount) =
+                (id.is_witness(), Headcount::of(Grid { spares: 3, ..Grid::new(2, 1) }));
+            let report = Report { hears, place, committed, log_from, can_replace, headcount, ..like.report };
             (id, Heard { report, ..like })
         };
         Self { configuration, heard: hears.iter().map(word).collect(), lost: ReplicaSet::EMPTY }
@@ -72,7 +74,7 @@ fn a_witness_is_best_in_another_zone_and_worst_beside_the_arbiter() {
     failover.report(SPARES[0]).is_resting = true;
     assert_eq!(failover.witness(), Some(SPARES[1]));
     failover.report(SPARES[1]).standing = caught_up(109).unwrap();
-    assert_eq!(failover.next(), Err(Stuck::TooFewCopies { shard: ShardId(0) }));
+    assert_eq!(failover.next(), Err(Stuck::TooFewCopies { shard: ShardId(0), has_newcomer: false }));
 }
 
 #[test]
