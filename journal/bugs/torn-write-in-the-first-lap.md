@@ -1,13 +1,17 @@
-# A zeroed sector can still pass for a torn write in a log's first lap
+# A zeroed sector passed for a torn write in a log's first lap
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
-**How it shows.** A process ends within 10 slots of its last entry, as it does whenever it is killed under load, and its log has yet to come round. The disk then zeroes a sector of that last batch.
-Recovery drops the batch, and calls the folder intact. Its answers are lost only if every other disk that confirmed them is lost too.
+**How it showed.** A process ended within 10 slots of its last entry, as it does whenever it is killed under load, and its log had yet to come round. The disk then zeroed a sector of that last batch.
+Recovery dropped the batch, and called the folder intact. Its answers were lost if every other disk that had confirmed them was lost too.
 
-**Cause.** The place of a batch of the first lap had zeros before. The folder is byte for byte one that a power cut leaves, so no recovery can tell the two apart.
-The same holds in any lap for a disk that puts back exactly what a sector had before, and for that no fix is possible short of a second sync before each answer.
+**Cause.** The place of a batch of the first lap had zeros before. The folder was byte for byte one that a power cut leaves.
 
-**A fix** for zeros would stamp the whole ring when it is made, which writes `log_bytes` before a new node or witness can start. It was not tried.
+**Fix.** The log may end only where its file durably has stamped sectors, up to that end and for one page more. In the first lap, blank sectors are written ahead of the batches, and the sync of an earlier batch makes them durable.
+A batch that reaches beyond them waits for a sync of its own blanks. So does a checkpoint that lets the log begin behind a batch in flight. A new log and a mended one get blanks too. Zeros are now damage in every lap, for replicas and witnesses.
 
-**Test.** `zeros_in_the_last_batch_are_damage_in_the_first_lap_too`, which is expected to fail.
+**Tests.** `zeros_in_the_last_batch_are_damage_in_the_first_lap_too`, and `first_lap.rs` in the storage crate, which cuts the power at every step of small and large batches.
+
+**Cost.** Data folders have format 11. The first lap is written twice, as it already was for small batches. In that lap, a batch takes two syncs if it is over 1 MiB, or much larger than those before it.
+
+**What no fix can do.** A disk that puts back exactly what a sector had before its last batch leaves the folder of a power cut, byte for byte. Only the other copies make up for that.

@@ -139,6 +139,7 @@ impl<D: Disk> Store<D> {
                 Done::PartWritten { key: part.key, id }
             }
             Job::Publish { checkpoint, replay_from, configuration, born_in } => {
+                self.prepare_log_to_begin_at(replay_from)?;
                 self.publish(Published {
                     checkpoint,
                     replay_from,
@@ -226,6 +227,15 @@ impl<D: Disk> Store<D> {
         let _no_append = self.append_buffer.lock().unwrap();
         *self.log.lock().unwrap() = Some(Arc::new(log.replace(&self.folder, scrub.kept_from)?));
         Ok(())
+    }
+
+    /// A checkpoint may let the log begin behind a batch that is still in flight, and that a power cut would leave unwritten.
+    fn prepare_log_to_begin_at(&self, start: LogPosition) -> Result<(), StoreError> {
+        if self.log().may_end_at(start) {
+            return Ok(());
+        }
+        let mut buffer = self.append_buffer.lock().unwrap();
+        self.log().prepare_to_end_at(start, &mut buffer)
     }
 
     fn feed(&self) -> &Feed<D> {
@@ -351,7 +361,7 @@ impl<D: Disk> Store<D> {
             |batch| recovery::note_configuration(&mut configuration, batch),
             |entry| committed = (entry.point, entry.epoch),
         )?;
-        file.settle(replay_from..log.head(), torn)?;
+        file.settle(log.head(), torn)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));
         Ok(Stretch { base, committed, tail, log, replay_from, configuration, born_in })
     }
@@ -392,7 +402,7 @@ impl<D: Disk> Store<D> {
         if let Some(feed) = &self.feed {
             feed.append(&self.folder, &ledger.take_trails(usize::MAX))?;
         }
-        file.settle(replay_from..log.head(), torn)?;
+        file.settle(log.head(), torn)?;
         self.parts.keep_only(&self.folder, &checkpoint.parts)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));
         Ok(Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in, remake })

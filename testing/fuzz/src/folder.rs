@@ -27,7 +27,9 @@ pub fn forge(disk: &MemoryDisk, file: File, edits: &[Edit]) {
         }),
         File::Log { sector } => rewrite(disk, "log", |bytes| {
             let sectors = bytes.as_chunks_mut::<SECTOR>().0.iter_mut();
-            let mut written: Vec<_> = sectors.filter(|sector| **sector != [0; SECTOR]).collect();
+            let is_unused =
+                |sector: &[u8]| [0, u8::MAX].iter().any(|byte| sector[4..].iter().all(|it| it == byte));
+            let mut written: Vec<_> = sectors.filter(|sector| !is_unused(*sector)).collect();
             let count = written.len().max(1);
             if let Some(sector) = written.get_mut(usize::from(sector) % count) {
                 forge_sector(sector, edits);

@@ -252,6 +252,23 @@ impl MemoryDisk {
         true
     }
 
+    /// Gives that sector back what it had before that batch. False if there is none, or if the log has come round.
+    pub fn take_back_sector_of_last_entries(&self) -> bool {
+        let folder = Folder::new(self.clone());
+        let (Some(offset), Some(live)) = (offset_of_last_entries(&folder), live_log(&folder)) else {
+            return false;
+        };
+        let (mut state, mut blank) = (self.state(), [0; SECTOR]);
+        let log = state.named(LOG);
+        let is_in_first_lap = live.end as usize + PAGE < log.bytes();
+        if is_in_first_lap {
+            log.read(live.end as usize, &mut blank);
+            log.write(offset, &blank);
+            log.sync();
+        }
+        is_in_first_lap
+    }
+
     /// Cuts a file short.
     pub fn truncate(&self, name: &str, bytes: usize) {
         self.state().named(name).truncate(bytes);

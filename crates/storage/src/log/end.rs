@@ -8,7 +8,8 @@
 //! - No later batch has a sector anywhere, because a batch starts only once the one before is synced.
 //!
 //! A garbled sector outside that batch is corruption in dead space, and harms nobody. If no sector says that there
-//! is such a batch, its first page decides, since every batch fills at least one.
+//! is such a batch, its first page decides, since every batch fills at least one. That page is never one of zeros by right,
+//! as even in the first lap it is stamped before the log may end there.
 
 use std::ops::Range;
 
@@ -23,7 +24,7 @@ use crate::disk::SECTOR;
 use crate::error::ReadError;
 
 /// Every sector this close to the end is examined. It is about twice the largest batch.
-pub(super) const NEAR_BYTES: u64 = 32 << 20;
+const NEAR_BYTES: u64 = 32 << 20;
 /// How many pages are sampled from the rest of the ring.
 const PROBES: u64 = 256;
 

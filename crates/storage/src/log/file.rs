@@ -5,8 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use types::Entry;
 
-use super::end::NEAR_BYTES;
-use super::ring::{Found, HEADER, PAYLOAD, Ring, Sector};
+use super::ring::{Found, HEADER, PAYLOAD, Ring, Sector, whole_pages};
 use super::{Batch, Contents, LogPosition, LogRead, LogScrub, Synced};
 use crate::buffer::{Buffer, PAGE};
 use crate::disk::SECTOR;
@@ -14,15 +13,18 @@ use crate::error::{ReadError, survive};
 use crate::folder::{Folder, LOG, NamedFile, REQUEST_BYTES, ROOT, SCRATCH};
 use crate::{Access, Disk, DiskFile, StoreError};
 
-/// How much of the first lap is written ahead at a time: this part of the ring, up to the most.
-const RINGS_FOR_AHEAD: u64 = 256;
-const MOST_AHEAD_BYTES: u64 = 256 << 10;
+/// How far the first lap is stamped ahead of small batches: this part of the ring, within the bounds.
+const RINGS_FOR_LEAD: u64 = 16;
+const LEAST_LEAD_BYTES: u64 = 16 << 10;
+const USUAL_LEAD_BYTES: u64 = 256 << 10;
+/// The same for large batches. One that is larger still takes a second sync.
+const MOST_LEAD_BYTES: u64 = 2 << 20;
 
 pub(crate) struct LogFile<F> {
     file: NamedFile<F>,
     pub ring: Ring,
-    /// How far the first lap has been [written ahead](Self::write_ahead).
-    zeroed_to: AtomicU64,
+    /// Before this offset the file durably has stamped sectors, and none of the zeros that it was made with.
+    stamped_to: AtomicU64,
     /// The end of the last batch.
     head: AtomicU64,
 }
@@ -33,13 +35,36 @@ fn label(ring: Ring) -> Buffer {
     page
 }
 
+/// How far the first lap is stamped ahead of a batch of so many bytes.
+fn lead(ring: Ring, batch_bytes: u64) -> u64 {
+    let usual = (ring.bytes() / RINGS_FOR_LEAD).clamp(LEAST_LEAD_BYTES, USUAL_LEAD_BYTES);
+    whole_pages((4 * batch_bytes).clamp(usual, MOST_LEAD_BYTES))
+}
+
+/// Writes blank sectors over a range of the first lap in which there is no batch.
+fn write_blanks<F: DiskFile>(
+    file: &NamedFile<F>,
+    ring: Ring,
+    range: Range<u64>,
+    buffer: &mut Buffer,
+) -> Result<(), StoreError> {
+    for offset in range.clone().step_by(REQUEST_BYTES) {
+        buffer.resize(REQUEST_BYTES.min((range.end - offset) as usize));
+        ring.erase(LogPosition(offset), buffer);
+        file.write_at(offset, buffer)?;
+    }
+    Ok(())
+}
+
 impl<F: DiskFile> LogFile<F> {
     /// Makes an empty log. It is a new file, so it contains nothing of an earlier one.
     ///
     /// One page follows the ring, as a label: empty sectors, stamped for position 0. Without it a file that
     /// was zeroed, or another log's, could pass for an empty log.
     pub fn create(folder: &Folder<impl Disk<File = F>>, ring: Ring) -> Result<(), StoreError> {
-        Self::create_as(folder, LOG, ring)?.sync()
+        let file = Self::create_as(folder, LOG, ring)?;
+        write_blanks(&file, ring, 0..lead(ring, 0), &mut Buffer::default())?;
+        file.sync()
     }
 
     fn create_as(
@@ -61,7 +86,7 @@ impl<F: DiskFile> LogFile<F> {
         if !found.chunks(SECTOR).zip(label(ring).chunks(SECTOR)).any(|(found, expected)| found == expected) {
             return Err(ReadError::Damage(format!("{} is not the log that the manifest names", file.path)));
         }
-        Ok(Self { file, ring, zeroed_to: AtomicU64::new(0), head: AtomicU64::new(0) })
+        Ok(Self { file, ring, stamped_to: AtomicU64::new(0), head: AtomicU64::new(0) })
     }
 
     pub(super) fn damage(&self, position: LogPosition, what: &str) -> ReadError {
@@ -79,70 +104,64 @@ impl<F: DiskFile> LogFile<F> {
         if wrapped.is_empty() { Ok(()) } else { self.file.write_at(0, wrapped) }
     }
 
+    /// Writes and syncs a batch. In the first lap, that sync also makes the blank sectors durable that the next ones need.
     pub fn append(&self, batch: Batch, buffer: &mut Buffer) -> Result<Synced, StoreError> {
+        self.prepare_to_end_at(batch.place.end, buffer)?;
         batch.pack(self.ring, buffer);
         self.write(batch.place.start, buffer)?;
-        self.write_ahead(&batch.place, buffer)?;
-        self.file.sync()?;
+        let lead = lead(self.ring, batch.bytes());
+        if self.may_end_at(batch.place.end + lead / 2) {
+            self.file.sync()?;
+        } else {
+            self.stamp_and_sync(batch.place.end + lead, buffer)?;
+        }
         self.head.store(batch.place.end.0, Relaxed);
         Ok(Synced(batch.place))
     }
 
-    /// Writes zeros after a batch of the first lap, where the file has nothing else yet.
-    ///
-    /// The first write to a block makes the file system sync its own records too, which takes about as long again. This
-    /// way one sync pays that for the next several. A batch too large to have several after it goes without.
-    fn write_ahead(&self, batch: &Range<LogPosition>, buffer: &mut Buffer) -> Result<(), StoreError> {
-        let ahead = (self.ring.bytes() / RINGS_FOR_AHEAD).min(MOST_AHEAD_BYTES) / PAGE as u64 * PAGE as u64;
-        let is_worth_it = batch.end.0 > self.zeroed_to.load(Relaxed) && batch.end - batch.start <= ahead / 4;
-        if !is_worth_it || batch.end.0 + ahead > self.ring.bytes() {
-            return Ok(());
-        }
-        buffer.resize(ahead as usize);
-        buffer.fill(0);
-        self.zeroed_to.store(batch.end.0 + ahead, Relaxed);
-        self.write(batch.end, buffer)
+    /// Whether no power cut can leave zeros before `end`, or in the page that follows. Recovery takes those for damage.
+    pub fn may_end_at(&self, end: LogPosition) -> bool {
+        self.stamped_to.load(Relaxed) >= self.ring.bytes().min(end.0 + PAGE as u64)
+    }
+
+    /// Makes that so. No batch may be written meanwhile.
+    pub fn prepare_to_end_at(&self, end: LogPosition, buffer: &mut Buffer) -> Result<(), StoreError> {
+        if self.may_end_at(end) { Ok(()) } else { self.stamp_and_sync(end, buffer) }
+    }
+
+    fn stamp_and_sync(&self, end: LogPosition, buffer: &mut Buffer) -> Result<(), StoreError> {
+        let unstamped = self.stamped_to.load(Relaxed)..self.ring.bytes().min(end.0 + PAGE as u64);
+        write_blanks(&self.file, self.ring, unstamped.clone(), buffer)?;
+        self.file.sync()?;
+        self.stamped_to.store(unstamped.end, Relaxed);
+        Ok(())
     }
 
     /// Erases what is left of a torn batch, and makes all that was read durable. A new batch in that place
     /// could otherwise be completed, when torn in its turn, by sectors of the old one.
-    pub fn settle(
-        &self,
-        live: Range<LogPosition>,
-        torn: Option<Range<LogPosition>>,
-    ) -> Result<(), StoreError> {
-        self.head.store(live.end.0, Relaxed);
-        if live.is_empty() {
-            self.erase_zeros_before(live.start)?;
-        }
+    pub fn settle(&self, end: LogPosition, torn: Option<Range<LogPosition>>) -> Result<(), ReadError> {
         if let Some(torn) = torn {
             let mut pages = Buffer::zeros((torn.end - torn.start) as usize);
-            for (page, position) in pages.chunks_mut(PAGE).zip((torn.start.0..).step_by(PAGE)) {
-                self.ring.erase(LogPosition(position), page);
-            }
+            self.ring.erase(torn.start, &mut pages);
             self.write(torn.start, &pages)?;
         }
-        self.file.sync()
+        let stamped_to = self.end_of_blanks(end)?;
+        self.file.sync()?;
+        self.head.store(end.0, Relaxed);
+        self.stamped_to.store(stamped_to, Relaxed);
+        Ok(())
     }
 
-    /// A checkpoint may have let the log begin behind a batch whose write was then cut off. The zeros that this leaves in the
-    /// first lap would count as damage in the second.
-    fn erase_zeros_before(&self, start: LogPosition) -> Result<(), StoreError> {
-        let first = self.ring.oldest_beside(start).0.max(start.0.saturating_sub(NEAR_BYTES));
-        let (end, mut pages) = (start.0.min(self.ring.bytes()), Buffer::default());
-        for offset in (first..end).step_by(REQUEST_BYTES) {
-            pages.resize(REQUEST_BYTES.min((end - offset) as usize));
-            if survive(self.file.read_at(offset, &mut pages))?.is_err() {
-                continue;
-            }
-            for (page, offset) in pages.chunks_mut(PAGE).zip((offset..).step_by(PAGE)) {
-                if page.as_chunks().0.contains(&[0; SECTOR]) {
-                    self.ring.erase(LogPosition(offset) + self.ring.bytes(), page);
-                    self.file.write_at(offset, page)?;
-                }
+    /// The offset up to which whole pages after the log's `end` are seen to be stamped.
+    fn end_of_blanks(&self, end: LogPosition) -> Result<u64, ReadError> {
+        let limit = self.ring.bytes().min(end.0 + lead(self.ring, 0));
+        let mut sectors = Sectors::new(self, end..LogPosition(limit));
+        while let Some((position, found, _)) = sectors.next()? {
+            if found != Found::Stale {
+                return Ok(position.0 - position.0 % PAGE as u64);
             }
         }
-        Ok(())
+        Ok(limit)
     }
 
     /// Puts a copy of this open file in place of whatever has the log's name, and returns that copy. No batch may be
@@ -165,11 +184,13 @@ impl<F: DiskFile> LogFile<F> {
             copy.write_at(offset, &pages)?;
             position = position + bytes as u64;
         }
+        let stamped_to = self.stamped_to.load(Relaxed);
+        write_blanks(&copy, ring, head.0..stamped_to, &mut pages)?;
         copy.sync()?;
         folder.rename(&name, LOG)?;
         folder.sync_directory(ROOT)?;
         let file = copy.renamed(folder.describe(LOG));
-        Ok(Self { file, ring, zeroed_to: AtomicU64::new(0), head: AtomicU64::new(head.0) })
+        Ok(Self { file, ring, stamped_to: AtomicU64::new(stamped_to), head: AtomicU64::new(head.0) })
     }
 
     /// Reads `pages` from `start` on, and erases those before `kept_from` that are damaged.

@@ -3,6 +3,8 @@
 //! A disk writes a sector wholly or not at all, so a checksum for each sector tells a write that was torn
 //! from one that has rotted; a checksum for each batch could not. Each sector also says where in the log it
 //! belongs, which tells this lap from the last, and which batch it is part of.
+//!
+//! A batch is only ever written over such sectors, which in the first lap are blank ones. So no torn write leaves zeros.
 
 use std::fmt;
 use std::ops::{Add, Range, Sub};
@@ -54,11 +56,11 @@ pub(super) fn whole_pages(bytes: u64) -> u64 {
 pub(super) enum Found {
     /// Written for that position, as part of the batch with this place.
     Current(Range<LogPosition>),
-    /// Never written, erased, or left from an earlier lap.
+    /// Blank, erased, or left from an earlier lap.
     Stale,
     /// Written in a later lap.
     Overwritten,
-    /// No write of this log can have left it so.
+    /// No write of this log can have left it so. That includes zeros.
     Garbled,
 }
 
@@ -117,24 +119,35 @@ impl Ring {
         }
     }
 
-    /// Makes `page` one that has nothing, and that is stale when it is read for `position`.
-    pub(super) fn erase(self, position: LogPosition, page: &mut [u8]) {
-        let Some(lap_before) = position.0.checked_sub(self.bytes) else { return page.fill(0) };
-        // No batch has these bytes, so a read of that earlier lap fails, and does not take the page for an empty batch.
-        page.fill(u8::MAX);
-        self.stamp(LogPosition(lap_before), page.as_chunks_mut().0);
+    /// Makes `pages` ones that have nothing, and that are stale when they are read from `start` on.
+    pub(super) fn erase(self, start: LogPosition, pages: &mut [u8]) {
+        // No batch has these bytes, so a read of an earlier lap fails, and does not take a page for an empty batch.
+        pages.fill(u8::MAX);
+        let blank = self.blank();
+        for (page, position) in pages.chunks_mut(PAGE).zip((start.0..).step_by(PAGE)) {
+            let sectors = page.as_chunks_mut().0;
+            match position.checked_sub(self.bytes) {
+                Some(lap_before) => self.stamp(LogPosition(lap_before), sectors),
+                None => sectors.fill(blank),
+            }
+        }
+    }
+
+    /// What a sector has before its first batch: a checksum, and a number that no position has.
+    fn blank(self) -> Sector {
+        let mut sector = [u8::MAX; SECTOR];
+        let checksum = self.checksum(&sector);
+        sector[..4].copy_from_slice(&checksum);
+        sector
     }
 
     pub(super) fn examine(self, position: LogPosition, sector: &Sector) -> Found {
-        // Once the ring has come round, no torn write can leave zeros.
-        if *sector == [0; SECTOR] {
-            return if position.0 < self.bytes { Found::Stale } else { Found::Garbled };
-        }
         match self.claim(sector) {
             Some((own, batch)) if own == position => Found::Current(batch),
             Some((own, _)) if own.0 % self.bytes != position.0 % self.bytes => Found::Garbled,
             Some((own, _)) if own < position => Found::Stale,
             Some(_) => Found::Overwritten,
+            None if sector[4] == u8::MAX && *sector == self.blank() => Found::Stale,
             None => Found::Garbled,
         }
     }

@@ -5,6 +5,7 @@ mod damage;
 mod feed;
 mod feed_history;
 mod feed_reads;
+mod first_lap;
 mod folders;
 mod log;
 mod mending;

@@ -31,9 +31,7 @@ fn zeros_in_the_last_batch_are_damage_once_the_ring_has_come_round() {
     assert!(matches!(recover(&disk), Recovery::Damaged { .. }));
 }
 
-/// An open bug: journal/bugs/torn-write-in-the-first-lap.md.
 #[test]
-#[should_panic = "an answered batch is dropped"]
 fn zeros_in_the_last_batch_are_damage_in_the_first_lap_too() {
     let (disk, _) = log_after(3, 0);
     assert!(disk.zero_sector_of_last_entries());

@@ -208,6 +208,8 @@ pub enum DiskEvent {
     CorruptLog { nodes: Vec<String> },
     /// Zeroes one sector of the last entries in their logs.
     ZeroLastEntries { nodes: Vec<String> },
+    /// Gives one sector of the last entries in their logs back what it had before.
+    TakeBackLastEntries { nodes: Vec<String> },
     /// Removes every file of their feeds.
     DeleteFeed { nodes: Vec<String> },
 }

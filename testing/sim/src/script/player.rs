@@ -232,9 +232,11 @@ impl<'a> Player<'a> {
         let nodes = match event {
             HangDisk { node } | SlowDisk { node, .. } | RepairDisk { node } => self.named(node),
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
-            DeleteLog { nodes } | CorruptLog { nodes } | ZeroLastEntries { nodes } | DeleteFeed { nodes } => {
-                self.nodes(nodes)
-            }
+            DeleteLog { nodes }
+            | CorruptLog { nodes }
+            | ZeroLastEntries { nodes }
+            | TakeBackLastEntries { nodes }
+            | DeleteFeed { nodes } => self.nodes(nodes),
         };
         let world = &mut *self.world;
         let log_bytes = world.parameters.tuning.log_bytes as usize;
@@ -257,6 +259,9 @@ impl<'a> Player<'a> {
                 DeleteLog { .. } => assert!(world.disk_to_damage(node)[folder].remove_file(FileKind::Log)),
                 ZeroLastEntries { .. } => {
                     assert!(world.disk_to_damage(node)[folder].zero_sector_of_last_entries())
+                }
+                TakeBackLastEntries { .. } => {
+                    assert!(world.disk_to_damage(node)[folder].take_back_sector_of_last_entries())
                 }
                 DeleteFeed { .. } => while world.disk_to_damage(node)[folder].remove_file(FileKind::Feed) {},
                 CorruptLog { .. } => {
