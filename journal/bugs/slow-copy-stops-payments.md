@@ -12,7 +12,7 @@ A lone member, whose answers are on one disk, lets requests wait 1.5 s and then 
 
 **Test.** The scenario `slow-copy-stops-payments`.
 
-**Cost.** Under a load that a joiner cannot outrun, it rejoins only when the load falls. `ClockworkRejoinSlow` fires meanwhile.
+**Cost.** A joiner could no longer outlast its source's log, until [joiner-never-catches-up](joiner-never-catches-up.md) was fixed.
 
 **What failed.** With 0.5, 0.75 or 1 s for a lone member too, the joiner of `copy-outlasts-its-sources-log` did not get in with every seed. With 1.5 s it does only
 because the throttle now rises in larger steps, and a lone member spaces its frames twice as far.

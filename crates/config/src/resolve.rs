@@ -209,6 +209,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         log_bytes,
         // The files that are kept for reuse may take as much as the log.
         checkpoint_room: file.disk_budget.map_or(u64::MAX, |budget| budget.0.saturating_sub(2 * log_bytes)),
+        backlog_bytes: Tuning::default().backlog_bytes,
         witness_bytes: size_within(
             "witness_bytes",
             file.witness_bytes.unwrap_or(Size(log_bytes + padding.0)),

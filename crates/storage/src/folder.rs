@@ -51,6 +51,11 @@ impl<D: Disk> Folder<D> {
         self.disk.list(directory).map_err(self.failed("list", directory))
     }
 
+    /// A disk that cannot say has none.
+    pub fn free_bytes(&self) -> u64 {
+        self.disk.free_bytes().unwrap_or(0)
+    }
+
     /// Whether the folder itself contains this name.
     pub fn has(&self, name: &str) -> Result<bool, StoreError> {
         Ok(self.list(ROOT)?.iter().any(|found| found == name))

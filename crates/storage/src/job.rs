@@ -8,7 +8,8 @@ use types::feed::{Ranges, Scrubbed};
 use types::{Configuration, Ended, Entry, Epoch, Slot};
 
 use crate::{
-    Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Remake, Synced,
+    BacklogFile, Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Remake,
+    Synced,
 };
 
 /// Work for [`Store::run`](crate::Store::run).
@@ -76,6 +77,24 @@ pub enum Job {
         /// Which.
         read: LogRead,
     },
+    /// Copy committed entries of the log to a file, for a joiner. It lasts until the folder is next recovered or cleared.
+    WriteBacklog {
+        /// Which.
+        read: LogRead,
+        /// How much of the disk must stay free.
+        spare_bytes: u64,
+    },
+    /// Read and check entries of such a file.
+    ReadBacklog {
+        /// Comes back with the result.
+        reader: u64,
+        /// The file.
+        file: BacklogFile,
+        /// The slot after which they are wanted.
+        after: Slot,
+    },
+    /// Remove such files.
+    RemoveBacklog(Vec<BacklogFile>),
     /// Check a range of the log for corruption.
     ScrubLog(LogScrub),
     /// After such a check has failed: replace the log's file, if a recovery would not find in it what the open one has.
@@ -210,13 +229,17 @@ pub enum Done {
         /// `None` if it is missing or corrupt.
         bytes: Option<Bytes>,
     },
-    /// Of `ReadLog`.
+    /// Of `ReadLog` and `ReadBacklog`.
     LogRead {
         /// As in the job.
         reader: u64,
         /// `None` if they were overwritten or are corrupt.
         entries: Option<Vec<Entry>>,
     },
+    /// Of `WriteBacklog`. `None` if there is no space, or the entries were overwritten or are corrupt.
+    BacklogWritten(Option<BacklogFile>),
+    /// Of `RemoveBacklog`.
+    BacklogRemoved,
     /// Of `AppendFeed`.
     FeedAppended,
     /// Of `RepairFeed`.

@@ -7,7 +7,9 @@
 //! the process must stop. Damage found by reading is an ordinary result, which the protocol repairs from
 //! another replica. `docs/storage.md` describes the files.
 
+mod backlog;
 mod buffer;
+mod checked;
 mod checkpoint;
 mod disk;
 mod error;
@@ -24,6 +26,7 @@ mod recovery;
 mod spares;
 mod store;
 
+pub use backlog::BacklogFile;
 pub use checkpoint::{Checkpoint, PartId};
 pub use disk::{Access, Activity, Device, Disk, DiskFault, DiskFaults, DiskFile, FileDisk};
 #[cfg(feature = "simulated")]

@@ -22,8 +22,8 @@ use crate::manifest::{Manifest, Published};
 use crate::parts::Parts;
 use crate::recovery::{self, LedgerTerms, Replayed};
 use crate::{
-    Access, Checkpoint, Disk, Done, Identity, Job, LogPosition, LogScrub, PartId, Recovered, Recovery,
-    StoreError, Stretch,
+    Access, BacklogFile, Checkpoint, Disk, Done, Identity, Job, LogPosition, LogScrub, PartId, Recovered,
+    Recovery, StoreError, Stretch,
 };
 
 /// Recovery adds to the feed whenever the trails of what it has replayed take this much.
@@ -159,6 +159,16 @@ impl<D: Disk> Store<D> {
             }
             Job::ReadLog { reader, read } => {
                 Done::LogRead { reader, entries: survive(self.log().read_entries(&read))?.ok() }
+            }
+            Job::WriteBacklog { read, spare_bytes } => {
+                Done::BacklogWritten(BacklogFile::write(folder, &self.log(), &read, spare_bytes)?)
+            }
+            Job::ReadBacklog { reader, file, after } => {
+                Done::LogRead { reader, entries: survive(file.read(folder, after))?.ok() }
+            }
+            Job::RemoveBacklog(files) => {
+                files.into_iter().try_for_each(|file| file.remove(folder))?;
+                Done::BacklogRemoved
             }
             Job::ScrubLog(scrub) => {
                 // Opened by name, as recovery would: the open file would still read well after its removal.

@@ -189,6 +189,10 @@ pub enum Bug {
     DrainedStaysAlive,
     /// A member goes on keeping its log for a joiner that has drained, or has been admitted.
     PinOutlivesJoiner,
+    /// A member keeps entries for a joiner only in its ring.
+    NoBacklogForJoiners,
+    /// A member whose log is full takes a joiner's checkpoint away, although a witness has the entries behind it.
+    UnpinBesideWitness,
     /// The wait for a joiner's last sync does not grow when it is missed.
     FixedWaitForJoiner,
     /// A joiner discards at each new epoch whatever it has fetched or asked for.

@@ -85,6 +85,8 @@ pub struct Tuning {
     pub log_bytes: u64,
     /// What a node's disk has for checkpoints. A retired replica copies one beside its own only if both fit.
     pub checkpoint_room: u64,
+    /// The most of that which a member spends on entries that it keeps outside its log for joiners.
+    pub backlog_bytes: u64,
     /// The size of a witness's log for one shard. It should last for `replace_after` and a copy, at the peak.
     pub witness_bytes: u64,
     /// When a replica has been away for this long, a spare begins to replace it. Its disk counts until that is done.
@@ -132,6 +134,7 @@ impl Default for Tuning {
             shards_per_slot: 16,
             log_bytes: 256 * MIB,
             checkpoint_room: u64::MAX,
+            backlog_bytes: u64::MAX,
             witness_bytes: 256 * MIB,
             replace_after_millis: 60_000,
             give_up_silent_replicas: false,

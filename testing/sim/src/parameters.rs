@@ -349,6 +349,7 @@ fn tuning(rng: &mut RandomSource, profile: Profile, grid: Grid, slot: Duration) 
         sequencer_bytes: if is_spacious { 64 * MIB } else { rng.spread(64 * KIB..=MIB) },
         shards_per_slot: Tuning::default().shards_per_slot,
         log_bytes: rng.spread(least_log..=least_log.max(2 * MIB)).next_multiple_of(4 * KIB),
+        backlog_bytes: [0, 256 * KIB, u64::MAX, u64::MAX][part_bytes as usize % 4],
         part_bytes: part_bytes as u32,
         checkpoint_bytes_per_s: rate(rng),
         copy_bytes_per_s: rate(rng),

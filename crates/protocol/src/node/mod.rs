@@ -290,6 +290,7 @@ impl Node {
                 }
                 Source::handle_part_read(cx, CallId(reader), bytes);
             }
+            (done @ (Done::BacklogWritten(_) | Done::BacklogRemoved), _) => self.source.handle_disk(cx, done),
             (Done::FeedListed { reader, ranges }, _) => self.handle_feed_listed(reader, ranges),
             (Done::FeedRead { reader, blocks }, _) => Source::handle_part_read(cx, CallId(reader), blocks),
             (done, ShardState::Loaded(LocalCopy::Replica(replica), _)) => replica.handle_disk(cx, done),
@@ -331,7 +332,11 @@ impl Node {
                     (recovered.ledger.applied().slot, recovered.configuration.clone());
                 self.cx.tell(Event::Recovered { applied, undecided: recovered.tail.len() });
                 let replica = LocalCopy::Replica(Box::new(Replica::new(&self.cx, *recovered)));
-                self.shard_state = ShardState::Loaded(replica, Role::Joiner(CatchUp::new(&self.cx, source)));
+                let catch_up = match &self.shard_state {
+                    ShardState::Empty(rebuild) => rebuild.catch_up(&self.cx),
+                    _ => CatchUp::new(&self.cx, source),
+                };
+                self.shard_state = ShardState::Loaded(replica, Role::Joiner(catch_up));
                 Some(configuration)
             }
             Recovery::Stretch(stretch) => {
@@ -381,7 +386,7 @@ impl Node {
         }
         match (&mut self.shard_state, &self.configuration) {
             (ShardState::Loaded(LocalCopy::Replica(replica), _), _) => {
-                replica.write(&mut self.cx, self.source.pinned_position())
+                replica.write(&mut self.cx, self.source.pinned_position(&replica.log.file))
             }
             (ShardState::Loaded(LocalCopy::Witness(witness), role), Some(configuration)) => {
                 witness.keeps_stretch = keeps_stretch;
@@ -535,7 +540,7 @@ impl Node {
             let first_open = configuration.schedule().slot_at(time);
             open.close_slots(&mut self.cx, &mut self.sequencer, first_open, throttle, replica.log.end().slot);
         }
-        self.source.tick(&mut self.cx, replica, &self.peers);
+        self.source.tick(&mut self.cx, replica, configuration, &self.peers);
         self.backup_source.tick(replica);
         replica.checkpoints.tick(
             &mut self.cx,

@@ -58,7 +58,7 @@ impl Node {
             ShardState::Loaded(copy, role) => {
                 let (log, replica) = (copy.log(), copy.replica());
                 report.checkpoint = replica.map(|replica| replica.checkpoints.fingerprint());
-                (report.committed, report.log_from) = (log.committed(), copy.log_from());
+                (report.committed, report.log_from) = (log.committed(), self.source.log_from(copy));
                 report.is_half_full = copy.witness().is_some_and(Witness::is_half_full);
                 report.on_every_replica = copy.witness().and_then(Witness::on_every_replica);
                 report.needs_stretch_after = self.feed().and_then(Feed::needs_entries_after);

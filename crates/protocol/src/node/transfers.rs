@@ -71,10 +71,14 @@ impl Node {
         let is_reckless = Bug::GiveUpListedDisk.is_planted();
         if (theirs.is_none_or(|it| it.slot <= end) && !is_reckless)
             || !self.checkpoint_sources().contains(source)
+            || self.is_behind_witness()
         {
             return;
         }
         let mut rebuild = Rebuild::new(cx, Some(source));
+        if let ShardState::Loaded(_, Role::Joiner(catch_up)) = &self.shard_state {
+            rebuild.follow(catch_up);
+        }
         if !keep::may_clear_disk(configuration, cx.me()) && !is_reckless {
             let since = self.stranded.filter(|&(at, _)| at == end).map_or(cx.awake, |(_, since)| since);
             self.stranded = Some((end, since));

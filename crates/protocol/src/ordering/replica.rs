@@ -25,7 +25,7 @@ const SPECULATIVE_ENTRIES: usize = 128;
 /// A replica that keeps up has no more committed entries than this to apply.
 const BACKLOG_ENTRIES: usize = 4;
 /// A log that is fuller than this asks the sequencers to slow down.
-const THROTTLE_FROM: f64 = 0.7;
+pub const THROTTLE_FROM: f64 = 0.7;
 /// The most times that a replica asks the sequencers to halve their frames.
 pub const MAX_THROTTLE: u8 = 13;
 

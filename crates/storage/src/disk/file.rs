@@ -188,6 +188,11 @@ impl Disk for FileDisk {
         Ok(names)
     }
 
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space = self.activity.count(|| rustix::fs::statvfs(&self.root))?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
         self.activity.count(|| {
             self.device.faults.before_sync()?;

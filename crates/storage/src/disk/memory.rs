@@ -197,6 +197,13 @@ impl MemoryDisk {
         self.state().bytes_used()
     }
 
+    /// The length of the files whose names begin with `prefix`.
+    pub fn bytes_used_by(&self, prefix: &str) -> u64 {
+        let stored = &self.state().stored;
+        let named = stored.names.iter().filter(|(name, _)| name.starts_with(prefix));
+        named.map(|(_, inode)| stored.files[inode].bytes() as u64).sum()
+    }
+
     /// A copy of the contents, which later writes do not change.
     pub fn snapshot(&self) -> DiskSnapshot {
         self.state().stored.clone()
@@ -377,6 +384,11 @@ impl Disk for MemoryDisk {
         let state = self.state();
         let within = state.stored.names.keys().map(|name| split(name)).filter(|name| name.0 == directory);
         Ok(within.map(|name| name.1.to_owned()).collect())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let state = self.state();
+        Ok(state.capacity.saturating_sub(state.bytes_used()))
     }
 
     fn sync_directory(&self, directory: &str) -> io::Result<()> {

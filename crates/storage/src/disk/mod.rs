@@ -58,6 +58,9 @@ pub trait Disk: Send + Sync {
     /// The names within a directory, in order.
     fn list(&self, directory: &str) -> io::Result<Vec<String>>;
 
+    /// How much more its files could take.
+    fn free_bytes(&self) -> io::Result<u64>;
+
     /// Makes the names within a directory durable.
     fn sync_directory(&self, directory: &str) -> io::Result<()>;
 }

@@ -15,7 +15,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::feed::Run;
 use types::{Digest, Entry, HashKey, Point, Slot};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::Feed;
 use crate::buffer::Buffer;
@@ -25,7 +24,7 @@ use crate::log::LogFile;
 use crate::manifest::Published;
 use crate::parts::file_name;
 use crate::recovery::{self, LedgerTerms};
-use crate::{Access, Checkpoint, Disk, PartId, StoreError};
+use crate::{Access, Checkpoint, Disk, PartId, StoreError, checked};
 
 /// The name of the file that lists the old checkpoint. Those of its parts and of the entries begin with it.
 const BASE: &str = "remake";
@@ -228,11 +227,8 @@ fn point_in(name: &str) -> Option<Point> {
     Some(Point { slot: Slot(slot.parse().ok()?), digest: Digest(digest.parse().ok()?) })
 }
 
-/// Lays out `contents (postcard) | XXH3-64 of that u64`.
 fn write<D: Disk>(folder: &Folder<D>, name: &str, contents: &impl Serialize) -> Result<(), StoreError> {
-    let mut bytes = postcard::to_stdvec(contents).expect("it can be encoded");
-    bytes.extend(xxh3_64(&bytes).to_le_bytes());
-    put(folder, name, &bytes)?;
+    put(folder, name, &checked::encode(contents))?;
     folder.sync_directory(FEED)
 }
 
@@ -244,10 +240,5 @@ fn put<D: Disk>(folder: &Folder<D>, name: &str, bytes: &[u8]) -> Result<(), Stor
 }
 
 fn read<D: Disk, T: DeserializeOwned>(folder: &Folder<D>, name: &str) -> Result<T, ReadError> {
-    let mut buffer = Buffer::default();
-    let length = folder.read(&format!("{FEED}/{name}"), Access::Buffered, u64::MAX, &mut buffer)?;
-    let checked =
-        buffer[..length].split_last_chunk().filter(|(rest, sum)| xxh3_64(rest).to_le_bytes() == **sum);
-    let contents = checked.and_then(|(contents, _)| postcard::from_bytes(contents).ok());
-    contents.ok_or_else(|| ReadError::Damage(format!("{name} is corrupt")))
+    checked::read(folder, &format!("{FEED}/{name}"))
 }

@@ -67,6 +67,11 @@ impl LogRead {
         self.batches.is_empty()
     }
 
+    /// The same read without the entries after `slot`, unless that leaves none.
+    pub fn up_to(self, slot: Slot) -> Option<Self> {
+        Some(Self { through: self.through.min(slot), ..self }).filter(|it| it.after < it.through)
+    }
+
     /// How much of the ring it covers.
     pub fn bytes(&self) -> u64 {
         self.batches.end - self.batches.start

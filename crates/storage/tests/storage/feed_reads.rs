@@ -57,6 +57,10 @@ impl Disk for Troubled<MemoryDisk> {
         self.0.list(directory)
     }
 
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
         self.0.sync_directory(directory)
     }

@@ -1,5 +1,6 @@
 //! Storage through its public interface, on simulated and real disks.
 
+mod backlog;
 mod crashes;
 mod damage;
 mod feed;

@@ -42,6 +42,9 @@ pub struct Setup {
     /// What a disk has for checkpoints. By default there is no limit.
     #[arg(long)]
     checkpoint_room: Option<ByteSize>,
+    /// What a member has for entries that it keeps for joiners outside its log. By default there is no limit.
+    #[arg(long)]
+    backlog_bytes: Option<ByteSize>,
     #[arg(long, default_value = "60s")]
     replace_after: humantime::Duration,
     #[arg(long)]
@@ -109,6 +112,7 @@ impl Setup {
             part_bytes: self.part_bytes.0 as u32,
             scrub_bytes_per_s: MIB,
             checkpoint_room: self.checkpoint_room.map_or(u64::MAX, |size| size.0),
+            backlog_bytes: self.backlog_bytes.map_or(u64::MAX, |size| size.0),
             witness_bytes: self.witness_bytes.0,
             replace_after_millis: self.replace_after.as_millis() as u32,
             give_up_silent_replicas: self.give_up_silent_replicas,

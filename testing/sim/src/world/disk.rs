@@ -100,8 +100,9 @@ impl World {
         let disk = self.folder(member);
         let parts = disk.list("parts").map_or(0, |names| names.len() as u64);
         // The spare files may take as much as the log.
-        let types::Tuning { log_bytes, feed_bytes, .. } = self.parameters.tuning;
-        DiskUse { parts, bytes: disk.bytes_used().saturating_sub(2 * log_bytes + feed_bytes) }
+        let types::Tuning { log_bytes, feed_bytes, backlog_bytes, .. } = self.parameters.tuning;
+        let backlog = disk.bytes_used_by("scratch/backlog-").min(backlog_bytes);
+        DiskUse { parts, bytes: disk.bytes_used().saturating_sub(2 * log_bytes + feed_bytes + backlog) }
     }
 
     fn half_a_job(&mut self, node: NodeId) -> Duration {

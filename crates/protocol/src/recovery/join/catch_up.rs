@@ -66,6 +66,8 @@ pub struct CatchUp {
     review: (Moment, u64, u64),
     time_left: Option<Duration>,
     throttle: u8,
+    /// How many copies of a checkpoint will have been in vain if the log behind the last turns out to be gone.
+    pub copies_at_stake: u8,
 }
 
 impl CatchUp {
@@ -84,6 +86,7 @@ impl CatchUp {
             review: (cx.awake, u64::MAX, 0),
             time_left: None,
             throttle: 0,
+            copies_at_stake: 0,
         }
     }
 

@@ -7,6 +7,7 @@
 //! The joiner pulls and the source keeps next to no state, so either can die at any point: the joiner asks
 //! someone else, and goes on from what is on its disk.
 
+mod backlog;
 mod catch_up;
 mod feed_copy;
 mod pipeline;

@@ -16,7 +16,7 @@ use types::planted::Bug;
 use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
 use super::feed_copy::FeedCopy;
-use super::{choose_source, time_left};
+use super::{CatchUp, choose_source, time_left};
 use crate::context::{Context, Pace};
 use crate::ordering::replica::{MAX_THROTTLE, Replica};
 use crate::transport::datagram::Standing;
@@ -106,6 +106,18 @@ impl Rebuild {
     /// For a witness whose log, which ends at `end`, may be the only record of answers that were given up.
     pub fn after_setting_aside(cx: &Context, end: Slot) -> Self {
         Self { step: Step::SettingAside(end), ..Self::new(cx, None) }
+    }
+
+    /// How the node goes on once its folder is loaded.
+    pub fn catch_up(&self, cx: &Context) -> CatchUp {
+        let mut catch_up = CatchUp::new(cx, self.source);
+        catch_up.copies_at_stake = self.replicas_lost.saturating_add(1);
+        catch_up
+    }
+
+    /// Counts the copies that came before `failed` as lost, so that the throttle goes on from where it was.
+    pub fn follow(&mut self, failed: &CatchUp) {
+        self.replicas_lost = failed.copies_at_stake;
     }
 
     /// Has it copy beside the files of `replica`, which is taking no checkpoint and will write nothing more.

@@ -4,36 +4,85 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use storage::{Checkpoint, Job, LogPosition};
+use storage::{Checkpoint, Done, Job, Log, LogPosition};
 use types::planted::Bug;
 use types::{Configuration, Entry, Moment, ReplicaId, ReplicaSet, Slot};
 
+use super::backlog::Backlog;
 use crate::context::Context;
 use crate::membership::peers::Peers;
 use crate::ordering::local_copy::LocalCopy;
-use crate::ordering::replica::Replica;
+use crate::ordering::replica::{Replica, THROTTLE_FROM};
 use crate::ordering::shard_log::ShardLog;
 use crate::transport::datagram::Standing;
 use crate::{Action, CallId, Event, LogRange, TransferReply, TransferRequest, Unhealthy};
 
 /// What one joiner needs kept.
 struct Pin {
-    position: LogPosition,
+    /// It needs the entries after this slot.
+    after: Slot,
+    /// Whether it is left to a witness to keep those.
+    is_left_to_witness: bool,
     checkpoint: Option<Arc<Checkpoint>>,
     /// When the joiner last showed that it still relies on this node.
     renewed: Moment,
 }
 
+impl Pin {
+    fn new(cx: &Context, after: Slot, checkpoint: Option<Arc<Checkpoint>>) -> Self {
+        Self { after, is_left_to_witness: false, checkpoint, renewed: cx.awake }
+    }
+}
+
+/// What the witnesses among the members have of the log.
+#[derive(Clone, Copy)]
+struct Witnessed {
+    /// One of them has every entry after this slot.
+    from: Option<Slot>,
+    /// They keep the entries after this one for a retired replica.
+    floor: Option<Slot>,
+}
+
+impl Witnessed {
+    fn by_members(configuration: &Configuration, peers: &Peers) -> Self {
+        let witnesses =
+            configuration.member_set().witnesses().filter(|_| !Bug::UnpinBesideWitness.is_planted());
+        let reports = witnesses.iter().filter_map(|it| peers.report(it, configuration.epoch));
+        let from = reports.filter(|it| it.standing.is_member()).map(|it| it.log_from).min();
+        Self { from, floor: configuration.floor().map(|floor| floor.slot) }
+    }
+
+    fn has(self, after: Slot) -> bool {
+        self.from.is_some_and(|from| from <= after)
+    }
+
+    fn keeps(self, after: Slot) -> bool {
+        self.has(after) && self.floor.is_some_and(|floor| floor <= after)
+    }
+}
+
 #[derive(Default)]
 pub struct Source {
+    backlog: Backlog,
     pins: BTreeMap<ReplicaId, Pin>,
     /// Replies that wait for their entries to be read. The driver bounds the calls in flight.
     reading: BTreeMap<CallId, (Slot, LogRange)>,
 }
 
 impl Source {
-    pub fn pinned_position(&self) -> Option<LogPosition> {
-        self.pins.values().map(|pin| pin.position).min()
+    /// The slots after which its joiners need the entries from this node.
+    fn needs(&self) -> impl Iterator<Item = Slot> {
+        self.pins.values().filter(|pin| !pin.is_left_to_witness).map(|pin| pin.after)
+    }
+
+    pub fn pinned_position(&self, log: &Log) -> Option<LogPosition> {
+        self.needs().filter_map(|after| self.backlog.position_for(log, after)).min()
+    }
+
+    /// The slot after which it can give others every entry, from the log of `copy` or from the backlog.
+    pub fn log_from(&self, copy: &LocalCopy) -> Slot {
+        let is_continued = |start: &Slot| self.backlog.position_for(&copy.log().file, *start).is_some();
+        self.backlog.start().filter(is_continued).unwrap_or(Slot::NEVER).min(copy.log_from())
     }
 
     pub fn pinned_checkpoints(&self) -> impl Iterator<Item = &Arc<Checkpoint>> {
@@ -42,11 +91,26 @@ impl Source {
 
     pub fn unpin_all(&mut self) {
         self.pins.clear();
+        self.backlog.forget();
     }
 
-    /// Once a slot: lets go of what no working joiner needs. A joiner can always start again, so it is also
-    /// let go before the log stops for its sake.
-    pub fn tick(&mut self, cx: &mut Context, replica: &Replica, peers: &Peers) {
+    /// Once a slot: lets go of what no working joiner needs, and moves the rest out of the ring's way.
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        configuration: &Configuration,
+        peers: &Peers,
+    ) {
+        self.unpin_absent(cx, peers);
+        self.unpin_for_space(cx, replica, Witnessed::by_members(configuration, peers));
+        let published = replica.checkpoints.published();
+        let older = self.pinned_checkpoints().filter(|it| !Arc::ptr_eq(it, published));
+        let spared_bytes = older.map(|checkpoint| checkpoint.bytes()).sum();
+        self.backlog.tick(cx, replica, self.needs().min(), spared_bytes);
+    }
+
+    fn unpin_absent(&mut self, cx: &Context, peers: &Peers) {
         self.pins.retain(|&joiner, pin| {
             let report = peers.heard(joiner).map(|heard| heard.report);
             if report.is_some_and(|report| {
@@ -60,16 +124,39 @@ impl Source {
             (!has_finished || Bug::PinOutlivesJoiner.is_planted())
                 && cx.since(pin.renewed) < cx.timing.hung / 2
         });
-        let pins_log = |pin: &Pin| pin.position < replica.checkpoints.replay_from();
-        if replica.log.is_out_of_space()
-            && replica.log.stalled_for(cx) > cx.timing.settle.min(cx.timing.hung / 2)
-        {
-            let joiners: ReplicaSet =
-                self.pins.extract_if(.., |_, pin| pins_log(pin)).map(|pin| pin.0).collect();
-            if !joiners.is_empty() {
-                cx.tell(Event::Unpinned(cx.names(joiners)));
+    }
+
+    /// A joiner can always start again, so it is let go before the log stops for its sake. If a witness is bound to keep its
+    /// entries, it is let go before the shard even slows down. It keeps its checkpoint while a witness has what follows that.
+    fn unpin_for_space(&mut self, cx: &mut Context, replica: &Replica, witnessed: Witnessed) {
+        let (log, backlog) = (&replica.log, &self.backlog);
+        let is_stalled =
+            log.is_out_of_space() && log.stalled_for(cx) > cx.timing.settle.min(cx.timing.hung / 2);
+        let mut joiners = ReplicaSet::EMPTY;
+        self.pins.retain(|&joiner, pin| {
+            if pin.is_left_to_witness {
+                return witnessed.from.is_none() || witnessed.has(pin.after);
             }
+            let is_in_the_way = |position| {
+                let slows_shard = log.file.share_after(position) > THROTTLE_FROM;
+                position < replica.checkpoints.replay_from()
+                    && (is_stalled || slows_shard && witnessed.keeps(pin.after))
+            };
+            if !backlog.position_for(&log.file, pin.after).is_none_or(is_in_the_way) {
+                return true;
+            }
+            joiners = joiners.with(joiner);
+            pin.is_left_to_witness = true;
+            pin.checkpoint.is_some() && witnessed.has(pin.after)
+        });
+        if !joiners.is_empty() {
+            cx.tell(Event::Unpinned(cx.names(joiners)));
         }
+    }
+
+    /// Takes the result of a job of the backlog's.
+    pub fn handle_disk(&mut self, cx: &Context, done: Done) {
+        self.backlog.handle_disk(cx, done);
     }
 
     /// Serves a call from `copy`, which is trimmed by `configuration`.
@@ -82,46 +169,55 @@ impl Source {
     ) {
         let reply = match (request, copy.replica()) {
             (TransferRequest::Checkpoint, Some(replica)) => {
-                let (position, checkpoint) =
-                    (replica.checkpoints.replay_from(), replica.checkpoints.published().clone());
-                self.pins
-                    .insert(from, Pin { position, checkpoint: Some(checkpoint.clone()), renewed: cx.awake });
+                let checkpoint = replica.checkpoints.published().clone();
+                self.pins.insert(from, Pin::new(cx, checkpoint.image.applied.slot, Some(checkpoint.clone())));
                 TransferReply::Checkpoint(checkpoint)
             }
             (TransferRequest::Part(id), Some(_)) => return cx.run(Job::ReadPart { reader: call.0, id }),
             (TransferRequest::Entries { epoch, has, after }, replica) if epoch == configuration.epoch => {
-                let log = copy.log();
-                let read =
-                    log.file.plan_read(after, cx.log_range_bytes()).filter(|_| after >= copy.log_from());
-                let Some((read, position)) = read.zip(log.file.position_after(after)) else {
+                let log_from = self.log_from(copy);
+                if after < log_from {
                     return cx.act(Action::Reply { call, reply: TransferReply::Gone });
-                };
+                }
                 // Witnesses keep the log for a retired replica, unless it had to copy, and can themselves begin anywhere.
                 let is_looked_after =
                     configuration.retired.contains_key(&from) && !self.pins.contains_key(&from);
                 if replica.is_some() && !from.is_witness() && !is_looked_after {
                     // Calls overtake each other, so a later one may have let go of what this one says the joiner has.
-                    let needed = log.file.position_after(has).unwrap_or(position);
-                    self.pins.insert(from, Pin { position: needed, checkpoint: None, renewed: cx.awake });
+                    self.pins.insert(from, Pin::new(cx, if has < log_from { after } else { has }, None));
                 }
-                let ends = log.file.ends_of_reads(after, cx.log_range_bytes());
-                let log_range = LogRange {
-                    entries: entries_in_memory(log, after, cx.log_range_bytes()),
-                    committed: log.committed().slot,
-                    durable: log.durable(),
-                    lag_bytes: log.file.bytes_after(position),
-                    covered_bytes: read.bytes(),
-                    next_starts: ends.take(cx.config.tuning.copy_streams.into()).collect(),
+                return match after < copy.log_from() {
+                    true => self.serve_backlog(cx, copy.log(), call, after),
+                    false => self.serve_log(cx, copy.log(), call, after),
                 };
-                if !read.is_empty() && log_range.entries.is_empty() {
-                    self.reading.insert(call, (after, log_range));
-                    return cx.run(Job::ReadLog { reader: call.0, read });
-                }
-                TransferReply::Entries(log_range)
             }
             _ => TransferReply::NotNow,
         };
         cx.act(Action::Reply { call, reply });
+    }
+
+    fn serve_log(&mut self, cx: &mut Context, log: &ShardLog, call: CallId, after: Slot) {
+        let read = log.file.plan_read(after, cx.log_range_bytes());
+        let Some((read, position)) = read.zip(log.file.position_after(after)) else {
+            return cx.act(Action::Reply { call, reply: TransferReply::Gone });
+        };
+        let ends = log.file.ends_of_reads(after, cx.log_range_bytes());
+        let log_range = LogRange {
+            entries: entries_in_memory(log, after, cx.log_range_bytes()),
+            ..empty_range(cx, log, (position, read.bytes()), ends)
+        };
+        if read.is_empty() || !log_range.entries.is_empty() {
+            return cx.act(Action::Reply { call, reply: TransferReply::Entries(log_range) });
+        }
+        self.reading.insert(call, (after, log_range));
+        cx.run(Job::ReadLog { reader: call.0, read });
+    }
+
+    fn serve_backlog(&mut self, cx: &mut Context, log: &ShardLog, call: CallId, after: Slot) {
+        let piece = *self.backlog.pieces_after(after).next().expect("the ring continues the backlog");
+        let ends = self.backlog.pieces_after(after).map(|piece| piece.file.through);
+        self.reading.insert(call, (after, empty_range(cx, log, (piece.position, piece.ring_bytes), ends)));
+        cx.run(Job::ReadBacklog { reader: call.0, file: piece.file, after });
     }
 
     pub fn handle_part_read(cx: &mut Context, call: CallId, bytes: Option<Bytes>) {
@@ -149,6 +245,23 @@ impl Source {
         let reply = entries
             .map_or(TransferReply::Gone, |entries| TransferReply::Entries(LogRange { entries, ..log_range }));
         cx.act(Action::Reply { call, reply });
+    }
+}
+
+/// A range without its entries, which took `covered_bytes` of the ring from `position` on. It and the next ones have these `ends`.
+fn empty_range(
+    cx: &Context,
+    log: &ShardLog,
+    (position, covered_bytes): (LogPosition, u64),
+    ends: impl Iterator<Item = Slot>,
+) -> LogRange {
+    LogRange {
+        entries: Vec::new(),
+        committed: log.committed().slot,
+        durable: log.durable(),
+        lag_bytes: log.file.bytes_after(position),
+        covered_bytes,
+        next_starts: ends.take(cx.config.tuning.copy_streams.into()).collect(),
     }
 }
 

@@ -1,0 +1,128 @@
+//! Keeping entries for a joiner outside the ring.
+//!
+//! A copy may take many laps of the source's log, and the shard must not wait for it. So the source moves the oldest entries
+//! that a joiner still needs into files, which are to that joiner just a longer log. They go as it fetches them.
+//!
+//! The files take only space that the member has to spare. Without any, the joiner holds up the ring until it is let go.
+
+use std::collections::VecDeque;
+
+use storage::{BacklogFile, Done, Job, Log, LogPosition};
+use types::planted::Bug;
+use types::{Moment, Slot};
+
+use crate::context::Context;
+use crate::ordering::replica::Replica;
+
+/// Entries move out once the log has gone on by this share of its ring, which is well before it would throttle the shard.
+const MOVE_FROM: f64 = 0.5;
+
+/// A file, where its entries began in the ring, and how much of that they took.
+#[derive(Clone, Copy)]
+pub struct Piece {
+    pub file: BacklogFile,
+    pub position: LogPosition,
+    pub ring_bytes: u64,
+}
+
+#[derive(Default)]
+enum Work {
+    #[default]
+    Idle,
+    Writing {
+        position: LogPosition,
+        ring_bytes: u64,
+    },
+    /// Removing files, or writing one for a log that is gone.
+    Other,
+}
+
+/// Committed entries without a gap, which the ring continues.
+#[derive(Default)]
+pub struct Backlog {
+    pieces: VecDeque<Piece>,
+    bytes: u64,
+    work: Work,
+    next_write: Moment,
+}
+
+impl Backlog {
+    /// The slot after which its entries begin.
+    pub fn start(&self) -> Option<Slot> {
+        self.pieces.front().map(|piece| piece.file.after)
+    }
+
+    /// The pieces with the entries that follow `slot`. There are none if it lacks the first of those.
+    pub fn pieces_after(&self, slot: Slot) -> impl DoubleEndedIterator<Item = &Piece> {
+        let first = self.pieces.partition_point(|piece| piece.file.through <= slot);
+        let is_covered = self.start().is_some_and(|start| start <= slot);
+        self.pieces.range(if is_covered { first } else { self.pieces.len() }..)
+    }
+
+    /// The slot after which somebody who has the entries up to `slot` needs the ring.
+    fn reach(&self, slot: Slot) -> Slot {
+        self.pieces_after(slot).next_back().map_or(slot, |piece| piece.file.through)
+    }
+
+    /// From where `log` must be kept for every entry after `slot` to be here. `None` if some are gone.
+    pub fn position_for(&self, log: &Log, slot: Slot) -> Option<LogPosition> {
+        log.position_after(self.reach(slot))
+    }
+
+    /// Forgets its files, which go with the rest of the folder.
+    pub fn forget(&mut self) {
+        let work = if matches!(self.work, Work::Idle) { Work::Idle } else { Work::Other };
+        *self = Self { work, ..Self::default() };
+    }
+
+    /// Once a slot. The joiners need the entries after `needed`, and `spared_bytes` of older checkpoints.
+    pub fn tick(&mut self, cx: &mut Context, replica: &Replica, needed: Option<Slot>, spared_bytes: u64) {
+        if !matches!(self.work, Work::Idle) {
+            return;
+        }
+        let unneeded = self.pieces.partition_point(|it| needed.is_none_or(|slot| it.file.through <= slot));
+        if unneeded > 0 {
+            let files: Vec<_> = self.pieces.drain(..unneeded).map(|piece| piece.file).collect();
+            self.bytes -= files.iter().map(|file| file.bytes).sum::<u64>();
+            self.work = Work::Other;
+            cx.run(Job::RemoveBacklog(files));
+        } else if let Some(needed) = needed.filter(|_| cx.awake >= self.next_write) {
+            self.extend(cx, replica, needed, spared_bytes);
+        }
+    }
+
+    fn extend(&mut self, cx: &mut Context, replica: &Replica, needed: Slot, spared_bytes: u64) {
+        let (log, tuning) = (&replica.log.file, cx.config.tuning);
+        let after = self.pieces.back().map_or(needed, |piece| piece.file.through);
+        let is_due = |position: &LogPosition| log.share_after(*position) > MOVE_FROM;
+        let Some(position) = log.position_after(after).filter(is_due) else { return };
+        let committed = replica.log.committed().slot;
+        let Some(read) = log.plan_read(after, cx.log_range_bytes()).and_then(|it| it.up_to(committed)) else {
+            return;
+        };
+        // The next checkpoint needs space for the parts that it changes, and those grow with the log.
+        let checkpoint_bytes = replica.checkpoints.published().bytes();
+        let taken = checkpoint_bytes + checkpoint_bytes.min(tuning.log_bytes) + spared_bytes;
+        let room = tuning.checkpoint_room.saturating_sub(taken).min(tuning.backlog_bytes);
+        if self.bytes + cx.log_range_bytes() as u64 > room || Bug::NoBacklogForJoiners.is_planted() {
+            return;
+        }
+        // Others may share the disk, so it also leaves them as much as it takes.
+        let spare_bytes = self.bytes + checkpoint_bytes + tuning.log_bytes;
+        self.work = Work::Writing { position, ring_bytes: read.bytes() };
+        cx.run(Job::WriteBacklog { read, spare_bytes });
+    }
+
+    pub fn handle_disk(&mut self, cx: &Context, done: Done) {
+        match (std::mem::take(&mut self.work), done) {
+            (Work::Writing { position, ring_bytes }, Done::BacklogWritten(Some(file))) => {
+                let end = self.pieces.back().map(|piece| piece.file.through);
+                assert!(end.is_none_or(|end| end == file.after), "a backlog has no gap");
+                self.bytes += file.bytes;
+                self.pieces.push_back(Piece { file, position, ring_bytes });
+            }
+            (Work::Writing { .. }, _) => self.next_write = cx.awake + cx.timing.settle,
+            (Work::Idle | Work::Other, _) => {}
+        }
+    }
+}
