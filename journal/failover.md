@@ -40,7 +40,7 @@ The host was busiest in the second run of the last column. Release 0.1 took 168 
 while the gateways that have moved send their requests again. A pause of 40 ms with no change of epoch at all already costs 68 to 88 ms.
 
 **Less patience is dangerous.** With `crash_after` 25 and a patience of 30, on 2 shards and an earlier build, 9 of 15 runs collapsed and refused 0.7 to 2.5 million requests. The best of the others took 62 and 67 ms.
-We take the collapses for gateways that gave up on busy routers and so doubled their load, but did not trace one. With the defaults, 1 of 15 runs on that build collapsed, while the load tool itself was 260 ms late.
+We take the collapses for gateways that gave up on busy routers and so doubled their load, but did not trace one. ([A model later showed that loop](bugs/repeats-keep-routers-overloaded.md).) With the defaults, 1 of 15 runs on that build collapsed, while the load tool itself was 260 ms late.
 
 **We kept the defaults.** The shorter timeouts save about a third when a replica set goes. But they reach 60 ms nowhere, evict at every pause of 40 ms, and are 10 ms from that collapse. Next we would have a gateway that has just moved wait longer before it moves again,
 let a shard skip retries of commands that it still has queued, and then shorten both.

@@ -14,4 +14,4 @@ That was found by reading, and the simulator shows it. The original run was not 
 
 **Test.** The scenario `lagging-shards-part-when-they-lose-touch`.
 
-**Cost.** A shard that is cut off from the others keeps its lag, of at most 1 s, for longer. A process that is paused during the catching up wakes 1 ms behind for each second of its pause, until it hears the others.
+**Cost.** A shard that is cut off from the others keeps its lag, of at most 1 s, for longer. A pause during the catching up was [a bug of its own](lag-parts-shards-long-after-its-fault.md).

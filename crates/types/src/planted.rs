@@ -36,6 +36,14 @@ pub enum Bug {
     HeedClockBehindLedger,
     /// Rule 5: a node that joins an idle shard takes the time since the last entry for a leap.
     KeepOwnSteadyTime,
+    /// Rule 5: the silence of all other clocks ends a member's doubt about its slot clock.
+    SilenceEndsDoubt,
+    /// Rule 14: a member goes on by its own slot clock after a long pause.
+    TrustClockAfterPause,
+    /// Rule 14: a shard keeps its lag although another has been set to the wall clocks.
+    StayBehindAnotherShardsStep,
+    /// Rule 14: a shard without voters steps to its wall clocks as early as the voters do.
+    StepBeforeVoters,
     /// Rule 5: a witness never asks the arbiter for the time.
     WitnessNeverAsksTime,
     /// Rule 6: joiners alone may make up a shard's new replicas.
@@ -357,6 +365,12 @@ pub enum Bug {
     ThinStretchIsEnough,
     /// A shard whose last witness is full names no recruit.
     NoRecruitWhileShort,
+    /// A member that is being cut off says that no spare has room, although it only does not hear them.
+    WarnOfSparesWhileCutOff,
+    /// Members that have sealed for a joiner stop waiting for it as soon as it says that it is not ready.
+    DropFalteringJoiner,
+    /// A member whose commands fill its link is as late as any other.
+    FullLinkLooksSlow,
     /// A replica that is heard is never replaced, although it makes no progress.
     HeardIsPresent,
     /// A shard whose replicas share a machine stays so.

@@ -3,7 +3,7 @@
 //! Silence is counted in strikes, not read off the clock. A gateway that was itself paused wakes to find
 //! that it has heard nothing for ages; that is one strike, and the node has the rest of them to answer a ping.
 //!
-//! A silent node loses its requests to the standby at once, but keeps its connection for a while. Most
+//! A silent node loses its new requests to the standby at once, but keeps its connection for a while. Most
 //! silences are pauses, and thousands of gateways redialling is the last thing that a waking node needs.
 
 use std::mem;
@@ -282,6 +282,10 @@ impl Link {
 
     pub fn is_usable(&self) -> bool {
         self.session().is_some_and(|session| session.serving && session.strikes < STRIKES)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.session().is_some_and(|session| session.strikes >= STRIKES)
     }
 
     pub fn is_in_doubt(&self) -> bool {

@@ -3,7 +3,7 @@
 //! A gateway knows only a few dozen of a cluster's routers, so that neither its memory nor the cost of a request
 //! grows with the cluster. A set of links is then one word.
 
-use std::ops::{BitAnd, Index, IndexMut, Sub};
+use std::ops::{BitAnd, BitOr, Index, IndexMut, Sub};
 use std::time::Duration;
 
 use types::NodeId;
@@ -66,6 +66,14 @@ impl BitAnd for LinkSet {
 
     fn bitand(self, other: Self) -> Self {
         Self(self.0 & other.0)
+    }
+}
+
+impl BitOr for LinkSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
     }
 }
 

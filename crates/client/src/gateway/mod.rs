@@ -5,7 +5,7 @@
 //! comes first. What it must never do is call a request refused while any attempt may have landed.
 //!
 //! The work has three parts: `link` monitors one node (with `lag`), `route` chooses the nodes to be connected to (with
-//! `ranking`), and `requests` follows each request through its attempts. A *node* here is whatever a gateway dials: a
+//! `ranking`), and `requests` follows each request through its attempts (with `repeats`). A *node* here is whatever a gateway dials: a
 //! router that runs on its own, or the one that is built into a replica's process.
 
 mod backoff;
@@ -13,6 +13,7 @@ mod lag;
 mod link;
 mod links;
 mod ranking;
+mod repeats;
 mod requests;
 mod route;
 
@@ -27,6 +28,7 @@ use types::{Answer, ClusterId, Grid, Moment, NodeId, Outcome, Request, RequestId
 use self::link::Link;
 use self::links::{LinkId, LinkSet, Links, MAX_CANDIDATES};
 pub use self::ranking::kept_connections;
+use self::repeats::Repeats;
 use self::requests::Requests;
 use self::route::Route;
 use crate::{Completion, Trouble};
@@ -86,6 +88,7 @@ pub struct Gateway<T> {
     usable: LinkSet,
     route: Route,
     requests: Requests<T>,
+    repeats: Repeats,
     /// The send window that the queued requests wait for.
     send_at: Option<Moment>,
     /// Until then it dials only if no node serves it.
@@ -106,6 +109,7 @@ impl<T> Gateway<T> {
             open: LinkSet::EMPTY,
             usable: LinkSet::EMPTY,
             requests: Requests::new(options.max_outstanding),
+            repeats: Repeats::new(options.patience),
             send_at: None,
             at_leisure_until: Moment::default(),
             actions: VecDeque::new(),
@@ -194,6 +198,7 @@ impl<T> Gateway<T> {
         (self.open.iter().map(due))
             .chain((self.route.wanted() - self.open).iter().map(|id| due(id).max(self.dials_from())))
             .chain(self.send_at.filter(|_| can_send))
+            .chain([self.repeats.next_deadline()])
             .fold(self.requests.next_deadline().min(self.route.next_deadline()), Moment::min)
     }
 
@@ -293,11 +298,7 @@ impl<T> Gateway<T> {
 
     fn choose_nodes(&mut self, now: Moment) {
         let usable = self.usable_now();
-        if !(self.usable - usable).is_empty() {
-            self.requests.repeat_unless_sent_to(usable);
-            self.take_leisure(now);
-        }
-        self.usable = usable;
+        self.entrust(now, usable);
 
         let greeting = self.open.filter(|id| self.links[id].is_greeting());
         let was_active = self.route.active();
@@ -324,6 +325,20 @@ impl<T> Gateway<T> {
                 self.actions.push_back(Action::Connect(connection));
             }
         }
+    }
+
+    /// Repeats what waits only for other nodes than the `usable` ones, unless their silence may yet end.
+    fn entrust(&mut self, now: Moment, usable: LinkSet) {
+        let silent = self.open.filter(|id| self.links[id].is_silent() && self.links[id].unanswered() > 0);
+        self.repeats.watch(now, self.open, silent);
+        let has_lost_node = !(self.usable - usable).is_empty();
+        if self.repeats.take_due(now) || has_lost_node {
+            self.requests.repeat_unless_sent_to(usable | self.repeats.awaited());
+        }
+        if has_lost_node {
+            self.take_leisure(now);
+        }
+        self.usable = usable;
     }
 
     fn take_leisure(&mut self, now: Moment) {

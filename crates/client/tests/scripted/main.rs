@@ -5,4 +5,5 @@ mod lag;
 mod outcomes;
 mod random;
 mod routers;
+mod storms;
 mod world;

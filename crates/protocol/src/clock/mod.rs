@@ -18,7 +18,7 @@ mod wall_clocks;
 use std::time::Duration;
 
 pub(crate) use peer_clock::{PeerClock, WINDOW};
-pub(crate) use slot_clock::{SlotClock, Voters};
+pub(crate) use slot_clock::{SlotClock, Voters, time_to_part};
 pub(crate) use steady_time::{MAX_LEAP, SteadyTime};
 use types::{Moment, NodeId, ShardId, UnixTime};
 pub(crate) use wall_clocks::WallClocks;

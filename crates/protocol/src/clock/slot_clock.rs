@@ -27,6 +27,8 @@ const WRONG_BEHIND: Duration = Duration::from_secs(1);
 /// The same for one that is ahead. This is more, because a clock that is set back closes no slot until it has
 /// made up the step, and a leap second should not cause that.
 const WRONG_AHEAD: Duration = Duration::from_secs(3);
+/// Within this time every voter has heard of a step, and has been heard again.
+const STEP_SPREADS_IN: Duration = Duration::from_secs(1);
 
 /// A clock that gives way to other shards in a tie runs slower by one part in this many.
 const GIVE_WAY_BY: u32 = 8;
@@ -40,6 +42,8 @@ pub struct Voters<'a> {
     pub own_shard: &'a [Estimate],
     /// Whether `all` has any others.
     pub include_other_shards: bool,
+    /// Whether `all` has any of its own shard.
+    pub include_own_shard: bool,
     /// Whether the cluster has other shards, heard or not.
     pub has_other_shards: bool,
 }
@@ -48,6 +52,8 @@ pub struct Voters<'a> {
 pub struct SlotClock {
     /// A moment, and what the clock read then.
     anchor: (Moment, UnixTime),
+    /// Until then it is taking part in a step of all shards to the wall clocks.
+    steps_until: Moment,
 }
 
 impl SlotClock {
@@ -62,8 +68,9 @@ impl SlotClock {
     /// Corrects the clock, once in each `period`.
     pub fn steer(&mut self, now: Moment, period: Duration, voters: Voters<'_>, walls: Estimate) {
         let own = self.time(now);
+        let longest_lag = self.longest_lag(now, voters, walls);
         let is_plausible =
-            |time: UnixTime| walls.earliest - time <= WRONG_BEHIND && time - walls.latest <= WRONG_AHEAD;
+            |time: UnixTime| walls.earliest - time <= longest_lag && time - walls.latest <= WRONG_AHEAD;
         if Bug::FollowFastestClock.is_planted() && is_plausible(own) {
             return self.set(now, voters.all.iter().map(|it| it.nearest(own)).fold(own, UnixTime::max));
         }
@@ -86,12 +93,39 @@ impl SlotClock {
         self.set(now, shifted(median, pull(gap, period, is_shared)));
     }
 
+    /// How far a slot clock may be behind the wall clocks.
+    ///
+    /// Each shard hears other wall clocks, so a lag near [`WRONG_BEHIND`] is too long for only some. If those stepped alone,
+    /// the shards would be a second apart until the rest had crept up. So the voters step first, and one takes all with it.
+    fn longest_lag(&mut self, now: Moment, voters: Voters<'_>, walls: Estimate) -> Duration {
+        if !voters.include_other_shards {
+            return WRONG_BEHIND;
+        }
+        let nearly_wrong = WRONG_BEHIND - TOLERANCE;
+        let has_voter_stepped = voters.all.iter().any(|it| walls.agrees_with(it.earliest));
+        if has_voter_stepped && walls.earliest - self.time(now) > nearly_wrong {
+            self.steps_until = now + STEP_SPREADS_IN;
+        }
+        if now < self.steps_until && !Bug::StayBehindAnotherShardsStep.is_planted() {
+            nearly_wrong
+        } else if voters.include_own_shard || Bug::StepBeforeVoters.is_planted() {
+            WRONG_BEHIND
+        } else {
+            WRONG_BEHIND + TOLERANCE
+        }
+    }
+
     /// For the clock that all follow while there is no member: makes up at once for being far behind.
     pub fn catch_up(&mut self, now: Moment, walls: Estimate) {
         if walls.earliest - self.time(now) > WALLS_DIFFER_BY {
             self.set(now, walls.earliest);
         }
     }
+}
+
+/// In this time, shards that make up a lag move by half of `skew_bound` against a clock that is not steered.
+pub fn time_to_part(skew_bound: Duration) -> Duration {
+    skew_bound * (1_000_000 / 2 / CATCH_UP_PPM) as u32
 }
 
 /// How many nanoseconds a clock that is `gap` behind the wall clocks moves toward them in one `period`. A time that
@@ -144,17 +178,22 @@ mod tests {
         shifted(NOON, millis * 1_000_000)
     }
 
+    fn only_shard(all: &[Estimate]) -> Voters<'_> {
+        Voters {
+            all,
+            own_shard: all,
+            include_other_shards: false,
+            include_own_shard: true,
+            has_other_shards: false,
+        }
+    }
+
     /// The lead over the wall clocks, in whole milliseconds, of the first of these clocks once it has been steered.
     fn steered(leads: &[i64]) -> i64 {
         let others: Vec<_> =
             leads.iter().map(|&it| Estimate { earliest: lead(it), latest: lead(it) }).collect();
-        let mut clock = SlotClock { anchor: (Moment(0), lead(leads[0])) };
-        clock.steer(
-            Moment(0),
-            Duration::ZERO,
-            Voters { all: &others, own_shard: &others, include_other_shards: false, has_other_shards: false },
-            WALLS,
-        );
+        let mut clock = SlotClock { anchor: (Moment(0), lead(leads[0])), ..SlotClock::default() };
+        clock.steer(Moment(0), Duration::ZERO, only_shard(&others), WALLS);
         difference(clock.time(Moment(0)).0, NOON.0) / 1_000_000
     }
 
@@ -179,15 +218,11 @@ mod tests {
 
     #[test]
     fn a_lone_clock_that_runs_fast_stays_near_the_wall_clocks() {
-        let (mut clock, period) = (SlotClock { anchor: (Moment(0), NOON) }, Duration::from_millis(1));
+        let (mut clock, period) =
+            (SlotClock { anchor: (Moment(0), NOON), ..SlotClock::default() }, Duration::from_millis(1));
         for millis in 0..60_000 {
             let (now, wall) = (Moment(millis as u64 * 1_080_000), lead(millis));
-            clock.steer(
-                now,
-                period,
-                Voters { all: &[], own_shard: &[], include_other_shards: false, has_other_shards: false },
-                Estimate { earliest: wall, latest: wall },
-            );
+            clock.steer(now, period, only_shard(&[]), Estimate { earliest: wall, latest: wall });
             assert!(clock.time(now) - wall < Duration::from_millis(330));
         }
     }

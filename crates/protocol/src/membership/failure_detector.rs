@@ -44,6 +44,17 @@ impl Evidence<'_> {
         self.peers.alive().iter().any(is_later)
     }
 
+    /// Whether another member has been silent for half of the time that marks it as crashed.
+    pub fn has_quiet_member(&self, cx: &Context) -> bool {
+        let others = self.configuration.member_set().without(cx.me());
+        !(others - self.peers.heard_within(cx, cx.timing.crash / 2)).is_empty()
+    }
+
+    /// Whether it has just heard every member, and has no sign of a later epoch.
+    pub fn is_in_touch(&self, cx: &Context) -> bool {
+        !self.has_quiet_member(cx) && !self.is_outdated()
+    }
+
     /// Whether the shard has run before, and one of its spares has yet to say what it has.
     pub fn misses_standby(&self, cx: &Context) -> bool {
         let spares = cx.grid().spares_of(cx.shard());

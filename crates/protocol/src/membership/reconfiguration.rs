@@ -30,7 +30,7 @@ use crate::membership::failure_detector::Evidence;
 use crate::membership::peers::Heard;
 use crate::membership::plan::{Plan, View, plan, upkeep};
 use crate::membership::recover::Consent;
-use crate::membership::slowness::Slowness;
+use crate::membership::slowness::{Patience, Slowness};
 use crate::transport::datagram::Standing;
 use crate::{Cause, Event, Reason, Stuck};
 
@@ -116,9 +116,7 @@ impl Reconfiguration {
         let is_needed = match own.standing {
             _ if min_copies <= 1 => return false,
             Standing::Open => {
-                let is_quiet =
-                    !(members.without(cx.me()) - peers.heard_within(cx, cx.timing.crash / 2)).is_empty();
-                is_quiet
+                evidence.has_quiet_member(cx)
                     || members.len() < min_copies
                     || own.is_draining
                     || !self.slowness.slow().is_empty()
@@ -137,9 +135,9 @@ impl Reconfiguration {
         is_needed || self.lacked_copies || (!cx.is_witness() && is_relayed())
     }
 
-    /// For how long a member may be awaited before it is late.
-    pub fn patience(&self, cx: &Context) -> Duration {
-        self.slowness.patience(cx)
+    /// Once a slot: for how long a member may be awaited before it is late.
+    pub fn patience(&mut self, cx: &Context, has_full_link: bool) -> Patience {
+        self.slowness.patience(cx, has_full_link)
     }
 
     /// Once a slot, for a replica. `late` are the members that it has long been waiting for.
@@ -157,7 +155,14 @@ impl Reconfiguration {
             let heard = evidence.all_heard(cx);
             self.upkeep = (Some(cx.awake + cx.timing.stall), upkeep(self.view(cx, evidence, &heard)));
         }
-        // The last spare with room may go to another shard after a replica has been lost.
+        // One that is cut off, or has missed an epoch, knows neither who is away nor which spares there are.
+        if evidence.is_in_touch(cx) || Bug::WarnOfSparesWhileCutOff.is_planted() {
+            self.warn_of_stranded(cx, evidence);
+        }
+    }
+
+    /// The last spare with room may go to another shard after a replica has been lost.
+    fn warn_of_stranded(&mut self, cx: &mut Context, evidence: Evidence<'_>) {
         let has_room = evidence.peers.all_heard().any(|(_, it)| it.report.can_replace);
         let stranded = self.absences.take_newly_stranded(evidence.configuration.member_set(), has_room);
         if !stranded.is_empty() {
@@ -199,17 +204,30 @@ impl Reconfiguration {
     /// The joiners that the epoch was sealed for count as left out even if they no longer seem ready: one that has faltered
     /// does not, and none does once any member has moved on to the new epoch.
     pub fn handle_new_epoch(&mut self, cx: &Context, old: Evidence<'_>, members: ReplicaSet) {
-        let invited = match self.cause {
-            Some(Cause { reason: Reason::Joiner(joiners), .. }) => joiners.replicas & cx.known(),
-            _ => ReplicaSet::EMPTY,
-        };
-        let expected = old.configuration.member_set() | invited | self.due_joiners(cx, old);
+        let expected = old.configuration.member_set() | self.invited(cx) | self.due_joiners(cx, old);
         // A witness is left out whenever it is no longer needed.
         let left_out = (expected.replicas() | self.blamed()) - members;
         self.back_off.note_left_out(cx, left_out, self.slow());
         self.back_off.note_pardoned(cx, self.blamed() & members);
         let Self { back_off, absences, .. } = std::mem::take(self);
         *self = Self { back_off, absences, ..Self::default() };
+    }
+
+    /// The joiners that the epoch was sealed for.
+    fn invited(&self, cx: &Context) -> ReplicaSet {
+        match self.cause {
+            Some(Cause { reason: Reason::Joiner(joiners), .. }) => joiners.replicas & cx.known(),
+            _ => ReplicaSet::EMPTY,
+        }
+    }
+
+    /// Those of them that no longer say that they are ready. One whose rounds of fetching are slow says so only now and then,
+    /// but needs just one more round now that the log stands still.
+    fn faltering(&self, cx: &Context, evidence: Evidence<'_>) -> ReplicaSet {
+        let invited = self.invited(cx).replicas().filter(|_| !Bug::DropFalteringJoiner.is_planted());
+        evidence.peers.such_that(invited, evidence.configuration.epoch, |report| {
+            matches!(report.standing, Standing::Joining { ready: false, .. }) && report.unhealthy.is_none()
+        })
     }
 
     /// Moves on as far as the situation allows.
@@ -437,13 +455,14 @@ impl Reconfiguration {
         let is_heard =
             !(evidence.peers.alive() & left_out).is_empty() && !Bug::EvictOnFirstReport.is_planted();
         let is_unheard = !(left_out - evidence.own.hears).is_empty() && !plan.cold;
+        let fetching = plan.fetching | self.faltering(cx, evidence);
         [
             // A standby may know of a commit that the members' disks have lost (Rule 10).
             (plan.cold && evidence.misses_standby(cx), cx.timing.rest * 3),
             (plan.cold && evidence.hears_a_reader(), cx.timing.replace_after.max(cx.timing.stuck_job)),
             // Those that are busy with their disks will be members when they are done.
             (!plan.sealing.is_empty() || (plan.cold && !plan.fetching.is_empty()), cx.timing.hung),
-            (!plan.fetching.is_empty(), self.back_off.wait_for(cx, plan.fetching)),
+            (!fetching.is_empty(), self.back_off.wait_for(cx, fetching)),
             // A replica that is left out although it is heard may only be a report behind.
             (is_heard, cx.timing.grace),
             // Of two sides of a partition the larger should win the swap, although it may wait for that reason too.

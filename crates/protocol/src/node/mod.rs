@@ -127,6 +127,8 @@ pub struct Node {
     contradictor: Option<Contradictor>,
     /// Since when its own wall clock has said that ledger time is far behind.
     time_doubted_at: Option<Moment>,
+    /// When it last woke from a pause in which its slot clock may have parted from the other shards'.
+    woke_at: Option<Moment>,
     arbiter_client: ArbiterClient,
     reconfiguration: Reconfiguration,
     source: Source,
@@ -210,6 +212,7 @@ impl Node {
             held_back_at: None,
             contradictor: None,
             time_doubted_at: None,
+            woke_at: None,
             arbiter_client: ArbiterClient::default(),
             reconfiguration: Reconfiguration::default(),
             source: Source::default(),
@@ -445,12 +448,14 @@ impl Node {
         let timing = self.cx.timing;
         let timing = if self.peers.is_resting { Timing { slot: timing.rest, ..timing } } else { timing };
         let was_paused = self.awake_clock.observe(now.monotonic, &timing);
-        if now.monotonic - self.cx.now.monotonic > timing.hung.max(timing.rest * 5) {
+        let span = now.monotonic - self.cx.now.monotonic;
+        if span > timing.hung.max(timing.rest * 5) {
             self.arbiter_client.note_long_pause(now.monotonic);
         }
         (self.cx.now, self.cx.awake) = (now, self.awake_clock.awake());
         if was_paused {
             self.peers.listen_afresh(self.cx.awake);
+            self.note_pause(span);
         }
     }
 
@@ -559,7 +564,7 @@ impl Node {
         let late = match &self.shard_state {
             // One that has a backlog itself is overloaded, and a witness would be no cure.
             ShardState::Loaded(LocalCopy::Replica(replica), Role::Open(open)) if may_evict => {
-                let patience = self.reconfiguration.patience(&self.cx);
+                let patience = self.reconfiguration.patience(&self.cx, open.has_full_link());
                 let late = open.late_members(
                     &self.cx,
                     &mut self.sequencer,

@@ -8,7 +8,10 @@
 //! A slot that is far *behind* gives wrong answers too: holds that have expired still count, and new IDs look like the
 //! future's. A suspended machine wakes like that, with readings that are as old as its slot clock. So it takes most
 //! clocks to move ledger time forward, but the node's own is enough to raise a doubt, and it then closes no slot until
-//! the others have been heard again.
+//! another clock has spoken against that doubt.
+//!
+//! Steering goes on without a process that is paused, fastest while the shards make up a lag. So a member that wakes from a
+//! long pause listens to the others again before it closes a slot, and nobody follows its clock meanwhile.
 
 use std::time::Duration;
 
@@ -17,7 +20,7 @@ use types::{Configuration, Moment, ReplicaId, Slot, UnixTime};
 
 use super::wall_clocks::RECENT_FOR;
 use super::{Node, Role, ShardState};
-use crate::clock::{Estimate, Reading, VOTERS, Vote, Voters, difference, shifted};
+use crate::clock::{Estimate, Reading, VOTERS, Vote, Voters, difference, shifted, time_to_part};
 use crate::{Now, Timing};
 
 /// A node whose own wall clock is further than this ahead of its slot clock is in doubt.
@@ -27,17 +30,35 @@ const MAX_LAG: Duration = Duration::from_secs(5);
 const MAX_ERROR_NANOS: i64 = 1_000_000_000;
 
 impl Node {
-    /// Whether it has yet to hear enough of the other shards' clocks to become a member.
+    /// Whether it has yet to hear enough of the other shards' clocks to become a member, or to close slots again.
     pub fn is_setting_clock(&self) -> bool {
+        self.is_new_to_other_clocks() || self.is_resetting_clock()
+    }
+
+    fn is_new_to_other_clocks(&self) -> bool {
         self.cx.grid().shards > 1
             && !self.cx.is_witness()
             && !Bug::JoinBeforeClockIsSet.is_planted()
             && self.clock_set_at.is_none_or(|at| self.cx.since(at) < self.cx.timing.settle)
     }
 
-    /// Nobody should steer by a clock that rests on one machine's word.
+    /// Whether it is a member that has just woken from a long pause.
+    pub fn is_resetting_clock(&self) -> bool {
+        self.is_member() && self.woke_at.is_some_and(|at| self.cx.since(at) < self.cx.timing.settle)
+    }
+
+    /// Notes that the process has not run for `span`. One that is starved must still get to the end of its listening.
+    pub(super) fn note_pause(&mut self, span: Duration) {
+        let may_have_parted = span > time_to_part(self.cx.timing.skew_bound).max(self.cx.timing.crash);
+        let keeps_shared_time = self.cx.grid().shards > 1 && !self.cx.is_witness();
+        if may_have_parted && keeps_shared_time && !self.is_resetting_clock() {
+            self.woke_at = Some(self.cx.awake).filter(|_| !Bug::TrustClockAfterPause.is_planted());
+        }
+    }
+
+    /// Nobody should steer by a clock that rests on one machine's word, or that has long gone without steering.
     pub(super) fn time_for_others(&self, now: Now) -> Option<UnixTime> {
-        self.clock_set_at.map(|_| self.clock.time(now.monotonic))
+        self.clock_set_at.filter(|_| !self.is_resetting_clock()).map(|_| self.clock.time(now.monotonic))
     }
 
     fn vote_of(&self, replica: ReplicaId, now: Now) -> Option<Vote> {
@@ -63,7 +84,9 @@ impl Node {
 
     /// Whether the clock lets the epoch close slots, or soon will. A log may be ahead of a clock that was set back.
     pub(super) fn is_time_for(&self, now: Now, configuration: &Configuration) -> bool {
-        self.is_within_limit(self.schedule_time(now)) && !self.is_early_for(now, configuration)
+        self.is_within_limit(self.schedule_time(now))
+            && !self.is_early_for(now, configuration)
+            && !self.doubts_time(now)
     }
 
     /// Whether the epoch's first slot is so far ahead that a request would time out before it, as after a restore.
@@ -138,6 +161,7 @@ impl Node {
         let count = heard.iter().filter(|vote| vote.is_member).count().clamp(1, VOTERS);
         let mut voters: Vec<_> = heard.iter().take(count).map(estimate).collect();
         let include_other_shards = heard.iter().take(count).any(|vote| vote.shard != self.shard());
+        let include_own_shard = heard.iter().take(count).any(|vote| vote.shard == self.shard());
         let walls = self.walls(now);
         if heard.first().is_some_and(|first| !first.is_member && first.node == self.cx.config.me) {
             self.clock.catch_up(now.monotonic, walls);
@@ -156,6 +180,7 @@ impl Node {
                     all: &voters,
                     own_shard: &own_shard,
                     include_other_shards,
+                    include_own_shard,
                     has_other_shards: self.cx.grid().shards > 1,
                 },
                 walls,
@@ -169,25 +194,36 @@ impl Node {
         self.time_doubted_at = is_doubted.then(|| self.time_doubted_at.unwrap_or(self.cx.awake));
         let is_allowed = self.is_within_limit(time);
         self.ask_for_time(now, is_doubted || !is_allowed);
-        is_allowed && self.time_doubted_at.is_none_or(|since| self.is_overruled(now, since))
+        is_allowed && !self.doubts_time(now) && !self.is_resetting_clock()
+    }
+
+    fn doubts_time(&self, now: Now) -> bool {
+        self.time_doubted_at.is_some_and(|since| !self.is_overruled(now, since))
     }
 
     fn is_far_behind(&self, now: Now, wall: UnixTime) -> bool {
         wall - self.clock.time(now.monotonic) > MAX_LAG
     }
 
-    /// Whether the other clocks have had their say on a doubt that arose at `since`. A recent reading of the arbiter's
-    /// can dismiss it at once. Otherwise it stands until each peer has either spoken again or been given up.
+    /// Whether another clock has spoken for the slot clock, against a doubt that arose at `since`. A recent reading of the
+    /// arbiter's can do so at once. A peer's counts once each peer has either spoken again or been given up, and the arbiter
+    /// has replied or failed to. Silence dismisses nothing.
     fn is_overruled(&self, now: Now, since: Moment) -> bool {
-        let peers_have_spoken = self.cx.since(since) > self.cx.timing.crash * 2;
+        let agrees = |wall: Reading| {
+            !self.is_far_behind(now, wall.estimate(now.monotonic).earliest) && self.steady.has_say(wall.time)
+        };
         let arbiters = self.arbiter_client.walls_within(&self.cx, RECENT_FOR).first();
-        match arbiters.filter(|_| self.arbiter_client.has_told_time_within(now, RECENT_FOR)) {
-            Some((_, wall)) => {
-                let agrees = !self.is_far_behind(now, wall.estimate(now.monotonic).earliest);
-                peers_have_spoken || (agrees && self.steady.has_say(wall.time))
-            }
-            None => peers_have_spoken && !self.arbiter_client.is_in_touch(),
+        let arbiters = arbiters.filter(|_| self.arbiter_client.has_told_time_within(now, RECENT_FOR));
+        if arbiters.is_some_and(|&(_, wall)| agrees(wall)) {
+            return true;
         }
+        let (waited, crash) = (self.cx.since(since), self.cx.timing.crash);
+        if waited <= crash * 2 || (arbiters.is_none() && self.arbiter_client.is_in_touch()) {
+            return false;
+        }
+        // What came at first may have waited in the socket since before the machine was suspended.
+        let peers = self.peers.heard_within(&self.cx, waited - crash);
+        self.walls_of(peers, now).any(|(_, wall)| agrees(wall)) || Bug::SilenceEndsDoubt.is_planted()
     }
 
     /// The last slot that this node has closed, if its epoch is open and it has closed any.

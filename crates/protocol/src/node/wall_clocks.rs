@@ -84,7 +84,7 @@ impl Node {
         (self.cx.replicas() | members.witnesses()).with(self.cx.me())
     }
 
-    fn walls_of(&self, nodes: ReplicaSet, now: Now) -> impl Iterator<Item = OfMachine> {
+    pub(super) fn walls_of(&self, nodes: ReplicaSet, now: Now) -> impl Iterator<Item = OfMachine> {
         nodes.iter().filter_map(move |node| self.wall_of(node, now))
     }
 

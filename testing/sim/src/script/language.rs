@@ -271,6 +271,8 @@ pub enum Forbidden {
     Erasure { nodes: Vec<String> },
     /// One of these nodes declares itself unhealthy.
     Unhealthy { nodes: Vec<String> },
+    /// One of these nodes says that no spare has room to replace a replica.
+    NoRecruit { nodes: Vec<String> },
     /// One of these joiners says that it is not ready to be admitted.
     Unready { nodes: Vec<String> },
     /// One of these nodes serves, and does not say that its shard is short of a copy of the feed.

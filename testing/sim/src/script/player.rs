@@ -382,16 +382,13 @@ impl<'a> Player<'a> {
                 demand!(bad.is_empty(), Forbidden, "{} has no replica's folder", names(grid, bad));
             }
             Forbidden::Unhealthy { nodes } => {
-                let bad = observed.iter().find(|it| {
-                    matches!(it, Observation::Event(member, Event::Unhealthy(_)) if self.nodes(nodes).contains(world.process_of(*member)))
-                });
-                demand!(bad.is_none(), Forbidden, "{bad:?}");
+                self.forbid_event(observed, nodes, |it| matches!(it, Event::Unhealthy(_)))?
             }
             Forbidden::Copying { nodes } => {
-                let bad = observed.iter().find(|it| {
-                    matches!(it, Observation::Event(member, Event::Copying { .. }) if self.nodes(nodes).contains(world.process_of(*member)))
-                });
-                demand!(bad.is_none(), Forbidden, "{bad:?}");
+                self.forbid_event(observed, nodes, |it| matches!(it, Event::Copying { .. }))?
+            }
+            Forbidden::NoRecruit { nodes } => {
+                self.forbid_event(observed, nodes, |it| matches!(it, Event::NoRecruit(_)))?
             }
             Forbidden::Unready { nodes } => {
                 let progress = |node| world.status(node)?.progress;
@@ -442,6 +439,15 @@ impl<'a> Player<'a> {
                 demand!(bad.is_none(), Forbidden, "{bad:?}");
             }
         }
+        Ok(())
+    }
+
+    fn forbid_event(&self, observed: &[Observation], nodes: &[String], is_bad: fn(&Event) -> bool) -> Step {
+        let is_theirs = |member| self.nodes(nodes).contains(self.world.process_of(member));
+        let bad = observed.iter().find(
+            |it| matches!(it, Observation::Event(member, event) if is_bad(event) && is_theirs(*member)),
+        );
+        demand!(bad.is_none(), Forbidden, "{bad:?}");
         Ok(())
     }
 

@@ -96,9 +96,10 @@ impl World {
         }
     }
 
-    /// Shows the checker the slot clock of a member (Rule 14).
+    /// Shows the checker the slot clock of a member that may close slots by it (Rule 14).
     pub(super) fn note_slot_clock(&mut self, pid: Pid, clocks: Now) -> Step {
-        let Some(core) = self.node(pid.node).filter(|core| core.is_member()) else {
+        let Some(core) = self.node(pid.node).filter(|core| core.is_member() && !core.is_resetting_clock())
+        else {
             self.checker.slot_clocks.forget(pid.node);
             return Ok(());
         };

@@ -100,8 +100,8 @@ impl CatchUp {
 
     /// Whether the members would wait only a moment for this node if they sealed now.
     ///
-    /// Under load each range briefly leaves much to apply. That does not count, as sealed members stop waiting for
-    /// a joiner the moment that it says no.
+    /// Under load each range briefly leaves much to apply. That does not count, as members seal only for a joiner that
+    /// says yes, and wait for no other once it says no.
     pub fn is_ready(&self, cx: &Context) -> bool {
         self.applied_level_at.is_some_and(|at| cx.since(at) < cx.timing.settle)
     }

@@ -1,0 +1,18 @@
+# Gateways' repeats kept routers overloaded after a stall
+
+Severity: stall. Status: fixed.
+
+**How it showed.** [One failover in 15 at the peak](../failover.md) collapsed into refusals, and 9 in 15 with a patience of 30 ms. In a model with 48 real gateways and two routers that are three quarters busy, one stall of 40 ms
+left the routers saturated for as long as the run lasted, with 1.33 attempts for each request.
+
+**Cause.** A router with a backlog takes longer to get round its connections than a gateway's patience. The gateway then repeated all its requests on the standby, which made that router's round longer in turn. Nothing damped this.
+
+**Fix.** Each time that a silent router speaks again, the gateway waits twice as long before its next repeats, from one to eight times its patience. After 2 s without a false alarm it repeats at once again. New requests still move at once, and so do
+those of a connection that breaks or a router that says that it does not serve.
+
+**Test.** `repeats_do_not_keep_routers_overloaded_after_a_stall`, and the others in the client's `storms.rs`.
+
+**Cost.** If a router hangs within 2 s of a false alarm, the requests that it has wait 60 to 480 ms longer.
+
+**What failed.** On five shared cores the load tool saturated before the routers, so the collapse was not reproduced on real processes, and the runs at the peak were not repeated. That this loop caused them is an inference from their
+dependence on the patience. A backlog that stands for half a second still ends in refusals, as any overload does.
