@@ -18,5 +18,5 @@ the bookmark, so a program that passes that field on needs no change. `--from SL
 **Cost.** A JSON line is about 45 bytes longer, and the last five bytes of a binary record are no longer zero. A program that builds `SLOT.PLACE` by itself is refused after a loss or a restore, and must use the bookmark.
 
 **Limits.** The bookmark has none but its 40 bits. A position alone is judged by the losses that the shard's configuration lists, so it can still be taken if the cluster has no record of one: after 32 more epochs,
-or after every disk and the arbiter were put back at once. So can one of the shard's own before the kept slot, if its configuration was rebuilt and its clock went back. In each case the new history must also have used that very slot.
+or if it went back without `accept-loss`, as when the arbiter and the last full replica both return empty. So can one of the shard's own before the kept slot, if its configuration was rebuilt and its clock went back. In each case the new history of the position's own shard must have been under way in that slot.
 Keeping `position` as it is in a cluster that has lost nothing was preferred to refusing every position alone, since the answers to gateways have no other form.

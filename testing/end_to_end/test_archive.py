@@ -12,7 +12,7 @@ import boto3
 import clockwork
 import duckdb
 import pytest
-from clients import Curl, new_key
+from clients import Curl, about, message, new_key
 from documents import blocks, run
 from processes import Cluster, eventually
 from test_documents import assert_session_works, assert_shows
@@ -48,6 +48,18 @@ def test_an_authorization_is_found_as_soon_as_it_is_answered_with_its_reference(
     lookup = f"lookup --archive archive --account {card} --json --id"
     assert [it["kind"] for it in json.loads(cluster.run(f"{lookup} {key}").stdout)["changes"]] == ["authorize", "reverse"]
     assert cluster.run(f"{lookup} {new_key()}", check=False).returncode == 1
+
+
+def test_python_and_the_edge_agree_that_a_refund_was_reversed(cluster, curl, line, card):
+    refund = message("0200", card, 500, f3="200000")
+    assert [line.ask(it)["39"] for it in (refund, about("0420", refund, f3="200000"))] == ["00", "00"]
+    archive = clockwork.Archive(cluster.folder / "archive")
+
+    def find_reversal():
+        return [it for it in archive.transactions(int(card)).transactions if it.kind == "reverse_refund"]
+
+    id = eventually("the reversal", find_reversal)[0].id
+    assert find(curl, card, id).body["reversed"] and archive.authorization(int(card), id).reversed
 
 
 def test_transactions_come_in_pages_and_by_time_with_arrears_and_authors(cluster, curl, card):

@@ -62,7 +62,7 @@ class History:
     @property
     def reversed(self) -> bool:
         """Whether a reversal has given it back in full."""
-        return any((each.kind, each.outcome) == ("reverse", Outcome.OK) for each in self.reversals)
+        return any(each.kind != "reverse_part" and each.outcome == Outcome.OK for each in self.reversals)
 
 
 @dataclass(frozen=True, slots=True)

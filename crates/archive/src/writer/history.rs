@@ -146,7 +146,8 @@ impl Writer {
         let reached = manifest.reach_in(origin.cluster).ok_or(ArchiveError::NotRestored)?;
         tracing::info!("cluster {cluster} was restored from a backup at slot {}", origin.slot);
         // A backup from just before an accepted loss has changes that the archive has given up.
-        let is_given_up = manifest.given_up.iter().any(|slots| slots.contains(origin.slot));
+        let is_given_up = manifest.given_up.iter().any(|slots| slots.contains(origin.slot))
+            || (origin.cluster == manifest.cluster && may_part_before(&manifest.lineages, origin, reached));
         let has_gap = reached < origin.slot || is_given_up;
         let kept = reached.min(origin.slot);
         if has_gap {
@@ -169,6 +170,24 @@ impl Writer {
             (cluster, origin.slot, UnixTime(0));
         self.give_up(Loss { shard: None, kept, is_read_again: false })
     }
+}
+
+/// Whether the backup at `origin` may be of another history than the one that has been `read` of its cluster, up to slot `reached`.
+///
+/// A shard may have lost changes without a record of it, as after its configuration was rebuilt, or in slots that it has used again. But
+/// every shard was serving just before the backup's slot, and the branch that began last before it must be one that was read.
+fn may_part_before(read: &[Lineage], origin: Origin, reached: Slot) -> bool {
+    let was_between_epochs = |lineage: &Lineage| {
+        let mut pairs = lineage.branches().zip(lineage.branches().skip(1));
+        pairs.any(|(one, next)| one.through < origin.slot && origin.slot < next.first.slot)
+    };
+    let firsts = |lineage: &Lineage| lineage.branches().map(|branch| branch.first.slot);
+    let can_tell = |lineage| firsts(lineage).next().is_some_and(|oldest| oldest <= origin.settled);
+    let lacks_branch = origin.settled <= reached
+        && !read.is_empty()
+        && read.iter().all(can_tell)
+        && !read.iter().flat_map(firsts).any(|first| first == origin.settled);
+    lacks_branch || read.iter().any(was_between_epochs)
 }
 
 /// What lies between each accepted loss after one of these `slots` and its shard's next entry. A backup may have changes there

@@ -479,6 +479,22 @@ fn no_request_is_settled_with_what_came_before_a_backup_of_a_history_that_was_gi
 }
 
 #[test]
+fn a_backup_is_of_another_history_if_it_lies_between_two_branches_or_in_one_that_was_never_read() {
+    let branch = |first, through| Branch { first: Point { slot: Slot(first), digest: Digest(1) }, through };
+    for (settled, slot, has_gap) in [(10, 20, false), (40, 50, false), (10, 30, true), (30, 50, true)] {
+        let mut rig = Rig::new(10, 60_000);
+        rig.feed(1).unwrap();
+        let writer = rig.writer();
+        writer.manifest.gapless_since = Some(UnixTime(0));
+        let branches = [branch(10, Slot(20)), branch(40, writer.manifest.complete_slot)];
+        writer.manifest.lineages = vec![branches.into_iter().collect()];
+        let origin = Origin { cluster: ClusterId(1), slot: Slot(slot), settled: Slot(settled) };
+        writer.cross_restore(ClusterId(2), origin).unwrap();
+        assert_eq!(writer.manifest.unconfirmed_through > Slot(0), has_gap, "{origin:?}");
+    }
+}
+
+#[test]
 fn a_request_is_settled_only_by_an_archive_that_has_read_the_ledgers_history() {
     let mut rig = Rig::new(10, 60_000);
     rig.feed(1).unwrap();

@@ -222,6 +222,11 @@ fn a_backup_with_changes_that_were_given_up_before_the_archive_saw_them_leaves_a
         old.decide("authorize --account 1 --amount 2").exits(0);
         old.run("backup --to saved").exits(0);
     });
+    expect_gap_after_restore(&old);
+}
+
+/// Archives what the cluster has now, and then restores its backup `saved`.
+fn expect_gap_after_restore(old: &Harness) {
     old.decide("authorize --account 1 --amount 3").exits(0);
     old.run("archive --to out --until-now").exits(0);
 
@@ -231,6 +236,48 @@ fn a_backup_with_changes_that_were_given_up_before_the_archive_saw_them_leaves_a
     clockwork(new, "archive --to ../out --until-now --after-restore").exits(0);
     let page = clockwork(new, "lookup --archive ../out --account 1 --json").json();
     assert!(page["archive"]["gapless_since"].is_string(), "it lacks the payment of 2: {page}");
+}
+
+/// Has shard 0 go on without what `work` did, by a way that leaves no record of a loss in its configuration.
+fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.kill(R0S0);
+    work(harness);
+    harness.kill_everything();
+    for folder in ["arbiter", "r1s0"] {
+        std::fs::remove_dir_all(harness.path().join(folder)).unwrap();
+    }
+    harness.start(Process::Arbiter).unwrap();
+    harness.start(R0S0).unwrap();
+    let rebuild = "recover rebuild-configuration --risk-lost-answers-without r1s0";
+    eventually("the rebuilding", || harness.run(rebuild).code.filter(|&code| code == 0));
+    harness.start(R1S0).unwrap();
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+}
+
+#[test]
+fn a_configuration_that_is_rebuilt_at_a_risk_stops_the_archives_readers_too() {
+    let mut harness = Harness::started(&Layout::small(PAIR).with_feed().set("archive", "out"));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    lose_without_a_record(&mut harness, |harness| {
+        harness.decide("authorize --account 1 --amount 2").exits(0);
+        harness.run("archive --to out --until-now").exits(0);
+    });
+    harness
+        .run("lookup --archive out --account 1 --cluster absent.toml")
+        .fails_with("may have given up changes");
+    harness.run("archive --to out --until-now").exits(0);
+    wait_for_amounts(harness.path(), &[1000]);
+}
+
+#[test]
+fn a_backup_with_changes_that_were_lost_without_a_record_leaves_a_gap_too() {
+    let mut old = serving_with_a_feed();
+    lose_without_a_record(&mut old, |old| {
+        old.decide("authorize --account 1 --amount 2").exits(0);
+        old.run("backup --to saved").exits(0);
+    });
+    expect_gap_after_restore(&old);
 }
 
 /// Stops the cluster, keeps its disks under the name `save`, and starts it from those that were kept as `load`.

@@ -3,12 +3,14 @@
 
 use anyhow::{anyhow, ensure};
 use arbiter::Report;
+use archive::Notice;
 use config::Cluster;
 use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration};
 use tls::Role;
 use types::{ArbiterRequest, NodeSet, ReplicaSet, ShardId};
 
 use super::{each_shard, gather_testimonies, involved};
+use crate::archive_notice::ArchiveNotice;
 use crate::cluster_file::{ClusterFile, names, select};
 use crate::output::say;
 
@@ -19,6 +21,8 @@ pub struct Args {
     /// Go on without the word of these nodes. If one has seen a later epoch, its answers may be lost
     #[arg(long, value_name = "NODES", value_delimiter = ',')]
     risk_lost_answers_without: Vec<String>,
+    #[command(flatten)]
+    notice: ArchiveNotice,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -51,6 +55,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let newest = rebuild_configuration(asked, excused, &testimonies)
             .map_err(|why| explain(cluster, shard, why))?;
         let newest = stored.as_ref().filter(|it| it.epoch > newest.epoch).unwrap_or(newest);
+        // One that comes back with an empty folder is not waited for, so no `accept-loss` need follow.
+        if !(excused - vouching).is_empty() {
+            args.notice.post(cluster, Notice::Loss)?;
+        }
         let request = ArbiterRequest::CatchUp(doubt.expect("the shard is in doubt"), newest.clone());
         let report = arbiter.ask(&request)?;
         ensure!(report.doubt.is_none(), "the arbiter has restarted meanwhile; run this again");
