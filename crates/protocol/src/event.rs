@@ -312,6 +312,11 @@ pub enum Event {
     #[error("this witness's log is corrupt, so retired replicas cannot catch up from it")]
     StretchCorrupt,
     #[error(
+        "this witness has no room to save its entries from slot {after} to {through}, whose changes are in fewer than \
+         min_copies feeds; bring the shard's replicas back, and free some disk or raise witness_bytes"
+    )]
+    StretchNotSaved { after: Slot, through: Slot },
+    #[error(
         "this witness's log is not the shard's any more, and may have answers that were given up; it is kept as \
          log.given-up-{end}, which `clockwork inspect` reads, until you remove it"
     )]
@@ -386,6 +391,7 @@ impl Event {
                 | Self::Released(_)
                 | Self::NoRecruit(_)
                 | Self::StretchCorrupt
+                | Self::StretchNotSaved { .. }
                 | Self::Unhealthy(Unhealthy::Full)
         )
     }

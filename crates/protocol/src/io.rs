@@ -126,6 +126,13 @@ pub enum TransferRequest {
     },
     /// Which entries the feed has, once the source knows this epoch.
     FeedRanges(Epoch),
+    /// A witness's committed entries that follow a slot, even from before its base. They come as `Entries` or `Committed`.
+    PastEntries {
+        /// It says that they are `Gone` only once it knows this epoch, and so what was committed before it.
+        epoch: Epoch,
+        /// The caller's last entry.
+        after: Slot,
+    },
 }
 
 /// What a backup asks of a member.
@@ -161,7 +168,7 @@ pub enum TransferReply {
     Gone,
     /// The source is in another epoch, or has no log just now.
     NotNow,
-    /// The next range of the log, for a backup.
+    /// The next range of the log, for a backup or from a witness's saved entries.
     Committed {
         /// The entries.
         entries: Vec<Entry>,

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use protocol::{Action, CallId, Config, Node, Now, PeerRequest, TransferReply};
+use protocol::{Action, CallId, Config, Node, Now, PeerRequest, TransferReply, TransferRequest};
 use types::planted::Bug;
 use types::{Digest, Epoch, Grid, MemberId, Moment, NodeId, ShardId};
 
@@ -280,7 +280,13 @@ impl Members {
         let member = MemberId { shard: request.shard, replica: request.to };
         match self.get_mut(member) {
             Some(node) => node.handle_call(now, from, call, request),
-            None => self.refusals.push_back((member, Action::Reply { call, reply: TransferReply::NotNow })),
+            None => {
+                // A witness that has a folder is started with the process, so this one has saved nothing.
+                let has_nothing = matches!(request.request, TransferRequest::PastEntries { .. })
+                    && !self.failed.contains_key(&member);
+                let reply = if has_nothing { TransferReply::Gone } else { TransferReply::NotNow };
+                self.refusals.push_back((member, Action::Reply { call, reply }));
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use types::{Configuration, Ended, Entry, Epoch, Slot};
 
 use crate::{
     BacklogFile, Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Remake,
-    Synced,
+    Saved, Saving, Synced,
 };
 
 /// Work for [`Store::run`](crate::Store::run).
@@ -95,6 +95,26 @@ pub enum Job {
     },
     /// Remove such files.
     RemoveBacklog(Vec<BacklogFile>),
+    /// Copy committed entries of a witness's log to a file of their own. One runs at a time.
+    SaveEntries {
+        /// Which.
+        read: LogRead,
+        /// The most bytes that the file may take.
+        room: u64,
+    },
+    /// Read and check entries that were saved.
+    ReadSaved {
+        /// Comes back with the result.
+        reader: u64,
+        /// The file.
+        saved: Saved,
+        /// The slot that they follow.
+        after: Slot,
+        /// About how much of them.
+        max_bytes: usize,
+    },
+    /// Remove files of saved entries.
+    RemoveSaved(Vec<Saved>),
     /// Check a range of the log for corruption.
     ScrubLog(LogScrub),
     /// After such a check has failed: replace the log's file, if a recovery would not find in it what the open one has.
@@ -240,6 +260,17 @@ pub enum Done {
     BacklogWritten(Option<BacklogFile>),
     /// Of `RemoveBacklog`.
     BacklogRemoved,
+    /// Of `SaveEntries`.
+    EntriesSaved(Saving),
+    /// Of `ReadSaved`.
+    SavedRead {
+        /// As in the job.
+        reader: u64,
+        /// `None` if the file is missing or corrupt.
+        entries: Option<Vec<Entry>>,
+    },
+    /// Of `RemoveSaved`.
+    SavedRemoved,
     /// Of `AppendFeed`.
     FeedAppended,
     /// Of `RepairFeed`.
@@ -253,8 +284,8 @@ pub enum Done {
     },
     /// Of `KeepForRemake`.
     KeptForRemake,
-    /// Of `Remake`: what is left to do.
-    Remade(Option<Remake>),
+    /// Of `Remake`: what is left to do, for each state that is kept.
+    Remade(Vec<Remake>),
     /// Of `NoteArchived`.
     ArchivedNoted {
         /// The size of the files that the feed must still keep.

@@ -23,6 +23,7 @@ mod manifest;
 mod parts;
 mod read_ahead;
 mod recovery;
+mod saved;
 mod spares;
 mod store;
 
@@ -37,6 +38,7 @@ pub use identity::Identity;
 pub use job::{Done, Job, Queue};
 pub use log::{Batch, Log, LogPosition, LogRead, LogScrub, Synced};
 pub use recovery::{Recovered, Recovery, Stretch};
+pub use saved::{Saved, Saving};
 pub use store::Store;
 
 /// The version of the on-disk formats that this program reads and writes.

@@ -14,7 +14,7 @@ use crate::log::{Batches, LogFile, Replay, Stored, examine_end};
 use crate::manifest::Published;
 use crate::parts::Parts;
 use crate::read_ahead::read_ahead;
-use crate::{Checkpoint, Disk, DiskFile, Log, LogPosition, Remake};
+use crate::{Checkpoint, Disk, DiskFile, Log, LogPosition, Remake, Saved};
 
 /// What a data folder turned out to contain.
 #[derive(Debug)]
@@ -51,6 +51,8 @@ pub struct Stretch {
     pub configuration: Configuration,
     /// The epoch in which the folder was installed.
     pub born_in: Epoch,
+    /// The files of earlier entries that the folder has beside it.
+    pub saved: Vec<Saved>,
 }
 
 /// The state in an intact folder. All of it is durable.
@@ -69,8 +71,8 @@ pub struct Recovered {
     pub configuration: Configuration,
     /// The epoch in which the folder was installed.
     pub born_in: Epoch,
-    /// What it has of an earlier state, if it keeps one for a gap in its feed.
-    pub remake: Option<Remake>,
+    /// What it has of the earlier states that it keeps for gaps in its feed.
+    pub remake: Vec<Remake>,
 }
 
 impl fmt::Debug for Recovered {

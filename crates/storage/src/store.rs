@@ -23,7 +23,7 @@ use crate::parts::Parts;
 use crate::recovery::{self, LedgerTerms, Replayed};
 use crate::{
     Access, BacklogFile, Checkpoint, Disk, Done, Identity, Job, LogPosition, LogScrub, PartId, Recovered,
-    Recovery, StoreError, Stretch,
+    Recovery, Saved, StoreError, Stretch,
 };
 
 /// Recovery adds to the feed whenever the trails of what it has replayed take this much.
@@ -169,6 +169,16 @@ impl<D: Disk> Store<D> {
             Job::RemoveBacklog(files) => {
                 files.into_iter().try_for_each(|file| file.remove(folder))?;
                 Done::BacklogRemoved
+            }
+            Job::SaveEntries { read, room } => {
+                Done::EntriesSaved(Saved::write(folder, &self.log(), &read, room)?)
+            }
+            Job::ReadSaved { reader, saved, after, max_bytes } => {
+                Done::SavedRead { reader, entries: survive(saved.read(folder, after, max_bytes))?.ok() }
+            }
+            Job::RemoveSaved(files) => {
+                files.into_iter().try_for_each(|saved| saved.remove(folder))?;
+                Done::SavedRemoved
             }
             Job::ScrubLog(scrub) => {
                 // Opened by name, as recovery would: the open file would still read well after its removal.
@@ -373,13 +383,14 @@ impl<D: Disk> Store<D> {
         )?;
         file.settle(log.head(), torn)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));
-        Ok(Stretch { base, committed, tail, log, replay_from, configuration, born_in })
+        let saved = Saved::list(&self.folder)?;
+        Ok(Stretch { base, committed, tail, log, replay_from, configuration, born_in, saved })
     }
 
     fn resume(&self, published: &Published) -> Result<Recovered, ReadError> {
         let Published { checkpoint, replay_from, mut configuration, born_in, ring } = published.clone();
         let file = LogFile::open(&self.folder, ring)?;
-        let mut remake = None;
+        let mut remake = Vec::new();
         if let Some(feed) = &self.feed {
             feed.begin(&self.folder, checkpoint.image.applied.slot, &configuration.ended)?;
             remake = feed.resume_remake(&self.folder, &self.terms, &checkpoint.parts)?;

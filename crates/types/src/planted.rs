@@ -297,14 +297,20 @@ pub enum Bug {
     CopierSkipsFeed,
     /// A retired replica asks for ever for a part of the feed that its source lacks.
     CopierWaitsForLostFeed,
-    /// A recruit is admitted before it has the part of the feed that only the witnesses' stretches could make again.
+    /// A recruit is admitted before it has the part of the feed that only the witnesses' stretches could make again, and nobody asks them for it later.
     RecruitFreesWitnessBeforeFeed,
     /// A retired replica gives up its old state, although its source's feed has a gap that only this could fill.
     CopierKeepsNoOldState,
     /// A witness that is no longer listed gives up entries from which a replica could fill a gap in the feed.
     WitnessDropsWhatTheFeedNeeds,
-    /// A witness that is called gives up entries that a replica is fetching, to fill a gap in the feed.
-    CalledWitnessDropsWhatIsFetched,
+    /// A witness that is called, or short of space, gives up entries that the feed may need, and saves none of them.
+    WitnessSavesNothing,
+    /// A displaced replica erases a state from which it could have filled a gap in the members' feeds.
+    DisplacedReplaysNothing,
+    /// A replica that is not listed clears a state from which it could have filled a gap in the members' feeds.
+    UnlistedClearsOldState,
+    /// A replica that keeps an old state for a gap in its feed gives that up when it has to keep another.
+    SecondCopyDropsOldState,
     /// A displaced replica erases its feed without a look at what the members have.
     EraseLastFeed,
     /// The successor of a replica that is moved is ready before it has the older feed.

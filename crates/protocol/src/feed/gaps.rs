@@ -95,6 +95,12 @@ impl Gaps {
         self.has_gap
     }
 
+    /// Where the newest gap that it has space for ends, once it has looked at the files.
+    pub fn whole_after(&self) -> Option<Slot> {
+        let newest = self.own.gaps().last().filter(|gap| gap.through > self.origin);
+        (!self.own.runs.is_empty()).then(|| newest.map_or(Slot(0), |gap| gap.through))
+    }
+
     /// How far any other replica knows the archiver to have got.
     pub fn archived(&self) -> Slot {
         self.theirs.values().map(|theirs| theirs.archived).max().unwrap_or_default()

@@ -74,6 +74,13 @@ impl Handover {
         };
     }
 
+    /// Its own files may yet get more blocks, so what it has found out counts for nothing.
+    pub fn start_over(&mut self) {
+        if !matches!(self.step, Step::Listing) {
+            self.step = Step::Resting;
+        }
+    }
+
     pub fn handle_listed(&mut self, own: Ranges) {
         self.step = Step::Listed(own);
     }

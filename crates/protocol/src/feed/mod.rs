@@ -6,8 +6,11 @@
 mod fetch;
 mod gaps;
 mod handover;
+mod past_entries;
 mod remake;
+mod replay;
 mod retention;
+mod saver;
 mod survey;
 
 use std::time::Duration;
@@ -22,8 +25,11 @@ pub use self::fetch::{Fetch, Fetched};
 use self::gaps::Gaps;
 pub use self::gaps::Holders;
 pub use self::handover::{HANDOVER_READER, Handover};
+pub use self::past_entries::Witnesses;
 use self::remake::Remaking;
+use self::replay::Replay;
 use self::retention::Retention;
+pub use self::saver::{Coverage, Saver};
 pub use self::survey::Survey;
 use crate::context::{Context, Pace};
 
@@ -55,12 +61,13 @@ pub struct Feed {
     scrub: Scrub,
     pub gaps: Gaps,
     pub retention: Retention,
-    pub remaking: Option<Remaking>,
+    pub remaking: Remaking,
+    pub replay: Replay,
 }
 
 impl Feed {
     /// For a ledger that recovery has just left, if the node keeps a feed.
-    pub fn new(cx: &Context, ledger: &Ledger, remake: Option<Remake>) -> Option<Self> {
+    pub fn new(cx: &Context, ledger: &Ledger, remake: Vec<Remake>) -> Option<Self> {
         (cx.config.tuning.feed_bytes > 0).then(|| Self {
             written: ledger.applied().slot,
             writing: None,
@@ -68,25 +75,14 @@ impl Feed {
             scrub: Scrub { next: Some(Slot::NEVER), is_first_round: true, pace: Pace::default() },
             gaps: Gaps::new(ledger.lineage().origin.map_or(Slot(0), |origin| origin.slot)),
             retention: Retention::default(),
-            remaking: remake.map(|left| Remaking::new(cx, left)),
+            remaking: Remaking::new(remake),
+            replay: Replay::default(),
         })
     }
 
     /// A checkpoint may not be published beyond this: only the log behind it could make the missing blocks again.
     pub fn written(&self) -> Slot {
         self.written
-    }
-
-    /// The slot after which it needs the witnesses' entries, to make a gap's blocks again.
-    pub fn needs_entries_after(&self) -> Option<Slot> {
-        self.remaking.as_ref()?.needs_after()
-    }
-
-    pub fn handle_remade(&mut self, left: Option<Remake>) {
-        match self.remaking.as_mut().zip(left) {
-            Some((remaking, left)) => remaking.handle_remade(left),
-            None => self.remaking = None,
-        }
     }
 
     pub fn is_backed_up(ledger: &Ledger) -> bool {

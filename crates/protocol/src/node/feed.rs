@@ -1,12 +1,14 @@
 //! The feed between replicas: whom this node asks for what it lacks, what it gives the others, and when it may let go.
 
+use std::collections::BTreeMap;
+
 use storage::Job;
 use types::feed::{Call, Frontier, Ranges};
 use types::planted::Bug;
-use types::{Configuration, Ended, ReplicaId, ReplicaSet, Requests, Slot};
+use types::{Configuration, Ended, Entry, Epoch, Point, ReplicaId, ReplicaSet, Requests, Slot};
 
-use super::{Node, ShardState};
-use crate::feed::{Feed, HANDOVER_READER, Holders};
+use super::{LocalCopy, Node, ShardState};
+use crate::feed::{Coverage, Feed, HANDOVER_READER, Holders, Witnesses};
 use crate::ordering::replica::Replica;
 use crate::ordering::sequencer::Batch;
 use crate::transport::datagram::{Report, Standing};
@@ -107,57 +109,103 @@ impl Node {
         self.hand_over_feed();
     }
 
+    /// Makes lost blocks again, from an old state and the witnesses' entries.
     fn remake_feed(&mut self) {
-        let (epoch, after) = (self.epoch(), self.feed().and_then(Feed::needs_entries_after));
-        let has_next =
-            |it: &Report| after.is_some_and(|after| it.log_from <= after && after < it.committed.slot);
-        let witnesses = after.map(|_| self.peers.such_that(self.cx.known().witnesses(), epoch, has_next));
-        if let Some(remaking) =
-            self.shard_state.replica_mut().and_then(|it| it.feed.as_mut()?.remaking.as_mut())
+        let (nodes, needs) = (self.witnesses_to_ask(), self.slot_to_replay_to());
+        if let (Some(Replica { feed: Some(feed), log, .. }), Some(configuration)) =
+            (self.shard_state.replica_mut(), &self.configuration)
         {
-            remaking.advance(&mut self.cx, epoch, witnesses.unwrap_or_default());
+            let witnesses = Witnesses { nodes, configuration };
+            feed.remaking.advance(&mut self.cx, witnesses);
+            needs.into_iter().for_each(|needs| feed.replay.advance(&mut self.cx, witnesses, log, needs));
         }
     }
 
-    /// Whether this witness keeps its stretch for the sake of a replica's feed, although the configuration would let it go.
-    pub(super) fn keeps_stretch_for_feed(&self) -> bool {
-        self.cx.config.tuning.feed_bytes > 0
-            && (self.is_stretch_being_fetched() || self.may_stretch_be_needed())
-            && !Bug::WitnessDropsWhatTheFeedNeeds.is_planted()
+    /// No standby speaks to a displaced replica unasked.
+    fn witnesses_to_ask(&self) -> ReplicaSet {
+        let nodes = if self.is_displaced() { self.cx.known() } else { self.peers.alive() };
+        nodes.witnesses().filter(|_| !Bug::RecruitFreesWitnessBeforeFeed.is_planted())
     }
 
-    /// Whether some member may need the stretch one day, and the shard neither lists nor calls this witness.
-    fn may_stretch_be_needed(&self) -> bool {
-        let Some(configuration) = &self.configuration else { return false };
-        let replicas = configuration.member_set().replicas();
-        let is_content = |it: &Report| it.standing.is_member() && it.needs_stretch_after.is_none();
-        self.peers.such_that(replicas, configuration.epoch, is_content) != replicas
-            && !configuration.listed().contains(self.cx.me())
-            && self.callers().is_empty()
+    /// For each member replica that it hears, where the newest gap in its feed ends, if it has looked.
+    fn members_gaps(&self) -> impl Iterator<Item = Option<Slot>> {
+        self.member_sources().replicas().iter().map(|it| self.peers.heard(it)?.report.feed_whole_after)
     }
 
-    /// Even a shard that calls this witness waits for that, unless the replica makes no progress.
-    fn is_stretch_being_fetched(&self) -> bool {
-        let is_stuck = |after| {
-            self.stretch_wanted
-                .is_some_and(|(slot, since)| slot == after && self.cx.since(since) > self.cx.timing.stuck_job)
+    /// Whether a member's feed has a gap that a state of the slot `end` might fill.
+    pub(super) fn has_member_a_gap_after(&self, end: Slot) -> bool {
+        self.members_gaps().flatten().any(|gap| gap > end)
+    }
+
+    fn slot_to_replay_to(&self) -> Option<Slot> {
+        let is_due = self.is_displaced() && !Bug::DisplacedReplaysNothing.is_planted();
+        is_due.then(|| self.members_gaps().flatten().max().unwrap_or_default())
+    }
+
+    /// Whether a displaced replica may yet make blocks that a member lacks. A silent witness may have the entries for that.
+    pub(super) fn may_make_lost_feed(&self) -> bool {
+        let Some(needs) = self.slot_to_replay_to() else { return false };
+        let Some(Replica { feed: Some(feed), log, .. }) = self.shard_state.replica() else {
+            return matches!(&self.shard_state, ShardState::Empty(rebuild) if rebuild.has_own_files());
         };
-        self.stretch_wanted_after().is_some_and(|after| !is_stuck(after))
-            && !Bug::CalledWitnessDropsWhatIsFetched.is_planted()
+        let witnesses = self.witnesses_to_ask();
+        self.members_gaps().any(|gap| gap.is_none())
+            || !feed.replay.is_exhausted(log, needs, witnesses)
+            || feed.written() < log.committed().slot.min(needs)
+            || !feed.remaking.is_exhausted(witnesses)
     }
 
-    /// The earliest slot after which a replica wants entries that this witness can give it.
-    fn stretch_wanted_after(&self) -> Option<Slot> {
-        let witness = self.shard_state.copy()?.witness()?;
-        let wanted = self.peers.all_heard().filter_map(|(_, heard)| heard.report.needs_stretch_after);
-        wanted.filter(|after| (witness.base().slot..witness.log.committed().slot).contains(after)).min()
+    /// Once a tick: lets a witness forget the entries whose changes enough replicas have.
+    pub(super) fn release_entries(&mut self) {
+        let Some(coverage) = self.configuration.as_ref().map(|it| self.coverage(it)) else { return };
+        if let Some(LocalCopy::Witness(witness)) = self.shard_state.copy_mut() {
+            witness.release(&mut self.cx, &coverage);
+        }
     }
 
-    /// Once a slot, for a witness that is awake.
-    pub(super) fn time_fetch_of_stretch(&mut self) {
-        let earlier = |after| self.stretch_wanted.filter(|&(slot, _)| slot == after);
-        self.stretch_wanted =
-            self.stretch_wanted_after().map(|after| earlier(after).unwrap_or((after, self.cx.awake)));
+    fn coverage(&self, configuration: &Configuration) -> Coverage {
+        let listed = configuration.listed().replicas();
+        let own = self.shard_state.copy().map(|copy| copy.log().committed()).unwrap_or_default();
+        let feed_of = |replica| {
+            let report = self.peers.report(replica, configuration.epoch)?;
+            let end: Point = match report.standing {
+                standing if standing.is_member() => report.committed.max(own),
+                standing => standing.durable()?.min(report.committed),
+            };
+            Some((report.place.machine, (report.feed_whole_after?, end)))
+        };
+        let by_machine: BTreeMap<_, _> = listed.iter().filter_map(feed_of).collect();
+        let needed = configuration.machines(listed).min(configuration.settings.min_copies.into());
+        Coverage { feeds: by_machine.into_values().collect(), needed }
+    }
+
+    /// Answers a replica that would make a part of the feed again, and knows `epoch`.
+    pub(super) fn serve_past_entries(
+        &mut self,
+        (from, call): (ReplicaId, CallId),
+        epoch: Epoch,
+        after: Slot,
+    ) {
+        let (Some(copy @ LocalCopy::Witness(witness)), Some(configuration)) =
+            (self.shard_state.copy(), &self.configuration)
+        else {
+            return self.cx.act(Action::Reply { call, reply: TransferReply::NotNow });
+        };
+        if let Some(saved) = witness.saved_after(after) {
+            let max_bytes = self.cx.log_range_bytes();
+            self.cx.run(Job::ReadSaved { reader: call.0, saved, after, max_bytes });
+        } else if (witness.base().slot..witness.log.committed().slot).contains(&after) {
+            let request = TransferRequest::Entries { epoch: configuration.epoch, has: after, after };
+            self.source.handle_call(&mut self.cx, (copy, configuration), (from, call), request);
+        } else {
+            let reply = if configuration.epoch < epoch { TransferReply::NotNow } else { TransferReply::Gone };
+            self.cx.act(Action::Reply { call, reply });
+        }
+    }
+
+    pub(super) fn handle_saved_read(&mut self, call: CallId, entries: Option<Vec<Entry>>) {
+        let found = entries.map(|entries| TransferReply::Committed { entries, is_level: false });
+        self.cx.act(Action::Reply { call, reply: found.unwrap_or(TransferReply::Gone) });
     }
 
     fn holders(&self) -> Holders {
@@ -191,6 +239,9 @@ impl Node {
         if self.cx.config.tuning.feed_bytes == 0 || !self.is_displaced() || !self.may_read_feed() {
             return;
         }
+        if self.may_make_lost_feed() {
+            return self.handover.start_over();
+        }
         let machine = |member| Some((member, self.peers.heard(member)?.report.place.machine));
         let members = self.member_sources().replicas().iter().filter_map(machine).collect();
         if let Some(configuration) = &self.configuration {
@@ -201,7 +252,7 @@ impl Node {
     /// Whether a displaced replica's feed may go with its folder.
     pub(super) fn has_handed_over_feed(&self) -> bool {
         self.cx.config.tuning.feed_bytes == 0
-            || self.handover.is_done(self.epoch())
+            || (self.handover.is_done(self.epoch()) && !self.may_make_lost_feed())
             || Bug::EraseLastFeed.is_planted()
     }
 
@@ -239,7 +290,8 @@ impl Node {
         self.handover.handle_reply(call, reply);
         if let Some(feed) = self.shard_state.replica_mut().and_then(|replica| replica.feed.as_mut()) {
             feed.gaps.handle_reply(&mut self.cx, call, reply);
-            feed.remaking.iter_mut().for_each(|it| it.handle_reply(&mut self.cx, call, reply));
+            feed.remaking.handle_reply(call, reply);
+            feed.replay.handle_reply(call, reply);
         }
     }
 }

@@ -135,8 +135,6 @@ pub struct Node {
     backup_source: BackupSource,
     /// How far a displaced replica is from giving up its feed.
     handover: Handover,
-    /// The slot after which a replica wants this witness's entries for its feed, and since when.
-    stretch_wanted: Option<(Slot, Moment)>,
     /// What it tells the others, as of the last `advance`.
     report: Report,
     /// Whether it is a member of an epoch that has enough replicas to answer.
@@ -218,7 +216,6 @@ impl Node {
             source: Source::default(),
             backup_source: BackupSource::default(),
             handover: Handover::default(),
-            stretch_wanted: None,
             report: Report::default(),
             takes_requests: false,
             has_diverged: false,
@@ -294,6 +291,7 @@ impl Node {
                 Source::handle_part_read(cx, CallId(reader), bytes);
             }
             (done @ (Done::BacklogWritten(_) | Done::BacklogRemoved), _) => self.source.handle_disk(cx, done),
+            (Done::SavedRead { reader, entries }, _) => self.handle_saved_read(CallId(reader), entries),
             (Done::FeedListed { reader, ranges }, _) => self.handle_feed_listed(reader, ranges),
             (Done::FeedRead { reader, blocks }, _) => Source::handle_part_read(cx, CallId(reader), blocks),
             (done, ShardState::Loaded(LocalCopy::Replica(replica), _)) => replica.handle_disk(cx, done),
@@ -383,7 +381,6 @@ impl Node {
         self.manage_membership(now);
         self.refresh_report();
         self.serve_routers(is_tick);
-        let keeps_stretch = self.cx.is_witness() && self.keeps_stretch_for_feed();
         if let ShardState::Loaded(copy, Role::Open(_)) = &mut self.shard_state {
             copy.log_mut().mark_end_if_idle(&mut self.cx);
         }
@@ -392,7 +389,6 @@ impl Node {
                 replica.write(&mut self.cx, self.source.pinned_position(&replica.log.file))
             }
             (ShardState::Loaded(LocalCopy::Witness(witness), role), Some(configuration)) => {
-                witness.keeps_stretch = keeps_stretch;
                 witness.write(&mut self.cx, configuration, matches!(role, Role::Open(_)));
                 self.send_urgent();
                 return if has_more_to_log { now.monotonic } else { self.next_tick };
@@ -463,6 +459,13 @@ impl Node {
     /// Returns whether time ran out before all were in the log.
     fn move_entries(&mut self, has_time: impl FnMut() -> bool) -> bool {
         if self.is_displaced() {
+            // With no source it goes back to its own files, from which it may yet make a lost part of the feed.
+            if let (ShardState::Empty(rebuild), Some(configuration)) =
+                (&mut self.shard_state, &self.configuration)
+                && rebuild.has_own_files()
+            {
+                rebuild.advance(&mut self.cx, configuration, ReplicaSet::EMPTY);
+            }
             return false;
         }
         let sources = self.sources();
@@ -509,6 +512,9 @@ impl Node {
         self.peers.tick(&self.cx, now, self.clock_reading(now));
         self.paths.due = self.paths.due | self.contacts();
         self.watch_for_leaps(now);
+        if self.cx.is_witness() {
+            self.release_entries();
+        }
         if self.peers.is_resting {
             self.next_tick = now.monotonic + self.cx.timing.rest;
             return;
@@ -516,7 +522,6 @@ impl Node {
         let time = self.keep_time(now);
         self.find_holdup(now);
         if self.cx.is_witness() {
-            self.time_fetch_of_stretch();
             if self.report.standing == Standing::Open && !Bug::WitnessNeverAsksTime.is_planted() {
                 self.ask_for_time(now, !self.is_within_limit(time));
             }

@@ -5,9 +5,9 @@ use types::planted::Bug;
 use types::{Configuration, Epoch, Grid, Point, ReplicaSet, Slot};
 
 use super::{CatchUp, LocalCopy, Node, Role, ShardState};
-use crate::feed::Feed;
 use crate::membership::eligibility::Headcount;
 use crate::membership::failure_detector::Evidence;
+use crate::ordering::replica::Replica;
 use crate::ordering::witness::Witness;
 use crate::transport::datagram::{Report, Standing};
 use crate::{Event, Heard, Now, Progress, Stage, State, Status, Unhealthy};
@@ -61,7 +61,7 @@ impl Node {
                 (report.committed, report.log_from) = (log.committed(), self.source.log_from(copy));
                 report.is_half_full = copy.witness().is_some_and(Witness::is_half_full);
                 report.on_every_replica = copy.witness().and_then(Witness::on_every_replica);
-                report.needs_stretch_after = self.feed().and_then(Feed::needs_entries_after);
+                report.feed_whole_after = replica.and_then(Replica::feed_whole_after);
                 report.awaits_commit_for_space = replica.is_some_and(|it| it.awaits_commit_for_space(cx));
                 match role {
                     // No epoch can name a node that says nothing of its log.
@@ -253,8 +253,9 @@ impl Node {
             feed_has_gap: self.feed().is_some_and(|feed| feed.gaps.has_gap()),
             feed_unarchived: self.unarchived_share(),
             feed_is_short: self.is_short_of_feed(),
-            can_remake_feed: self.feed().and_then(|it| it.remaking.as_ref()).is_some_and(|it| it.can_fill()),
-            keeps_feed_for_members: self.is_displaced() && self.handover.is_needed(),
+            can_remake_feed: self.feed().is_some_and(|it| it.remaking.can_fill()),
+            keeps_feed_for_members: self.is_displaced()
+                && (self.handover.is_needed() || self.may_make_lost_feed()),
             ledger: replica.map(|replica| replica.ledger.stats()),
             counters: crate::Counters {
                 id_refusals: replica.map_or(0, |it| it.ledger.id_refusals()),

@@ -114,9 +114,6 @@ impl Node {
     /// Lets a witness that the shard does not count on leave out what is committed already, rather than fetch it: when it
     /// has just been called, when no source reaches back to its end, and when its ring needs the space.
     pub(super) fn skip_ahead(&mut self, sources: ReplicaSet) {
-        if self.cx.is_witness() && self.keeps_stretch_for_feed() {
-            return;
-        }
         let reports = || sources.iter().filter_map(|node| self.peers.report(node, self.epoch()));
         let Some(committed): Option<Point> = reports().map(|report| report.committed).max() else { return };
         let reach = reports().map(|report| report.log_from).min().unwrap_or_default();
@@ -132,20 +129,26 @@ impl Node {
         };
         let held = keep::furthest_skip_of_retired(configuration, self.cx.me(), held_by);
         if let Some(held) = held.filter(|held| end < reach && reach <= held.slot) {
-            return witness.skip_as_retired(&mut self.cx, configuration, held);
+            if witness.save_all(&mut self.cx, configuration, true) {
+                witness.skip_as_retired(&mut self.cx, configuration, held);
+            }
+            return;
         }
         let committed = retirement::gap(configuration).filter(|gap| reach <= gap.slot).unwrap_or(committed);
         let has_reason = self.may_skip || reach > end || witness.is_half_full();
         let is_due = has_reason
             && !witness.is_skipping()
             && keep::may_skip(configuration, self.cx.me(), end, committed);
-        self.may_skip = is_due && !witness.skip_to(&mut self.cx, configuration, committed);
+        let has_skipped = is_due
+            && witness.save_all(&mut self.cx, configuration, true)
+            && witness.skip_to(&mut self.cx, configuration, committed);
+        self.may_skip = is_due && !has_skipped;
     }
 
     /// Once a slot. A resting standby now and then skips to the last commit that it has heard of, so that this outlasts a
     /// power cut. A cold start from disks that have lost that commit is then refused (Rule 10).
     pub(super) fn keep_evidence(&mut self) {
-        if !self.peers.is_resting || self.keeps_stretch_for_feed() {
+        if !self.peers.is_resting {
             return;
         }
         let (ShardState::Loaded(LocalCopy::Witness(witness), Role::Joiner(_)), Some(configuration)) =
@@ -157,7 +160,10 @@ impl Node {
             && retirement::gap(configuration).is_none()
             && keep::may_skip(configuration, self.cx.me(), witness.log.end().slot, self.heard_committed)
             && !Bug::EvidenceOnlyInMemory.is_planted();
-        if is_due && witness.skip_to(&mut self.cx, configuration, self.heard_committed) {
+        if is_due
+            && witness.save_all(&mut self.cx, configuration, false)
+            && witness.skip_to(&mut self.cx, configuration, self.heard_committed)
+        {
             self.noted_at = self.cx.awake;
         }
     }
@@ -209,8 +215,12 @@ impl Node {
         }
         let mut reports = self.cx.replicas().iter().filter_map(|node| self.peers.report(node, self.epoch()));
         let is_committed = reports.any(|report| report.committed.slot >= witness.log.end().slot);
-        let is_needed = self.is_listed() || self.keeps_stretch_for_feed();
-        if is_committed && !is_needed && self.arbiter_client.has_seen_configuration() {
+        let is_due = is_committed && !self.is_listed() && self.arbiter_client.has_seen_configuration();
+        if let (Some(LocalCopy::Witness(witness)), Some(configuration)) =
+            (self.shard_state.copy_mut(), &self.configuration)
+            && is_due
+            && witness.save_all(&mut self.cx, configuration, false)
+        {
             self.cx.tell(Event::WitnessResized);
             self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, None));
             self.cx.reincarnate();

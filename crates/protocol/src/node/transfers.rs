@@ -7,7 +7,7 @@ use super::{LocalCopy, Node, Role, ShardState};
 use crate::membership::keep;
 use crate::recovery::join::{Rebuild, Sources};
 use crate::transport::datagram::{Report, Standing};
-use crate::{Action, BackupReadRequest, CallId, Event, Now, PeerRequest, TransferReply};
+use crate::{Action, BackupReadRequest, CallId, Event, Now, PeerRequest, TransferReply, TransferRequest};
 
 impl Node {
     /// Takes a joiner's call. It gets exactly one [`Action::Reply`].
@@ -17,6 +17,9 @@ impl Node {
         let is_known = is_its_name && self.cx.known().contains(request.from);
         if let Some(job) = self.job_for_feed(call, &request.request).filter(|_| is_known) {
             return self.cx.run(job);
+        }
+        if is_known && let TransferRequest::PastEntries { epoch, after } = request.request {
+            return self.serve_past_entries((request.from, call), epoch, after);
         }
         match (&self.shard_state, &self.configuration) {
             (ShardState::Loaded(copy, _), Some(configuration)) if is_known => {
@@ -61,7 +64,7 @@ impl Node {
     ///
     /// A member's disk is one of those that the epoch's answers rest on, and the source's may be corrupt, so it waits for the
     /// next epoch. A retired replica copies beside its own files (Rule 18). It first gives a witness time to turn up, as
-    /// fetching from one is much quicker.
+    /// fetching from one is much quicker. Any other replica does so too if its state might fill a gap in the feed.
     pub(super) fn give_up_replica(&mut self, source: ReplicaId) {
         let (Some(configuration), Some(replica)) = (&self.configuration, self.shard_state.replica()) else {
             return;
@@ -96,6 +99,14 @@ impl Node {
                 }
                 rebuild.disregard_budget();
             }
+        } else if self.has_member_a_gap_after(end)
+            && self.lacked_room_at != Some(end)
+            && !Bug::UnlistedClearsOldState.is_planted()
+        {
+            if replica.checkpoints.is_under_way() {
+                return;
+            }
+            rebuild.keep_files_of(replica);
         }
         self.stranded = None;
         let empty = ShardState::Empty(rebuild);

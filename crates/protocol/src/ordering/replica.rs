@@ -49,6 +49,11 @@ impl Replica {
         }
     }
 
+    /// The slot after which its feed has no gap that it has space for, once it has looked.
+    pub fn feed_whole_after(&self) -> Option<Slot> {
+        self.feed.as_ref().map_or(Some(Slot(0)), |feed| feed.gaps.whole_after())
+    }
+
     pub fn has_more_to_apply(&self) -> bool {
         self.log.next_to_settle().is_some()
     }
@@ -150,7 +155,7 @@ impl Replica {
         match (done, &mut self.feed) {
             (Done::FeedAppended, Some(feed)) => feed.handle_appended(),
             (Done::FeedRepaired(repair), Some(feed)) => feed.gaps.handle_repaired(cx, repair),
-            (Done::Remade(left), Some(feed)) => feed.handle_remade(left),
+            (Done::Remade(left), Some(feed)) => feed.remaking.handle_remade(left),
             (Done::ArchivedNoted { unconfirmed_bytes }, Some(feed)) => {
                 feed.retention.handle_noted(cx, unconfirmed_bytes)
             }

@@ -3,15 +3,17 @@
 //! The stretch begins after an entry called its *base*, which the manifest names as a replica's names its checkpoint.
 //! A witness always has a stretch, if only an empty or an outdated one. It gives something up only when the base moves, and
 //! [`keep`] says how far that may be (Rule 18). A stretch that turns out to be corrupt is no copy any more. The base then
-//! moves past the damage whatever the configuration says, so that the witness's report is true.
+//! moves past the damage whatever the configuration says, so that the witness's report is true. The [`Saver`] keeps what the feed may
+//! still need.
 
 use std::sync::Arc;
 
-use storage::{Checkpoint, Done, Job, LogPosition, Stretch};
+use storage::{Checkpoint, Done, Job, LogPosition, Saved, Saving, Stretch};
 use types::planted::Bug;
-use types::{Configuration, Epoch, Point};
+use types::{Configuration, Epoch, Point, Slot};
 
 use crate::context::Context;
+use crate::feed::{Coverage, Saver};
 use crate::membership::keep;
 use crate::membership::trim::Mark;
 use crate::ordering::shard_log::ShardLog;
@@ -40,8 +42,7 @@ struct Move {
 
 pub struct Witness {
     pub log: ShardLog,
-    /// Whether a replica may need the stretch for its feed, although the configuration does not count on it.
-    pub keeps_stretch: bool,
+    saver: Saver,
     start: Start,
     born_in: Epoch,
     on_every_replica: Option<Point>,
@@ -55,11 +56,19 @@ pub struct Witness {
 
 impl Witness {
     pub fn new(cx: &Context, stretch: Stretch) -> Self {
-        let Stretch { base, committed: (point, epoch), tail, log, replay_from, configuration, born_in } =
-            stretch;
+        let Stretch {
+            base,
+            committed: (point, epoch),
+            tail,
+            log,
+            replay_from,
+            configuration,
+            born_in,
+            saved,
+        } = stretch;
         Self {
             log: ShardLog::new(cx, log, Mark { epoch, point }, tail, configuration.epoch),
-            keeps_stretch: false,
+            saver: Saver::new(base, saved),
             start: Start { base, position: replay_from },
             born_in,
             on_every_replica: None,
@@ -100,6 +109,42 @@ impl Witness {
         self.moving.as_ref().is_some_and(|it| it.skips.is_some())
     }
 
+    /// The file that has the entry after the slot `after`, if it has saved that.
+    pub fn saved_after(&self, after: Slot) -> Option<Saved> {
+        self.saver.file_after(after)
+    }
+
+    /// Forgets the entries that no replica can need for its feed.
+    pub fn release(&mut self, cx: &mut Context, coverage: &Coverage) {
+        self.saver.release(cx, coverage, self.log.committed().min(self.log.durable()));
+    }
+
+    /// The last entry that its log must keep for the feed, if there is one. What it logs as a mere standby is no copy.
+    fn owed_to_feed(&self, cx: &Context, configuration: &Configuration) -> Option<Point> {
+        let end = self.log.committed().min(self.log.durable());
+        let is_listed = configuration.listed().contains(cx.me());
+        let end = if is_listed { end } else { end.min(configuration.last_cut()) };
+        let has_feed = cx.config.tuning.feed_bytes > 0 && !Bug::WitnessDropsWhatTheFeedNeeds.is_planted();
+        (has_feed && !self.is_corrupt && end.slot > self.saver.safe().slot).then_some(end)
+    }
+
+    /// Returns whether the feed can do without its whole log, and otherwise works toward that.
+    pub fn save_all(&mut self, cx: &mut Context, configuration: &Configuration, is_called: bool) -> bool {
+        if let Some(owed) = self.owed_to_feed(cx, configuration) {
+            self.saver.save(cx, &self.log.file, owed, is_called);
+        }
+        self.owed_to_feed(cx, configuration).is_none()
+    }
+
+    /// How far toward `latest` the feed lets the base move. Entries are saved only once the ring needs the space.
+    fn base_for_feed(&mut self, cx: &mut Context, configuration: &Configuration, latest: Point) -> Point {
+        let Some(owed) = self.owed_to_feed(cx, configuration) else { return latest };
+        if self.is_half_full() {
+            self.saver.save(cx, &self.log.file, owed.min(latest), true);
+        }
+        latest.min(self.saver.safe())
+    }
+
     pub fn trim(&mut self, cx: &mut Context, configuration: &Configuration) -> Result<(), Fatal> {
         let entries = self.log.trim(cx, configuration)?;
         if entries > 0 {
@@ -116,7 +161,8 @@ impl Witness {
         let floor = keep::floor(configuration, cx.me());
         let latest = keep::latest_base(configuration, cx.me(), self.log.settled().point, is_open);
         // Each move costs a few syncs. The floor moves once in an epoch, but the last committed entry in every slot.
-        let latest = latest.filter(|_| (floor.is_some() || self.is_half_full()) && !self.keeps_stretch);
+        let latest = latest.filter(|_| floor.is_some() || self.is_half_full());
+        let latest = latest.map(|latest| self.base_for_feed(cx, configuration, latest));
         if self.moving.is_none()
             && let Some(to) =
                 self.start_after(if self.is_corrupt { Some(self.log.settled().point) } else { latest })
@@ -125,7 +171,8 @@ impl Witness {
         }
         self.scrub(cx, configuration);
         let is_short_of_space = self.log.file.fullness() > FULL || self.log.is_out_of_space();
-        self.is_full = floor.is_some() && self.moving.is_none() && (self.is_full || is_short_of_space);
+        let is_making_space = self.moving.is_some() || self.saver.is_busy();
+        self.is_full = floor.is_some() && !is_making_space && (self.is_full || is_short_of_space);
         if !self.is_skipping() {
             self.log.write(cx, self.start.position, self.moving.is_some());
         }
@@ -193,6 +240,7 @@ impl Witness {
 
     fn publish(&mut self, cx: &mut Context, configuration: &Configuration, moving: Move) {
         let Start { base, position } = moving.to;
+        self.saver.pass(base);
         cx.run(Job::Publish {
             checkpoint: Arc::new(Checkpoint::of_stretch(base, configuration.epoch_of(base.slot))),
             replay_from: position,
@@ -220,6 +268,13 @@ impl Witness {
                     self.log.free_up_to(to.position);
                 }
             }
+            Done::EntriesSaved(saving) => {
+                self.saver.handle_saved(cx, saving);
+                if matches!(saving, Saving::Unreadable(after) if after >= self.saver.safe().slot) {
+                    self.handle_corruption(cx);
+                }
+            }
+            Done::SavedRemoved => self.saver.handle_removed(),
             done => self.handle_scrubbed(cx, done),
         }
         false

@@ -129,8 +129,8 @@ pub struct Report {
     pub is_half_full: bool,
     /// Whether it is a replica whose log has no space, and gets none before more of its entries are committed.
     pub awaits_commit_for_space: bool,
-    /// The slot after which a replica needs the witnesses' old entries, to make a part of its feed again.
-    pub needs_stretch_after: Option<Slot>,
+    /// The slot after which a replica's feed has no gap that it has space for, once it has looked.
+    pub feed_whole_after: Option<Slot>,
     /// Whether it is a witness whose process could be a replica of this shard.
     pub can_replace: bool,
     /// Whether it is a replica that wants a recruit for its own place, so that it can leave without taking a copy away.
@@ -289,7 +289,7 @@ mod tests {
             is_half_full: true,
             on_every_replica: None,
             awaits_commit_for_space: true,
-            needs_stretch_after: Some(point.slot),
+            feed_whole_after: Some(point.slot),
             can_replace: true,
             wants_successor: true,
         };

@@ -4,6 +4,7 @@
 //! only the replica's old state and the witnesses' logs can still yield it. But a witness may stay away for ever, and the shard
 //! cannot wait. So the replica changes over all the same, and keeps its old checkpoint and entries here. It adds the witnesses'
 //! entries whenever they turn up, and applies them all to a second ledger.
+//! It may have to copy again before that gap is filled, and then keeps a state for each gap.
 //!
 //! A second ledger takes memory. A small one is made at once, and a large one by the next recovery, before it loads its own.
 
@@ -14,6 +15,7 @@ use ledger::{Ledger, Loader, Memory};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::feed::Run;
+use types::planted::Bug;
 use types::{Digest, Entry, HashKey, Point, Slot};
 
 use super::Feed;
@@ -26,9 +28,11 @@ use crate::parts::file_name;
 use crate::recovery::{self, LedgerTerms};
 use crate::{Access, Checkpoint, Disk, PartId, StoreError, checked};
 
-/// The name of the file that lists the old checkpoint. Those of its parts and of the entries begin with it.
-const BASE: &str = "remake";
-const ENTRIES: &str = "remake-entries-";
+/// With a checkpoint's slot, the name of the file that lists it. Those of its parts and of its entries begin with that name.
+const BASE: &str = "remake-";
+const ENTRIES: &str = "-entries-";
+/// Each takes the disk of a checkpoint, and stands for another loss of the source's feed. The oldest gives way.
+const MOST_STATES: usize = 4;
 const FILE_BYTES: usize = 8 << 20;
 /// The most that the files may take, for a second ledger to be made beside a running one.
 const MOST_BYTES_WHILE_RUNNING: u64 = 64 << 20;
@@ -52,6 +56,20 @@ struct Base {
     through: Slot,
 }
 
+impl Base {
+    fn name(&self) -> String {
+        format!("{BASE}{:020}", self.checkpoint.image.applied.slot.0)
+    }
+
+    fn entries_prefix(&self) -> String {
+        self.name() + ENTRIES
+    }
+
+    fn part_name(&self, id: PartId) -> String {
+        format!("{}-part-{id}", self.name())
+    }
+}
+
 impl<D: Disk> Feed<D> {
     /// Keeps the `published` checkpoint and the log behind it up to the entry of slot `committed`, as another checkpoint, whose
     /// last entry is in slot `through`, is about to take their place.
@@ -61,7 +79,13 @@ impl<D: Disk> Feed<D> {
         (published, log): (&Published, &LogFile<D::File>),
         (committed, through): (Slot, Slot),
     ) -> Result<(), ReadError> {
-        remove_all(folder)?;
+        let (checkpoint, hash_key) = (published.checkpoint.clone(), published.configuration.hash_key);
+        let base = Base { checkpoint, hash_key, through };
+        remove_all(folder, &base.name())?;
+        states(folder)?.iter().rev().skip(MOST_STATES - 1).try_for_each(|name| remove_all(folder, name))?;
+        if Bug::SecondCopyDropsOldState.is_planted() {
+            remove_all(folder, BASE)?;
+        }
         let (mut entries, mut bytes, mut written) = (Vec::new(), 0, Ok(()));
         let replayed = recovery::replay(
             log,
@@ -72,15 +96,14 @@ impl<D: Disk> Feed<D> {
                 bytes += entry.body.len() + size_of::<Entry>();
                 entries.push(entry);
                 if bytes > FILE_BYTES && written.is_ok() {
-                    (written, bytes) = (write_entries(folder, &std::mem::take(&mut entries)), 0);
+                    (written, bytes) = (write_entries(folder, &base, &std::mem::take(&mut entries)), 0);
                 }
             },
         )?;
         written?;
         entries.extend(replayed.tail.into_iter().filter(|entry| entry.point.slot <= committed));
-        write_entries(folder, &entries)?;
-        let (checkpoint, hash_key) = (published.checkpoint.clone(), published.configuration.hash_key);
-        Ok(write(folder, BASE, &Base { checkpoint, hash_key, through })?)
+        write_entries(folder, &base, &entries)?;
+        Ok(write(folder, &base.name(), &base)?)
     }
 
     /// At a recovery: takes over the old checkpoint's parts before the folder lets go of all but the `live` ones, and makes
@@ -90,9 +113,9 @@ impl<D: Disk> Feed<D> {
         folder: &Folder<D>,
         terms: &LedgerTerms,
         live: &[PartId],
-    ) -> Result<Option<Remake>, StoreError> {
-        self.with_base(folder, |base| {
-            take_over_parts(folder, &base.checkpoint.parts, live)?;
+    ) -> Result<Vec<Remake>, StoreError> {
+        self.with_each_base(folder, |base, _| {
+            take_over_parts(folder, base, live)?;
             self.fill(folder, terms, base)
         })
     }
@@ -103,30 +126,33 @@ impl<D: Disk> Feed<D> {
         folder: &Folder<D>,
         terms: &LedgerTerms,
         entries: &[Entry],
-    ) -> Result<Option<Remake>, StoreError> {
-        self.with_base(folder, |base| {
-            write_entries(folder, entries)?;
-            if entries.is_empty() && is_small(folder)? { self.fill(folder, terms, base) } else { Ok(()) }
+    ) -> Result<Vec<Remake>, StoreError> {
+        self.with_each_base(folder, |base, left| match entries.first() {
+            Some(first) if first.follows(left.has) => Ok(write_entries(folder, base, entries)?),
+            None if is_small(folder, base)? => self.fill(folder, terms, base),
+            _ => Ok(()),
         })
     }
 
-    /// Takes one `step`, and says what is left to do. The files go once the gap has, or if they turn out to be damaged.
-    fn with_base(
+    /// Takes one `step` with each state, and says what is left to do. A state's files go once its gap has, or if they turn
+    /// out to be damaged.
+    fn with_each_base(
         &self,
         folder: &Folder<D>,
-        step: impl FnOnce(&Base) -> Result<(), ReadError>,
-    ) -> Result<Option<Remake>, StoreError> {
-        let left = read::<_, Base>(folder, BASE).and_then(|base| {
-            if self.progress(folder, &base)?.is_some() {
-                step(&base)?;
+        step: impl Fn(&Base, Remake) -> Result<(), ReadError>,
+    ) -> Result<Vec<Remake>, StoreError> {
+        let mut all = Vec::new();
+        for name in states(folder)? {
+            let left = read::<_, Base>(folder, &name).and_then(|base| {
+                self.progress(folder, &base)?.map_or(Ok(()), |left| step(&base, left))?;
+                self.progress(folder, &base)
+            });
+            match survive(left)?.ok().flatten() {
+                Some(left) => all.push(left),
+                None => remove_all(folder, &name)?,
             }
-            self.progress(folder, &base)
-        });
-        let left = survive(left)?.ok().flatten();
-        if left.is_none() {
-            remove_all(folder)?;
         }
-        Ok(left)
+        Ok(all)
     }
 
     fn gaps_after(&self, base: &Base) -> Vec<Run> {
@@ -137,7 +163,7 @@ impl<D: Disk> Feed<D> {
     fn progress(&self, folder: &Folder<D>, base: &Base) -> Result<Option<Remake>, ReadError> {
         let gaps = self.gaps_after(base);
         let Some((first, last)) = gaps.first().zip(gaps.last()) else { return Ok(None) };
-        let has = names(folder, ENTRIES)?.last().and_then(|name| point_in(name));
+        let has = names(folder, &base.entries_prefix())?.last().and_then(|name| point_in(name));
         let has = has.unwrap_or(base.checkpoint.image.applied);
         Ok(Some(Remake { has, needs: last.through, can_fill: first.after < has.slot }))
     }
@@ -148,7 +174,7 @@ impl<D: Disk> Feed<D> {
             return Ok(());
         }
         let (gaps, mut ledger, mut blocks) = (self.gaps_after(base), load(folder, terms, base)?, Vec::new());
-        for name in names(folder, ENTRIES)? {
+        for name in names(folder, &base.entries_prefix())? {
             for entry in read::<_, Vec<Entry>>(folder, &name)? {
                 if !entry.follows(ledger.applied()) {
                     return Err(ReadError::Damage(format!("{name} does not follow the entries before it")));
@@ -172,7 +198,7 @@ fn load<D: Disk>(folder: &Folder<D>, terms: &LedgerTerms, base: &Base) -> Result
     let mut loader = Loader::new(terms.shard, &terms.settings, base.hash_key, &Memory::default(), image)?;
     let mut buffer = Buffer::default();
     for (key, &id) in image.parts.iter().zip(parts) {
-        let name = format!("{FEED}/{}", part_name(id));
+        let name = format!("{FEED}/{}", base.part_name(id));
         let length = folder.read(&name, Access::Buffered, u64::MAX, &mut buffer)?;
         let part = buffer[..length].get(..id.bytes() as usize).filter(|part| PartId::of(part) == id);
         loader.add(*key, part.ok_or_else(|| ReadError::Damage(format!("{name} is corrupt")))?)?;
@@ -182,19 +208,15 @@ fn load<D: Disk>(folder: &Folder<D>, terms: &LedgerTerms, base: &Base) -> Result
     Ok(ledger)
 }
 
-fn part_name(id: PartId) -> String {
-    format!("{BASE}-part-{id}")
-}
-
-fn take_over_parts<D: Disk>(folder: &Folder<D>, old: &[PartId], live: &[PartId]) -> Result<(), ReadError> {
-    let (mut taken, mut buffer) = (BTreeSet::from_iter(names(folder, BASE)?), Buffer::default());
+fn take_over_parts<D: Disk>(folder: &Folder<D>, base: &Base, live: &[PartId]) -> Result<(), ReadError> {
+    let (mut taken, mut buffer) = (BTreeSet::from_iter(names(folder, &base.name())?), Buffer::default());
     let live: BTreeSet<_> = live.iter().collect();
-    for id in old.iter().filter(|&&id| taken.insert(part_name(id))) {
+    for id in base.checkpoint.parts.iter().filter(|&&id| taken.insert(base.part_name(id))) {
         if live.contains(id) {
             let length = folder.read(&file_name(*id), Access::Buffered, u64::MAX, &mut buffer)?;
-            put(folder, &part_name(*id), &buffer[..length])?;
+            put(folder, &base.part_name(*id), &buffer[..length])?;
         } else {
-            folder.rename_if_present(&file_name(*id), &format!("{FEED}/{}", part_name(*id)))?;
+            folder.rename_if_present(&file_name(*id), &format!("{FEED}/{}", base.part_name(*id)))?;
         }
     }
     Ok(folder.sync_directory(FEED)?)
@@ -204,26 +226,32 @@ fn names<D: Disk>(folder: &Folder<D>, prefix: &str) -> Result<Vec<String>, Store
     Ok(folder.list(FEED)?.into_iter().filter(|name| name.starts_with(prefix)).collect())
 }
 
-fn is_small<D: Disk>(folder: &Folder<D>) -> Result<bool, ReadError> {
+/// The name of each state that has any file, oldest first.
+fn states<D: Disk>(folder: &Folder<D>) -> Result<BTreeSet<String>, StoreError> {
+    let state_of = |name: &String| name.splitn(3, '-').take(2).collect::<Vec<_>>().join("-");
+    Ok(names(folder, BASE)?.iter().map(state_of).collect())
+}
+
+fn is_small<D: Disk>(folder: &Folder<D>, base: &Base) -> Result<bool, ReadError> {
     let bytes = |name| folder.open(&format!("{FEED}/{name}"), Access::Buffered)?.bytes();
-    Ok(names(folder, BASE)?.iter().map(bytes).sum::<Result<u64, _>>()? <= MOST_BYTES_WHILE_RUNNING)
+    Ok(names(folder, &base.name())?.iter().map(bytes).sum::<Result<u64, _>>()? <= MOST_BYTES_WHILE_RUNNING)
 }
 
 /// The file that lists the checkpoint sorts first, so a crash leaves nothing that counts.
-fn remove_all<D: Disk>(folder: &Folder<D>) -> Result<(), StoreError> {
-    let names = names(folder, BASE)?;
+fn remove_all<D: Disk>(folder: &Folder<D>, state: &str) -> Result<(), StoreError> {
+    let names = names(folder, state)?;
     names.iter().try_for_each(|name| folder.remove(&format!("{FEED}/{name}")))?;
     if names.is_empty() { Ok(()) } else { folder.sync_directory(FEED) }
 }
 
 /// The files of entries are named for their last.
-fn write_entries<D: Disk>(folder: &Folder<D>, entries: &[Entry]) -> Result<(), StoreError> {
+fn write_entries<D: Disk>(folder: &Folder<D>, base: &Base, entries: &[Entry]) -> Result<(), StoreError> {
     let Some(Point { slot, digest }) = entries.last().map(|last| last.point) else { return Ok(()) };
-    write(folder, &format!("{ENTRIES}{:020}-{}", slot.0, digest.0), &entries)
+    write(folder, &format!("{}{:020}-{}", base.entries_prefix(), slot.0, digest.0), &entries)
 }
 
 fn point_in(name: &str) -> Option<Point> {
-    let (slot, digest) = name.strip_prefix(ENTRIES)?.split_once('-')?;
+    let (slot, digest) = name.split_once(ENTRIES)?.1.split_once('-')?;
     Some(Point { slot: Slot(slot.parse().ok()?), digest: Digest(digest.parse().ok()?) })
 }
 
@@ -233,7 +261,7 @@ fn write<D: Disk>(folder: &Folder<D>, name: &str, contents: &impl Serialize) -> 
 }
 
 fn put<D: Disk>(folder: &Folder<D>, name: &str, bytes: &[u8]) -> Result<(), StoreError> {
-    let temporary = format!("{SCRATCH}/{BASE}");
+    let temporary = format!("{SCRATCH}/{BASE}file");
     folder.remove(&temporary)?;
     folder.create(&temporary, bytes.len() as u64, Access::Buffered)?.write_whole(bytes)?;
     folder.rename(&temporary, &format!("{FEED}/{name}"))

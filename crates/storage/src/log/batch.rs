@@ -87,11 +87,6 @@ impl Packer<'_> {
             bytes = later;
         }
     }
-
-    fn put_sized(&mut self, bytes: &[u8]) {
-        self.put(&(bytes.len() as u32).to_le_bytes());
-        self.put(bytes);
-    }
 }
 
 impl Batch {
@@ -102,23 +97,9 @@ impl Batch {
 
     /// Makes `buffer` the sectors to write.
     pub(super) fn pack(&self, ring: Ring, buffer: &mut Buffer) {
-        let Contents { notes, entries, committed } = &self.contents;
         buffer.resize(self.bytes() as usize);
         let mut packer = Packer { sectors: buffer, at: 0 };
-        packer.put(&committed.0.to_le_bytes());
-        packer.put_sized(&postcard::to_stdvec(notes).expect("notes can be encoded"));
-        packer.put(&(entries.len() as u32).to_le_bytes());
-        let mut dense = Vec::new();
-        for entry @ Entry { epoch, point, time, body } in entries {
-            packer.put([epoch.0, point.slot.0, point.digest.0, time.0].map(u64::to_le_bytes).as_flattened());
-            dense::encode(entry, &mut dense);
-            if dense.len() < body.len() {
-                packer.put(&(DENSE | dense.len() as u32).to_le_bytes());
-                packer.put(&dense);
-            } else {
-                packer.put_sized(body);
-            }
-        }
+        self.contents.encode(|bytes| packer.put(bytes));
         packer.sectors[packer.at..].fill(0);
         ring.stamp(self.place.start, buffer.as_chunks_mut().0);
     }
@@ -130,8 +111,25 @@ impl Contents {
         self.entries.is_empty() && self.notes == Notes::default()
     }
 
+    /// Hands its bytes to `put`, piece by piece.
+    pub(crate) fn encode(&self, mut put: impl FnMut(&[u8])) {
+        let notes = postcard::to_stdvec(&self.notes).expect("notes can be encoded");
+        put(&self.committed.0.to_le_bytes());
+        put(&(notes.len() as u32).to_le_bytes());
+        put(&notes);
+        put(&(self.entries.len() as u32).to_le_bytes());
+        let mut dense = Vec::new();
+        for entry @ Entry { epoch, point, time, body } in &self.entries {
+            put([epoch.0, point.slot.0, point.digest.0, time.0].map(u64::to_le_bytes).as_flattened());
+            dense::encode(entry, &mut dense);
+            let (form, stored) = if dense.len() < body.len() { (DENSE, &dense[..]) } else { (0, &body[..]) };
+            put(&(form | stored.len() as u32).to_le_bytes());
+            put(stored);
+        }
+    }
+
     /// Reads the payloads of a batch's sectors, joined.
-    pub(super) fn decode(payload: &Bytes) -> Result<Self, Malformed> {
+    pub(crate) fn decode(payload: &Bytes) -> Result<Self, Malformed> {
         let mut reader = Reader::new(payload);
         let committed = Slot(reader.u64()?);
         let notes = postcard::from_bytes(reader.sized()?).map_err(|_| Malformed("a batch's notes"))?;

@@ -135,6 +135,10 @@ impl Rebuild {
         });
     }
 
+    pub fn has_own_files(&self) -> bool {
+        self.kept.is_some()
+    }
+
     /// A node that has kept its files says nothing of its log, so the configuration goes on listing what it had.
     pub fn standing(&self) -> Standing {
         if self.kept.is_some() { Standing::Recovering } else { Standing::Empty }

@@ -1,0 +1,104 @@
+//! Entries that a witness has saved from its log, as a replica may need them to make a part of the feed again.
+//!
+//! Each file has a run of committed entries, laid out as `the payload of a batch | XXH3-64 of that u64`. No manifest names
+//! the files, so they outlast the log that they came from.
+
+use bytes::Bytes;
+use types::feed::Run;
+use types::{Entry, Point, Slot};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::buffer::Buffer;
+use crate::error::{ReadError, survive};
+use crate::folder::{Folder, ROOT, SCRATCH};
+use crate::log::{Contents, LogFile};
+use crate::{Access, Disk, LogRead, StoreError};
+
+const SAVED: &str = "saved";
+
+/// One file of saved entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Saved {
+    /// Its entries.
+    pub run: Run,
+    /// Its length.
+    pub bytes: u64,
+}
+
+/// How an attempt to save entries has ended.
+#[derive(Clone, Copy, Debug)]
+pub enum Saving {
+    /// They are durable in this file, up to this entry.
+    Done(Saved, Point),
+    /// The disk is full, or the file would be longer than was allowed.
+    NoRoom,
+    /// The log's entries after this slot were overwritten or are corrupt.
+    Unreadable(Slot),
+}
+
+impl Saved {
+    fn name(self) -> String {
+        format!("{SAVED}-{:020}-{:020}-{}", self.run.after.0, self.run.through.0, self.bytes)
+    }
+
+    fn from_name(name: &str) -> Option<Self> {
+        let mut numbers = name.strip_prefix(SAVED)?.strip_prefix('-')?.split('-').map(|it| it.parse().ok());
+        let run = Run { after: Slot(numbers.next()??), through: Slot(numbers.next()??) };
+        Some(Self { run, bytes: numbers.next()?? }).filter(|it| it.name() == name)
+    }
+
+    /// All of a folder's, oldest first.
+    pub(crate) fn list<D: Disk>(folder: &Folder<D>) -> Result<Vec<Self>, StoreError> {
+        Ok(folder.list(ROOT)?.iter().filter_map(|name| Self::from_name(name)).collect())
+    }
+
+    /// Copies what `read` finds in the log to a file of at most `room` bytes.
+    pub(crate) fn write<D: Disk>(
+        folder: &Folder<D>,
+        log: &LogFile<D::File>,
+        read: &LogRead,
+        room: u64,
+    ) -> Result<Saving, StoreError> {
+        let entries = survive(log.read_entries(read))?.unwrap_or_default();
+        let Some(last) = entries.last().map(|it| it.point) else { return Ok(Saving::Unreadable(read.after)) };
+        let mut bytes = Vec::new();
+        Contents { entries, committed: last.slot, ..Contents::default() }.encode(|it| bytes.extend(it));
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let saved = Self { run: Run { after: read.after, through: last.slot }, bytes: bytes.len() as u64 };
+        if saved.bytes > room {
+            return Ok(Saving::NoRoom);
+        }
+        match folder.replace(&saved.name(), &bytes, Access::Buffered) {
+            Err(StoreError::Full { .. }) => {
+                folder.remove(&format!("{SCRATCH}/{}", saved.name())).map(|()| Saving::NoRoom)
+            }
+            written => written.map(|()| Saving::Done(saved, last)),
+        }
+    }
+
+    /// Its entries after the slot `after`: at least one if there is any, and then up to about `max_bytes`.
+    pub(crate) fn read<D: Disk>(
+        self,
+        folder: &Folder<D>,
+        after: Slot,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, ReadError> {
+        let mut buffer = Buffer::default();
+        let length = folder.read(&self.name(), Access::Buffered, self.bytes, &mut buffer)?;
+        let checked =
+            buffer[..length].split_last_chunk().filter(|(rest, sum)| xxh3_64(rest).to_le_bytes() == **sum);
+        let contents = checked.and_then(|(rest, _)| Contents::decode(&Bytes::copy_from_slice(rest)).ok());
+        let contents = contents.ok_or_else(|| ReadError::Damage(format!("{} is corrupt", self.name())))?;
+        let mut bytes = 0;
+        let fits = |entry: &Entry| {
+            let is_first = bytes == 0;
+            bytes += entry.body.len().max(1);
+            is_first || bytes <= max_bytes
+        };
+        Ok(contents.entries.into_iter().filter(|entry| entry.point.slot > after).take_while(fits).collect())
+    }
+
+    pub(crate) fn remove<D: Disk>(self, folder: &Folder<D>) -> Result<(), StoreError> {
+        folder.remove(&self.name())
+    }
+}
