@@ -6,7 +6,7 @@ Severity: lost data. Status: fixed.
 
 **Cause.** The copier skipped what its source lacked, and gave up its old state. That freed the witness. Those two were all that could have made the blocks again.
 
-**Fix.** The copier keeps its old checkpoint and log in `feed/`, and changes over. A witness that nobody calls keeps its stretch while a replica asks for that. The replica fetches it, applies it to a second ledger, and stores the
+**Fix.** The copier keeps its old checkpoint and log in `feed/`, and changes over. The witness keeps its entries until the feed is whole. The replica fetches it, applies it to a second ledger, and stores the
 missing blocks. A replica that applies an entry whose block it lacks also stores that, even if its files go further.
 
 **Test.** The scenario `lost-feed-file-is-made-again`.
@@ -15,8 +15,6 @@ missing blocks. A replica that applies an entry whose block it lacks also stores
 
 **The other way.** The copier could wait for the witness. But a paused witness looks like a dead one, and the shard would then stop for ever.
 
-**A witness that is called again** gave up its stretch before the replica had fetched it, which is just what happens when the copier's source fails next. A report now says after which entry a
-replica needs the stretches. A witness that has the next one neither skips nor moves its base, even if it is called or listed, unless the replica gets no further for 5 s. Such a failover
-takes up to a second longer, and the time of the fetch. The scenario is `called-witness-drops-what-the-feed-needs`.
+**A witness that is called again** gave up its stretch before the replica had fetched it, which is just what happens when the copier's source fails next. It now saves the stretch first. The scenario is `called-witness-drops-what-the-feed-needs`.
 
-**What is left.** See [witness-is-called-while-the-copier-is-down](witness-is-called-while-the-copier-is-down.md).
+**More cases** are in [witness-is-called-while-the-copier-is-down](witness-is-called-while-the-copier-is-down.md).

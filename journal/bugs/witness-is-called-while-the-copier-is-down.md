@@ -1,17 +1,25 @@
-# A witness gives up what a replica that is down needs for the feed
+# A witness gave up what a replica that was down needed for the feed
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
-**How it shows.** A retired replica copies a checkpoint while its witness is away, and its source has lost a part of the feed. It keeps its old state, to make that part again from the witness's stretch.
-It then goes down before the witness is back. Its peer calls the witness, which skips ahead. That part of the feed is gone, although only one disk was harmed. No answer or balance is affected,
-and `wait`, the alerts and every reader report the gap.
+**How it showed.** A retired replica copied a checkpoint while its witness was away, and its source had lost a part of the feed. It kept its old state, to make that part again from the witness's stretch.
+It then went down before the witness was back. Its peer called the witness, which skipped ahead. That part of the feed was gone, although only one disk was harmed. There were four more ways to the same loss:
+- A second such copy replaced the first one's old state.
+- A replica that stayed away until it was replaced erased the only state from before the gap.
+- A replica that was no longer listed cleared that state, to copy a checkpoint.
+- Of two witnesses in turn, the second gave up its stretch while the replica still waited for the first's.
 
-A second such copy also replaces the first one's old state. And if the retired replica stays away until it is replaced, the recruit frees the witness although their source has lost the feed of its stretch.
+**Cause.** A witness had one stretch, and kept it only for a replica that it heard asking for the very next entry.
 
-**Cause.** A witness has one stretch. It cannot log the shard's new entries and keep old ones that do not lead up to them.
+**Fix.** The witness no longer waits to be asked (Rule 18). Each replica reports where the newest gap in its feed ends. Before a witness's log lets go of a committed entry, either `min_copies` replicas have no gap from
+there on, or the witness saves the entry in a file (`feed/saver.rs`). Replicas ask all witnesses for such entries. A replica keeps a state for each gap, and one that is displaced or not listed uses its own before it gives it up.
 
-**What was tried.** A witness now waits for a replica that it hears. To wait for one that is silent would stop the shard at every crash that follows a change of epoch, as the witness cannot know whether that replica has a gap.
+**Tests.** The scenarios `witness-is-called-while-the-replica-with-the-gap-is-down`, `replaced-replica-could-have-made-the-lost-feed`, `saved-entries-outlast-a-power-cut`, `second-copy-drops-the-first-old-state`,
+`unlisted-replica-could-have-made-the-lost-feed` and `member-witness-drops-the-later-part-of-a-gap`, each with a planted bug. `saved_entries_are_whole_or_absent_after_a_power_cut` tests the files.
 
-**A fix** would have the witness put its old stretch in files of their own, and serve them until no member lacks their changes. A replica that has lost its place would then apply them before it erases its folder. That was not built.
+**Cost.** Up to `witness_bytes` more disk for a witness, which `init` does not set aside. A witness that is called with such entries, and that no log reaches back to, copies them before it stands in. While a member
+has a gap after its end, a displaced replica keeps its folder for as long as any process that may have stood in is silent. The formats of folders, calls and frames have changed.
 
-**Tests.** The scenarios `witness-is-called-while-the-replica-with-the-gap-is-down` and `replaced-replica-could-have-made-the-lost-feed`, which are expected to fail.
+**Limits.** A witness with no room for the files gives the entries up once its shard needs its log, and raises an alarm. A replica keeps four old states at most. Saved files are not scrubbed, as nothing could repair them.
+
+**What failed.** Keeping the old stretch in the ring needs no more disk, but the ring could then never come round. It was not built. The model has no feed, and does not check this rule.

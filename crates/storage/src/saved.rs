@@ -1,18 +1,16 @@
 //! Entries that a witness has saved from its log, as a replica may need them to make a part of the feed again.
 //!
-//! Each file has a run of committed entries, laid out as `the payload of a batch | XXH3-64 of that u64`. No manifest names
+//! Each file has a run of committed entries, laid out as the payload of a batch. No manifest names
 //! the files, so they outlast the log that they came from.
 
 use bytes::Bytes;
 use types::feed::Run;
 use types::{Entry, Point, Slot};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::buffer::Buffer;
 use crate::error::{ReadError, survive};
 use crate::folder::{Folder, ROOT, SCRATCH};
 use crate::log::{Contents, LogFile};
-use crate::{Access, Disk, LogRead, StoreError};
+use crate::{Access, Disk, LogRead, StoreError, checked};
 
 const SAVED: &str = "saved";
 
@@ -63,7 +61,7 @@ impl Saved {
         let Some(last) = entries.last().map(|it| it.point) else { return Ok(Saving::Unreadable(read.after)) };
         let mut bytes = Vec::new();
         Contents { entries, committed: last.slot, ..Contents::default() }.encode(|it| bytes.extend(it));
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let bytes = checked::encode(&bytes);
         let saved = Self { run: Run { after: read.after, through: last.slot }, bytes: bytes.len() as u64 };
         if saved.bytes > room {
             return Ok(Saving::NoRoom);
@@ -83,12 +81,8 @@ impl Saved {
         after: Slot,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, ReadError> {
-        let mut buffer = Buffer::default();
-        let length = folder.read(&self.name(), Access::Buffered, self.bytes, &mut buffer)?;
-        let checked =
-            buffer[..length].split_last_chunk().filter(|(rest, sum)| xxh3_64(rest).to_le_bytes() == **sum);
-        let contents = checked.and_then(|(rest, _)| Contents::decode(&Bytes::copy_from_slice(rest)).ok());
-        let contents = contents.ok_or_else(|| ReadError::Damage(format!("{} is corrupt", self.name())))?;
+        let payload = Bytes::from(checked::read::<_, Vec<u8>>(folder, &self.name())?);
+        let contents = Contents::decode(&payload).map_err(|why| ReadError::Damage(why.to_string()))?;
         let mut bytes = 0;
         let fits = |entry: &Entry| {
             let is_first = bytes == 0;

@@ -123,7 +123,8 @@ impl Node {
 
     /// No standby speaks to a displaced replica unasked.
     fn witnesses_to_ask(&self) -> ReplicaSet {
-        let nodes = if self.is_displaced() { self.cx.known() } else { self.peers.alive() };
+        let possible = self.possible_holders().with(self.cx.me()).iter().map(ReplicaId::as_witness);
+        let nodes = self.peers.alive() | possible.filter(|_| self.is_displaced()).collect();
         nodes.witnesses().filter(|_| !Bug::RecruitFreesWitnessBeforeFeed.is_planted())
     }
 

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use ledger::Memory;
-use storage::{Checkpoint, Disk, Done, Identity, Job, MemoryDisk, Recovery, Store, StoreError, Stretch};
-use types::{Epoch, Point, Tuning};
+use storage::{
+    Checkpoint, Disk, Done, Identity, Job, MemoryDisk, Recovery, Saving, Store, StoreError, Stretch,
+};
+use types::{Epoch, Point, Slot, Tuning};
 
 use crate::rig::{IDENTITY, LOG_BYTES, Rig, configuration, entry_after, open, recover, recovery, settings};
 
@@ -51,6 +53,35 @@ fn a_stretch_that_has_skipped_ahead_survives_a_power_cut_without_what_it_left_be
     let found = run(&open_as_witness(&disk).unwrap(), Job::Recover);
     assert_eq!((found.base, found.committed.0, found.log.end()), (base, committed, end));
     assert_eq!(found.log.plan_read(offered.slot, 1 << 20), None);
+}
+
+#[test]
+fn saved_entries_are_whole_or_absent_after_a_power_cut() {
+    for steps in 0.. {
+        let disk = MemoryDisk::new(steps);
+        let store = open_as_witness(&disk).unwrap();
+        let install =
+            Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) };
+        let mut stretch = run(&store, install);
+        let [first, second, _] = [(); 3].map(|()| append(&store, &mut stretch));
+        let read = stretch.log.plan_read(Slot(0), 1 << 20).unwrap().up_to(second.slot).unwrap();
+        let save = |room| store.run(Job::SaveEntries { read: read.clone(), room });
+        assert!(matches!(save(8), Ok(Done::EntriesSaved(Saving::NoRoom))));
+        disk.fail_after(Some(steps));
+        let is_done = matches!(save(LOG_BYTES), Ok(Done::EntriesSaved(Saving::Done(..))));
+        disk.crash();
+
+        let store = open_as_witness(&disk).unwrap();
+        let files = run(&store, Job::Recover).saved;
+        for &saved in &files {
+            let read = store.run(Job::ReadSaved { reader: 0, saved, after: first.slot, max_bytes: 1 << 20 });
+            let Ok(Done::SavedRead { entries: Some(entries), .. }) = read else { panic!("it is whole") };
+            assert_eq!(entries.iter().map(|entry| entry.point).collect::<Vec<_>>(), [second]);
+        }
+        if is_done {
+            return assert_eq!(files.len(), 1);
+        }
+    }
 }
 
 #[test]
