@@ -60,7 +60,8 @@ impl Saved {
         let entries = survive(log.read_entries(read))?.unwrap_or_default();
         let Some(last) = entries.last().map(|it| it.point) else { return Ok(Saving::Unreadable(read.after)) };
         let mut bytes = Vec::new();
-        Contents { entries, committed: last.slot, ..Contents::default() }.encode(|it| bytes.extend(it));
+        Contents { entries, committed: last.slot, ..Contents::default() }
+            .encode(|it| bytes.extend_from_slice(it));
         let bytes = checked::encode(&bytes);
         let saved = Self { run: Run { after: read.after, through: last.slot }, bytes: bytes.len() as u64 };
         if saved.bytes > room {
