@@ -48,6 +48,8 @@ pub enum Profile {
     LastingFaults,
     /// Partitions come and go, and the arbiter's machine goes back to an old disk behind one. It runs only when it is named.
     OldArbiter,
+    /// Amid false alarms and power cuts, f machines lose their feeds again and again. It runs only when it is named.
+    LostFeed,
     /// A storm on 64 nodes with 2,000 gateways. It runs only when it is named.
     Large,
     /// The same on 512 nodes in 256 shards, mostly behind routers of their own. It runs only when it is named.
@@ -220,6 +222,9 @@ impl Parameters {
         self.traffic.has_clearing = seed % 4 == 3;
         if seed.is_multiple_of(3) || self.traffic.has_clearing {
             self.tuning.feed_bytes = rng.spread(128 * KIB..=4 * MIB);
+        }
+        if self.profile == Profile::LostFeed {
+            self.tuning.feed_bytes = 16 * MIB;
         }
         // No request is late until the idempotency table is full.
         if seed % 8 == 7 && !self.profile.needs_space() {

@@ -79,7 +79,12 @@ impl Profile {
     pub(crate) fn needs_spares(self) -> bool {
         matches!(
             self,
-            Self::Destruction | Self::Replacement | Self::BadSpare | Self::LastingFaults | Self::OldArbiter
+            Self::Destruction
+                | Self::Replacement
+                | Self::BadSpare
+                | Self::LastingFaults
+                | Self::OldArbiter
+                | Self::LostFeed
         )
     }
 
@@ -112,7 +117,7 @@ impl Parameters {
         let crash = self.slots(self.tuning.crash_after);
         let replace_after = match self.profile {
             Profile::Replacement => rng.span(crash * 4 + self.slots(100), self.slots(1_500)),
-            Profile::LastingFaults | Profile::OldArbiter if rng.one_in(2) => {
+            Profile::LastingFaults | Profile::OldArbiter | Profile::LostFeed if rng.one_in(2) => {
                 rng.span(crash * 4 + self.slots(100), self.slots(1_500))
             }
             Profile::Storm | Profile::Large | Profile::OneShard if !rng.one_in(3) => {
