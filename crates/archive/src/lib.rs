@@ -16,6 +16,7 @@ mod late;
 mod lookup;
 mod manifest;
 mod notice;
+mod purchase;
 mod table;
 mod time;
 mod writer;
@@ -26,6 +27,7 @@ pub use late::Settlement;
 pub use lookup::{Archive, Coverage, History, Query, Transactions};
 pub use notice::Notice;
 pub use place::Place;
+pub use purchase::{Posted, Purchase};
 pub use time::{format_time, parse_time};
 pub use writer::{Batcher, Limits, Options, Writer, follow};
 

@@ -251,6 +251,62 @@ impl Archive {
         })
     }
 
+    /// Shows `take` all changes of an account `from` some time on, newest first.
+    pub fn for_each_transaction(
+        &self,
+        account: AccountId,
+        from: UnixTime,
+        mut take: impl FnMut(&Change),
+    ) -> Result<Coverage> {
+        let page_before = |before| {
+            self.transactions(
+                account,
+                &Query::new(Some(from), None, before, Some(1_000)).expect("that limit is allowed"),
+            )
+        };
+        let mut page = page_before(None)?;
+        let coverage = page.coverage;
+        loop {
+            page.changes.iter().for_each(&mut take);
+            if page.next.is_none() {
+                return Ok(coverage);
+            }
+            page = page_before(page.next)?;
+        }
+    }
+
+    /// Shows `take` every change, in no order, and some perhaps more than once.
+    pub fn for_each_change(&self, mut take: impl FnMut(&Change)) -> Result<Coverage> {
+        let (coverage, mut before, mut attempts) = (self.with_manifest(Coverage::of)?, Slot::NEVER, 1);
+        loop {
+            let began_before = before;
+            match self.read_runs_before(&mut before, &mut take) {
+                // The writer merges runs all the while, so this goes on from where it was.
+                Err(ArchiveError::Missing(_) | ArchiveError::Replaced(_))
+                    if before < began_before || attempts < ATTEMPTS =>
+                {
+                    attempts = if before < began_before { 1 } else { attempts + 1 };
+                }
+                read => return read.map(|()| coverage),
+            }
+        }
+    }
+
+    /// Reads the runs that begin `before` a slot, newest first, and lowers that past each.
+    fn read_runs_before(&self, before: &mut Slot, take: &mut impl FnMut(&Change)) -> Result<()> {
+        let (manifest, end) = (self.manifest()?, *before);
+        for run in manifest::runs(&self.place, &manifest.entries, |extent: &Extent| extent.slots.0 < end) {
+            let run = run?;
+            self.open(&run)?.for_each(|change| {
+                if !run.losses.iter().any(|loss| loss.covers(change)) {
+                    take(change);
+                }
+            })?;
+            *before = run.extent.slots.0;
+        }
+        Ok(())
+    }
+
     fn manifest(&self) -> Result<Manifest> {
         let (manifest, _) =
             Manifest::read(&self.place)?.ok_or_else(|| ArchiveError::Absent(self.place.to_string()))?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use archive::Settlement;
+use archive::{Archive, ArchiveError, Settlement};
 use client::{Annotations, CardKey, Client, Kind, Outcome, Reply, Request, Role};
 use tokio::sync::oneshot;
 use types::{AccountId, Lineage};
@@ -94,8 +94,8 @@ impl Caller {
                 let (caller, archive, order) = (self.clone(), Arc::clone(archive), Order::copy_of(request));
                 self.client.submit(request, move |reply| match reply {
                     // This runs on the client's thread, which must not wait for the archive.
-                    Reply::Refused(refusal) if order.needs_archive(refusal) => {
-                        _ = archive.runtime.spawn(caller.settle(order, done))
+                    Reply::Refused(refusal) if refusal == Outcome::HISTORY_NEEDED || order.needs_archive(refusal) => {
+                        archive.runtime.spawn(async move { done(caller.settle(order, refusal).await) });
                     }
                     reply => done(reply),
                 });
@@ -103,28 +103,60 @@ impl Caller {
         }
     }
 
-    /// Ends a request that is too old for the ledger alone. The edge vouches for what the archive has, so the wrapped
-    /// request needs only the edge's own role.
-    async fn settle(self, order: Order, done: impl FnOnce(Reply) + Send + 'static) {
+    /// Ends a request that the ledger alone cannot decide. The edge vouches for what the archive has, so the request with
+    /// its word needs only the edge's own role.
+    async fn settle(&self, order: Order, refusal: Outcome) -> Reply {
+        let reply = self.settle_if_late(&order, Reply::Refused(refusal)).await;
+        if reply != Reply::Refused(Outcome::HISTORY_NEEDED) {
+            return reply;
+        }
+        let checked = match self.consult(&order, Archive::check_completion).await.flatten() {
+            Ok(checked) => Some(checked),
+            Err(refusal) => return Reply::Refused(refusal),
+        };
+        let annotations = order.request().split().map(|(_, it)| it).unwrap_or_default();
+        let order = order.clone().annotated(&Annotations { checked, ..annotations });
+        let reply = self.send_in_own_role(order.request()).await;
+        match self.settle_if_late(&order, reply).await {
+            Reply::Refused(Outcome::HISTORY_NEEDED) => Reply::Refused(Outcome::ARCHIVE_BEHIND),
+            reply => reply,
+        }
+    }
+
+    async fn settle_if_late(&self, order: &Order, reply: Reply) -> Reply {
+        if !order.needs_archive(reply.outcome()) {
+            return reply;
+        }
+        match self.consult(order, Archive::settle).await {
+            Ok(Settlement::Reply(reply)) => reply,
+            Ok(Settlement::Send(late)) => {
+                self.send_in_own_role(late.wrap(order.request(), &mut Vec::new())).await
+            }
+            Err(refusal) => Reply::Refused(refusal),
+        }
+    }
+
+    /// Has the archive `look` at a request, and at the lineage of its shard.
+    async fn consult<T: Send + 'static>(
+        &self,
+        order: &Order,
+        look: fn(&Archive, &Request, &Reply) -> Result<T, ArchiveError>,
+    ) -> Result<T, Outcome> {
         let (archive, asked) = (self.archive.as_ref().expect("the edge has one"), order.clone());
         let lineage = self.read_lineage(order.request().account).await;
-        match archive.look(&self.share, move |archive| archive.settle(&asked.request(), &lineage)).await {
-            Ok(Settlement::Reply(reply)) => done(reply),
-            Ok(Settlement::Send(late)) => {
-                self.client.submit(
-                    self.attribute(late.wrap(order.request(), &mut Vec::new()), &mut Vec::new()),
-                    done,
-                );
-            }
-            Err(_) => done(Reply::Refused(Outcome::ARCHIVE_BEHIND)),
-        }
+        let found = archive.look(&self.share, move |archive| look(archive, &asked.request(), &lineage)).await;
+        found.or(Err(Outcome::ARCHIVE_BEHIND))
+    }
+
+    async fn send_in_own_role(&self, request: Request<'_>) -> Reply {
+        let (deliver, reply) = oneshot::channel();
+        self.client.submit(self.attribute(request, &mut Vec::new()), |reply| _ = deliver.send(reply));
+        reply.await.expect("the client ends every request")
     }
 
     /// Which history the account's shard has. The edge asks in its own role, whoever is calling.
     async fn read_lineage(&self, account: AccountId) -> Reply {
-        let (deliver, reply) = oneshot::channel();
-        self.client.submit(Lineage::request(account), |reply| _ = deliver.send(reply));
-        reply.await.expect("the client ends every request")
+        self.send_in_own_role(Lineage::request(account)).await
     }
 
     /// Fails unless the account's shard confirms that it has not given up what the archive has.

@@ -7,7 +7,7 @@ use std::num::Wrapping;
 
 use types::cache::Address;
 use types::packed::{pack, unpack, unzigzag, zigzag};
-use types::{AccountId, Budgets, Currency, HashKey, Malformed, Reader};
+use types::{AccountId, Budgets, Currency, HashKey, Malformed, Reader, Slot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -31,6 +31,8 @@ const HAS_ANNEX: u16 = 1 << 15;
 const HAS_STATUS: u16 = 1 << 14;
 /// Set in the widths of a record that goes on with `arrears u64`.
 const HAS_ARREARS: u16 = 1 << 13;
+/// Set in the widths of a record that goes on with `forgotten row's second u32 | completion's slot u32`.
+const HAS_POSTINGS: u16 = 1 << 12;
 /// Widths, and three fields of up to eight bytes.
 const LONGEST_RECORD: usize = 2 + 3 * 8;
 
@@ -60,9 +62,10 @@ pub struct Account {
     profile: u32,
     /// What is left of all its open holds.
     pub held: u64,
-    /// None of them expires before this. It only saves a search, so replicas need not agree on it.
-    pub next_expiry_millis: u64,
-    /// Pending refunds count too.
+    /// The Unix second after the latest clearing row that its cleared holds do not tell of, or zero.
+    forgotten_row_second: u32,
+    /// The low bits of the slot of its latest completion, or zero if it has had none.
+    completion_slot: u32,
     /// With its pending refunds and cleared holds.
     pub open_holds: u8,
     pub status: Status,
@@ -78,7 +81,7 @@ const _: () = assert!(size_of::<Account>() == 64);
 
 impl Account {
     pub fn new(number: AccountId, balance: i64, limit: i64) -> Self {
-        Self { number: number.0, balance, limit, next_expiry_millis: u64::MAX, ..Self::default() }
+        Self { number: number.0, balance, limit, ..Self::default() }
     }
 
     pub fn number(&self) -> AccountId {
@@ -87,8 +90,15 @@ impl Account {
 
     /// The same without its profile, holds and controls, which belong to one ledger's tables.
     pub fn bare(&self) -> Self {
-        let &Self { status, currency, arrears, .. } = self;
-        Self { status, currency, arrears, ..Self::new(self.number(), self.balance, self.limit) }
+        let &Self { status, currency, arrears, forgotten_row_second, completion_slot, .. } = self;
+        Self {
+            status,
+            currency,
+            arrears,
+            forgotten_row_second,
+            completion_slot,
+            ..Self::new(self.number(), self.balance, self.limit)
+        }
     }
 
     /// Whether its balance and limit alone decide an authorization that names no currency.
@@ -133,6 +143,31 @@ impl Account {
         self.net().strict_add_unsigned(self.held)
     }
 
+    pub fn note_forgotten_row(&mut self, posted_millis: u64) {
+        let second = u32::try_from(posted_millis / 1_000 + 1).unwrap_or(u32::MAX);
+        self.forgotten_row_second = self.forgotten_row_second.max(second);
+    }
+
+    pub fn has_forgotten_row_since(&self, millis: u64) -> bool {
+        u64::from(self.forgotten_row_second) * 1_000 > millis
+    }
+
+    pub fn note_completion(&mut self, slot: Slot) {
+        self.completion_slot = (slot.0 as u32).max(1);
+    }
+
+    /// Whether it may have had one from slot `first` until `now`. The low bits can make one seem later than it was, but
+    /// never earlier, once the slot that [`Self::note_completion`] may add is allowed for.
+    pub fn has_completion_since(&self, first: Slot, now: Slot) -> bool {
+        let age = (now.0 as u32).wrapping_add(1).wrapping_sub(self.completion_slot);
+        self.completion_slot != 0 && u64::from(age) <= now.0.saturating_add(1).saturating_sub(first.0)
+    }
+
+    #[inline]
+    fn postings(&self) -> u64 {
+        u64::from(self.completion_slot) << 32 | u64::from(self.forgotten_row_second)
+    }
+
     /// Appends what few accounts have, and returns the flags that say so.
     #[inline]
     fn write_options(&self, out: &mut Vec<u8>) -> u16 {
@@ -144,7 +179,12 @@ impl Account {
         if self.arrears > 0 {
             out.extend(self.arrears.to_le_bytes());
         }
-        (HAS_STATUS * u16::from(has_status)) | (HAS_ARREARS * u16::from(self.arrears > 0))
+        if self.postings() != 0 {
+            out.extend(self.postings().to_le_bytes());
+        }
+        (HAS_STATUS * u16::from(has_status))
+            | (HAS_ARREARS * u16::from(self.arrears > 0))
+            | (HAS_POSTINGS * u16::from(self.postings() != 0))
     }
 
     fn load_options(&mut self, flags: u16, reader: &mut Reader) -> Result<(), Malformed> {
@@ -153,6 +193,9 @@ impl Account {
         }
         if flags & HAS_ARREARS != 0 {
             self.arrears = reader.u64()?;
+        }
+        if flags & HAS_POSTINGS != 0 {
+            (self.forgotten_row_second, self.completion_slot) = (reader.u32()?, reader.u32()?);
         }
         let can_owe = self.balance == self.limit
             && self.arrears.cast_signed() > 0
@@ -185,10 +228,12 @@ impl Account {
     #[inline]
     fn digest(&self) -> Sum {
         let status = u64::from(self.status.0) << 16 | u64::from(self.currency);
-        let words = [self.number, self.balance as u64, self.limit as u64, status, self.arrears];
+        let words =
+            [self.number, self.balance as u64, self.limit as u64, status, self.arrears, self.postings()];
         let bytes = words.map(u64::to_le_bytes);
-        Wrapping(match status | self.arrears {
-            0 => xxh3_64(bytes[..3].as_flattened()),
+        Wrapping(match (status | self.arrears, self.postings()) {
+            (0, 0) => xxh3_64(bytes[..3].as_flattened()),
+            (_, 0) => xxh3_64(bytes[..5].as_flattened()),
             _ => xxh3_64(bytes.as_flattened()),
         })
     }
@@ -397,7 +442,7 @@ impl Accounts {
                 let [step, balance, limit] = unpack(widths.into(), &mut reader)?.map(unzigzag);
                 number.0 = number.0.wrapping_add_signed(step);
                 let mut account = Account::new(number, balance, limit);
-                if widths & (HAS_STATUS | HAS_ARREARS) != 0 {
+                if widths & (HAS_STATUS | HAS_ARREARS | HAS_POSTINGS) != 0 {
                     account.load_options(widths, &mut reader)?;
                 }
                 if widths & HAS_ANNEX != 0 {
@@ -420,7 +465,7 @@ impl Accounts {
 /// The accounts' side of the running snapshot, or of the last one.
 ///
 /// A part is a run of records:
-/// `widths u16 | number less the previous record's | balance | limit | [status, currency] | [arrears] | [annex]`.
+/// `widths u16 | number less the previous record's | balance | limit | [status, currency] | [arrears] | [postings] | [annex]`.
 #[derive(Default)]
 struct Snapshot {
     scan: Scan,

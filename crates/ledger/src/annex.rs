@@ -66,6 +66,8 @@ const HAS_PROVENANCE: u8 = 1 << 1;
 const HAS_AUTHORS: u8 = 1 << 7;
 /// Set in the last field of the provenance of a hold that is cleared.
 const IS_CLEARED: u64 = 1 << 8;
+/// Likewise, for [`Provenance::is_increased`].
+const IS_INCREASED: u64 = 1 << 7;
 
 /// Set there if the provenance goes on with what came with the fourth rules.
 const HAS_MORE: u64 = 1 << 2;
@@ -116,6 +118,8 @@ pub struct Provenance {
     pub is_repeated: bool,
     /// The name of its latest increment, which a completion may quote.
     pub increment: Alias,
+    /// Whether an increment has been asked for. A completion may quote one that was declined too.
+    pub is_increased: bool,
 }
 
 impl Hold {
@@ -265,7 +269,6 @@ impl Annexes {
             self.count_holds(hold.author, 1);
             self.expiries_like(&hold).insert(expiry, ());
             account.open_holds += 1;
-            account.next_expiry_millis = account.next_expiry_millis.min(hold.expires_millis);
         }
     }
 
@@ -320,9 +323,9 @@ impl Annexes {
                 out,
             );
             if has_provenance {
-                let Provenance { asked, granted, ceiling, alias, is_repeated, increment } = provenance;
+                let Provenance { asked, granted, ceiling, alias, is_repeated, increment, is_increased } = provenance;
                 let more = Some([increment.0]).filter(|more| *more != [0]);
-                let marks = u64::from(is_repeated) | (IS_CLEARED * u64::from(is_cleared));
+                let marks = u64::from(is_repeated) | (IS_INCREASED * u64::from(is_increased)) | (IS_CLEARED * u64::from(is_cleared));
                 append([asked, granted, ceiling, alias.0, marks | more.map_or(0, |_| HAS_MORE)], 0, out);
                 more.into_iter().for_each(|more| append(more, 0, out));
             }
@@ -358,7 +361,7 @@ impl Annexes {
             let (is_repeated, is_cleared) = (marks & 1 != 0, marks & IS_CLEARED != 0);
             let [increment] = if marks & HAS_MORE == 0 { [0] } else { take(reader)? };
             let (alias, increment) = (Alias(alias), Alias(increment));
-            let provenance = Provenance { asked, granted, ceiling, alias, is_repeated, increment };
+            let provenance = Provenance { asked, granted, ceiling, alias, is_repeated, increment, is_increased: marks & IS_INCREASED != 0 };
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };
             let hold = Hold {
                 remaining,

@@ -37,6 +37,8 @@ pub enum PartKey {
     ///
     /// Its number sorts it first, as the others may not load without it. Older files name the others by their places here.
     Budgets = -1,
+    /// Which clearing file has posted the latest row, if any has. Every snapshot writes it.
+    Fence = -2,
 }
 
 /// A ledger at one slot: everything small, and the list of the parts that hold the rest.

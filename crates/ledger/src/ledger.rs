@@ -10,6 +10,7 @@ use types::{
     ShardId, Slot,
 };
 
+use crate::fence::Fence;
 use crate::idempotency::{Framed, IdempotencyTable};
 use crate::image::{Sums, Totals, budgets_part, digest_with};
 use crate::region::{BATCH, prefetch_batch};
@@ -90,6 +91,8 @@ pub struct Ledger {
     snapshot: Option<Image>,
     /// The budgets as that snapshot began, if they had been raised.
     snapshot_budgets: Option<Budgets>,
+    /// Likewise.
+    snapshot_fence: Fence,
     /// Stored parts that the next snapshot must do without.
     corrupt: BTreeSet<PartKey>,
     /// Of the frame that is being applied.
@@ -132,6 +135,7 @@ impl Ledger {
             checkpoint_every: settings.checkpoint_every,
             snapshot: None,
             snapshot_budgets: None,
+            snapshot_fence: Fence::default(),
             corrupt: BTreeSet::new(),
             results: Vec::new(),
             trails: VecDeque::new(),
@@ -432,7 +436,7 @@ impl Ledger {
         let State { accounts, profiles, idempotency_table, .. } = &mut self.state;
         for key in std::mem::take(&mut self.corrupt) {
             match key {
-                PartKey::Accounts(_) | PartKey::Budgets => {}
+                PartKey::Accounts(_) | PartKey::Budgets | PartKey::Fence => {}
                 PartKey::Profiles(part) => profiles.give_up_part(part),
                 PartKey::IdempotencyTable(page) => idempotency_table.pages.give_up_part(page),
             }
@@ -442,6 +446,7 @@ impl Ledger {
         idempotency_table.pages.begin_snapshot();
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot_budgets = self.state.raised_budgets();
+        self.snapshot_fence = *self.state.fence;
         let (totals, lineage) = (self.totals(), Box::new(self.applied.lineage));
         self.snapshot = Some(Image { applied, applied_epoch, totals, lineage, ..Image::empty() });
     }
@@ -449,7 +454,12 @@ impl Ledger {
     /// Does some tens of microseconds of the running snapshot's work.
     pub fn poll_snapshot(&mut self) -> SnapshotStep {
         let image = self.snapshot.as_mut().expect("a snapshot is begun before it is polled");
-        if let Some(budgets) = self.snapshot_budgets.filter(|_| image.parts.is_empty()) {
+        if let Some(part) = Some(self.snapshot_fence).filter(|_| image.parts.is_empty()).and_then(Fence::part)
+        {
+            image.parts.push(part.key);
+            return SnapshotStep::Part(part);
+        }
+        if let Some(budgets) = self.snapshot_budgets.filter(|_| !image.parts.contains(&PartKey::Budgets)) {
             image.parts.push(PartKey::Budgets);
             return SnapshotStep::Part(budgets_part(budgets));
         }
@@ -472,7 +482,7 @@ impl Ledger {
             profiles: profiles.finish_snapshot(&mut image.parts),
             pages: pages.finish_snapshot(&mut image.parts),
         });
-        image.digest = digest_with(image.digest, self.snapshot_budgets);
+        image.digest = self.snapshot_fence.digest_with(digest_with(image.digest, self.snapshot_budgets));
         SnapshotStep::Done(image)
     }
 
@@ -507,7 +517,7 @@ impl Ledger {
         let State { accounts, profiles, idempotency_table, .. } = &self.state;
         let sums =
             Sums { accounts: accounts.sum(), profiles: profiles.sum(), pages: idempotency_table.pages.sum() };
-        digest_with(self.totals().digest(sums), self.state.raised_budgets())
+        self.state.fence.digest_with(digest_with(self.totals().digest(sums), self.state.raised_budgets()))
     }
 
     /// Every account by number: its available balance, its limit, and a digest of all of it, holds and profile included.

@@ -15,6 +15,7 @@ mod accounts;
 mod annex;
 mod cards;
 mod earlier;
+mod fence;
 mod group;
 mod hashing;
 mod idempotency;
@@ -35,7 +36,6 @@ mod undo;
 
 pub use accounts::ACCOUNT_BYTES;
 pub use annex::{CONTROLS_BYTES, HOLD_BYTES, HOLDS_PART_OF_MEMORY};
-pub use idempotency::are_one_message;
 pub use image::{Image, Part, PartKey, SnapshotStep};
 pub use ledger::{Ledger, Stats};
 pub use loader::{LoadError, Loader};

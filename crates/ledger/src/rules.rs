@@ -8,7 +8,7 @@
 
 use types::planted::Bug;
 use types::{
-    AccountId, Advice, Annotations, Answer, Approval, Budgets, CardId, CardRequest, Class, Currency,
+    AccountId, Advice, Annotations, Answer, Approval, Budgets, CardId, CardRequest, Checked, Class, Currency,
     FollowUp, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId,
     Settings, ShardId, Unwrapped,
 };
@@ -16,6 +16,7 @@ use types::{
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::annex::{Author, Day};
 use crate::earlier::{Earlier, Reversal};
+use crate::fence::Fence;
 use crate::idempotency::{
     Detail, Framed, IdempotencyTable, Likeness, Recalled, RequestKey, Search, StoredResponse,
 };
@@ -119,6 +120,7 @@ struct Valid<'a> {
     terms: u64,
     currency: Option<Currency>,
     is_card_blocked: bool,
+    checked: Option<Checked>,
     /// The name in its sender's certificate, if it records one.
     author: &'a str,
     retrieval_number: &'a str,
@@ -133,6 +135,7 @@ pub struct State {
     /// Those of the settings, and those that are in force.
     first_budgets: Budgets,
     budgets: Value<Budgets>,
+    pub fence: Value<Fence>,
     pub accounts: Accounts,
     pub profiles: Profiles,
     pub idempotency_table: IdempotencyTable,
@@ -162,6 +165,7 @@ impl State {
             hash_key,
             first_budgets,
             budgets: Value::new(first_budgets),
+            fence: Value::new(Fence::default()),
             accounts: Accounts::new(settings.account_memory, &memory.only_as_needed())?,
             profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
             idempotency_table: IdempotencyTable::new(settings, memory)?,
@@ -207,6 +211,7 @@ impl State {
             shard: _,
             hash_key: _,
             budgets,
+            fence,
             first_budgets: _,
             notes: _,
             rules: _,
@@ -217,6 +222,7 @@ impl State {
         profiles.undo_step(undo_step);
         idempotency_table.undo_step(undo_step);
         budgets.undo_step(undo_step);
+        fence.undo_step(undo_step);
         if undo_step == UndoStep::Undo {
             self.share_out_budgets();
         }
@@ -418,13 +424,14 @@ impl State {
             .filter(|_| is_timely(request.id, now_millis))
             .ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
-        let Annotations { currency, is_card_blocked, author, retrieval_number, .. } = annotations;
+        let Annotations { currency, is_card_blocked, checked, author, retrieval_number, .. } = annotations;
         let valid = Valid {
             command,
             change,
             terms,
             currency,
             is_card_blocked,
+            checked,
             author,
             retrieval_number,
             framed,
@@ -434,7 +441,10 @@ impl State {
             let (Request { kind, id, account, .. }, outcome) = (request, Outcome::OK);
             let answer =
                 StoredResponse { account, id, kind, terms, outcome, balance: 0, framed, detail: None };
-            return self.find_original(&valid, late).map(|()| answer);
+            let Some(Checked::Row(row)) = checked else { return self.find_original(&valid, late).map(|()| answer) };
+            self.fence.check(row)?;
+            self.fence.note(row, framed.slot);
+            return Ok(answer);
         }
         match (self.change_in_time(&valid), late) {
             (Err(Outcome::TOO_OLD), Some(late)) => self.change_late(&valid, late),
@@ -704,7 +714,7 @@ impl State {
             }
             (_, None) => (Err(Outcome::UNKNOWN_ACCOUNT), Balances::default(), None),
             (_, Some(row)) => {
-                let (decided, before) = self.change_account(row, valid, earlier);
+                let (decided, before) = self.change_behind_fence(row, valid, earlier)?;
                 (decided, before, Some(Balances::of(self.accounts.get(row))))
             }
         };
@@ -752,10 +762,30 @@ impl State {
         }
     }
 
+    /// The error is the refusal of a clearing row that another file may have posted.
+    fn change_behind_fence(
+        &mut self,
+        row: Row,
+        valid: &Valid,
+        earlier: &Earlier,
+    ) -> Result<(Decided, Balances), Outcome> {
+        let Some(Checked::Row(checked)) = valid.checked else {
+            return Ok(self.change_account(row, valid, earlier));
+        };
+        self.fence.check(checked)?;
+        let (decided, before) = self.change_account(row, valid, earlier);
+        if decided.is_ok() {
+            self.fence.note(checked, valid.framed.slot);
+        }
+        Ok((decided, before))
+    }
+
     /// Returns the account's balances before the change too.
     fn change_account(&mut self, row: Row, valid: &Valid, earlier: &Earlier) -> (Decided, Balances) {
         let request @ Request { kind, id, account, amount, .. } = valid.command.request;
-        if kind.opens_hold() || matches!(valid.change, Change::FollowUp(FollowUp::Clear(_))) {
+        let is_remembered = matches!(valid.change, Change::FollowUp(FollowUp::Clear(_)))
+            || (kind == Kind::POST_PART && matches!(valid.checked, Some(Checked::Row(_))));
+        if kind.opens_hold() || is_remembered {
             // So the sweep keeps up with any rate of holds, and no hold is declined for the sake of expired ones.
             self.sweep(1, valid.now_millis);
             self.make_room(true, valid.now_millis);
@@ -767,6 +797,7 @@ impl State {
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
         live.author = author;
+        (live.checked, live.slot) = (valid.checked, valid.framed.slot);
         let (before, arrears) = (live.balances(), live.arrears());
         // A reversal in full names no amount. It is decided once, so a decline would leave the money where it is for good.
         let currency = valid.currency.filter(|_| !matches!(kind, Kind::REVERSE | Kind::REVERSE_REFUND));
@@ -779,7 +810,7 @@ impl State {
                 None => Err(Outcome::NOTHING_TO_REVERSE),
             },
             (Change::Authorize(amount), _) => live.authorize(amount),
-            (Change::Credit(amount), _) => live.credit(amount),
+            (Change::Credit(amount), _) => live.credit_once(id, amount),
             (Change::Instruction(instruction), _) => live.follow(id, instruction),
             (Change::FollowUp(follow_up), _) => {
                 if let Some((hold, placed)) = placement {
@@ -795,6 +826,13 @@ impl State {
             }
         };
         let decided = decided.map(|done| live.settle(&request, done, earlier, arrears));
+        let completes = matches!(
+            kind,
+            Kind::POST | Kind::POST_PART | Kind::POST_REFUND | Kind::CAPTURE | Kind::OVERRULE_DEBIT
+        );
+        if completes && decided.is_ok() {
+            live.note_completion();
+        }
         let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));
         (if has_missed { Err(self.miss_of_advice(valid, earlier)) } else { decided }, before)
     }

@@ -5,8 +5,8 @@
 
 use types::feed::{BlockHeader, BlockWriter, Change, FeedPosition};
 use types::{
-    AccountId, Answer, Class, EncodedAnnotations, Entry, Kind, Outcome, Point, Position, Request, RequestId,
-    Requests, Results, ShardId, Slot, Unwrapped,
+    AccountId, Annotations, Answer, Class, EncodedAnnotations, Entry, Kind, Outcome, Point, Position,
+    Request, RequestId, Requests, Results, ShardId, Slot, Unwrapped,
 };
 
 use crate::accounts::Account;
@@ -189,7 +189,7 @@ impl Trail {
     ) -> Change {
         let Unwrapped { request, annotations, .. } = request.unwrapped().expect("it was decided");
         let usual = Change {
-            annotations: EncodedAnnotations::new(&annotations),
+            annotations: EncodedAnnotations::new(&Annotations { checked: None, ..annotations }),
             ..self.authorization(&request, answer)
         };
         let effect = match (answer.outcome, request.kind) {

@@ -310,7 +310,7 @@ impl<C: Cipher> Connection<C> {
         for (tag, request) in requests {
             let request = request.sent_by(&self.holder.name, &mut with_author);
             let (shard, cost) = (shared.shard_for(request.account), request.cost() as u32);
-            let outcome = if !self.permissions.allow(request.kind) {
+            let outcome = if !self.permissions.allow(request.kind_to_permit()) {
                 counters.forbidden.add(1);
                 Outcome::FORBIDDEN
             } else if !request.is_valid() && serving {
@@ -352,7 +352,7 @@ impl<C: Cipher> Connection<C> {
     ) {
         let (mut dearest, mut with_author) = (0, Vec::new());
         for (_, request) in requests {
-            if self.permissions.allow(request.kind) && request.is_valid() {
+            if self.permissions.allow(request.kind_to_permit()) && request.is_valid() {
                 let cost = request.sent_by(&self.holder.name, &mut with_author).cost();
                 granted.add(shared.shard_for(request.account), cost as u32);
                 dearest = dearest.max(cost);

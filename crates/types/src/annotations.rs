@@ -3,12 +3,12 @@
 //! A request that says any of this has [`Kind::ANNOTATED`] added to its kind, and its payload begins with
 //! `present u8 | [currency u16] | [category u16] | [retrieval number] | [merchant] | [on behalf of] | [author]`.
 //! `present` has a bit for each of those, from the lowest, and then one for a blocked card. A text is its length in one byte
-//! and its ASCII.
+//! and its ASCII. A currency with its top bit set is followed by a [`Checked`], and may be 0 for none.
 //! A request that says none of it is as short as ever.
 
 use std::fmt;
 
-use crate::{Kind, Malformed, Reader, Request};
+use crate::{Checked, Kind, Malformed, Reader, Request};
 
 /// A currency, by its number in ISO 4217.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,7 +32,7 @@ impl fmt::Display for Currency {
     }
 }
 
-/// An empty text is one that is not given. The ledger looks only at the currency and the block, and passes all of it to the feed.
+/// An empty text is one that is not given. The ledger passes them to the feed.
 ///
 /// Annotations are no part of a request's identity: a retry gets the first answer, whatever it carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,9 +52,13 @@ pub struct Annotations<'a> {
     /// Whether it was made with a blocked card, and so is to be declined where a freeze would decline it. The ledger does
     /// that, and not the sender, so that the retry of a payment from before the block still gets its first answer.
     pub is_card_blocked: bool,
+    /// How far the sender of a posting has searched history. It is not in the feed.
+    pub checked: Option<Checked>,
 }
 
 const NUMBERS: usize = 2;
+/// Set in the currency, since `present` has no bit to spare.
+const IS_CHECKED: u16 = 1 << 15;
 const CARD_IS_BLOCKED: u8 = 1 << (NUMBERS + MOST_TEXT_BYTES.len());
 /// How long each text may be, in the order of [`Annotations::texts`].
 const MOST_TEXT_BYTES: [usize; 4] = [
@@ -71,7 +75,7 @@ impl<'a> Annotations<'a> {
     pub const MAX_MERCHANT_BYTES: usize = 15;
     /// The longest name that a certificate can have.
     pub const MAX_NAME_BYTES: usize = 63;
-    /// The longest encoding.
+    /// The longest encoding without a [`Checked`], which only short requests have.
     pub const MAX_BYTES: usize = 1
         + NUMBERS * size_of::<u16>()
         + MOST_TEXT_BYTES.len()
@@ -103,11 +107,15 @@ impl<'a> Annotations<'a> {
         }
         let start = out.len();
         out.push(CARD_IS_BLOCKED * u8::from(self.is_card_blocked));
-        for (bit, number) in [self.currency.map(Currency::code), self.category].into_iter().enumerate() {
-            if let Some(number) = number {
-                out[start] |= 1 << bit;
-                out.extend(number.to_le_bytes());
-            }
+        let currency = self.currency.map_or(0, Currency::code) | self.checked.map_or(0, |_| IS_CHECKED);
+        if currency != 0 {
+            out[start] |= 1;
+            out.extend(currency.to_le_bytes());
+            self.checked.into_iter().for_each(|checked| checked.encode(out));
+        }
+        if let Some(category) = self.category {
+            out[start] |= 1 << 1;
+            out.extend(category.to_le_bytes());
         }
         for (bit, text) in (NUMBERS..).zip(self.texts()).filter(|(_, text)| !text.is_empty()) {
             out[start] |= 1 << bit;
@@ -120,9 +128,12 @@ impl<'a> Annotations<'a> {
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         const WRONG: Malformed = Malformed("a request's annotations make no sense");
         let present = reader.u8()?;
-        let mut number = |bit: usize| (present >> bit & 1 == 1).then(|| reader.u16()).transpose();
-        let currency = number(0)?.map(|code| Currency::new(code).ok_or(WRONG)).transpose()?;
-        let category = number(1)?;
+        let code = (present & 1 == 1).then(|| reader.u16()).transpose()?;
+        let checked =
+            code.filter(|code| code & IS_CHECKED != 0).map(|_| Checked::decode(reader)).transpose()?;
+        let code = code.filter(|&code| code != IS_CHECKED);
+        let currency = code.map(|code| Currency::new(code & !IS_CHECKED).ok_or(WRONG)).transpose()?;
+        let category = (present >> 1 & 1 == 1).then(|| reader.u16()).transpose()?;
         let mut texts = [""; MOST_TEXT_BYTES.len()];
         for (_, text) in (NUMBERS..).zip(&mut texts).filter(|(bit, _)| present >> bit & 1 == 1) {
             let length = reader.u8()?;
@@ -130,8 +141,16 @@ impl<'a> Annotations<'a> {
         }
         let [retrieval_number, merchant, on_behalf_of, author] = texts;
         let (is_card_blocked, is_known) = (present & CARD_IS_BLOCKED != 0, present < CARD_IS_BLOCKED << 1);
-        let annotations =
-            Self { currency, category, retrieval_number, merchant, on_behalf_of, author, is_card_blocked };
+        let annotations = Self {
+            currency,
+            category,
+            retrieval_number,
+            merchant,
+            on_behalf_of,
+            author,
+            is_card_blocked,
+            checked,
+        };
         if is_known && annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
     }
 }
@@ -252,6 +271,7 @@ mod tests {
             on_behalf_of: &name,
             author: &name,
             is_card_blocked: true,
+            checked: None,
         };
         let (plain, buffer) = (request(Kind::AUTHORIZE), &mut Vec::new());
         let annotated = plain.annotate(&longest, buffer);

@@ -92,6 +92,8 @@ named_codes! {
     RENAMED = 72, "renamed";
     /// The hold that an advice adds to has not arrived yet. Try again.
     TOO_EARLY = 73, "too_early";
+    /// A clearing file may have posted the same purchase, and only the ledger's history can tell.
+    HISTORY_NEEDED = 78, "history_needed";
     /// The hold that a row of a clearing file counted on has ended meanwhile, so something else may have posted it.
     HOLD_ENDED = 79, "hold_ended";
 }

@@ -237,6 +237,12 @@ impl FollowUp {
     }
 }
 
+/// Whether one of these IDs can be that of a repeat of the other.
+pub fn are_one_message(one: RequestId, other: RequestId) -> bool {
+    RequestId::new(one.millis(), other.0) == one
+        && one.millis().abs_diff(other.millis()) <= FollowUp::REPEAT_SECONDS * 1_000
+}
+
 /// What the follow-ups under one ID come to, with what they need to know of its original. An amount of 0 means none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FollowUps {

@@ -8,7 +8,7 @@
 use crate::feed::Change;
 use crate::namesakes::original_of;
 use crate::{
-    Annotations, Branch, FollowUp, FollowUps, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime,
+    Annotations, Branch, Checked, FollowUp, FollowUps, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime,
 };
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a
@@ -119,7 +119,9 @@ impl<'a> Request<'a> {
         if kind == self.kind {
             return Some(Unwrapped { request: self, annotations: Annotations::default(), late: None });
         }
-        let (request, annotations) = self.split().filter(|_| !kind.is_read())?;
+        let may_be_checked = Checked::suits(kind) && self.payload.len() <= Self::MAX_PROFILE_BYTES;
+        let (request, annotations) =
+            self.split().filter(|(_, it)| !kind.is_read() && (it.checked.is_none() || may_be_checked))?;
         let mut reader = Reader::new(request.payload);
         let late = if self.kind.is_late() { Some(Late::decode(&mut reader)?) } else { None };
         Some(Unwrapped { request: Self { kind, payload: reader.rest(), ..request }, annotations, late })

@@ -55,6 +55,7 @@ class Outcome(enum.Enum):
     ARCHIVE_BEHIND = 70
     RENAMED = 72
     TOO_EARLY = 73
+    HISTORY_NEEDED = 78
     HOLD_ENDED = 79
 
     @classmethod

@@ -110,16 +110,22 @@ impl Sender {
         Ok(settled.collect())
     }
 
-    /// Settles requests that must be applied at most once, and so keep their IDs. Each is decided, unless its ID or its
-    /// hold stands in the way. One that is `too_old` can no longer be applied, but may have been.
+    /// Settles requests that must be applied at most once, and so keep their IDs. Each is decided, unless its ID, its
+    /// hold or another file stands in the way. One that is `too_old` can no longer be applied, but may have been.
     pub(crate) fn settle_once<'a, T: 'a>(
         &mut self,
         rows: impl IntoIterator<Item = &'a T>,
         send: impl Fn(&Client, &T) -> Pending,
     ) -> anyhow::Result<Vec<Reply>> {
         let is_final = |refusal| {
-            [Outcome::TOO_OLD, Outcome::ID_CONFLICT, Outcome::ARCHIVE_BEHIND, Outcome::HOLD_ENDED]
-                .contains(&refusal)
+            [
+                Outcome::TOO_OLD,
+                Outcome::ID_CONFLICT,
+                Outcome::ARCHIVE_BEHIND,
+                Outcome::HOLD_ENDED,
+                Outcome::HISTORY_NEEDED,
+            ]
+            .contains(&refusal)
         };
         let requests = self.send_until(rows, |_| 0, |client, row, _| send(client, row), is_final)?;
         Ok(requests.into_iter().map(|request| request.reply).collect())

@@ -37,8 +37,7 @@ impl Barrier {
             return Ok(Duration::ZERO);
         }
         let slot = sender.latest_slot();
-        self.find_probes(sender)?;
-        let mut behind = those_before(slot, self.probes.values().copied().collect(), sender)?;
+        let mut behind = those_before(slot, self.probes(sender)?, sender)?;
         let began = Instant::now();
         while !behind.is_empty() {
             ensure!(
@@ -49,6 +48,18 @@ impl Barrier {
             behind = those_before(slot, behind, sender)?;
         }
         Ok(began.elapsed())
+    }
+
+    /// A slot that every shard has reached, and that no earlier answer is after.
+    pub fn present_slot(&mut self, sender: &mut Sender) -> anyhow::Result<Slot> {
+        read(&self.probes(sender)?, sender)?;
+        let slot = sender.latest_slot();
+        self.pass(sender).map(|_| slot)
+    }
+
+    /// An account of each shard.
+    pub fn probes(&mut self, sender: &mut Sender) -> anyhow::Result<Vec<AccountId>> {
+        self.find_probes(sender).map(|()| self.probes.values().copied().collect())
     }
 
     /// Only the nodes know which shard has an account, but each answer's position says so.

@@ -6,14 +6,13 @@
 
 use std::collections::BTreeSet;
 
-use types::{AccountId, Outcome, RequestId};
+use types::{AccountId, CheckedRow, Outcome, RequestId, RowId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::completions::{Completion, Completions};
 use super::marker::{Marker, Markers};
 use super::poster::Item;
 use super::report::{DECLINED_BEFORE, DISPUTED, DONE_BEFORE, Entry, POSTED_BEFORE, UNCHECKED};
-use super::row_id::RowId;
 use super::row_set::RowSet;
 use super::rows::Terms;
 use super::{Flaw, Poster, Row, RowType, now};
@@ -35,6 +34,8 @@ pub struct Batch {
     pub rows: Vec<(Line, Result<Row, Flaw>)>,
     /// What this run has found about its rows.
     pub completions: Completions,
+    /// How far it has searched for that.
+    pub checked: CheckedRow,
     /// The rows, by their indexes in the file, whose holds are expected to have ended.
     pub without_holds: BTreeSet<u64>,
 }
@@ -71,29 +72,7 @@ impl Batch {
             let name = [self.digest, place.into()].map(u128::to_le_bytes);
             return RequestId::new(millis, xxh3_128(name.as_flattened()));
         }
-        RowId::new(self.digest, place, self.rows[index].1.as_ref().ok()).at(millis)
-    }
-
-    /// Whether any run has claimed it.
-    pub fn is_claimed(&self, poster: &mut Poster) -> anyhow::Result<bool> {
-        Ok(poster.standing_of(self)?.marked.is_some())
-    }
-
-    /// The rows whose completions matter. A run may have stopped before it had noted which rows are left out, and an accepted
-    /// loss may have undone a completion for which one was.
-    pub fn rows_to_look_up(&self, poster: &mut Poster) -> anyhow::Result<RowSet> {
-        let (standing, all) = (poster.standing_of(self)?, RowSet::of(self.rows.iter().map(|_| true)));
-        let (batch, ledger) = (self.marker(), &mut poster.sender);
-        let Some(marked) = standing.marked else { return Ok(all) };
-        if marked.is_done {
-            Ok(RowSet::default())
-        } else if standing.has_copies
-            || RowSet::missing(mask_in(marked.value), batch, LEFT_OUT, ledger)?.mask() == 0
-        {
-            RowSet::read(batch, COMPLETED, ledger)
-        } else {
-            Ok(all)
-        }
+        RowId::new(self.digest, place, self.rows[index].1.as_ref().map_or(0, Row::tag)).at(millis)
     }
 
     /// Claims it for the present time, unless some run has.
@@ -152,7 +131,7 @@ impl Batch {
     }
 
     fn completion(&self, index: usize) -> Option<Completion> {
-        self.completions.get(&(self.first_row + index as u64)).copied()
+        self.completions.get(&(self.first_row + index as u64)).copied().filter(|found| found.holds_back())
     }
 
     /// What would become of its rows. It changes nothing.
@@ -169,8 +148,11 @@ impl Batch {
         self.decide(&claim, |items| poster.rehearse(items))
     }
 
-    pub fn post(&self, claim: &Claim, poster: &mut Poster) -> anyhow::Result<Vec<Entry>> {
-        self.decide(claim, |items| poster.post(items))
+    /// `None` if another file has posted rows since this one was checked.
+    pub fn post(&self, claim: &Claim, poster: &mut Poster) -> anyhow::Result<Option<Vec<Entry>>> {
+        let mut has_turn = true;
+        let entries = self.decide(claim, |items| poster.post(items).map(|has_kept| has_turn = has_kept))?;
+        Ok(has_turn.then_some(entries))
     }
 
     /// Notes which of its rows are `declined`, and says whether it may now be finished. After an accepted loss the ledger may
@@ -222,8 +204,18 @@ impl Batch {
                 _ if claim.left_out.contains(index) => entry.result = self.why_left_out(index, claim),
                 (Ok(row), Some(account)) if !claim.unsure.contains(index) => {
                     entry.account = Some(account.0);
-                    let index = self.first_row + index as u64;
-                    items.push(Item { index, row, account, terms: self.terms_of(index, row), entry });
+                    let (held_back, index) = (self.completion(index), self.first_row + index as u64);
+                    let checked =
+                        self.completions.get(&index).map_or(self.checked, |it| it.amend(self.checked));
+                    items.push(Item {
+                        index,
+                        row,
+                        account,
+                        terms: self.terms_of(index, row),
+                        checked,
+                        held_back,
+                        entry,
+                    });
                 }
                 _ => {}
             }
@@ -284,6 +276,7 @@ mod tests {
             first_row: 2 * BATCH_ROWS as u64,
             rows: Vec::new(),
             completions: Completions::new(),
+            checked: CheckedRow::default(),
             without_holds: BTreeSet::new(),
         };
         let names = [batch.id(1, 3).0, batch.marker().0.0, Marker::of_name("monday.csv").0.0];

@@ -3,16 +3,15 @@
 //! The ledger forgets a hold that has ended, and cannot tell one that was posted from one that expired. So unless a row's hold is
 //! still open and untouched, the `history` of its account decides. Where that is not to be had, the row is not posted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use archive::{Posted, Purchase};
 use client::feed::Change;
-use ledger::are_one_message;
-use types::{AccountId, Kind, Outcome, RequestId, Statement};
+use types::{AccountId, CheckedRow, Kind, RequestId, RowId, Slot, Statement};
 
-use super::row_id::RowId;
 use super::{Row, RowType};
 
-/// Why a row is not to be sent.
+/// What stands in the way of a row, or makes its request differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Completion {
     /// Its very amount has been posted.
@@ -21,6 +20,26 @@ pub enum Completion {
     Disputed,
     /// The history does not reach back to its authorization.
     Unchecked,
+    /// Likewise, but the account's statement does not rule out that the ledger can tell.
+    LeftToLedger,
+    /// Nothing has been posted, but a completion may yet come that quotes an increment or an advice.
+    OtherNames,
+}
+
+impl Completion {
+    /// Whether the row is not to be posted.
+    pub fn holds_back(self) -> bool {
+        !matches!(self, Self::LeftToLedger | Self::OtherNames)
+    }
+
+    /// What the request of the row says. One that is held back may still be sent, for the answer that an earlier run got.
+    pub fn amend(self, checked: CheckedRow) -> CheckedRow {
+        match self {
+            Self::Same | Self::Disputed | Self::Unchecked => CheckedRow { files_before: Slot(0), ..checked },
+            Self::LeftToLedger => CheckedRow { completions_before: Slot(0), ..checked },
+            Self::OtherNames => CheckedRow { has_other_names: true, ..checked },
+        }
+    }
 }
 
 /// Rows by their indexes in the file.
@@ -36,7 +55,7 @@ pub struct Suspect {
     pub names: [RequestId; 2],
     row_type: RowType,
     amount: u64,
-    /// Statements do not list pending refunds. If they add up to enough, that must do where there is no history.
+    /// Statements do not list pending refunds. If they add up to enough, its own may be among them.
     may_be_pending: bool,
 }
 
@@ -60,8 +79,10 @@ impl Suspect {
 
     /// What `changes` of its account say, in the feed's order. They are all since its authorization, if that `is_covered`.
     pub fn judge(&self, changes: &[Change], is_covered: bool) -> Option<Completion> {
+        let purchase = Purchase::named(&self.names, changes);
+        let postings = purchase.postings(changes, self.row_type == RowType::Refund);
         let (by_files, by_others): (Vec<_>, Vec<_>) =
-            self.postings(changes).partition(|it| RowId::of(it.id).is_some());
+            postings.into_iter().partition(|it| RowId::of(it.id).is_some());
         let is_same = |it: &Posted| it.amount == self.amount.into();
         let is_same_and_final = |it: &Posted| is_same(it) && it.is_final && self.row_type != RowType::Partial;
         let sum: i128 = by_others.iter().map(|it| it.amount).sum();
@@ -72,54 +93,21 @@ impl Suspect {
             || sum == self.amount.into()
         {
             Some(Completion::Disputed)
+        } else if is_covered || changes.iter().any(|it| self.names.contains(&it.id) && it.kind.opens_hold()) {
+            let is_quotable = |it: &Change| {
+                matches!(it.kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD) && purchase.has(it)
+            };
+            changes.iter().any(is_quotable).then_some(Completion::OtherNames)
         } else {
-            let saw_authorization =
-                changes.iter().any(|it| self.names.contains(&it.id) && it.kind.opens_hold());
-            (!is_covered && !saw_authorization && !self.may_be_pending).then_some(Completion::Unchecked)
+            Some(if self.may_be_pending { Completion::LeftToLedger } else { Completion::Unchecked })
         }
     }
-
-    /// What has moved money in the row's direction for its authorization, less what was reversed.
-    fn postings(&self, changes: &[Change]) -> impl Iterator<Item = Posted> {
-        // A message may quote an advice or an increment in place of the authorization.
-        let mut names: BTreeSet<_> =
-            self.names.iter().flat_map(|&name| with_repeats(name, changes)).collect();
-        let (mut postings, sign) = (BTreeMap::new(), if self.row_type == RowType::Refund { 1 } else { -1 });
-        for change in changes {
-            if names.contains(&change.id) || change.hold.is_some_and(|hold| names.contains(&hold)) {
-                names.insert(change.id);
-                names.extend(change.hold);
-            }
-        }
-        for change in changes.iter().filter(|it| it.outcome == Outcome::OK && it.posted_change != 0) {
-            if names.contains(&change.id) || change.hold.is_some_and(|hold| names.contains(&hold)) {
-                let first = Posted { id: change.id, amount: 0, is_final: change.kind != Kind::POST_PART };
-                postings.entry(change.id).or_insert(first).amount += sign * i128::from(change.posted_change);
-            }
-        }
-        postings.into_values().filter(|posted| posted.amount > 0)
-    }
-}
-
-/// The names of a message that may have been repeated with a new time. Two that were both decided are two messages.
-fn with_repeats(name: RequestId, changes: &[Change]) -> impl Iterator<Item = RequestId> {
-    let was_decided =
-        |name| changes.iter().any(|it| it.id == name && (it.kind.opens_hold() || it.posted_change != 0));
-    let is_repeat =
-        move |&other: &RequestId| are_one_message(name, other) && !(was_decided(name) && was_decided(other));
-    changes.iter().flat_map(|it| [Some(it.id), it.hold]).flatten().filter(is_repeat).chain([name])
-}
-
-struct Posted {
-    id: RequestId,
-    amount: i128,
-    is_final: bool,
 }
 
 #[cfg(test)]
 mod tests {
     use client::feed::FeedPosition;
-    use types::Slot;
+    use types::Outcome;
 
     use super::*;
 

@@ -1,12 +1,15 @@
 //! What has happened on some accounts, from an archive or from the feed that the nodes keep.
+//!
+//! Either may be far larger than memory, and grows while it is read. So every search ends where history ended when it
+//! began, and keeps only the changes that matter to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use archive::{Archive, Coverage, Query};
-use client::feed::{Change, FeedError, FeedReader, Sources};
+use archive::Archive;
+use client::feed::{Change, FeedError, FeedPosition, FeedReader, Sources};
 use types::{AccountId, RequestId, Slot, UnixTime};
 
 use super::completions::{Completions, Suspect};
@@ -14,8 +17,29 @@ use super::completions::{Completions, Suspect};
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// An archive writes a file every minute or so.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(180);
-const MOST_SEARCHES: usize = 8;
-const PAGE_CHANGES: usize = 1_000;
+/// About more accounts than these it is quicker to read all of an archive than to ask about each.
+const MOST_ACCOUNTS_ASKED_ABOUT: usize = 4_096;
+/// A completion may quote the advice of an increment of a hold, and be reversed. Each pass follows one more such step.
+const MOST_PASSES: usize = 5;
+
+/// From when on a search has seen every change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Since(UnixTime);
+
+impl Since {
+    const EVER: Self = Self(UnixTime(0));
+    pub const NEVER: Self = Self(UnixTime(u64::MAX));
+
+    /// Whether it has seen all that was decided under IDs from this time on.
+    pub fn covers(self, millis: u64) -> bool {
+        self == Self::EVER || self.0 < earliest(millis)
+    }
+}
+
+/// The ledger decides nothing long before the time in its ID.
+fn earliest(millis: u64) -> UnixTime {
+    UnixTime(millis.saturating_sub(RequestId::MOST_MILLIS_AHEAD).saturating_mul(1_000_000))
+}
 
 /// Judges each of the `suspects`, once the archive has all that was decided up to `slot`.
 pub fn ask_archive(archive: &Archive, slot: Slot, suspects: &[Suspect]) -> anyhow::Result<Completions> {
@@ -24,17 +48,97 @@ pub fn ask_archive(archive: &Archive, slot: Slot, suspects: &[Suspect]) -> anyho
         suspects.len()
     );
     await_archive(archive, slot)?;
+    let mut by_account = BTreeMap::<_, Vec<_>>::new();
+    suspects.iter().for_each(|suspect| by_account.entry(suspect.account).or_default().push(*suspect));
     let mut completions = Completions::new();
-    for suspect in suspects {
-        let (changes, coverage) = read_archive(archive, suspect.account, earliest(suspect))?;
-        let is_covered = !coverage.begins_too_late_for(suspect.names[0]);
-        completions.extend(suspect.judge(&changes, is_covered).map(|found| (suspect.index, found)));
+    for (account, suspects) in by_account {
+        let from = earliest(suspects.iter().map(|it| it.names[0].millis()).min().unwrap_or_default());
+        completions.extend(judge(&suspects, |take| read_account(archive, account, from, take))?);
     }
     Ok(completions)
 }
 
+/// Judges each of the `suspects`, by reading all of the feed that the nodes still have.
+pub fn ask_feed(sources: &Sources, suspects: &[Suspect]) -> anyhow::Result<Completions> {
+    tracing::info!("reading the feed for {} rows whose holds have ended", suspects.len());
+    judge(suspects, |take| Ok(search_feed(sources, take)?.1))
+}
+
+/// `search` shows history to its argument, in any order.
+fn judge(
+    suspects: &[Suspect],
+    mut search: impl FnMut(&mut dyn FnMut(&Change)) -> anyhow::Result<Since>,
+) -> anyhow::Result<Completions> {
+    let (mut sieve, mut since) = (Sieve::new(suspects), Since::EVER);
+    for _ in 0..MOST_PASSES {
+        let known = sieve.names.len();
+        since = since.max(search(&mut |change| sieve.see(change))?);
+        if sieve.names.len() == known {
+            break;
+        }
+    }
+    let changes: BTreeMap<_, Vec<_>> =
+        sieve.kept.into_iter().map(|(account, kept)| (account, kept.into_values().collect())).collect();
+    let judge = |suspect: &Suspect| {
+        let changes = changes.get(&suspect.account).map_or(&[][..], Vec::as_slice);
+        Some((suspect.index, suspect.judge(changes, since.covers(suspect.names[0].millis()))?))
+    };
+    Ok(suspects.iter().filter_map(judge).collect())
+}
+
+/// Keeps the changes that may be about some purchases, and learns their other names from them.
+struct Sieve {
+    /// Without their times, which a repeat may change.
+    names: HashSet<(AccountId, RequestId)>,
+    kept: BTreeMap<AccountId, BTreeMap<FeedPosition, Change>>,
+}
+
+impl Sieve {
+    fn new(suspects: &[Suspect]) -> Self {
+        let names =
+            suspects.iter().flat_map(|it| it.names.map(|name| (it.account, RequestId::new(0, name.0))));
+        Self { names: names.collect(), kept: BTreeMap::new() }
+    }
+
+    fn see(&mut self, change: &Change) {
+        let names =
+            [change.id, change.hold.unwrap_or(change.id)].map(|it| (change.account, RequestId::new(0, it.0)));
+        if names.iter().any(|name| self.names.contains(name)) {
+            self.names.extend(names);
+            self.kept.entry(change.account).or_default().insert(change.position, change.clone());
+        }
+    }
+}
+
+/// Shows `take` at least the changes of these `accounts`, once the archive has all that was decided up to `slot`.
+pub fn search_archive(
+    archive: &Archive,
+    slot: Slot,
+    accounts: &[AccountId],
+    mut take: impl FnMut(&Change),
+) -> anyhow::Result<Since> {
+    await_archive(archive, slot)?;
+    if accounts.len() > MOST_ACCOUNTS_ASKED_ABOUT {
+        let coverage = archive.for_each_change(take).context("cannot read the archive")?;
+        return Ok(coverage.since.map_or(Since::EVER, Since));
+    }
+    let read =
+        |since: Since, &account| Ok(since.max(read_account(archive, account, UnixTime(0), &mut take)?));
+    accounts.iter().try_fold(Since::EVER, read)
+}
+
+fn read_account(
+    archive: &Archive,
+    account: AccountId,
+    from: UnixTime,
+    take: impl FnMut(&Change),
+) -> anyhow::Result<Since> {
+    let coverage = archive.for_each_transaction(account, from, take).context("cannot read the archive")?;
+    Ok(coverage.since.map_or(Since::EVER, Since))
+}
+
 /// Waits until it has all that was decided up to `slot`.
-pub fn await_archive(archive: &Archive, slot: Slot) -> anyhow::Result<()> {
+fn await_archive(archive: &Archive, slot: Slot) -> anyhow::Result<()> {
     let deadline = Instant::now() + ARCHIVE_TIMEOUT;
     while archive.progress().context("cannot read the archive")?.slot < slot {
         ensure!(
@@ -46,67 +150,36 @@ pub fn await_archive(archive: &Archive, slot: Slot) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The changes of an account `from` some time on, in the feed's order.
-pub fn read_archive(
-    archive: &Archive,
-    account: AccountId,
-    from: UnixTime,
-) -> anyhow::Result<(Vec<Change>, Coverage)> {
-    let (mut changes, mut before) = (Vec::new(), None);
-    loop {
-        let query = Query::new(Some(from), None, before, Some(PAGE_CHANGES)).map_err(anyhow::Error::msg)?;
-        let page = archive.transactions(account, &query).context("cannot read the archive")?;
-        changes.extend(page.changes);
-        before = page.next;
-        if before.is_none() {
-            changes.reverse();
-            return Ok((changes, page.coverage));
+/// Shows the feed that the nodes still have to `take`, and returns the slot and the time from which it has missed nothing.
+pub fn search_feed(sources: &Sources, mut take: impl FnMut(&Change)) -> Result<(Slot, Since), FeedError> {
+    let (mut from, end) = (sources.oldest()?.slot, sources.answered()?);
+    let (mut since, mut lead) = (if from <= Slot(1) { Since::EVER } else { Since::NEVER }, 0);
+    while from <= end {
+        let read = read_feed(sources, from, end, |change| {
+            since = since.min(Since(change.time));
+            take(change);
+        });
+        match read {
+            // A full feed drops its oldest changes while they are being read, so each try begins further ahead of that.
+            Err(FeedError::Behind { .. }) => {
+                (since, lead) = (Since::NEVER, 2 * lead + 1);
+                from = Slot(sources.oldest()?.slot.max(from).0 + lead);
+            }
+            read => return read.map(|()| (from, since)),
         }
     }
+    Ok((end, Since::NEVER))
 }
 
-/// Judges each of the `suspects`, by reading all of the feed that the nodes still have.
-pub fn ask_feed(sources: &Sources, suspects: &[Suspect]) -> anyhow::Result<Completions> {
-    tracing::info!("reading the feed for {} rows whose holds have ended", suspects.len());
-    let mut changes: BTreeMap<AccountId, Vec<Change>> =
-        suspects.iter().map(|it| (it.account, Vec::new())).collect();
-    let mut first_time = None;
-    let oldest = read_feed(sources, |change| {
-        first_time.get_or_insert(change.time);
-        changes.entry(change.account).and_modify(|changes| changes.push(change.clone()));
-    })?;
-    let judge = |suspect: &Suspect| {
-        let is_covered = oldest <= Slot(1) || first_time.is_some_and(|time| time < earliest(suspect));
-        Some((suspect.index, suspect.judge(&changes[&suspect.account], is_covered)?))
-    };
-    Ok(suspects.iter().filter_map(judge).collect())
-}
-
-/// Shows the feed to `take`, perhaps more than once, and says whether the nodes keep one.
-pub fn search_feed(sources: &Sources, mut take: impl FnMut(&Change)) -> Result<bool, FeedError> {
-    for _ in 1..MOST_SEARCHES {
-        match read_feed(sources, &mut take) {
-            // A full feed drops its oldest changes while they are being read.
-            Err(FeedError::Behind { .. }) => {}
-            Err(FeedError::Off) => return Ok(false),
-            read => return read.map(|_| true),
-        }
-    }
-    read_feed(sources, take).map(|_| true)
-}
-
-/// Shows all of the feed that the nodes still have to `take`, and returns the slot at which that begins.
-fn read_feed(sources: &Sources, mut take: impl FnMut(&Change)) -> Result<Slot, FeedError> {
-    let (oldest, end) = (sources.oldest()?, sources.answered()?);
-    let mut reader = FeedReader::start(sources, oldest)?;
+fn read_feed(
+    sources: &Sources,
+    from: Slot,
+    end: Slot,
+    mut take: impl FnMut(&Change),
+) -> Result<(), FeedError> {
+    let mut reader = FeedReader::start(sources, FeedPosition::start_of(from))?;
     while !reader.has_passed(end) {
         reader.read(BETWEEN_LOOKS)?.iter().for_each(&mut take);
     }
-    Ok(oldest.slot)
-}
-
-/// The ledger decides nothing long before the time in its ID.
-fn earliest(suspect: &Suspect) -> UnixTime {
-    let millis = suspect.names[0].millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD);
-    UnixTime(millis.saturating_mul(1_000_000))
+    Ok(())
 }

@@ -55,6 +55,11 @@ impl Marker {
         Self::called(&format!("fingerprint {hash:032x} {generation}"))
     }
 
+    /// Its value is the Unix millisecond at which the first file was begun that has only a sample of fingerprints.
+    pub fn of_first_long_file() -> Self {
+        Self::called("first long file")
+    }
+
     /// One of a series of markers about this batch.
     pub fn word(self, series: &str, index: usize) -> Self {
         Self::called(&format!("{series} {:032x} {index}", self.0.0))

@@ -12,7 +12,8 @@
 //! and the `fingerprints` of a sample of its rows. Where the ledger's history can be read, it is searched for `repeats` too.
 //!
 //! The file is read up to four times. The first pass checks every row. The next two find the `repeats`, and the `completions` among
-//! the rows that name holds. Only the last changes anything.
+//! the rows that name holds. Only the last changes anything. Each row says up to which slot those checks hold, and the
+//! ledger refuses it if another file or a completion has come since. They are then made again.
 
 mod barrier;
 mod batch;
@@ -25,7 +26,6 @@ mod passes;
 mod poster;
 mod repeats;
 mod report;
-mod row_id;
 mod row_set;
 mod rows;
 mod standing;

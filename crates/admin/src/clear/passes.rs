@@ -1,17 +1,20 @@
 //! Checking the file, and taking it through the ledger a batch at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use client::{CardKey, RequestId};
+use types::CheckedRow;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::batch::{Batch, Stage};
+use super::batch::{Batch, Claim, Stage};
 use super::completions::{Completion, Completions};
-use super::fingerprints::{Place, Sample, Sampler, refuse_repeat};
+use super::fingerprints::{Place, SHORT_FILE_ROWS, Sample, Sampler, refuse_repeat};
 use super::marker::{Marked, Marker, Markers};
 use super::repeats::Repeats;
 use super::report::{DONE_BEFORE, Entry, Report};
@@ -25,6 +28,9 @@ const MOST_BATCHES_TOGETHER: u32 = 16;
 /// A wait that is shorter than this is not worth leaving more than one batch in doubt for.
 const SHORT_WAIT: Duration = Duration::from_millis(50);
 
+/// Another file counts as stopped once it has posted nothing for at least this long. Safety does not rest on it.
+const QUIET: Duration = Duration::from_secs(2);
+
 /// A file that has been read once.
 pub struct Clearing<'a, O> {
     source: Source<'a>,
@@ -34,12 +40,17 @@ pub struct Clearing<'a, O> {
     /// The digest under which earlier versions cleared it.
     text_digest: u128,
     sample: Sample,
+    row_count: u64,
     malformed: u64,
     total: u128,
     names_holds: bool,
     /// The holds that partial rows take from, and may use up.
     parted_holds: BTreeSet<RequestId>,
+    /// How far the latest check has searched, and what it has found.
+    checked: CheckedRow,
     completions: Completions,
+    /// The batches that were not done then, by their first rows, and whether each had been claimed.
+    open_batches: BTreeMap<u64, bool>,
     /// See [`Batch::without_holds`].
     without_holds: BTreeSet<u64>,
     summary: Summary,
@@ -91,6 +102,9 @@ impl<'a, O: Observer> Clearing<'a, O> {
             digest,
             text_digest,
             sample,
+            row_count: index,
+            checked: CheckedRow::default(),
+            open_batches: BTreeMap::new(),
             malformed,
             total,
             names_holds,
@@ -112,10 +126,14 @@ impl<'a, O: Observer> Clearing<'a, O> {
     }
 
     /// Finds what the ledger would decline, and changes nothing.
-    pub fn rehearse(mut self, name: &str, mut poster: Poster) -> anyhow::Result<Summary> {
+    pub fn rehearse(
+        mut self,
+        name: &str,
+        may_leave_doubts: bool,
+        mut poster: Poster,
+    ) -> anyhow::Result<Summary> {
         let is_begun = self.recognise(name, &mut poster)?;
-        self.find_repeats(is_begun, &mut poster)?;
-        self.find_completions(&mut poster)?;
+        self.check(is_begun, may_leave_doubts, &mut poster)?;
         let mut rows = self.rows()?;
         while let Some(batch) = self.next_batch(&mut rows, self.summary.rows)? {
             self.count(batch.rehearse(&mut poster)?);
@@ -137,20 +155,15 @@ impl<'a, O: Observer> Clearing<'a, O> {
         let belongs =
             |entry: &Entry| first.as_ref().is_some_and(|it| entry.id() == it.id(entry.id().millis(), 0));
         let mut report = Report::open(report, belongs)?;
-        self.find_repeats(is_begun, &mut poster)?;
-        self.find_completions(&mut poster)?;
-        let unchecked = self.completions.values().filter(|&&found| found == Completion::Unchecked).count();
-        ensure!(
-            unchecked == 0 || may_leave_doubts,
-            "nothing was posted, since the holds of {unchecked} lines have ended, and a 0200 or 0220 may have posted \
-             them; give an --archive that reaches back to their authorizations, or add --skip-errors to decline them. \
-             --dry-run lists them"
-        );
+        self.check(is_begun, may_leave_doubts, &mut poster)?;
+        self.refuse_unchecked(may_leave_doubts)?;
         self.claim_file(name, is_begun, &mut poster)?;
 
         let (mut rows, mut together) = (self.rows()?, 1);
         let batch_time = poster.sender.time_for(BATCH_ROWS as u32).max(SHORT_WAIT);
-        while let batches = self.next_batches(&mut rows, together)?
+        while self.summary.rows < self.row_count
+            && let () = self.await_turn(&mut poster)?
+            && let batches = self.next_batches(&mut rows, together)?
             && !batches.is_empty()
         {
             let waited = self.post_batches(&batches, &mut report, may_leave_doubts, &mut poster)?;
@@ -175,44 +188,84 @@ impl<'a, O: Observer> Clearing<'a, O> {
         Ok(found[0].or(found[1]).is_some())
     }
 
-    /// Fails if another file has had some of these rows. A file that `is_begun` must be finished, so there they are declined.
-    fn find_repeats(&mut self, is_begun: bool, poster: &mut Poster) -> anyhow::Result<()> {
+    /// Compares the rows that may still be posted with the ledger's history as it is now.
+    fn check(&mut self, is_begun: bool, may_leave_doubts: bool, poster: &mut Poster) -> anyhow::Result<()> {
         if !is_begun {
             self.sample.check(&mut poster.sender)?;
         }
+        let slot = poster.present_slot()?;
+        self.checked = CheckedRow {
+            file: self.digest as u64,
+            files_before: slot,
+            completions_before: slot,
+            has_other_names: false,
+        };
+        self.find_open_batches(is_begun, poster)?;
+        if self.open_batches.is_empty() {
+            return Ok(());
+        }
+        self.find_completions(poster)?;
+        self.find_repeats(is_begun, may_leave_doubts, poster)
+    }
+
+    fn find_open_batches(&mut self, is_begun: bool, poster: &mut Poster) -> anyhow::Result<()> {
+        self.open_batches.clear();
+        for first_row in (0..self.row_count).step_by(BATCH_ROWS) {
+            let marked =
+                if is_begun { poster.standing_of(&self.batch_from(first_row))?.marked } else { None };
+            if marked.is_none_or(|marked| !marked.is_done) {
+                self.open_batches.insert(first_row, marked.is_some());
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if another file has had some of these rows. A file that `is_begun` must be finished, so there they are declined.
+    fn find_repeats(
+        &mut self,
+        is_begun: bool,
+        may_leave_doubts: bool,
+        poster: &mut Poster,
+    ) -> anyhow::Result<()> {
         let (mut rows, mut first_row, mut repeats) = (self.rows()?, 0, Repeats::new(self.digest));
-        let mut has_unclaimed = !is_begun;
-        while poster.has_history()
+        let is_new_and_short = !is_begun && self.row_count <= SHORT_FILE_ROWS;
+        while (poster.has_history() || is_new_and_short)
             && let Some(batch) = self.next_batch(&mut rows, first_row)?
         {
             for ((line, row), account) in batch.rows.iter().zip(poster.accounts_of(&batch)?) {
                 repeats.add(*line, row.as_ref().ok().zip(account));
             }
-            has_unclaimed = has_unclaimed || !batch.is_claimed(poster)?;
             first_row += BATCH_ROWS as u64;
             self.observer.advanced(Pass::Checking, self.source.share(&rows.records));
         }
-        if has_unclaimed {
-            poster.search_history(&mut repeats)?;
+        if repeats.is_empty() {
+            return Ok(());
         }
+        let since = poster.search_history(&mut repeats)?;
         let repeated = repeats.repeated();
         self.completions.extend(repeated.keys().map(|&index| (index, Completion::Disputed)));
-        repeated
-            .into_values()
-            .next()
-            .filter(|_| !is_begun)
-            .map_or(Ok(()), |line| refuse_repeat(Some(line), false))
+        if let Some(line) = repeated.into_values().next().filter(|_| !is_begun) {
+            return refuse_repeat(Some(line), false);
+        }
+        // Rows are copied by hand into short files, and a sample all but surely misses so few.
+        let first_long_file = poster.sender.read(Marker::of_first_long_file())?;
+        ensure!(
+            !is_new_and_short || may_leave_doubts || first_long_file.is_none_or(|it| since.covers(it.value)),
+            "nothing was posted, since these few rows may have been posted from a longer file, and neither the feed nor \
+             an archive reaches back to the first of those; give an --archive or settlement's certificate. If the \
+             earlier reports show that they were declined or are new, add --skip-errors"
+        );
+        Ok(())
     }
 
-    /// Looks up the rows that name holds. What was decided about a batch that has been claimed stands.
+    /// Looks up the rows that name holds.
     fn find_completions(&mut self, poster: &mut Poster) -> anyhow::Result<()> {
         let (mut rows, mut first_row, mut suspects) = (self.rows()?, 0, Vec::new());
         while self.names_holds
             && let Some(batch) = self.next_batch(&mut rows, first_row)?
         {
-            let wanted = batch.rows_to_look_up(poster)?;
-            if wanted.mask() != 0 {
-                suspects.extend(poster.suspects_in(&batch, &wanted)?);
+            if self.open_batches.contains_key(&first_row) {
+                suspects.extend(poster.suspects_in(&batch)?);
             }
             for (index, (_, row)) in (first_row..).zip(&batch.rows) {
                 let hold = row.as_ref().ok().and_then(|row| row.hold);
@@ -227,10 +280,67 @@ impl<'a, O: Observer> Clearing<'a, O> {
         Ok(())
     }
 
+    /// Those in a batch that has been claimed may be this file's own postings, which the ledger can tell by their IDs.
+    fn refuse_unchecked(&self, may_leave_doubts: bool) -> anyhow::Result<()> {
+        let is_unclaimed =
+            |index: u64| self.open_batches.get(&(index - index % BATCH_ROWS as u64)) == Some(&false);
+        let unchecked = self
+            .completions
+            .iter()
+            .filter(|&(&index, &found)| found == Completion::Unchecked && is_unclaimed(index))
+            .count();
+        ensure!(
+            unchecked == 0 || may_leave_doubts,
+            "nothing was posted, since the holds of {unchecked} lines have ended, and a 0200 or 0220 may have posted \
+             them; give an --archive that reaches back to their authorizations, or add --skip-errors to decline them. \
+             --dry-run lists them"
+        );
+        Ok(())
+    }
+
+    /// Waits until no other file is being posted, and has checked this one against all that they have.
+    fn await_turn(&mut self, poster: &mut Poster) -> anyhow::Result<()> {
+        while !self.open_batches.is_empty() && !poster.take_turn(self.checked)? {
+            self.give_way(poster)?;
+        }
+        Ok(())
+    }
+
+    /// Checks the file again, and then waits, so that it gets no turn while the other file goes on. The time differs
+    /// between runs, so that of two which wait for each other one goes first.
+    fn give_way(&mut self, poster: &mut Poster) -> anyhow::Result<()> {
+        tracing::info!("another file is being cleared, so this one is checked again until that stops");
+        self.check(true, true, poster)?;
+        thread::sleep(
+            QUIET + Duration::from_nanos(RandomState::new().hash_one(()) % QUIET.as_nanos() as u64),
+        );
+        Ok(())
+    }
+
+    /// Posts the rows of a batch, by the latest check.
+    fn post_batch(
+        &mut self,
+        batch: &Batch,
+        claim: &Claim,
+        poster: &mut Poster,
+    ) -> anyhow::Result<Vec<Entry>> {
+        loop {
+            let batch = Batch { rows: batch.rows.clone(), ..self.batch_from(batch.first_row) };
+            if let Some(entries) = batch.post(claim, poster)? {
+                return Ok(entries);
+            }
+            self.give_way(poster)?;
+            self.await_turn(poster)?;
+        }
+    }
+
     fn claim_file(&self, name: &str, is_begun: bool, poster: &mut Poster) -> anyhow::Result<()> {
         self.check_name(name, Some(poster.sender.claim(Marker::of_name(name), self.digest as u64)?))?;
         if !is_begun {
             self.sample.claim(&mut poster.sender)?;
+        }
+        if self.row_count > SHORT_FILE_ROWS {
+            poster.sender.claim(Marker::of_first_long_file(), now().millis())?;
         }
         poster.layouts.claim(Marker::of_batch(self.digest, 0), &mut poster.sender)?;
         poster.pass_barrier().map(drop)
@@ -269,7 +379,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
                     entries
                 }
                 Stage::Open { claim, markers } => {
-                    let entries = batch.post(&claim, poster)?;
+                    let entries = self.post_batch(batch, &claim, poster)?;
                     if !entries.iter().any(Entry::is_in_doubt) {
                         let declined = RowSet::of(entries.iter().map(Entry::is_declined));
                         answered.push(Answered { batch, declined, markers });
@@ -331,6 +441,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
             has_text_digest: self.digest == self.text_digest,
             first_row,
             rows: Vec::new(),
+            checked: self.checked,
             completions: completions.map(|(&index, &found)| (index, found)).collect(),
             without_holds: self.without_holds.range(indexes).copied().collect(),
         }

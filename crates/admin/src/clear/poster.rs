@@ -5,20 +5,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use archive::{Archive, Settlement};
-use client::feed::Sources;
+use client::feed::{FeedError, Sources};
 use client::{AccountId, Client, Outcome, Reply};
 use config::Cluster;
 use edge::Order;
-use types::UnixTime;
+use types::{Annotations, Checked, CheckedRow, FollowUp, Slot};
 
 use super::barrier::Barrier;
 use super::batch::Batch;
 use super::completions::{Completion, Completions, Suspect};
-use super::history;
+use super::history::{self, Since};
 use super::layouts::Layouts;
 use super::repeats::Repeats;
 use super::report::{DISPUTED, Entry, POSTED_BEFORE, READY};
-use super::row_set::RowSet;
 use super::rows::{Holder, Row, Terms};
 use super::standing::Standing;
 use crate::bulk::Sender;
@@ -26,8 +25,8 @@ use crate::bulk::Sender;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 /// How long an archive that is behind gets to catch up.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
-/// An archive is asked about one account at a time, and so only for a file that has no more than these.
-const MOST_ACCOUNTS_ASKED_ABOUT: usize = 4_096;
+/// How often a row is looked up again because its account has had yet another completion.
+const MOST_LOOKUPS: usize = 16;
 
 /// A row that is to be sent, and its entry in the report.
 pub(super) struct Item<'a> {
@@ -36,12 +35,26 @@ pub(super) struct Item<'a> {
     pub row: &'a Row,
     pub account: AccountId,
     pub terms: Terms,
+    pub checked: CheckedRow,
+    /// What was found only after its batch had been claimed. An earlier run may have posted it, and this one must not.
+    pub held_back: Option<Completion>,
     pub entry: &'a mut Entry,
 }
 
 impl Item<'_> {
     fn order(&self) -> Order {
-        self.row.order(self.account, self.entry.id(), self.terms)
+        let annotations =
+            Annotations { checked: Some(Checked::Row(self.checked)), ..self.row.annotations.get() };
+        self.row.order(self.account, self.entry.id(), self.terms).annotated(&annotations)
+    }
+
+    /// Gives its entry the result of a row that is not posted. One that is unchecked stays in doubt.
+    fn hold_back(self, found: Completion) {
+        match found {
+            Completion::Same => self.entry.result = POSTED_BEFORE.into(),
+            Completion::Disputed => self.entry.result = DISPUTED.into(),
+            _ => {}
+        }
     }
 }
 
@@ -78,25 +91,58 @@ impl Poster {
         self.barrier.pass(&mut self.sender)
     }
 
-    /// Gives each entry its result. One that neither the ledger nor an archive can tell of stays in doubt.
-    pub(super) fn post(&mut self, items: Vec<Item>) -> anyhow::Result<()> {
-        let ended = self.send(items)?;
+    /// Whatever is read from now on shows all that was decided before this slot.
+    pub(super) fn present_slot(&mut self) -> anyhow::Result<Slot> {
+        self.barrier.present_slot(&mut self.sender)
+    }
+
+    /// Has every shard refuse the rows of other files until those are checked again. False if that has happened to this one.
+    pub(super) fn take_turn(&mut self, checked: CheckedRow) -> anyhow::Result<bool> {
+        let annotations = Annotations { checked: Some(Checked::Row(checked)), ..Annotations::default() };
+        let take = |client: &Client, &account: &AccountId| {
+            let order = Order::follow_up(account, client.new_id(), FollowUp::FindOriginal);
+            client.send(order.annotated(&annotations).request())
+        };
+        let probes = self.barrier.probes(&mut self.sender)?;
+        Ok(self.sender.settle_once(&probes, take)?.iter().all(|reply| reply.outcome() == Outcome::OK))
+    }
+
+    /// Gives each entry its result. One that neither the ledger nor an archive can tell of stays in doubt. Returns false if
+    /// another file has taken the turn.
+    pub(super) fn post(&mut self, mut items: Vec<Item>) -> anyhow::Result<bool> {
+        for _ in 0..MOST_LOOKUPS {
+            let Some(ended) = self.send(items)? else { return Ok(false) };
+            items = self.look_up(ended)?;
+        }
+        Ok(true)
+    }
+
+    /// Returns those of the rows whose holds have `ended` that are to be sent again.
+    fn look_up<'a>(&mut self, ended: Vec<Item<'a>>) -> anyhow::Result<Vec<Item<'a>>> {
+        if ended.is_empty() {
+            return Ok(ended);
+        }
+        let completions_before = self.present_slot()?;
         let suspects = ended.iter().filter_map(|it| Suspect::regardless(it.index, it.row, it.account));
         let (completions, mut unposted) =
             (self.completions_among(&suspects.collect::<Vec<_>>())?, Vec::new());
         for item in ended {
+            let checked = CheckedRow { completions_before, ..item.checked };
+            let terms = if item.terms == Terms::Plain { Terms::Plain } else { Terms::Final };
             match completions.get(&item.index) {
-                None => unposted.push(Item { terms: Terms::Final, ..item }),
-                Some(Completion::Same) => item.entry.result = POSTED_BEFORE.into(),
-                Some(Completion::Disputed) => item.entry.result = DISPUTED.into(),
-                Some(Completion::Unchecked) => {}
+                Some(&found) if found.holds_back() => item.hold_back(found),
+                found => unposted.push(Item {
+                    terms,
+                    checked: found.map_or(checked, |it| it.amend(checked)),
+                    ..item
+                }),
             }
         }
-        self.send(unposted).map(drop)
+        Ok(unposted)
     }
 
-    /// Returns the rows that were refused because their holds have ended.
-    fn send<'a>(&mut self, mut items: Vec<Item<'a>>) -> anyhow::Result<Vec<Item<'a>>> {
+    /// Returns the rows that were refused because their holds have ended, or `None` if another file has taken the turn.
+    fn send<'a>(&mut self, mut items: Vec<Item<'a>>) -> anyhow::Result<Option<Vec<Item<'a>>>> {
         let mut ended = Vec::new();
         // Only this row can have taken its ID, but another run may have sent it on the other terms.
         for _ in 0..2 {
@@ -107,6 +153,10 @@ impl Poster {
                 match (if is_late { self.settle_late(&item.order())? } else { reply }, item.terms) {
                     (Reply::Decided(decision), _) => item.entry.decide(&decision),
                     (Reply::Refused(Outcome::HOLD_ENDED), _) => ended.push(item),
+                    (Reply::Refused(Outcome::HISTORY_NEEDED), _) => match item.held_back {
+                        Some(found) => item.hold_back(found),
+                        None => return Ok(None),
+                    },
                     (Reply::Refused(Outcome::ID_CONFLICT), Terms::Final) => {
                         items.push(Item { terms: Terms::FinalIfOpen, ..item });
                     }
@@ -117,7 +167,7 @@ impl Poster {
                 }
             }
         }
-        Ok(ended)
+        Ok(Some(ended))
     }
 
     /// As an edge settles a late retry. Each attempt looks again, since the ledger takes only the archive's recent word.
@@ -163,14 +213,12 @@ impl Poster {
         Ok(())
     }
 
-    /// Those `wanted` rows of `batch` whose authorizations may have been completed.
-    pub(super) fn suspects_in(&mut self, batch: &Batch, wanted: &RowSet) -> anyhow::Result<Vec<Suspect>> {
+    /// Those rows of `batch` whose authorizations may have been completed.
+    pub(super) fn suspects_in(&mut self, batch: &Batch) -> anyhow::Result<Vec<Suspect>> {
         let rows = (batch.first_row..).zip(&batch.rows).zip(self.accounts_of(batch)?);
         let named: Vec<_> = rows
             .filter_map(|((index, (_, row)), account)| Some((index, row.as_ref().ok()?, account?)))
-            .filter(|(index, row, _)| {
-                row.hold.is_some() && wanted.contains((index - batch.first_row) as usize)
-            })
+            .filter(|(_, row, _)| row.hold.is_some())
             .collect();
         let reads =
             self.sender.settle(&named, |_| 0, |client, _, &(.., account)| client.read_statement(account))?;
@@ -180,7 +228,7 @@ impl Poster {
         Ok(suspects.collect())
     }
 
-    /// Those of the `suspects` that are not to be sent.
+    /// What history has about the `suspects`.
     pub(super) fn completions_among(&self, suspects: &[Suspect]) -> anyhow::Result<Completions> {
         let unchecked = || suspects.iter().filter_map(|it| Some((it.index, it.judge(&[], false)?))).collect();
         match (&self.archive, &self.feed) {
@@ -199,30 +247,17 @@ impl Poster {
     }
 
     /// Shows `repeats` what the feed has, and what the archive has of its accounts.
-    pub(super) fn search_history(&self, repeats: &mut Repeats) -> anyhow::Result<()> {
-        let accounts = repeats.accounts();
-        if accounts.is_empty() {
-            return Ok(());
-        }
-        let read = self.feed.as_ref().map(|feed| history::search_feed(feed, |change| repeats.see(change)));
-        let has_read_feed = read.transpose().context(
-            "nothing was posted, since the feed cannot be searched for rows of earlier files; run this again, or do \
-             without it by giving an issuer's certificate with --identity",
-        )?;
-        let Some(archive) = self.archive.as_ref().filter(|_| accounts.len() <= MOST_ACCOUNTS_ASKED_ABOUT)
-        else {
-            return Ok(());
+    pub(super) fn search_history(&self, repeats: &mut Repeats) -> anyhow::Result<Since> {
+        let (accounts, mut take) = (repeats.accounts(), |change: &_| repeats.see(change));
+        let (feed_begins, since) = match self.feed.as_ref().map(|feed| history::search_feed(feed, &mut take)) {
+            None | Some(Err(FeedError::Off)) => (self.sender.latest_slot(), Since::NEVER),
+            Some(read) => read.context(
+                "nothing was posted, since the feed cannot be searched for rows of earlier files; run this again, or do \
+                 without it by giving an issuer's certificate with --identity",
+            )?,
         };
-        if has_read_feed != Some(true) {
-            history::await_archive(archive, self.sender.latest_slot())?;
-        }
-        for account in accounts {
-            history::read_archive(archive, account, UnixTime(0))?
-                .0
-                .iter()
-                .for_each(|change| repeats.see(change));
-        }
-        Ok(())
+        let Some(archive) = &self.archive else { return Ok(since) };
+        Ok(since.min(history::search_archive(archive, feed_begins, &accounts, take)?))
     }
 
     /// The account of each row, unless it is malformed or its card leads nowhere.

@@ -5,14 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use client::feed::Change;
-use types::{AccountId, EncodedAnnotations, Kind, Outcome, RequestId};
+use types::{AccountId, EncodedAnnotations, Kind, Outcome, RequestId, RowId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::fingerprints::{RUN_ROWS, SHORT_FILE_ROWS, hash_of};
-use super::row_id::{RowId, SERIALS};
 use super::rows::without_leading_zeros;
 use super::{Row, RowType};
 use crate::bulk::Line;
+
+const SERIALS: u64 = RowId::SERIALS;
 
 /// Stands for all that a row and its posting have in common.
 type Key = u64;
@@ -47,13 +48,17 @@ impl Repeats {
     pub fn add(&mut self, line: Line, row: Option<(&Row, AccountId)>) {
         let row = row.filter(|(row, _)| row.hold.is_none() || row.row_type == RowType::Partial);
         let sought = row.map(|(row, account)| {
-            let tag = RowId::new(self.digest, 0, Some(row)).tag;
-            let key = key_of(account, row.amount, tag, row.hold, &row.annotations);
+            let key = key_of(account, row.amount, row.tag(), row.hold, &row.annotations);
             self.keys.insert(key);
             self.accounts.insert(account);
             Sought { line, key, is_unique: row.hashes.is_unique }
         });
         self.rows.push(sought);
+    }
+
+    /// Whether no row is to be looked for.
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
     }
 
     /// Those that the rows are for.
@@ -79,7 +84,7 @@ impl Repeats {
 
     /// An accepted loss can leave rows of a file that does not seem to have been begun.
     fn is_own(&self, serial: u64, key: Key) -> bool {
-        let index = serial.wrapping_sub(RowId::new(self.digest, 0, None).serial) % SERIALS;
+        let index = serial.wrapping_sub(RowId::new(self.digest, 0, 0).serial) % SERIALS;
         self.rows.iter().skip(index as usize).step_by(SERIALS as usize).flatten().any(|row| row.key == key)
     }
 

@@ -106,20 +106,25 @@ pub enum Terms {
 }
 
 impl Row {
-    /// The request that posts it.
+    /// The request that posts it, without its annotations.
     pub fn order(&self, account: AccountId, id: RequestId, terms: Terms) -> Order {
         let &Self { row_type, amount, hold, .. } = self;
         if let Some(hold) = hold.filter(|_| terms != Terms::Plain && row_type != RowType::Partial) {
             let alias = self.financial_id.map_or(Alias::NONE, Alias::of);
             let (is_refund, needs_hold) = (row_type == RowType::Refund, terms == Terms::FinalIfOpen);
             let row = ClearedRow { amount, hold, alias, is_refund, needs_hold };
-            return Order::follow_up(account, id, FollowUp::Clear(row)).annotated(&self.annotations.get());
+            return Order::follow_up(account, id, FollowUp::Clear(row));
         }
         let instruction = match row_type {
             RowType::Refund => Instruction::PostRefund { amount, pending: hold },
             _ => Instruction::Post { amount, hold, is_final: row_type == RowType::Purchase },
         };
-        Order::instruct(account, id, instruction).annotated(&self.annotations.get())
+        Order::instruct(account, id, instruction)
+    }
+
+    /// See [`RowId::tag`](types::RowId::tag).
+    pub(super) fn tag(&self) -> u32 {
+        self.hashes.loose as u32
     }
 
     pub(super) fn currency(&self) -> Option<Currency> {

@@ -29,6 +29,9 @@ use crate::{ArchiveError, Result};
 /// Enough for the footer and the checksums of a run of the usual size.
 const TAIL_GUESS_BYTES: u64 = 96 << 10;
 
+/// How many rows a pass over a whole run decodes together.
+const ROWS_AT_ONCE: usize = 1 << 15;
+
 const TOO_SHORT: &str = "it is shorter than its ending says";
 
 type Parsed<T> = Result<T, ParquetError>;
@@ -161,6 +164,19 @@ impl Table {
             }
         }
         Ok(found)
+    }
+
+    /// Shows every row to `take`, with only a few in memory at a time.
+    pub fn for_each(&self, mut take: impl FnMut(&Change)) -> Result<()> {
+        for group in self.footer.row_groups() {
+            let (index, rows) = (self.read_index(group)?, group.num_rows() as usize);
+            for first in (0..rows).step_by(ROWS_AT_ONCE) {
+                self.read(&index, 0..group.num_columns(), first..rows.min(first + ROWS_AT_ONCE))?
+                    .iter()
+                    .for_each(&mut take);
+            }
+        }
+        Ok(())
     }
 
     /// Some rows, in which only `columns` are filled in.

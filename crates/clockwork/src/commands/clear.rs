@@ -77,7 +77,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         args.name.clone().unwrap_or_else(|| args.file.file_name().unwrap_or_default().display().to_string());
     let report = args.report.clone().unwrap_or_else(|| args.file.with_added_extension("report"));
     let summary = if args.dry_run {
-        clearing.rehearse(&name, poster)?
+        clearing.rehearse(&name, args.skip_errors, poster)?
     } else {
         clearing.post(&name, &report, args.skip_errors, poster)?
     };

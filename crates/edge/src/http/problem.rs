@@ -115,6 +115,11 @@ fn wording(outcome: Outcome) -> (StatusCode, &'static str, &'static str) {
             "The archive is behind",
             "the key is too old for the ledger alone; retry later with the same key",
         ),
+        Outcome::HISTORY_NEEDED => (
+            StatusCode::CONFLICT,
+            "A clearing file may have posted it",
+            "only an edge with an archive that reaches back to the hold can tell; or leave it to the clearing file",
+        ),
         Outcome::OVERLOADED => (
             StatusCode::TOO_MANY_REQUESTS,
             "There is no room just now",

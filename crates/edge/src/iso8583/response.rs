@@ -169,7 +169,10 @@ fn response_code(outcome: Outcome) -> &'static str {
         Outcome::OVER_PAYMENT_CAP | Outcome::OVER_DAILY_CAP => "61",
         Outcome::FROZEN | Outcome::CARD_BLOCKED => "62",
         Outcome::TOO_MANY_HOLDS => "65",
-        Outcome::ID_CONFLICT | Outcome::ALREADY_POSTED | Outcome::POSTED_OTHERWISE => "94",
+        Outcome::ID_CONFLICT
+        | Outcome::ALREADY_POSTED
+        | Outcome::POSTED_OTHERWISE
+        | Outcome::HISTORY_NEEDED => "94",
         _ => match outcome.class() {
             types::Class::Decided => "05",
             types::Class::Unknown => "68",

@@ -25,8 +25,9 @@ use buckets::Buckets;
 pub use buckets::RequestKey;
 use namesakes::Namesakes;
 use pages::{Pages, Stream};
-pub use repeats::{Likeness, Search, are_one_message};
+pub use repeats::{Likeness, Search};
 pub use stored_response::{Detail, Framed, StoredResponse};
+pub use types::are_one_message;
 
 use crate::image::Sum;
 use crate::index::Vacancy;

@@ -36,11 +36,6 @@ pub struct Search<'a> {
     pub now_millis: u64,
 }
 
-/// Whether one of these IDs can be that of a repeat of the other.
-pub fn are_one_message(one: RequestId, other: RequestId) -> bool {
-    RequestId::new(one.millis(), other.0) == one && one.millis().abs_diff(other.millis()) <= SPAN_MILLIS
-}
-
 /// What all copies of a message have in common besides their name, as far as it is known.
 #[derive(Clone, Copy, Default)]
 pub struct Likeness {

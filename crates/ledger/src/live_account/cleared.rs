@@ -1,16 +1,26 @@
 //! Remembering the authorizations that a clearing file has posted, since their completions may still be on their way.
 //!
 //! A *cleared* hold is stored as an open one is, but holds nothing, and is in no statement and not in the feed. It takes only
-//! space that nothing else needs, and so the oldest is forgotten early where that runs out.
+//! space that nothing else needs, and so the oldest is forgotten early where that runs out. The account then keeps only how
+//! recent a row it has forgotten, and a completion that may belong to such a row needs [an archive's word](Checked).
 
-use types::{Alias, ClearedRow, Outcome, RequestId, SECONDS_IN_A_DAY, Statement};
+use types::{Alias, Checked, CheckedRow, ClearedRow, Outcome, RequestId, SECONDS_IN_A_DAY, Statement};
 
 use super::{Decided, LiveAccount};
+use crate::Rules;
 use crate::annex::{Author, Hold, Provenance};
-use crate::idempotency::are_one_message;
+use crate::idempotency::{are_one_message, has_whole_second};
 
 /// As long as the hold of an ISO 8583 message lasts.
 const REMEMBERED_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
+
+/// What a posting is of its purchase.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Portion {
+    Final,
+    Partial,
+    Refund,
+}
 
 impl LiveAccount<'_> {
     /// Posts the row, and leaves a cleared hold in place of the one that it names.
@@ -21,43 +31,143 @@ impl LiveAccount<'_> {
         if needs_hold && open.is_none() && self.find_cleared(id, is_refund).is_none() {
             return Err(Outcome::HOLD_ENDED);
         }
+        self.check_not_completed(id, is_refund)?;
         let posted =
             if is_refund { self.post_refund(amount, Some(id)) } else { self.post(amount, Some(id), true) }?;
         // A refund may name its purchase instead, which may have other refunds.
-        let is_last_word = open.is_some() || !is_refund;
-        // The reserve is for open holds.
-        self.author = Author::UNKNOWN;
-        let has_space = open.is_some() || self.check_space_for_hold().is_ok();
-        if is_last_word && has_space && self.annexes.any_hold(self.account, id).is_none() {
-            self.remember(id, row, open.unwrap_or_default().provenance);
+        if is_refund && open.is_none() {
+            self.remember_part(id, row, None);
+        } else if self.annexes.any_hold(self.account, id).is_none() {
+            self.remember(id, self.cleared_hold(row, open), open.is_some());
         }
+        self.note_lost_names(open);
         Ok(posted)
     }
 
-    /// It keeps the other names that the hold had.
-    fn remember(&mut self, id: RequestId, row: ClearedRow, had: Provenance) {
+    /// Posts a row that leaves the rest of its hold for others.
+    pub(super) fn clear_part(&mut self, amount: u64, id: RequestId) -> Decided {
+        self.check_not_completed(id, false)?;
+        let (open, posted) = (self.hold_with(id, 0).ok(), self.post(amount, Some(id), false)?);
+        let row = ClearedRow { amount, hold: id, alias: Alias::NONE, is_refund: false, needs_hold: false };
+        self.remember_part(id, row, open);
+        self.note_lost_names(open);
+        Ok(posted)
+    }
+
+    /// What the sender knows, if the request is a row.
+    pub(super) fn checked_row(&self) -> Option<CheckedRow> {
+        if let Some(Checked::Row(row)) = self.checked { Some(row) } else { None }
+    }
+
+    /// Refuses a row if the account has had a completion since its sender looked, unless its own hold shows that it has not.
+    fn check_not_completed(&self, id: RequestId, is_refund: bool) -> Result<(), Outcome> {
+        let Some(row) = self.checked_row() else { return Ok(()) };
+        let is_missed = self.account.has_completion_since(row.completions_before, self.slot);
+        if is_missed && !self.is_untouched(id, is_refund) { Err(Outcome::HOLD_ENDED) } else { Ok(()) }
+    }
+
+    fn is_untouched(&self, id: RequestId, is_refund: bool) -> bool {
+        self.annexes.hold(self.account, id).is_some_and(|it| it.is_refund == is_refund && it.captured == 0)
+    }
+
+    /// Notes that something other than a row has posted what a row may be about to.
+    pub fn note_completion(&mut self) {
+        if self.rules >= Rules::Fourth && self.checked_row().is_none() {
+            self.account.note_completion(self.slot);
+        }
+    }
+
+    /// It keeps the other names that the `open` hold had.
+    fn cleared_hold(&self, row: ClearedRow, open: Option<Hold>) -> Hold {
+        let had = open.unwrap_or_default().provenance;
         let alias = if had.alias == Alias::NONE { row.alias } else { had.alias };
         // An advice goes by the times of its repeats too, as it did while the hold was open.
         let is_repeated = had.is_repeated || had.alias != Alias::NONE;
-        let cleared = Hold {
+        Hold {
             remaining: row.amount,
             is_refund: row.is_refund,
             is_cleared: true,
             provenance: Provenance { alias, is_repeated, ..Provenance::default() },
+            // The reserve is for open holds.
+            author: Author::UNKNOWN,
             ..self.new_hold(self.now_millis + REMEMBERED_MILLIS)
-        };
-        if self.find_place_for_hold() {
-            self.annexes.set_hold(self.account, id, cleared);
         }
     }
 
-    /// Declines a posting whose authorization has this `name`, if a row has posted that.
+    /// It `has_space` if it takes the place of a hold that has just gone.
+    fn remember(&mut self, key: RequestId, cleared: Hold, has_space: bool) {
+        self.author = Author::UNKNOWN;
+        if (has_space || self.check_space_for_hold().is_ok()) && self.find_place_for_hold() {
+            self.annexes.set_hold(self.account, key, cleared);
+        } else {
+            self.note_forgotten(self.now_millis);
+        }
+    }
+
+    /// Adds a row that is not its authorization's last to those before it. Their sum is both `remaining` and `captured`.
+    fn remember_part(&mut self, id: RequestId, row: ClearedRow, open: Option<Hold>) {
+        if self.rules < Rules::Fourth {
+            return;
+        }
+        let key = key_of_parts(id, row.is_refund);
+        let before = self.annexes.any_hold(self.account, key);
+        if before.is_some_and(|it| !it.is_cleared) {
+            return self.note_forgotten(self.now_millis);
+        }
+        before.into_iter().for_each(|parts| self.remove(key, parts));
+        let sum = row.amount.saturating_add(before.map_or(0, |parts| parts.remaining));
+        let parts = Hold { remaining: sum, captured: sum, ..self.cleared_hold(row, open.or(before)) };
+        self.remember(key, parts, before.is_some());
+    }
+
+    /// A cleared hold does not have the names of its increments, so only an archive can match a completion that quotes one.
+    fn note_lost_names(&mut self, open: Option<Hold>) {
+        if open.is_some_and(|hold| hold.provenance.is_increased || hold.provenance.increment != Alias::NONE)
+            || self.checked_row().is_some_and(|row| row.has_other_names)
+        {
+            self.note_forgotten(self.now_millis);
+        }
+    }
+
+    fn note_forgotten(&mut self, posted_millis: u64) {
+        if self.rules >= Rules::Fourth {
+            self.account.note_forgotten_row(posted_millis);
+        }
+    }
+
+    /// Declines the posting `id` if a row has posted its purchase, or may have. Refuses it if only history can tell.
     pub(super) fn check_not_cleared(
         &self,
-        name: RequestId,
+        id: RequestId,
+        hold: Option<RequestId>,
         amount: u64,
-        is_refund: bool,
+        portion: Portion,
     ) -> Result<(), Outcome> {
+        let (name, is_refund) = (hold.unwrap_or(id), portion == Portion::Refund);
+        self.check_not_posted(name, amount, is_refund)?;
+        // Without a hold, a row can name only an ISO 8583 message.
+        if self.checked_row().is_some() || (hold.is_none() && !has_whole_second(id)) {
+            return Ok(());
+        }
+        let repeats_parts = |parts: Hold| match portion {
+            Portion::Final => amount == parts.remaining,
+            Portion::Partial | Portion::Refund => amount <= parts.remaining,
+        };
+        if self.find_parts(name, is_refund).is_some_and(repeats_parts) {
+            return Err(Outcome::POSTED_OTHERWISE);
+        }
+        // No row comes long before the time in a name of its purchase.
+        let mut known_millis = name.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD);
+        if let Some(Checked::Completion { before_millis }) = self.checked {
+            known_millis = known_millis.max(before_millis);
+        }
+        let is_unknown =
+            self.account.has_forgotten_row_since(known_millis) && !self.is_untouched(name, is_refund);
+        if is_unknown { Err(Outcome::HISTORY_NEEDED) } else { Ok(()) }
+    }
+
+    /// Declines a posting whose authorization has this `name`, if a final row has posted that.
+    fn check_not_posted(&self, name: RequestId, amount: u64, is_refund: bool) -> Result<(), Outcome> {
         match self.find_cleared(name, is_refund) {
             None => Ok(()),
             Some(cleared) if cleared.remaining == amount => Err(Outcome::ALREADY_POSTED),
@@ -65,15 +175,24 @@ impl LiveAccount<'_> {
         }
     }
 
-    /// An open hold with this very name is another purchase than one whose name is merely like it.
+    /// Credits `amount`, unless it is an ISO 8583 refund that quotes nothing, and its row has come first.
+    pub fn credit_once(&mut self, id: RequestId, amount: u64) -> Decided {
+        if self.rules < Rules::Fourth || !has_whole_second(id) {
+            return self.credit(amount);
+        }
+        self.check_not_cleared(id, None, amount, Portion::Refund)?;
+        self.credit(amount).inspect(|_| self.note_completion())
+    }
+
     fn find_cleared(&self, name: RequestId, is_refund: bool) -> Option<Hold> {
-        let goes_by_it = |(id, hold): &(RequestId, Hold)| {
-            let Provenance { alias, is_repeated, .. } = hold.provenance;
-            let is_a_repeat = is_repeated && (are_one_message(*id, name) || alias.names(name));
-            hold.is_refund == is_refund && (alias == Alias::of(name) || *id == name || is_a_repeat)
-        };
-        let is_open = self.annexes.hold(self.account, name).is_some();
-        self.cleared_holds().find(goes_by_it).filter(|_| !is_open).map(|(_, hold)| hold)
+        let finals = self.cleared_holds().filter(|(_, hold)| hold.captured == 0);
+        // An open hold with this very name is another purchase than one whose name is merely like it.
+        find_named(finals, name, is_refund).filter(|_| self.annexes.hold(self.account, name).is_none())
+    }
+
+    fn find_parts(&self, name: RequestId, is_refund: bool) -> Option<Hold> {
+        let parts = self.cleared_holds().filter(|(_, hold)| hold.captured > 0);
+        find_named(parts.map(|(key, hold)| (key_of_parts(key, hold.is_refund), hold)), name, is_refund)
     }
 
     fn cleared_holds(&self) -> impl Iterator<Item = (RequestId, Hold)> {
@@ -94,6 +213,29 @@ impl LiveAccount<'_> {
     }
 
     pub(super) fn forget(&mut self, id: RequestId, cleared: Hold) {
+        self.note_forgotten(cleared.expires_millis.saturating_sub(REMEMBERED_MILLIS));
+        self.remove(id, cleared);
+    }
+
+    fn remove(&mut self, id: RequestId, cleared: Hold) {
         self.annexes.set_hold(self.account, id, Hold { remaining: 0, ..cleared });
     }
+}
+
+/// The parts are kept beside their hold, which may still be open, under a time that no request has. This is its own inverse.
+fn key_of_parts(id: RequestId, is_refund: bool) -> RequestId {
+    RequestId(id.0 ^ (1 << (127 - u32::from(is_refund))))
+}
+
+fn find_named(
+    mut cleared: impl Iterator<Item = (RequestId, Hold)>,
+    name: RequestId,
+    is_refund: bool,
+) -> Option<Hold> {
+    let goes_by_it = |(id, hold): &(RequestId, Hold)| {
+        let Provenance { alias, is_repeated, .. } = hold.provenance;
+        let is_a_repeat = is_repeated && (are_one_message(*id, name) || alias.names(name));
+        hold.is_refund == is_refund && (alias == Alias::of(name) || *id == name || is_a_repeat)
+    };
+    cleared.find(goes_by_it).map(|(_, hold)| hold)
 }

@@ -5,6 +5,7 @@
 
 use types::{Advice, Alias, Approval, FollowUp, FollowUps, Kind, Outcome, Request, RequestId};
 
+use super::cleared::Portion;
 use super::{Decided, LiveAccount};
 use crate::Rules;
 use crate::annex::{Controls, Day, Hold, Provenance};
@@ -185,7 +186,7 @@ impl LiveAccount<'_> {
             self.give_back_debit(taken - due, earlier.day);
             return Ok(Detail::default());
         }
-        self.check_not_cleared(hold.unwrap_or(id), amount, false)?;
+        self.check_not_cleared(id, hold, amount, Portion::Partial)?;
         let posted = self.post(due - taken, hold.map(|hold| self.resolve(hold)), false)?;
         // A reversal takes all that it gives back off the request's day.
         let controls = self.controls();

@@ -17,9 +17,11 @@ mod postings;
 
 use types::planted::Bug;
 use types::{
-    Approval, Currency, Instruction, Kind, NO_CAP, OpenHold, Outcome, RequestId, SECONDS_IN_A_DAY, Statement,
+    Approval, Checked, Currency, Instruction, Kind, NO_CAP, OpenHold, Outcome, RequestId, SECONDS_IN_A_DAY,
+    Slot, Statement,
 };
 
+use self::cleared::Portion;
 use crate::Rules;
 use crate::accounts::{Account, Status};
 use crate::annex::{Annexes, Author, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold};
@@ -41,6 +43,10 @@ pub struct LiveAccount<'a> {
     pub is_card_blocked: bool,
     /// Who has sent it.
     pub author: Author,
+    /// How far its sender has searched history.
+    pub checked: Option<Checked>,
+    /// The slot in which it is decided.
+    pub slot: Slot,
 }
 
 impl<'a> LiveAccount<'a> {
@@ -61,13 +67,15 @@ impl<'a> LiveAccount<'a> {
             free_bytes,
             is_card_blocked: false,
             author: Author::UNKNOWN,
+            checked: None,
+            slot: Slot(0),
         };
         let controls = live.controls();
         if controls.day_ends_millis <= now_millis {
             let day_ends_millis = live.end_of_day(controls.day_starts);
             live.annexes.set_controls(live.account, Controls { day_ends_millis, ..counting_anew(controls) });
         }
-        if live.account.next_expiry_millis <= now_millis {
+        if live.account.open_holds > 0 && live.annexes.first_expired(now_millis).is_some() {
             live.expire_holds(expired);
         }
         live
@@ -82,10 +90,11 @@ impl<'a> LiveAccount<'a> {
     }
 
     fn expire_holds(&mut self, mut tell: impl FnMut(Expiry)) {
-        let (expired, open): (Vec<_>, Vec<_>) = self
+        let expired: Vec<_> = self
             .annexes
             .all_holds(self.account)
-            .partition(|(_, hold)| hold.expires_millis <= self.now_millis);
+            .filter(|(_, hold)| hold.expires_millis <= self.now_millis)
+            .collect();
         for (id, hold) in expired {
             if hold.is_cleared {
                 self.forget(id, hold);
@@ -97,8 +106,6 @@ impl<'a> LiveAccount<'a> {
             let (amount, is_refund, effect) = (hold.remaining, hold.is_refund, self.balances().since(before));
             tell(Expiry { account, hold: id, amount, is_refund, effect, balance });
         }
-        self.account.next_expiry_millis =
-            open.iter().map(|(_, hold)| hold.expires_millis).min().unwrap_or(u64::MAX);
     }
 
     fn controls(&self) -> Controls {
@@ -168,8 +175,16 @@ impl<'a> LiveAccount<'a> {
             }),
             Instruction::CloseHold(id) => self.close_hold(id).ok_or(Outcome::UNKNOWN_HOLD),
             Instruction::Post { amount, hold, is_final } => {
-                self.check_not_cleared(hold.unwrap_or(id), amount, false)?;
-                self.post(amount, hold, is_final)
+                self.check_not_cleared(
+                    id,
+                    hold,
+                    amount,
+                    if is_final { Portion::Final } else { Portion::Partial },
+                )?;
+                match hold.filter(|_| !is_final && self.checked_row().is_some()) {
+                    Some(hold) => self.clear_part(amount, hold),
+                    None => self.post(amount, hold, is_final),
+                }
             }
             Instruction::ForceHold { amount, lifetime_millis } => {
                 self.force_hold(id, amount, after(lifetime_millis))
@@ -178,7 +193,7 @@ impl<'a> LiveAccount<'a> {
                 self.authorize_refund(id, amount, after(lifetime_millis))
             }
             Instruction::PostRefund { amount, pending } => {
-                self.check_not_cleared(pending.unwrap_or(id), amount, true)?;
+                self.check_not_cleared(id, pending, amount, Portion::Refund)?;
                 self.post_refund(amount, pending)
             }
             Instruction::Freeze => self.control(Controls { frozen: 1, ..controls }),
@@ -319,7 +334,10 @@ impl<'a> LiveAccount<'a> {
     }
 
     fn increase_hold(&mut self, increment: RequestId, id: RequestId, amount: u64) -> Decided {
-        let mut hold = self.with_increment(self.hold_with(id, 0)?, increment);
+        let mut hold = self.hold_with(id, 0)?;
+        hold.provenance.is_increased = self.rules >= Rules::Fourth;
+        self.annexes.set_hold(self.account, id, hold);
+        hold = self.with_increment(hold, increment);
         // The increment that a partial reversal had overtaken needs no advice after all.
         hold.provenance.ceiling = 0;
         self.approvable(amount, amount, hold.remaining + hold.captured)?;

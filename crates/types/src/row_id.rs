@@ -1,12 +1,10 @@
-//! What the ID of a row says beside its time, so that the ledger's history can tell which row a posting was.
+//! What the ID of a clearing row says beside its time, so that the ledger's history can tell which row a posting was.
 
-use types::RequestId;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::Row;
+use crate::RequestId;
 
-/// How many serial numbers there are, and as many signatures.
-pub const SERIALS: u64 = 1 << 24;
+const SERIALS: u64 = RowId::SERIALS;
 
 /// The 80 bits after the time are `serial | tag | signature`. Every version must agree on them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,12 +16,12 @@ pub struct RowId {
 }
 
 impl RowId {
-    /// That of the row at `index` in the file with this `digest`. A malformed row is `None`.
-    pub fn new(digest: u128, index: u64, row: Option<&Row>) -> Self {
-        Self {
-            serial: (digest as u64).wrapping_add(index) % SERIALS,
-            tag: row.map_or(0, |row| row.hashes.loose as u32),
-        }
+    /// How many serial numbers there are, and as many signatures.
+    pub const SERIALS: u64 = 1 << 24;
+
+    /// That of the row at `index` in the file with this `digest`.
+    pub fn new(digest: u128, index: u64, tag: u32) -> Self {
+        Self { serial: (digest as u64).wrapping_add(index) % SERIALS, tag }
     }
 
     /// `None` unless `id` is that of some file's row.
@@ -48,7 +46,7 @@ mod tests {
 
     #[test]
     fn it_is_the_same_in_every_version_and_can_be_read_back() {
-        let row = RowId { tag: 0x1234_5678, ..RowId::new(u128::MAX, 4, None) };
+        let row = RowId::new(u128::MAX, 4, 0x1234_5678);
         let id = row.at(1);
         assert_eq!(id, RequestId(0x1_0000_0312_3456_7821_e055));
         assert_eq!([id, RequestId(id.0 ^ 1)].map(RowId::of), [Some(row), None]);

@@ -1,0 +1,139 @@
+//! The archive's part in a completion that the ledger has refused as `history_needed`, since it has forgotten a clearing
+//! row that may have posted the same purchase.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::Reply;
+use client::feed::Change;
+use types::{
+    Checked, FollowUp, Kind, Outcome, Request, RequestId, RowId, SECONDS_IN_A_DAY, UnixTime, are_one_message,
+};
+
+use crate::{Archive, Result};
+
+/// A completion may quote the last message of a hold, and its row the first.
+const HOLD_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
+
+/// Money that has moved for a purchase, less what was reversed.
+#[derive(Clone, Copy, Debug)]
+pub struct Posted {
+    /// The request that moved it.
+    pub id: RequestId,
+    /// How much still stands.
+    pub amount: i128,
+    /// Whether no more was to follow.
+    pub is_final: bool,
+    /// What it named.
+    pub hold: Option<RequestId>,
+}
+
+/// The names of one purchase: those of its authorization, its increments, their advices and its postings.
+#[derive(Debug)]
+pub struct Purchase(BTreeSet<RequestId>);
+
+impl Purchase {
+    /// The one with any of these `names`, by the `changes` of its account.
+    pub fn named(names: &[RequestId], changes: &[Change]) -> Self {
+        let mut purchase = Self(names.iter().flat_map(|&name| with_repeats(name, changes)).collect());
+        loop {
+            let known = purchase.0.len();
+            for change in changes {
+                if purchase.has(change) {
+                    purchase.0.extend(change.hold.into_iter().chain([change.id]));
+                }
+            }
+            if purchase.0.len() == known {
+                return purchase;
+            }
+        }
+    }
+
+    /// Whether `change` is about it.
+    pub fn has(&self, change: &Change) -> bool {
+        self.0.contains(&change.id) || change.hold.is_some_and(|hold| self.0.contains(&hold))
+    }
+
+    /// Its debits, or else its refunds.
+    pub fn postings(&self, changes: &[Change], are_refunds: bool) -> Vec<Posted> {
+        postings(changes.iter().filter(|change| self.has(change)), are_refunds)
+    }
+}
+
+fn postings<'a>(changes: impl Iterator<Item = &'a Change>, are_refunds: bool) -> Vec<Posted> {
+    let (mut postings, sign) = (BTreeMap::new(), if are_refunds { 1 } else { -1 });
+    for change in changes.filter(|it| it.outcome == Outcome::OK && it.posted_change != 0) {
+        let &Change { id, hold, kind, .. } = change;
+        let first = Posted { id, amount: 0, is_final: kind != Kind::POST_PART, hold };
+        postings.entry(id).or_insert(first).amount += sign * i128::from(change.posted_change);
+    }
+    postings.into_values().filter(|posted| posted.amount > 0).collect()
+}
+
+/// The names of a message that may have been repeated with a new time. Two that were both decided are two messages.
+fn with_repeats(name: RequestId, changes: &[Change]) -> impl Iterator<Item = RequestId> {
+    let was_decided =
+        |name| changes.iter().any(|it| it.id == name && (it.kind.opens_hold() || it.posted_change != 0));
+    let is_repeat =
+        move |&other: &RequestId| are_one_message(name, other) && !(was_decided(name) && was_decided(other));
+    changes.iter().flat_map(|it| [Some(it.id), it.hold]).flatten().filter(is_repeat).chain([name])
+}
+
+impl Archive {
+    /// The word with which to send `completion` again, or else its refusal. `lineage` is as for [`Self::settle`].
+    pub fn check_completion(
+        &self,
+        completion: &Request,
+        lineage: &Reply,
+    ) -> Result<Result<Checked, Outcome>> {
+        let Reply::Decided(lineage) = lineage else { return Ok(Err(Outcome::ARCHIVE_BEHIND)) };
+        let Some(completion) = completion.unwrapped().map(|it| it.request) else {
+            return Ok(Err(Outcome::INVALID));
+        };
+        self.expect_history(lineage)?;
+        let name = completion.hold().unwrap_or(completion.id);
+        let from = UnixTime(name.millis().saturating_sub(HOLD_MILLIS).saturating_mul(1_000_000));
+        let mut changes = Vec::new();
+        let coverage = self.for_each_transaction(completion.account, from, |change| {
+            // Most are plain payments, which no row can be.
+            changes.extend(
+                (change.hold.is_some() || change.id == name || RowId::of(change.id).is_some())
+                    .then(|| change.clone()),
+            );
+        })?;
+        changes.reverse();
+        Ok(match objection_to(&completion, &changes) {
+            Some(decline) => Err(decline),
+            None if coverage.begins_too_late_for(name) => Err(Outcome::HISTORY_NEEDED),
+            None => Ok(Checked::Completion { before_millis: coverage.through.time.millis() }),
+        })
+    }
+}
+
+/// What the ledger would have answered, had it remembered the rows among the account's `changes`.
+fn objection_to(completion: &Request, changes: &[Change]) -> Option<Outcome> {
+    let (amount, is_refund) =
+        (i128::from(completion.amount), matches!(completion.kind, Kind::POST_REFUND | Kind::CREDIT));
+    let purchase = Purchase::named(&[completion.hold().unwrap_or(completion.id)], changes);
+    let mut rows = purchase.postings(changes, is_refund);
+    rows.retain(|it| RowId::of(it.id).is_some());
+    // A refund that names a purchase may be one of several.
+    let is_one_of_several = is_refund && completion.hold().is_some();
+    if let Some(last) = rows.iter().find(|it| it.is_final && !is_one_of_several) {
+        return Some(if last.amount == amount { Outcome::ALREADY_POSTED } else { Outcome::POSTED_OTHERWISE });
+    }
+    let parts: i128 = rows.iter().map(|it| it.amount).sum();
+    let repeats_parts = if completion.kind == Kind::POST { amount == parts } else { amount <= parts };
+    (repeats_parts || may_be_quoted_by_a_row(completion, changes, is_refund))
+        .then_some(Outcome::POSTED_OTHERWISE)
+}
+
+/// The row of a message that quotes nothing names the 0100 that has its fields. Of those, history has only the time.
+fn may_be_quoted_by_a_row(completion: &Request, changes: &[Change], is_refund: bool) -> bool {
+    let may_quote = |row: &Posted| match row.hold.map(|hold| hold.millis().abs_diff(completion.id.millis())) {
+        None => false,
+        Some(0) => true,
+        Some(apart) => apart <= FollowUp::REPEAT_SECONDS * 1_000 && row.amount == completion.amount.into(),
+    };
+    let rows = changes.iter().filter(|it| RowId::of(it.id).is_some());
+    completion.hold().is_none() && postings(rows, is_refund).iter().any(may_quote)
+}

@@ -1,0 +1,51 @@
+//! Keeps two clearing files that are posted at once from both having a row.
+//!
+//! Each run compares its rows with history up to some slot, and its rows say which. The shard refuses one if another file has
+//! posted anything since, and that run must then compare again. So nothing is locked, and a run that is killed or paused
+//! stands in nobody's way.
+
+use types::{CheckedRow, Digest, Malformed, Outcome, Reader, Slot};
+
+use crate::{Part, PartKey};
+
+/// Which file has posted a shard's latest row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fence {
+    file: u64,
+    /// The slot of that row.
+    own: Slot,
+    /// That of the latest row of any other file.
+    others: Slot,
+}
+
+impl Fence {
+    fn latest_not_of(self, file: u64) -> Slot {
+        if file == self.file { self.others } else { self.own }
+    }
+
+    pub fn check(self, row: CheckedRow) -> Result<(), Outcome> {
+        if self.latest_not_of(row.file) < row.files_before { Ok(()) } else { Err(Outcome::HISTORY_NEEDED) }
+    }
+
+    /// Notes that `row` has been posted in `slot`.
+    pub fn note(&mut self, row: CheckedRow, slot: Slot) {
+        *self = Self { file: row.file, own: slot, others: self.latest_not_of(row.file) };
+    }
+
+    /// A shard that has had no row has no such part.
+    pub fn part(self) -> Option<Part> {
+        let bytes = || [self.file, self.own.0, self.others.0].map(u64::to_le_bytes).concat();
+        (self != Self::default()).then(|| Part { key: PartKey::Fence, bytes: bytes() })
+    }
+
+    pub fn load(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(bytes);
+        let fence = Self { file: reader.u64()?, own: Slot(reader.u64()?), others: Slot(reader.u64()?) };
+        if reader.is_empty() { Ok(fence) } else { Err(Malformed("the checkpoint's fence is too long")) }
+    }
+
+    /// The digest of a whole state, from that of the `rest`.
+    pub fn digest_with(self, rest: Digest) -> Digest {
+        self.part().map_or(rest, |part| rest.then(&part.bytes))
+    }
+}
