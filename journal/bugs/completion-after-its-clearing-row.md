@@ -2,23 +2,33 @@
 
 Severity: wrong money. Status: open.
 
-It is fixed for a final row, within the limits below.
+It is fixed wherever anything links the 0220 to its row. For the rest there is a proof below.
 
 **How it showed.** A clearing row posted a purchase, and its 0220 came later. The account paid twice.
 
 **Cause.** The ledger forgot a hold that had ended, and the edge posts a completion without a hold, as it must for a hold that expired.
 
-**Fix.** A final row leaves a *cleared* hold, which holds nothing and is in no statement (`ledger/src/live_account/cleared.rs`). A posting that names it is declined, and the edge
-answers `00`, or `94` if the amount differs. It goes by every name that the open hold had: at first it lacked those of its advice's repeats, and a 0220 that quoted one was posted again.
+**Fix.** `ledger/src/live_account/cleared.rs` has the rules, and `archive/src/purchase.rs` the archive's part.
 
-**Still open.** A 0220 is posted again if:
+| Case | Now |
+| --- | --- |
+| A final row | leaves a *cleared* hold for a week. A posting that names it gets `00`, or `94` if the amount differs. An 0200 with the row's fields is declined. |
+| A `partial` row, or a refund that was never pending | leaves the sum of such rows. A completion that may be among them gets `94`, and is left to its own row. |
+| The cleared hold has expired, has given way, or found no room | The account keeps the time of the latest such row. A completion whose name is no later is refused as `history_needed`. An edge asks its archive, or else answers `94`. |
+| The 0220 quotes an increment | The row of a hold that had increments counts as forgotten at once, so the archive matches the two. |
+| The hold had ended, and the 0220 arrives during the run | The account keeps the slot of its latest completion, and each row says how far `clear` has looked. The ledger refuses the row, which is looked up again. |
 
-- its row was `partial`. It cannot be told from the next part of the same purchase.
-- it comes over a week after its row, or the cleared hold has given way to newer holds.
-- it is a refund that was never pending, or it quotes an increment in place of the hold.
-- its hold had already ended when `clear` looked it up, and it arrives between then and its row.
+**Still open, with no fix possible.** A 0220 quotes an increment that never reached the ledger, and the row names the first 0100. Take a second account on which the same hold was cleared by the same
+row, and another purchase was made whose 0100 was lost. Both ledgers and both archives have had the same bytes, and get the same 0220. It must be posted on the second and not on the first. To refuse both would refuse
+every completion of a lost 0100 on a card that is in use, which is what such advices are for.
 
-**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the partial row is expected to fail.
+Nor can the ledger know of rows that it had forgotten, or never noted, under the third rules.
 
-**Cost.** Cleared holds fill what open ones leave of their quarter of `account_memory`, and checkpoints grow with them. Their accounts do not take the short way for authorizations. Neither was timed.
-A restore keeps them, so a smaller cluster needs room for them too.
+**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the increment that never arrived is expected to fail.
+
+**Cost.** Cleared holds fill what open ones leave of their quarter of `account_memory`, and checkpoints grow with them. Their accounts do not take the short way for authorizations.
+An account that has had a posting takes 8 more bytes in a checkpoint. It no longer keeps its next expiry, so its holds are searched while any in the shard is overdue. None of this was timed.
+A restore keeps cleared holds, so a smaller cluster needs room for them too. Some valid 0220s get `94`, and their money moves only with their rows: a later part that is no larger than
+the parts so far, and, without an archive, one that finds no untouched hold and is named before a forgotten row or within a minute after it.
+
+**What failed.** A mark for each row in `id_memory` lasts two minutes, so `clear` would have to keep up with the feed for as long as it runs. It was not built.

@@ -2,17 +2,24 @@
 
 Severity: wrong money. Status: open.
 
-It is fixed wherever the feed or an archive has the earlier file.
+It is fixed wherever the feed or an archive has the earlier file, and for short files. For the rest there is a proof below.
 
 **How it showed.** A row of a cleared file was put in another file, although it had not been declined. It named no hold, and was posted twice.
 
 **Cause.** Only a sample of each file is marked in the ledger. A mark for every row is as large as an account, so one day's clearing would fill `account_memory`.
 
-**Fix.** A row's ID now says what the row was and where in its file (`clear/row_id.rs`). Before it posts, `clear` compares every row with the postings in the nodes' feed, and in the
-archive if it has one and the file has at most 4,096 accounts (`clear/repeats.rs`).
+**Fix.**
 
-**Still open.** Only the sample is left if neither reaches back to the earlier file, if `clear` has neither settlement's certificate nor an archive, or if both files are cleared at the same time.
+- A row's ID says what the row was and where in its file (`types/src/row_id.rs`). Before it posts, `clear` compares every row with the postings in the nodes' feed and in the archive (`clear/repeats.rs`).
+- Each row says up to which slot it was compared. A shard refuses it if another file has posted since (`ledger/src/fence.rs`), and the run then compares again. That covers two files at once, a paused run,
+  and the batch in which a run was killed, whose rows used to be sent again unchecked.
+- A file of up to 16 rows, such as corrections make, is refused if history does not reach back to the first longer file. `--skip-errors` is the operator's word that its rows are not posted.
 
-**Test.** `command_line/clear.rs` and `testing/end_to_end/test_clearing.py`, where the case without any history is expected to fail.
+**Still open, with no fix possible.** A few rows without holds are copied into a file of over 16 rows, and neither the feed nor an archive that `clear` can read has the earlier file. Only the sample is then left.
+The ledger's memory is fixed and the rows are not bounded, so two different pasts come to the same ledger, of which only one has that row. The same file must be posted in one and refused in the other.
+To refuse both would refuse every daily file on a cluster without an archive. A run with `--archive` has no such limit.
 
-**Cost.** A pass over the whole feed for each file, one more read for each card, and about 50 bytes of the command's memory for each row. None was timed.
+**Test.** `ledger/tests/ledger/cleared_holds.rs`, `command_line/clear.rs` and `testing/end_to_end/test_clearing.py`, where the long file without any history is expected to fail.
+
+**Cost.** A pass over the whole feed for each file, and over the whole archive if the file has more than 4,096 accounts. One more read for each card, one more round trip for each batch, 25 bytes for each row
+in the log, and about 50 in the command's memory. Files are posted one after another, and one that waits is checked again every few seconds. None of this was timed.

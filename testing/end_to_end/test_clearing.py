@@ -132,13 +132,56 @@ def test_a_0220_that_arrives_while_its_file_is_being_cleared_is_not_posted_again
     assert (run.process.wait(), curl.balance(card)) == (0, 7_000)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/completion-after-its-clearing-row.md")
 def test_a_partial_0220_that_follows_its_partial_row_is_not_posted_again(cluster, curl, line, card, file):
     order = message("0100", card, 4_000)
     line.ask(order)
     clear(cluster, str(write(file, [{"account": card, "amount": 1_000, "type": "partial"} | quote(order)])))
     line.ask(about("0220", order, 1_000, f60="PARTIAL"))
     assert curl.standing(card) == (6_000, 9_000, 0)
+
+
+def test_a_0220_is_not_posted_again_if_its_hold_had_ended_and_it_arrives_while_its_file_is_being_cleared(cluster, curl, line, card, file):
+    lost, other = message("0100", card, 1_000), curl.open(10_000)
+    rows = [{"account": other, "amount": 1}] * 2_048 + [{"account": card, "amount": 1_000} | quote(lost)]
+    run = cluster.start(f"clear {write(file, rows)} --rate 500")
+    eventually("the first rows", lambda: curl.balance(other) < 10_000)
+    run.process.send_signal(signal.SIGSTOP)
+    assert line.ask(about("0220", lost))["39"] == "00"
+    run.process.send_signal(signal.SIGCONT)
+    assert (run.process.wait(), curl.balance(card)) == (0, 9_000)
+
+
+@pytest.mark.parametrize("options, codes, balance", [("--archive", ["00", "94", "00", "00"], 96_400), ("", ["94"] * 4, 96_900)])
+def test_a_0220_whose_row_the_ledger_has_forgotten_is_left_to_the_archive(tmp_path, options, codes, balance):
+    with Cluster(tmp_path, crash_after=5000, options=options) as cluster:
+        curl, line = Curl(cluster.http), Line(cluster.iso8583)
+        account = curl.open(100_000, currency=978)
+        dinner, taxi, hotel, lost = (message("0100", account, 1_000) for _ in range(4))
+        night = about("0100", hotel)
+        assert [line.ask(each)["39"] for each in (dinner, taxi, hotel, night)] == ["00"] * 4
+        clear(cluster, str(write(tmp_path / "a.csv", [{"account": account, "amount": 1_000} | quote(it) for it in (dinner, taxi, hotel)])))
+        # An account has room for so many holds.
+        clear(cluster, str(write(tmp_path / "b.csv", [{"account": account, "amount": 1, "hold": new_key()} for _ in range(100)])))
+        late = [about("0220", dinner), about("0220", taxi, 1_200), about("0220", night), about("0220", lost, 500)]
+        assert ([line.ask(each)["39"] for each in late], curl.balance(account)) == (codes, balance)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/completion-after-its-clearing-row.md")
+def test_a_0220_that_quotes_an_increment_which_never_arrived_is_not_posted_after_its_row(cluster, curl, line, card, file):
+    hotel = message("0100", card, 1_000)
+    line.ask(hotel)
+    clear(cluster, str(write(file, [{"account": card, "amount": 2_000} | quote(hotel)])))
+    line.ask(about("0220", about("0100", hotel), 2_000))
+    assert curl.balance(card) == 8_000
+
+
+def test_a_refund_that_names_its_open_purchase_is_credited_once_whichever_comes_first(cluster, curl, line, card, file):
+    shoes, hat = message("0100", card, 1_000), message("0100", card, 2_000)
+    for each in shoes, hat, about("0220", shoes, 300, f3="200000"):
+        assert line.ask(each)["39"] == "00"
+    rows = [{"account": card, "amount": 300, "type": "refund"} | quote(it) for it in (shoes, hat)]
+    assert clear(cluster, str(write(file, rows)))[0] == 0
+    assert (line.ask(about("0220", hat, 300, f3="200000"))["39"], curl.standing(card)) == ("94", (7_600, 10_600, 0))
 
 
 def clear_copies(cluster, card, file, column, copied, options=""):
@@ -160,7 +203,6 @@ def test_a_row_that_is_copied_out_of_a_large_file_is_not_posted_again(tmp_path, 
         assert (clear_copies(cluster, account, file, column, copied, history), curl.balance(account)) == (1, 8_000)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/rows-copied-out-of-a-large-file.md")
 def test_a_copied_row_is_not_posted_again_where_no_history_can_be_read(tmp_path, file):
     with Cluster(tmp_path, crash_after=5000) as cluster:
         curl = Curl(cluster.http)
@@ -168,6 +210,24 @@ def test_a_copied_row_is_not_posted_again_where_no_history_can_be_read(tmp_path,
         cluster.request("open --account 1 --balance 10000")
         clear_copies(cluster, 1, file, "note", [50], "--identity certificates/holders/issuer.pem")
         assert curl.balance(1) == 8_000
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/rows-copied-out-of-a-large-file.md")
+def test_a_row_that_is_copied_into_another_long_file_is_not_posted_again_where_no_history_can_be_read(tmp_path, file):
+    with Cluster(tmp_path, crash_after=5000) as cluster:
+        cluster.request("open --account 1 --balance 10000")
+        clear_copies(cluster, 1, file, "retrieval_number", [*range(2_000, 2_100), 50], "--identity certificates/holders/issuer.pem")
+        assert Curl(cluster.http).balance(1) >= 7_900
+
+
+def test_a_file_with_many_accounts_is_compared_with_the_archive_too(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        cluster.run(f"import {write(tmp_path / 'accounts.csv', [{'number': it, 'balance': 10, 'limit': 0} for it in range(5_000)])}")
+        rows = [{"account": row % 5_000, "amount": 1, "retrieval_number": row} for row in range(10_000)]
+        options = "--archive archive --identity certificates/holders/issuer.pem"
+        assert clear(cluster, f"{write(tmp_path / 'a.csv', rows[:5_000])} {options}")[0] == 0
+        assert "line 5002, and perhaps others" in clear(cluster, f"{write(tmp_path / 'b.csv', rows[5_000:] + [rows[50]])} {options}")[2]
+        assert clear(cluster, f"{write(tmp_path / 'c.csv', rows[5_000:])} {options}")[0] == 0
 
 
 def a_days_file(cluster, rows):

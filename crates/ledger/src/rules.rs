@@ -809,7 +809,9 @@ impl State {
                 Some(standing) => live.reverse(id, standing, earlier.day, earlier.left_after(reversal)),
                 None => Err(Outcome::NOTHING_TO_REVERSE),
             },
-            (Change::Authorize(amount), _) => live.authorize(amount),
+            (Change::Authorize(amount), _) => {
+                live.check_debit_not_cleared(id, amount).and_then(|()| live.authorize(amount))
+            }
             (Change::Credit(amount), _) => live.credit_once(id, amount),
             (Change::Instruction(instruction), _) => live.follow(id, instruction),
             (Change::FollowUp(follow_up), _) => {

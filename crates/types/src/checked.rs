@@ -34,15 +34,8 @@ pub struct CheckedRow {
 impl Checked {
     /// Whether a request of this kind can have it.
     pub(crate) fn suits(kind: Kind) -> bool {
-        matches!(
-            kind,
-            Kind::POST
-                | Kind::POST_PART
-                | Kind::POST_REFUND
-                | Kind::CREDIT
-                | Kind::OVERRULE_DEBIT
-                | Kind::FIND_ORIGINAL
-        )
+        kind.is_debit()
+            || matches!(kind, Kind::POST_REFUND | Kind::CREDIT | Kind::OVERRULE_DEBIT | Kind::FIND_ORIGINAL)
     }
 
     /// `0 u8 | before u64`, or `1 u8 | file u64 | files before u64 | completions before u64`, with 2 if it has other names.
@@ -77,7 +70,7 @@ impl Request<'_> {
     /// The kind for which its sender needs permission. To vouch for history takes the role that a late request does.
     #[inline]
     pub fn kind_to_permit(self) -> Kind {
-        let is_checked = Checked::suits(self.kind.base())
+        let is_checked = self.kind.0 & Kind::ANNOTATED != 0
             && self.split().is_some_and(|(_, annotations)| annotations.checked.is_some());
         if is_checked { Kind(self.kind.0 | Kind::LATE) } else { self.kind }
     }

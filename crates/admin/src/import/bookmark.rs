@@ -11,6 +11,7 @@ use types::{ClusterId, Digest, RequestId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bulk::Line;
+use crate::import::history::Branches;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bookmark {
@@ -18,12 +19,14 @@ pub struct Bookmark {
     rows: String,
     /// Up to here, the accounts that exist are this import's, but for the lines that are listed below.
     pub reached: Line,
-    /// The lines whose accounts are somebody else's.
+    /// The lines whose accounts are somebody else's, or will be if they appear.
     pub conflicts: BTreeSet<Line>,
     /// The lines that were being sent when it was saved, or whose fate an earlier run could not tell.
     pub unsure: BTreeSet<Line>,
     /// The time in the IDs of the latest batch.
     pub sent_millis: u64,
+    /// The history in which all this is true.
+    pub branches: Branches,
 }
 
 /// Whose an account is, if it exists.
@@ -55,13 +58,16 @@ impl Bookmark {
         Ok(found)
     }
 
-    pub fn opener_of(&self, line: Line) -> Opener {
+    /// `has_kept_all` is whether the account's shard still has the bookmark's history.
+    pub fn opener_of(&self, line: Line, has_kept_all: bool) -> Opener {
         if self.unsure.contains(&line) {
             Opener::Unsure
         } else if line > self.reached || self.conflicts.contains(&line) {
             Opener::SomebodyElse
-        } else {
+        } else if has_kept_all {
             Opener::ThisImport
+        } else {
+            Opener::Unsure
         }
     }
 

@@ -11,6 +11,7 @@
 //! account that does not exist, since the ledger may have lost it.
 
 mod bookmark;
+mod history;
 mod passes;
 mod rows;
 mod survey;

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::bulk::{Line, Observer, Pass, Sender, Settled, Source};
 use crate::import::bookmark::{Bookmark, Opener};
+use crate::import::history::History;
 use crate::import::survey::{Repeats, survey};
 use crate::import::{Flaw, Row, Rows};
 
@@ -38,6 +39,7 @@ pub struct Import<'a, O> {
     observer: O,
     bookmark: Bookmark,
     bookmark_path: &'a Path,
+    history: History,
     /// Whether each line's account is still to be opened.
     is_missing: Vec<bool>,
     /// The size of the file's first profile.
@@ -64,6 +66,7 @@ impl<'a, O: Observer> Import<'a, O> {
             observer,
             bookmark,
             bookmark_path,
+            history: History::default(),
             is_missing: Vec::new(),
             profile_bytes: None,
             needed_memory: 0,
@@ -124,21 +127,24 @@ impl<'a, O: Observer> Import<'a, O> {
     fn look_up(&mut self, rows: &[(Line, &Row)]) -> anyhow::Result<Vec<Found>> {
         let summaries =
             self.sender.settle(rows, |_| 0, |client, _, (_, row)| client.read_summary(row.account))?;
+        self.follow_history(rows.iter().map(|&(_, row)| row), &summaries)?;
         let (mut findings, mut others) = (Vec::new(), Vec::new());
         for (index, (&(line, row), summary)) in rows.iter().zip(summaries).enumerate() {
             let statement = summary.decision.statement();
             findings.push(if statement.is_some() { Found::Done } else { Found::Missing });
-            let statement = statement.filter(|_| self.bookmark.opener_of(line) != Opener::ThisImport);
-            others.extend(statement.map(|statement| (index, row, statement)));
+            let opener =
+                self.bookmark.opener_of(line, self.history.has_kept_all(summary.decision.position.shard()));
+            let statement = statement.filter(|_| opener != Opener::ThisImport);
+            others.extend(statement.map(|statement| (index, row, statement, opener)));
         }
-        let read = |client: &Client, _, (_, row, _): &(_, &Row, _)| client.read_profile(row.account);
-        let profiles = self.sender.settle(&others, |(_, row, _)| row.profile.len(), read)?;
+        let read = |client: &Client, _, (_, row, ..): &(_, &Row, _, _)| client.read_profile(row.account);
+        let profiles = self.sender.settle(&others, |(_, row, ..)| row.profile.len(), read)?;
 
         let mut unsure = Vec::new();
-        for ((index, row, statement), profile) in others.into_iter().zip(profiles) {
+        for ((index, row, statement, opener), profile) in others.into_iter().zip(profiles) {
             let Some(field) = difference(row, &statement, &profile.decision.payload) else { continue };
             let line = rows[index].0;
-            if self.bookmark.opener_of(line) == Opener::Unsure {
+            if opener == Opener::Unsure {
                 unsure.push((index, field, self.bookmark.id_of(line), row));
             } else {
                 findings[index] = Found::Wrong(Flaw::Conflict(field));
@@ -154,6 +160,16 @@ impl<'a, O: Observer> Import<'a, O> {
         Ok(findings)
     }
 
+    fn follow_history<'row>(
+        &mut self,
+        rows: impl Iterator<Item = &'row Row>,
+        answers: &[Settled],
+    ) -> anyhow::Result<()> {
+        let answers: Vec<_> =
+            rows.zip(answers).map(|(row, it)| (row.account, it.decision.position)).collect();
+        self.history.follow(&answers, &mut self.bookmark.branches, &mut self.sender)
+    }
+
     /// Counts a line, and has the next bookmark tell of it.
     fn note(&mut self, line: Line, found: Found) {
         self.bookmark.unsure.remove(&line);
@@ -161,6 +177,8 @@ impl<'a, O: Observer> Import<'a, O> {
         match found {
             Found::Missing => {
                 self.tally.to_open += 1;
+                // The ledger has lost it, and this run may stop before it has opened it again.
+                self.bookmark.conflicts.extend((line <= self.bookmark.reached).then_some(line));
                 self.is_missing.resize(line.0 as usize, false);
                 self.is_missing.push(true);
             }
@@ -215,6 +233,7 @@ impl<'a, O: Observer> Import<'a, O> {
             |(_, row)| row.profile.len(),
             |client, id, (_, row)| open(client, id, row),
         )?;
+        self.follow_history(batch.iter().map(|(_, row)| row), &answers)?;
         let mut existing = Vec::new();
         for ((line, row), Settled { decision, was_in_doubt }) in batch.iter().zip(answers) {
             self.tally.to_open -= 1;

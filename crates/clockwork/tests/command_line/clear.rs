@@ -38,6 +38,12 @@ fn sales(rows: u64, accounts: u64) -> String {
     format!("account,amount,note\n{rows}")
 }
 
+/// Each row takes one minor unit from account 1.
+fn numbered(retrieval_numbers: Range<u64>) -> String {
+    let rows: String = retrieval_numbers.map(|number| format!("1,1,{number}\n")).collect();
+    format!("account,amount,retrieval_number\n{rows}")
+}
+
 fn link(harness: &Harness, key: &str, card: &str, account: u64) {
     write(harness, "cards.csv", format!("card,account\n{card},{account}\n"));
     harness.run(&format!("card import cards.csv --card-key {key}")).exits(0);
@@ -156,16 +162,52 @@ fn a_row_whose_completion_one_shard_has_lost_is_no_longer_called_posted() {
 #[test]
 fn rows_that_another_file_has_posted_while_a_file_was_interrupted_are_declined() {
     let harness = with_accounts(Harness::started(&Layout::small(PAIR).set("feed_bytes", "32MiB")), 1);
-    let rows = |numbers: Range<u64>| {
-        let rows: String = numbers.map(|number| format!("1,1,{number}\n")).collect();
-        format!("account,amount,retrieval_number\n{rows}")
-    };
-    write(&harness, "day.csv", rows(0..4_000));
-    write(&harness, "urgent.csv", rows(3_990..3_992));
+    write(&harness, "day.csv", numbered(0..4_000));
+    write(&harness, "urgent.csv", numbered(3_990..3_992));
     paused_run(&harness, "day.csv --rate 300").end_with(Signal::KILL);
     harness.run("clear urgent.csv").exits(0);
     harness.run("clear day.csv").says("day.csv:3992: declined as `posted_otherwise`").exits(1);
     assert_eq!(taken(&harness, 1), 4_000);
+}
+
+#[test]
+fn rows_that_two_files_share_are_posted_once_although_both_are_being_cleared() {
+    // They are in the batch that is under way, and in a later one. The sample has neither.
+    for shared in [1_000..1_002, 3_990..3_992] {
+        let harness = with_accounts(Harness::started(&Layout::small(PAIR).set("feed_bytes", "32MiB")), 1);
+        write(&harness, "day.csv", numbered(0..4_000));
+        write(&harness, "urgent.csv", numbered(shared));
+        let mut run = paused_run(&harness, "day.csv --rate 1000");
+        // If the pause came too late for those rows, it is this file that is refused.
+        harness.run("clear urgent.csv");
+        run.signal(Signal::CONT);
+        run.wait_for("4,000 rows: ");
+        assert_eq!(taken(&harness, 1), 4_000);
+    }
+}
+
+#[test]
+fn a_row_of_an_interrupted_batch_that_another_file_has_posted_is_not_posted_again() {
+    let harness = with_accounts(Harness::started(&Layout::small(PAIR).set("feed_bytes", "32MiB")), 1);
+    write(&harness, "day.csv", numbered(0..4_000));
+    write(&harness, "urgent.csv", numbered(1_000..1_002));
+    paused_run(&harness, "day.csv --rate 100").end_with(Signal::KILL);
+    harness.run("clear urgent.csv");
+    harness.run("clear day.csv");
+    assert_eq!(taken(&harness, 1), 4_000);
+}
+
+#[test]
+fn two_files_that_are_cleared_at_once_are_both_posted_whole() {
+    let harness =
+        with_accounts(Harness::started(&Layout::small(Grid::new(2, 2)).set("feed_bytes", "32MiB")), 32);
+    write(&harness, "a.csv", sales(8 * 1_024, 32));
+    write(&harness, "b.csv", sales(8 * 1_024, 32).replace("sale", "other"));
+    let runs = ["a", "b"].map(|name| Background::start(harness.path(), &format!("clear {name}.csv")));
+    for mut run in runs {
+        run.wait_for("8,192 rows: 8,192 posted");
+    }
+    assert_eq!((1..=32).map(|account| taken(&harness, account)).collect::<Vec<_>>(), [512; 32]);
 }
 
 #[test]

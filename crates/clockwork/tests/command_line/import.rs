@@ -136,6 +136,20 @@ fn accounts_that_the_ledger_has_lost_are_opened_again_whatever_the_bookmark_says
 }
 
 #[test]
+fn the_bookmark_does_not_hide_that_somebody_else_has_opened_a_lost_account() {
+    let mut harness = Harness::started(&Layout::small(PAIR));
+    write_accounts(&harness, 100);
+    harness.lose_what(|harness| _ = harness.run("import accounts.csv").exits(0));
+    harness.decide(&format!("open --account {} --balance 1", FIRST + 50)).exits(0);
+
+    harness.run("import accounts.csv").says("accounts.csv:52: in doubt").exits(1);
+    harness.run("import accounts.csv --skip-errors").exits(0).says("99 opened");
+    harness.decide(&format!("authorize --account {FIRST} --amount 7")).exits(0);
+    let again = harness.run("import accounts.csv --json").says("accounts.csv:52: in doubt").exits(1).json();
+    assert_eq!([&again["in_doubt"], &again["done_before"]], [1, 99]);
+}
+
+#[test]
 fn an_import_goes_on_through_a_failover_under_checked_load() {
     const ROWS: u64 = 50_000;
     let mut harness = Harness::started(&Layout::small(PAIR));

@@ -4,7 +4,9 @@
 //! space that nothing else needs, and so the oldest is forgotten early where that runs out. The account then keeps only how
 //! recent a row it has forgotten, and a completion that may belong to such a row needs [an archive's word](Checked).
 
-use types::{Alias, Checked, CheckedRow, ClearedRow, Outcome, RequestId, SECONDS_IN_A_DAY, Statement};
+use types::{
+    Alias, Checked, CheckedRow, ClearedRow, FollowUp, Outcome, RequestId, SECONDS_IN_A_DAY, Statement,
+};
 
 use super::{Decided, LiveAccount};
 use crate::Rules;
@@ -182,6 +184,18 @@ impl LiveAccount<'_> {
         }
         self.check_not_cleared(id, None, amount, Portion::Refund)?;
         self.credit(amount).inspect(|_| self.note_completion())
+    }
+
+    /// Declines the debit `id` if it is an 0200 that its row has overtaken.
+    pub fn check_debit_not_cleared(&self, id: RequestId, amount: u64) -> Result<(), Outcome> {
+        if self.rules < Rules::Fourth || !has_whole_second(id) {
+            Ok(())
+        } else if id.millis() + FollowUp::REPEAT_SECONDS * 1_000 < self.now_millis {
+            self.check_not_cleared(id, None, amount, Portion::Final)
+        } else {
+            // No payment at a till is to wait for an archive.
+            self.check_not_posted(id, amount, false)
+        }
     }
 
     fn find_cleared(&self, name: RequestId, is_refund: bool) -> Option<Hold> {

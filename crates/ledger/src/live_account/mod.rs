@@ -154,6 +154,7 @@ impl<'a> LiveAccount<'a> {
         let (controls, after) = (self.controls(), |lifetime_millis| id.millis() + u64::from(lifetime_millis));
         match instruction {
             Instruction::AuthorizeUpTo(most) => {
+                self.check_debit_not_cleared(id, most)?;
                 let amount = self.approvable(1, most, 0)?;
                 Ok(Detail { day: self.spend(amount), ..Detail::moved(amount) })
             }

@@ -1,11 +1,12 @@
 //! What the ledger remembers of the holds that a clearing file has posted.
 
-use clockwork_ledger::{HOLD_BYTES, HOLDS_PART_OF_MEMORY};
+use clockwork_ledger::{HOLD_BYTES, HOLDS_PART_OF_MEMORY, Rules};
 use types::{
-    AccountId, Alias, ClearedRow, FollowUp, Instruction, Kind, Outcome, RequestId, Settings, Statement,
+    AccountId, Alias, Annotations, Checked, CheckedRow, ClearedRow, FollowUp, Instruction, Kind, Outcome,
+    RequestId, Settings, Slot, Statement,
 };
 
-use crate::support::{Ask, Shard};
+use crate::support::{Ask, START_MILLIS, Shard};
 
 const MEMORY: u64 = 1 << 18;
 const WEEK_MILLIS: u64 = 7 * 86_400_000;
@@ -39,12 +40,29 @@ fn clear(shard: &mut Shard, account: u64, row: ClearedRow) -> Outcome {
     shard.ask(&FollowUp::Clear(row).request(AccountId(account), id, &mut Vec::new()).into()).outcome
 }
 
+fn send(shard: &mut Shard, ask: &Ask, checked: Checked) -> Outcome {
+    let annotations = Annotations { checked: Some(checked), ..Annotations::default() };
+    shard.ask(&ask.request().annotate(&annotations, &mut Vec::new()).into()).outcome
+}
+
+/// What the run of a `file` says that has just searched all of history.
+fn searched(shard: &Shard, file: u64) -> CheckedRow {
+    let slot = shard.ledger.applied().slot.next();
+    CheckedRow { file, files_before: slot, completions_before: slot, has_other_names: false }
+}
+
+/// Sends a new row of account 1.
+fn post_row(shard: &mut Shard, hold: Option<RequestId>, amount: u64, checked: CheckedRow) -> Outcome {
+    let post = Ask::instruct(1, shard.new_id(), Instruction::Post { amount, hold, is_final: hold.is_none() });
+    send(shard, &post, Checked::Row(checked))
+}
+
 fn complete(shard: &mut Shard, account: u64, hold: RequestId, amount: u64) -> Outcome {
     instruct(shard, account, Instruction::Post { amount, hold: Some(hold), is_final: true }).1
 }
 
 #[test]
-fn a_completion_after_its_row_is_declined_for_a_week_and_after_a_restart() {
+fn a_completion_after_its_row_is_declined_for_a_week_and_after_a_restart_and_then_needs_history() {
     let mut shard = shard();
     let hold = place(&mut shard, 1);
     assert_eq!(clear(&mut shard, 1, row(hold)), Outcome::OK);
@@ -62,8 +80,23 @@ fn a_completion_after_its_row_is_declined_for_a_week_and_after_a_restart() {
 
     shard.take_changes();
     shard.now_millis += 2_000;
-    assert_eq!(complete(&mut shard, 1, hold, 1), Outcome::OK);
+    assert_eq!(complete(&mut shard, 1, hold, 1), Outcome::HISTORY_NEEDED);
+    shard.snapshot(1 << 20);
+    shard.ledger = shard.load().unwrap();
+    shard.ledger.leave_trails();
+    for (before_millis, outcome) in
+        [(START_MILLIS, Outcome::HISTORY_NEEDED), (START_MILLIS + 1_000, Outcome::OK)]
+    {
+        let post = Ask::instruct(
+            1,
+            shard.new_id(),
+            Instruction::Post { amount: 1, hold: Some(hold), is_final: true },
+        );
+        assert_eq!(send(&mut shard, &post, Checked::Completion { before_millis }), outcome);
+    }
     assert_eq!(shard.take_changes().len(), 1);
+    let newer = shard.new_id();
+    assert_eq!(complete(&mut shard, 1, newer, 1), Outcome::OK);
 }
 
 #[test]
@@ -86,11 +119,17 @@ fn a_hold_that_its_row_has_overtaken_holds_nothing() {
 }
 
 #[test]
-fn a_refund_is_remembered_only_if_it_was_pending() {
+fn a_refund_that_was_never_pending_is_remembered_from_the_fourth_rules_on() {
+    refund_after_its_row(Rules::Third, Outcome::OK);
+    refund_after_its_row(Rules::LATEST, Outcome::POSTED_OTHERWISE);
+}
+
+fn refund_after_its_row(rules: Rules, if_never_pending: Outcome) {
     let mut shard = shard();
+    shard.ledger.follow(rules);
     let (pending, _) =
         instruct(&mut shard, 1, Instruction::AuthorizeRefund { amount: 1, lifetime_millis: 60_000 });
-    for (hold, outcome) in [(pending, Outcome::ALREADY_POSTED), (place(&mut shard, 1), Outcome::OK)] {
+    for (hold, outcome) in [(pending, Outcome::ALREADY_POSTED), (place(&mut shard, 1), if_never_pending)] {
         assert_eq!(
             clear(&mut shard, 1, ClearedRow { is_refund: true, needs_hold: false, ..row(hold) }),
             Outcome::OK
@@ -143,4 +182,113 @@ fn a_completion_that_quotes_a_repeat_of_its_holds_advice_is_declined_after_its_r
     for name in [hold, advice, repeat] {
         assert_eq!(complete(&mut shard, 1, name, 1), Outcome::ALREADY_POSTED);
     }
+}
+
+#[test]
+fn an_0200_that_its_row_has_overtaken_debits_nothing() {
+    let mut shard = shard();
+    let (hold, debit) = (shard.new_id(), shard.new_id());
+    assert_eq!(
+        clear(&mut shard, 1, ClearedRow { needs_hold: false, alias: Alias::of(debit), ..row(hold) }),
+        Outcome::OK
+    );
+    let reply = shard.ask(&Ask::new(Kind::AUTHORIZE, 1, debit, 1));
+    assert_eq!((reply.outcome, reply.balance), (Outcome::ALREADY_POSTED, 999));
+}
+
+#[test]
+fn only_an_issuer_may_vouch_for_history() {
+    let post = Ask::instruct(1, RequestId(1), Instruction::Post { amount: 1, hold: None, is_final: true });
+    let checked =
+        Annotations { checked: Some(Checked::Row(CheckedRow::default())), ..Annotations::default() };
+    assert!(post.annotated(978, false).request().kind_to_permit().is_for_gateways());
+    assert!(!post.request().annotate(&checked, &mut Vec::new()).kind_to_permit().is_for_gateways());
+}
+
+#[test]
+fn a_refund_that_quotes_nothing_is_not_credited_after_its_row() {
+    let mut shard = shard();
+    let (hold, credit) = (shard.new_id(), shard.new_id());
+    let row = ClearedRow { is_refund: true, needs_hold: false, alias: Alias::of(credit), ..row(hold) };
+    assert_eq!(clear(&mut shard, 1, row), Outcome::OK);
+    let reply = shard.ask(&Ask::new(Kind::CREDIT, 1, credit, 1));
+    assert_eq!((reply.outcome, reply.balance), (Outcome::POSTED_OTHERWISE, 1_001));
+}
+
+#[test]
+fn a_completion_is_declined_if_it_may_be_a_part_that_rows_have_posted() {
+    let mut shard = shard();
+    let (hold, _) = instruct(
+        &mut shard,
+        1,
+        Instruction::PlaceHold { amount: 100, lifetime_millis: 60_000, up_to: false },
+    );
+    for amount in [10, 20] {
+        let checked = searched(&shard, 1);
+        assert_eq!(post_row(&mut shard, Some(hold), amount, checked), Outcome::OK);
+    }
+    shard.snapshot(1 << 20);
+    shard.ledger = shard.load().unwrap();
+    let declined = Outcome::POSTED_OTHERWISE;
+    for (amount, is_final, outcome) in [
+        (10, false, declined),
+        (30, true, declined),
+        (31, false, Outcome::OK),
+        (5, true, Outcome::OK),
+        (20, false, declined),
+    ] {
+        assert_eq!(
+            instruct(&mut shard, 1, Instruction::Post { amount, hold: Some(hold), is_final }).1,
+            outcome,
+            "{amount}"
+        );
+    }
+    assert_eq!(shard.send_new(Kind::READ, 1, 0), (Outcome::OK, 1_000 - 66));
+}
+
+#[test]
+fn a_completion_needs_history_if_its_cleared_hold_has_given_way_or_it_quotes_an_increment() {
+    let mut shard = shard();
+    let (first, increased) = (place(&mut shard, 1), place(&mut shard, 2));
+    assert_eq!(clear(&mut shard, 1, row(first)), Outcome::OK);
+    let open: Vec<_> = (0..Statement::MOST_HOLDS).map(|_| place(&mut shard, 1)).collect();
+    assert_eq!(complete(&mut shard, 1, first, 1), Outcome::HISTORY_NEEDED);
+    assert_eq!(complete(&mut shard, 1, open[0], 1), Outcome::OK);
+
+    let (increment, _) = instruct(&mut shard, 2, Instruction::IncreaseHold(increased, 1));
+    assert_eq!(clear(&mut shard, 2, row(increased)), Outcome::OK);
+    assert_ne!(complete(&mut shard, 2, increment, 1), Outcome::OK);
+}
+
+#[test]
+fn a_row_whose_hold_had_ended_is_refused_if_a_completion_has_come_since_it_was_looked_up() {
+    let mut shard = shard();
+    let (hold, id, stale) = (shard.new_id(), shard.new_id(), searched(&shard, 1));
+    let row = FollowUp::Clear(ClearedRow { needs_hold: false, ..row(hold) })
+        .request(AccountId(1), id, &mut Vec::new())
+        .into();
+    assert_eq!(complete(&mut shard, 1, hold, 1), Outcome::OK);
+    shard.snapshot(1 << 20);
+    shard.ledger = shard.load().unwrap();
+    assert_eq!(send(&mut shard, &row, Checked::Row(stale)), Outcome::HOLD_ENDED);
+    let fresh = searched(&shard, 1);
+    assert_eq!(send(&mut shard, &row, Checked::Row(fresh)), Outcome::OK);
+}
+
+#[test]
+fn a_row_is_refused_if_another_file_has_posted_since_it_was_compared() {
+    let mut shard = shard();
+    let [first, second] = [1, 2].map(|file| searched(&shard, file));
+    assert_eq!([(); 2].map(|()| post_row(&mut shard, None, 1, first)), [Outcome::OK; 2]);
+    shard.snapshot(1 << 20);
+    shard.ledger = shard.load().unwrap();
+    assert_eq!(post_row(&mut shard, None, 1, second), Outcome::HISTORY_NEEDED);
+    for file in [2, 1] {
+        let again = searched(&shard, file);
+        assert_eq!(post_row(&mut shard, None, 1, again), Outcome::OK);
+        // That is a second run of the first file, which has been paused all the while.
+        assert_eq!(post_row(&mut shard, None, 1, first), Outcome::HISTORY_NEEDED);
+    }
+    let only_asking = CheckedRow { files_before: Slot(0), ..searched(&shard, 1) };
+    assert_eq!(post_row(&mut shard, None, 1, only_asking), Outcome::HISTORY_NEEDED);
 }

@@ -1,0 +1,51 @@
+//! Whether each shard still has the history in which the bookmark was written.
+//!
+//! After `recover accept-loss`, an account that this import opened may be gone, and somebody else may have opened another
+//! with its number. So the bookmark speaks for a shard only while that has the branch which it names.
+
+use std::collections::BTreeMap;
+
+use anyhow::ensure;
+use types::{AccountId, Branch, Lineage, Position, ShardId};
+
+use crate::bulk::Sender;
+
+/// How far each shard's log went after the latest answers, by the shard's number.
+pub type Branches = BTreeMap<u16, Branch>;
+
+/// The shards that this run has heard, and whether each had kept all that the bookmark relied on.
+#[derive(Default)]
+pub struct History(BTreeMap<ShardId, bool>);
+
+impl History {
+    pub fn has_kept_all(&self, shard: ShardId) -> bool {
+        self.0.get(&shard) == Some(&true)
+    }
+
+    /// Brings `branches` up to these `answers`. It fails if a shard has given up anything that this run has seen.
+    pub fn follow(
+        &mut self,
+        answers: &[(AccountId, Position)],
+        branches: &mut Branches,
+        sender: &mut Sender,
+    ) -> anyhow::Result<()> {
+        let probes: BTreeMap<_, _> =
+            answers.iter().map(|&(account, position)| (position.shard(), account)).collect();
+        let reads =
+            sender.settle(probes.values(), |_| 0, |client, _, &it| client.send(Lineage::request(it)))?;
+        for (shard, read) in probes.into_keys().zip(reads) {
+            let lineage = Lineage::decode(&read.decision.payload)?;
+            let has_branch = branches.get(&shard.0).is_some_and(|&branch| lineage.has(branch));
+            let has_slot = |slot| lineage.branches().any(|it| (it.first.slot..=it.through).contains(&slot));
+            let has_answers = answers.iter().all(|(_, it)| it.shard() != shard || has_slot(it.slot));
+            ensure!(
+                has_answers && (has_branch || !self.0.contains_key(&shard)),
+                "shard {} may have lost accounts while they were being imported; run this again",
+                shard.0
+            );
+            self.0.entry(shard).or_insert(has_branch);
+            branches.extend(lineage.newest().map(|newest| (shard.0, newest)));
+        }
+        Ok(())
+    }
+}
