@@ -94,7 +94,9 @@ impl Caller {
                 let (caller, archive, order) = (self.clone(), Arc::clone(archive), Order::copy_of(request));
                 self.client.submit(request, move |reply| match reply {
                     // This runs on the client's thread, which must not wait for the archive.
-                    Reply::Refused(refusal) if refusal == Outcome::HISTORY_NEEDED || order.needs_archive(refusal) => {
+                    Reply::Refused(refusal)
+                        if refusal == Outcome::HISTORY_NEEDED || order.needs_archive(refusal) =>
+                    {
                         archive.runtime.spawn(async move { done(caller.settle(order, refusal).await) });
                     }
                     reply => done(reply),

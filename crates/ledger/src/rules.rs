@@ -441,7 +441,9 @@ impl State {
             let (Request { kind, id, account, .. }, outcome) = (request, Outcome::OK);
             let answer =
                 StoredResponse { account, id, kind, terms, outcome, balance: 0, framed, detail: None };
-            let Some(Checked::Row(row)) = checked else { return self.find_original(&valid, late).map(|()| answer) };
+            let Some(Checked::Row(row)) = checked else {
+                return self.find_original(&valid, late).map(|()| answer);
+            };
             self.fence.check(row)?;
             self.fence.note(row, framed.slot);
             return Ok(answer);

@@ -34,8 +34,7 @@ pub struct CheckedRow {
 impl Checked {
     /// Whether a request of this kind can have it.
     pub(crate) fn suits(kind: Kind) -> bool {
-        kind.is_debit()
-            || matches!(kind, Kind::POST_REFUND | Kind::CREDIT | Kind::OVERRULE_DEBIT | Kind::FIND_ORIGINAL)
+        kind.is_debit() || matches!(kind, Kind::POST_REFUND | Kind::CREDIT | Kind::FIND_ORIGINAL)
     }
 
     /// `0 u8 | before u64`, or `1 u8 | file u64 | files before u64 | completions before u64`, with 2 if it has other names.

@@ -8,7 +8,8 @@
 use crate::feed::Change;
 use crate::namesakes::original_of;
 use crate::{
-    Annotations, Branch, Checked, FollowUp, FollowUps, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime,
+    Annotations, Branch, Checked, FollowUp, FollowUps, Kind, Outcome, Posting, Reader, Request, RequestId,
+    UnixTime,
 };
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a

@@ -11,7 +11,7 @@ use types::{
 use super::{Decided, LiveAccount};
 use crate::Rules;
 use crate::annex::{Author, Hold, Provenance};
-use crate::idempotency::{are_one_message, has_whole_second};
+use crate::idempotency::are_one_message;
 
 /// As long as the hold of an ISO 8583 message lasts.
 const REMEMBERED_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
@@ -148,7 +148,7 @@ impl LiveAccount<'_> {
         let (name, is_refund) = (hold.unwrap_or(id), portion == Portion::Refund);
         self.check_not_posted(name, amount, is_refund)?;
         // Without a hold, a row can name only an ISO 8583 message.
-        if self.checked_row().is_some() || (hold.is_none() && !has_whole_second(id)) {
+        if self.checked_row().is_some() || (hold.is_none() && !id.has_whole_second()) {
             return Ok(());
         }
         let repeats_parts = |parts: Hold| match portion {
@@ -179,7 +179,7 @@ impl LiveAccount<'_> {
 
     /// Credits `amount`, unless it is an ISO 8583 refund that quotes nothing, and its row has come first.
     pub fn credit_once(&mut self, id: RequestId, amount: u64) -> Decided {
-        if self.rules < Rules::Fourth || !has_whole_second(id) {
+        if self.rules < Rules::Fourth || !id.has_whole_second() {
             return self.credit(amount);
         }
         self.check_not_cleared(id, None, amount, Portion::Refund)?;
@@ -188,7 +188,7 @@ impl LiveAccount<'_> {
 
     /// Declines the debit `id` if it is an 0200 that its row has overtaken.
     pub fn check_debit_not_cleared(&self, id: RequestId, amount: u64) -> Result<(), Outcome> {
-        if self.rules < Rules::Fourth || !has_whole_second(id) {
+        if self.rules < Rules::Fourth || !id.has_whole_second() {
             Ok(())
         } else if id.millis() + FollowUp::REPEAT_SECONDS * 1_000 < self.now_millis {
             self.check_not_cleared(id, None, amount, Portion::Final)
