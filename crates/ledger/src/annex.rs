@@ -323,9 +323,12 @@ impl Annexes {
                 out,
             );
             if has_provenance {
-                let Provenance { asked, granted, ceiling, alias, is_repeated, increment, is_increased } = provenance;
+                let Provenance { asked, granted, ceiling, alias, is_repeated, increment, is_increased } =
+                    provenance;
                 let more = Some([increment.0]).filter(|more| *more != [0]);
-                let marks = u64::from(is_repeated) | (IS_INCREASED * u64::from(is_increased)) | (IS_CLEARED * u64::from(is_cleared));
+                let marks = u64::from(is_repeated)
+                    | (IS_INCREASED * u64::from(is_increased))
+                    | (IS_CLEARED * u64::from(is_cleared));
                 append([asked, granted, ceiling, alias.0, marks | more.map_or(0, |_| HAS_MORE)], 0, out);
                 more.into_iter().for_each(|more| append(more, 0, out));
             }
@@ -361,7 +364,15 @@ impl Annexes {
             let (is_repeated, is_cleared) = (marks & 1 != 0, marks & IS_CLEARED != 0);
             let [increment] = if marks & HAS_MORE == 0 { [0] } else { take(reader)? };
             let (alias, increment) = (Alias(alias), Alias(increment));
-            let provenance = Provenance { asked, granted, ceiling, alias, is_repeated, increment, is_increased: marks & IS_INCREASED != 0 };
+            let provenance = Provenance {
+                asked,
+                granted,
+                ceiling,
+                alias,
+                is_repeated,
+                increment,
+                is_increased: marks & IS_INCREASED != 0,
+            };
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };
             let hold = Hold {
                 remaining,

@@ -28,7 +28,7 @@ impl LiveAccount<'_> {
     /// Posts the row, and leaves a cleared hold in place of the one that it names.
     pub(super) fn clear(&mut self, row: ClearedRow) -> Decided {
         let ClearedRow { amount, is_refund, needs_hold, .. } = row;
-        let id = self.resolve(row.hold);
+        let id = if is_refund { self.resolve(row.hold) } else { self.resolve_completed(row.hold) };
         let open = self.annexes.hold(self.account, id).filter(|hold| hold.is_refund == is_refund);
         if needs_hold && open.is_none() && self.find_cleared(id, is_refund).is_none() {
             return Err(Outcome::HOLD_ENDED);
@@ -85,11 +85,13 @@ impl LiveAccount<'_> {
         let alias = if had.alias == Alias::NONE { row.alias } else { had.alias };
         // An advice goes by the times of its repeats too, as it did while the hold was open.
         let is_repeated = had.is_repeated || had.alias != Alias::NONE;
+        // Its name may then be that of an earlier increment of a hold that is still open.
+        let is_increased = open.is_none() && self.checked_row().is_some_and(|row| row.has_other_names);
         Hold {
             remaining: row.amount,
             is_refund: row.is_refund,
             is_cleared: true,
-            provenance: Provenance { alias, is_repeated, ..Provenance::default() },
+            provenance: Provenance { alias, is_repeated, is_increased, ..Provenance::default() },
             // The reserve is for open holds.
             author: Author::UNKNOWN,
             ..self.new_hold(self.now_millis + REMEMBERED_MILLIS)
@@ -124,9 +126,7 @@ impl LiveAccount<'_> {
 
     /// A cleared hold does not have the names of its increments, so only an archive can match a completion that quotes one.
     fn note_lost_names(&mut self, open: Option<Hold>) {
-        if open.is_some_and(|hold| hold.provenance.is_increased || hold.provenance.increment != Alias::NONE)
-            || self.checked_row().is_some_and(|row| row.has_other_names)
-        {
+        if open.is_some_and(has_increments) || self.checked_row().is_some_and(|row| row.has_other_names) {
             self.note_forgotten(self.now_millis);
         }
     }
@@ -164,8 +164,15 @@ impl LiveAccount<'_> {
             known_millis = known_millis.max(before_millis);
         }
         let is_unknown =
-            self.account.has_forgotten_row_since(known_millis) && !self.is_untouched(name, is_refund);
+            self.account.has_forgotten_row_since(known_millis) && !self.has_had_no_row(name, is_refund);
         if is_unknown { Err(Outcome::HISTORY_NEEDED) } else { Ok(()) }
+    }
+
+    /// Whether the open hold with this ID shows that.
+    fn has_had_no_row(&self, id: RequestId, is_refund: bool) -> bool {
+        let may_be_missed = self.annexes.hold(self.account, id).is_some_and(has_increments)
+            && self.cleared_holds().any(|(_, cleared)| cleared.provenance.is_increased);
+        self.is_untouched(id, is_refund) && !may_be_missed
     }
 
     /// Declines a posting whose authorization has this `name`, if a final row has posted that.
@@ -234,6 +241,10 @@ impl LiveAccount<'_> {
     fn remove(&mut self, id: RequestId, cleared: Hold) {
         self.annexes.set_hold(self.account, id, Hold { remaining: 0, ..cleared });
     }
+}
+
+fn has_increments(hold: Hold) -> bool {
+    hold.provenance.is_increased || hold.provenance.increment != Alias::NONE
 }
 
 /// The parts are kept beside their hold, which may still be open, under a time that no request has. This is its own inverse.

@@ -292,3 +292,17 @@ fn a_row_is_refused_if_another_file_has_posted_since_it_was_compared() {
     let only_asking = CheckedRow { files_before: Slot(0), ..searched(&shard, 1) };
     assert_eq!(post_row(&mut shard, None, 1, only_asking), Outcome::HISTORY_NEEDED);
 }
+
+#[test]
+fn a_completion_of_a_hold_is_not_posted_after_a_row_that_names_one_of_its_increments() {
+    for named in 0..2 {
+        let mut shard = shard();
+        let hold = place(&mut shard, 1);
+        let increments = [(); 2].map(|()| instruct(&mut shard, 1, Instruction::IncreaseHold(hold, 1)).0);
+        let row = FollowUp::Clear(ClearedRow { needs_hold: false, ..row(increments[named]) });
+        let row = row.request(AccountId(1), shard.new_id(), &mut Vec::new()).into();
+        let checked = CheckedRow { has_other_names: true, ..searched(&shard, 1) };
+        assert_eq!(send(&mut shard, &row, Checked::Row(checked)), Outcome::OK);
+        assert_ne!(complete(&mut shard, 1, hold, 1), Outcome::OK);
+    }
+}
