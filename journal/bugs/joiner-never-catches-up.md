@@ -11,7 +11,7 @@ The source then took away both the entries and the checkpoint.
 **Fix.** The source moves the entries that a joiner needs out of the ring, into a backlog of files, and serves those as a longer log. That slows no request. If it has no room for them and a witness has those entries, it keeps just the checkpoint,
 and the joiner goes on from the witness. Only without either is the shard throttled as before. A copy that ends just too late now counts as lost too, where it used to set the throttle back to nothing.
 
-**Tests.** The scenarios `joiner-never-catches-up` and `recruit-outlasts-its-sources-log`, `backlog.rs` in the storage crate's tests, and `joiner_never_catches_up.py`.
+**Tests.** The scenarios `joiner-never-catches-up` and `recruit-outlasts-its-sources-log`, `backlog.rs` in the storage crate's tests, `joiner_never_catches_up.py` and `recruit_never_catches_up.py`.
 The four scenarios of the throttle and of pins now say `--backlog-bytes 0`, without which they would no longer reach their bugs.
 
 **Cost.** While a slow copy lasts, the source writes its entries twice, and they may take up to half of its disk's free space.

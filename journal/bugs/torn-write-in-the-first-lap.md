@@ -11,6 +11,7 @@ Recovery dropped the batch, and called the folder intact. Its answers were lost 
 A batch that reaches beyond them waits for a sync of its own blanks. So does a checkpoint that lets the log begin behind a batch in flight. A new log and a mended one get blanks too. Zeros are now damage in every lap, for replicas and witnesses.
 
 **Tests.** `zeros_in_the_last_batch_are_damage_in_the_first_lap_too`, and `first_lap.rs` in the storage crate, which cuts the power at every step of small and large batches.
+The chaos scenario `torn_tail` used to tear a write with zeros, which no power cut leaves any more. It now puts the blank sector back.
 
 **Cost.** Data folders have format 11. The first lap is written twice, as it already was for small batches. In that lap, a batch takes two syncs if it is over 1 MiB, or much larger than those before it.
 

@@ -48,13 +48,19 @@ impl Harness {
         replace_folder(&self.saved_disk(name), self.data_dir(name))
     }
 
-    /// Makes the last write to a dead node's log look as if the power had gone halfway through it.
+    /// Makes the last write to a dead node's log look as if the power had gone halfway through it. Once the log has come round,
+    /// nobody knows what its last sector had before, so that becomes zeros, which are damage.
     pub fn tear_log(&mut self, name: &str) -> Result<()> {
         self.note_fault(format_args!("tear the tail of the log of {name}"));
         let log = self.inspect(name)?.log;
         if !log.has_torn_tail && log.bytes > 0 {
-            let file = File::options().write(true).open(self.path_of(name, DataFile::Log)?)?;
-            file.write_all_at(&[0; SECTOR], offset_in(&log, log.bytes - SECTOR as u64))?;
+            let file = File::options().read(true).write(true).open(self.path_of(name, DataFile::Log)?)?;
+            let (end, mut before) = (log.replay_from - LogPosition::default() + log.bytes, [0; SECTOR]);
+            if end < log.capacity {
+                // It was blank, like the one after it.
+                file.read_exact_at(&mut before, end)?;
+            }
+            file.write_all_at(&before, offset_in(&log, log.bytes - SECTOR as u64))?;
         }
         Ok(())
     }
