@@ -1,13 +1,18 @@
-# One gateway can use up the memory for request IDs
+# One gateway could use up the memory for request IDs
 
-Severity: security. Status: open.
+Severity: security. Status: fixed.
 
-**How it shows.** With an `id_memory` of 8 MiB, one key had 216,089 payments approved. All 100 payments of another gateway were then refused as `overloaded`. That lasts until
-those IDs are a retry window old. No answer is wrong.
+**How it showed.** With an `id_memory` of 8 MiB, one key had 216,089 payments approved. All 100 payments of another gateway were then refused as `overloaded`, until those IDs were a retry window old.
 
-**Cause.** The idempotency table is shared first come, first served. A plain authorization does not carry its sender, so the ledger cannot count by holder.
+**Cause.** The idempotency table was shared first come, first served. The ledger does not know a payment's sender, and routers did not know how full the table was.
 
-**Why it is open.** No fix was built. A router knows the holder, but neither how full the table is nor what the holder sends through other routers. Holding a flood back once the table is full
-frees nothing. A fix needs the sender in every authorization, and a reserve in the table.
+**Fix.** Replicas tell routers how much space they have for IDs. A router counts each holder's requests, across its connections and after them, and the more it has sent, the more it must leave free
+(`router/src/id_share.rs`). Beyond that its requests are marked as for a retry only, and the ledger refuses those that it has not decided before. The mark is in the log, so replicas agree.
 
-**Test.** `security/one_gateway_fills_the_memory_for_ids.py`, which is expected to fail.
+Naming the sender in every payment would let the ledger count exactly, but would take every payment off the short way. A reserve for light holders alone would not protect a busy honest one.
+
+**Test.** `a_gateway_that_floods_the_memory_for_ids_gets_most_of_it_and_its_retries_while_others_still_pay`, those in `id_share.rs`, and `security/one_gateway_fills_the_memory_for_ids.py`.
+
+**Cost.** A lone holder gets about nine tenths of `id_memory`, which `init` already allowed for. A router counts every request, and adds up a holder's counts for each one while a shard is nearly full.
+
+**What remains.** Shares are by router, so a flood through several gets several, though never the reserve. A holder that wants more than it had must wait until the flood's IDs are old.

@@ -11,7 +11,7 @@ use crate::network::ROUTER_MESSAGES_PER_S;
 use crate::output::{count, size};
 
 /// What an entry of the idempotency table takes of `id_memory`, and a command of the log.
-const IDEMPOTENCY_ENTRY_BYTES: f64 = 44.0;
+const IDEMPOTENCY_ENTRY_BYTES: f64 = types::IdRoom::BYTES_FOR_AN_ID as f64;
 const LOGGED_BYTES: f64 = 40.0;
 
 /// What a witness is given for each command. Its log takes about 21 bytes, and it counts as full well before it is.

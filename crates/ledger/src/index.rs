@@ -49,6 +49,10 @@ pub struct Table {
 }
 
 impl Table {
+    pub fn segments(&self) -> usize {
+        self.segments
+    }
+
     #[inline]
     fn place_of(&self, hash: u64) -> usize {
         ((u128::from(hash) * self.directory.len() as u128) >> 64) as usize

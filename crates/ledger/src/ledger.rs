@@ -506,7 +506,12 @@ impl Ledger {
         }
     }
 
-    /// How many requests it has refused since it was loaded, because `id_memory` was full of IDs that it may not forget.
+    /// How much space it has for new IDs at about the ledger time `now`, unless that is plenty. This changes no state.
+    pub fn id_room(&mut self, now: types::UnixTime) -> Option<types::IdRoom> {
+        self.state.idempotency_table.room(now.millis())
+    }
+
+    /// How many requests it has refused since it was loaded, because `id_memory` was full, or the sender's share of it.
     pub fn id_refusals(&self) -> u64 {
         self.state.idempotency_table.refusals
     }

@@ -121,6 +121,7 @@ struct Valid<'a> {
     currency: Option<Currency>,
     is_card_blocked: bool,
     checked: Option<Checked>,
+    is_retry_only: bool,
     /// The name in its sender's certificate, if it records one.
     author: &'a str,
     retrieval_number: &'a str,
@@ -424,7 +425,7 @@ impl State {
             .filter(|_| is_timely(request.id, now_millis))
             .ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
-        let Annotations { currency, is_card_blocked, checked, author, retrieval_number, .. } = annotations;
+        let Annotations { currency, is_card_blocked, checked, is_retry_only, author, retrieval_number, .. } = annotations;
         let valid = Valid {
             command,
             change,
@@ -432,6 +433,7 @@ impl State {
             currency,
             is_card_blocked,
             checked,
+            is_retry_only,
             author,
             retrieval_number,
             framed,
@@ -469,6 +471,7 @@ impl State {
         } else if recalled.is_new && self.idempotency_table.may_miss_repeat(&command.key, now_millis) {
             return Err(Outcome::TOO_OLD);
         }
+        self.check_share(valid)?;
         let must_mark =
             self.idempotency_table.is_old(command.request.id, now_millis) && self.rules > Rules::First;
         if must_mark && !Bug::NoMarkForOldId.is_planted() {
@@ -490,6 +493,12 @@ impl State {
             self.note_vacancy(hold, stored_response, now_millis);
         }
         Ok(stored_response)
+    }
+
+    /// Refuses a new request whose sender is beyond its share of the memory for IDs.
+    fn check_share(&mut self, valid: &Valid) -> Result<(), Outcome> {
+        self.idempotency_table.refusals += u64::from(valid.is_retry_only);
+        if valid.is_retry_only { Err(Outcome::OVERLOADED) } else { Ok(()) }
     }
 
     /// What tells a message from another with its trace number. One that has another's ID says nothing of that one.
@@ -533,6 +542,7 @@ impl State {
             return Err(Outcome::RENAMED);
         }
         table.check_copies(&self.hash_key, &command.key, &late, now_millis)?;
+        self.check_share(valid)?;
         self.idempotency_table.mark_name(&self.hash_key, &command.key, valid.framed, now_millis)?;
         let reservation = self.idempotency_table.reserve_late(&self.hash_key, &command.key, now_millis)?;
         let stored_response = self.decide(valid, &earlier)?;

@@ -21,6 +21,8 @@ pub struct RouterConfig {
     pub in_flight_limit: usize,
     /// The length of a slot.
     pub slot: Duration,
+    /// How long the shards keep a request's ID at least.
+    pub retry_window: Duration,
     /// How gateways are paced.
     pub send_windows: SendWindows,
 }

@@ -8,10 +8,11 @@ use std::time::Duration;
 use datagram::{Streamed, Way};
 use smallvec::SmallVec;
 use types::gateway::{Batch, Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGateway, ToNode, VERSION};
-use types::{Answer, ClusterId, Grid, Malformed, Moment, Outcome, Request};
+use types::{Answer, ClusterId, Grid, Malformed, Moment, Outcome, Request, ShardId};
 
 use crate::connection_limits::{Admitted, Permissions};
 use crate::holder::Holder;
+use crate::id_share::{Period, is_within_share};
 use crate::in_flight_limit::Rivalry;
 use crate::io::{Cipher, CoreQueues, DatagramSocket};
 use crate::path::Path;
@@ -51,6 +52,7 @@ impl Goodbye {
 /// What connections use while they take in messages.
 pub struct Intake<'a, Q> {
     pub now: Moment,
+    pub period: Period,
     pub shared: &'a Shared,
     pub core: &'a mut Q,
     pub tickets: &'a mut Tickets,
@@ -292,7 +294,8 @@ impl<C: Cipher> Connection<C> {
 
     /// Passes on as many requests as are fair, allowed and valid, and refuses the rest.
     fn admit<'a>(&mut self, requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_, impl CoreQueues>) {
-        let Intake { now, shared, ref mut core, ref mut tickets, ref mut granted, ref mut tally } = *intake;
+        let Intake { now, period, shared, ref mut core, ref mut tickets, ref mut granted, ref mut tally } =
+            *intake;
         let counters = &shared.counters;
         tally.messages += 1;
         tally.requests += requests.len();
@@ -306,10 +309,14 @@ impl<C: Cipher> Connection<C> {
             false => (Outcome::UNAVAILABLE, &counters.unavailable),
         };
         let (group, mut refused, mut invalid) = (self.response_batch.group(now), 0, 0);
-        let mut with_author = Vec::new();
+        let (mut with_author, mut with_mark) = (Vec::new(), Vec::new());
         for (tag, request) in requests {
             let request = request.sent_by(&self.holder.name, &mut with_author);
-            let (shard, cost) = (shared.shard_for(request.account), request.cost() as u32);
+            let (shard, takes_id) = (shared.shard_for(request.account), request.takes_id_memory());
+            let is_held_back =
+                takes_id && self.is_beyond_id_share(shard, period, shared) && request.is_valid();
+            let request = if is_held_back { request.for_retry_only(&mut with_mark) } else { request };
+            let cost = request.cost() as u32;
             let outcome = if !self.permissions.allow(request.kind_to_permit()) {
                 counters.forbidden.add(1);
                 Outcome::FORBIDDEN
@@ -322,6 +329,9 @@ impl<C: Cipher> Connection<C> {
             } else {
                 self.in_flight[shard.index()] += cost;
                 self.holder.count_request(self.io_thread, shard, cost);
+                if takes_id && !is_held_back {
+                    self.holder.sent_ids.count(self.io_thread, shard, period);
+                }
                 self.response_batch.expect(group);
                 let origin = Origin {
                     io_thread: self.io_thread,
@@ -342,6 +352,14 @@ impl<C: Cipher> Connection<C> {
         counters.invalid.add(invalid);
     }
 
+    #[inline]
+    fn is_beyond_id_share(&self, shard: ShardId, period: Period, shared: &Shared) -> bool {
+        shared.crowding[shard.index()].get().is_some_and(|room| {
+            let (sent, in_flight) = (self.holder.sent_ids.to(shard, period), self.holder.in_flight(shard));
+            !is_within_share(room, sent, in_flight as u64, shared.routers.get(), &shared.config)
+        })
+    }
+
     /// Takes as much of each shard's in-flight limit as is fair, for the requests that are allowed and valid.
     #[inline]
     fn reserve_in_flight<'a>(
@@ -353,8 +371,10 @@ impl<C: Cipher> Connection<C> {
         let (mut dearest, mut with_author) = (0, Vec::new());
         for (_, request) in requests {
             if self.permissions.allow(request.kind_to_permit()) && request.is_valid() {
-                let cost = request.sent_by(&self.holder.name, &mut with_author).cost();
-                granted.add(shared.shard_for(request.account), cost as u32);
+                let shard = shared.shard_for(request.account);
+                let for_mark = usize::from(shared.crowding[shard.index()].get().is_some());
+                let cost = request.sent_by(&self.holder.name, &mut with_author).cost() + for_mark;
+                granted.add(shard, cost as u32);
                 dearest = dearest.max(cost);
             }
         }

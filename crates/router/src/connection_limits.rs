@@ -68,7 +68,12 @@ impl Shared {
         Ok(Admitted {
             io_thread: ordinal as usize % self.config.threads,
             permissions: caller.permissions,
-            holder: self.holders.enter(caller.holder.to_string(), caller.name, &self.config),
+            holder: self.holders.enter(
+                caller.holder.to_string(),
+                caller.name,
+                self.last_beat(),
+                &self.config,
+            ),
             phase: Phase::of_connection(ordinal),
         })
     }

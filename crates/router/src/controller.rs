@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use types::{Moment, ShardMap};
+use types::{IdRoom, Moment, ShardId, ShardMap};
 
 use crate::Shared;
 use crate::quota_controller::QuotaController;
@@ -23,6 +23,12 @@ impl Controller {
     pub fn new(shared: Arc<Shared>) -> Self {
         let quota_controllers = shared.in_flight_limits.iter().map(|_| QuotaController::default()).collect();
         Self { pacer: Pacer::new(shared.config.send_windows), quota_controllers, shared }
+    }
+
+    /// Takes up a shard's `room` for IDs, which gateways can use through so many `routers`.
+    pub(crate) fn set_id_room(&self, shard: ShardId, room: Option<IdRoom>, routers: usize) {
+        self.shared.routers.set(routers as u64);
+        self.shared.crowding[shard.index()].set(room, &self.shared.config);
     }
 
     /// Says whether gateways should use this node: they should if it gives the shard map by which it is `serving`.

@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, Weak};
 
-use types::ShardId;
+use types::{Moment, ShardId};
 
 use crate::RouterConfig;
+use crate::id_share::{Period, SentIds};
 
 /// How much of one holder's streams an I/O thread reads before it answers everybody. Whatever the bytes are, that
 /// takes a few milliseconds at most.
@@ -18,15 +19,24 @@ const READ_BYTES_IN_AN_ITERATION: usize = 512 << 10;
 /// The holders that have connections, or requests in flight.
 #[derive(Debug, Default)]
 pub struct Holders {
-    by_identity: Mutex<BTreeMap<String, Weak<Holder>>>,
+    known: Mutex<Known>,
     /// Each of them has a clone.
     counter: Arc<()>,
+}
+
+/// Also those that have left, while the shards may still keep their IDs.
+#[derive(Debug, Default)]
+struct Known {
+    by_identity: BTreeMap<String, (Weak<Holder>, Arc<SentIds>)>,
+    /// When there are more than this, those that need not be known any more are dropped.
+    tidy_at: usize,
 }
 
 #[derive(Debug)]
 pub struct Holder {
     /// The name in its certificate.
     pub name: Box<str>,
+    pub sent_ids: Arc<SentIds>,
     /// By I/O thread, so that they do not contend for each answer.
     parts: Box<[Part]>,
     _counted: Arc<()>,
@@ -44,20 +54,26 @@ struct Part {
 }
 
 impl Holders {
-    pub fn enter(&self, identity: String, name: &str, config: &RouterConfig) -> Arc<Holder> {
-        let mut by_identity = self.by_identity.lock().expect("nothing panics while it holds the holders");
-        by_identity.get(&identity).and_then(Weak::upgrade).unwrap_or_else(|| {
+    pub fn enter(&self, identity: String, name: &str, now: Moment, config: &RouterConfig) -> Arc<Holder> {
+        let Known { by_identity, tidy_at } =
+            &mut *self.known.lock().expect("nothing panics while it holds the holders");
+        if by_identity.len() > *tidy_at {
+            let now = Period::at(now, config);
+            by_identity.retain(|_, (holder, sent_ids)| holder.strong_count() > 0 || !sent_ids.is_empty(now));
+            *tidy_at = 2 * by_identity.len();
+        }
+        let (known, sent_ids) =
+            by_identity.entry(identity).or_insert_with(|| (Weak::new(), SentIds::new(config).into()));
+        known.upgrade().unwrap_or_else(|| {
             let part = |_| Part {
                 in_flight: config.grid.shard_ids().map(|_| AtomicUsize::new(0)).collect(),
                 read: AtomicUsize::new(0),
                 read_in: AtomicU64::new(0),
             };
-            let parts = (0..config.threads).map(part).collect();
-            let holder = Arc::new(Holder { name: name.into(), parts, _counted: Arc::clone(&self.counter) });
-            if by_identity.len() > 2 * self.count() {
-                by_identity.retain(|_, holder| holder.strong_count() > 0);
-            }
-            by_identity.insert(identity, Arc::downgrade(&holder));
+            let (parts, sent_ids) = ((0..config.threads).map(part).collect(), Arc::clone(sent_ids));
+            let holder =
+                Arc::new(Holder { name: name.into(), sent_ids, parts, _counted: Arc::clone(&self.counter) });
+            *known = Arc::downgrade(&holder);
             holder
         })
     }

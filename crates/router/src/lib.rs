@@ -27,6 +27,7 @@ mod connection_table;
 mod controller;
 mod forwarding;
 mod holder;
+mod id_share;
 mod in_flight_limit;
 pub mod io;
 mod members;

@@ -10,7 +10,7 @@ use types::{
 };
 
 use crate::members::{Aftermath, Members};
-use crate::{Forwarder, ForwarderConfig};
+use crate::{Controller, Forwarder, ForwarderConfig};
 
 /// The core of a node, of a spare, or of a router that runs on its own. It does no I/O.
 ///
@@ -85,6 +85,17 @@ impl Process {
     /// The half of the router that faces the shards.
     pub fn forwarder(&self) -> &Forwarder {
         &self.forwarder
+    }
+
+    /// Tells the half of the router that faces the gateways what has been heard of the shards' memory for IDs.
+    pub fn inform(&mut self, controller: &Controller) {
+        // Every process has a router, whether or not gateways are meant to use it.
+        let Grid { routers, spares, .. } = self.config.grid;
+        let routers = self.config.grid.size() + usize::from(routers) + usize::from(spares);
+        self.forwarder
+            .take_id_rooms()
+            .into_iter()
+            .for_each(|(shard, room)| controller.set_id_room(shard, room, routers));
     }
 
     /// Which shard has each account, once that is known.

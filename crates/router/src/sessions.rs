@@ -16,6 +16,7 @@ use types::planted::Bug;
 
 use crate::connection::{Connection, Intake};
 use crate::connection_table::ConnectionTable;
+use crate::id_share::Period;
 use crate::io::{CoreQueues, DatagramSocket, Stream};
 use crate::shard_costs::ShardCosts;
 use crate::shared::{Shared, Tally};
@@ -146,8 +147,9 @@ impl<S: Stream> Sessions<S> {
         socket: &mut impl DatagramSocket,
     ) -> bool {
         let (tickets, granted) = (&mut self.tickets, &mut self.costs);
+        let period = Period::at(now, &self.shared.config);
         let mut intake =
-            Intake { now, shared: &self.shared, core, tickets, granted, tally: Tally::default() };
+            Intake { now, period, shared: &self.shared, core, tickets, granted, tally: Tally::default() };
         let mut arrived = 0;
         let has_more = (0..DATAGRAM_READS_IN_AN_ITERATION).all(|_| {
             socket.receive(|from, datagram| {

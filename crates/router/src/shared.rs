@@ -10,6 +10,7 @@ use types::histogram::{Histogram, SharedHistogram};
 use types::{AccountId, Moment, ShardId, ShardMap};
 
 use crate::holder::Holders;
+use crate::id_share::Crowding;
 use crate::in_flight_limit::InFlightLimit;
 use crate::send_window::Traffic;
 use crate::{ConnectionLimits, MAX_CONNECTIONS_PER_THREAD, RouterConfig};
@@ -124,6 +125,10 @@ pub struct Shared {
     pub(crate) limits: ConnectionLimits,
     /// By shard.
     pub(crate) in_flight_limits: Vec<InFlightLimit>,
+    /// By shard.
+    pub(crate) crowding: Vec<Crowding>,
+    /// How many routers a gateway could use.
+    pub(crate) routers: Counter,
     pub(crate) counters: Counters,
     /// By I/O thread, so that they do not contend for one for each message.
     pub(crate) latencies: Vec<SharedHistogram>,
@@ -149,6 +154,8 @@ impl Shared {
                 .shard_ids()
                 .map(|_| InFlightLimit::new(config.in_flight_limit))
                 .collect(),
+            crowding: config.grid.shard_ids().map(|_| Crowding::default()).collect(),
+            routers: Counter::default(),
             counters: Counters::default(),
             latencies: (0..config.threads).map(|_| SharedHistogram::default()).collect(),
             holders: Holders::default(),
@@ -170,8 +177,13 @@ impl Shared {
         self.is_serving.swap(serving.is_some(), SeqCst) != serving.is_some()
     }
 
+    /// The time of that heartbeat.
+    pub(crate) fn last_beat(&self) -> Moment {
+        Moment(self.heartbeat.load(Relaxed))
+    }
+
     pub(crate) fn core_is_alive(&self, now: Moment) -> bool {
-        now - Moment(self.heartbeat.load(Relaxed)) <= HEARTBEAT.max(2 * self.config.slot)
+        now - self.last_beat() <= HEARTBEAT.max(2 * self.config.slot)
     }
 
     pub(crate) fn period(&self) -> Duration {

@@ -156,6 +156,7 @@ impl Driver {
             self.outcomes[usize::from(answer.outcome.0)] += 1;
             self.outside.router.answer(ticket, answer);
         });
+        self.process.inform(self.outside.router.controller());
         self.outside.router.flush(self.process.shard_map().filter(|_| self.process.is_serving()));
         if self.outside.report_reader.is_due(now.monotonic, self.process.is_serving()) {
             self.outside.report_reader.post(self.report(now));

@@ -188,6 +188,7 @@ fn open_router(
             longest: Duration::from_micros(cluster.longest_send_window_micros),
         },
         slot: cluster.settings.slot(),
+        retry_window: Duration::from_millis(cluster.settings.retry_window_millis),
     };
     let wakeup = inbox.wakeup();
     gateways::open(listener, config, credentials, Arc::new(move || wakeup.ring()))

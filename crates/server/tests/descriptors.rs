@@ -29,6 +29,7 @@ fn a_gateway_that_called_while_descriptors_were_short_is_taken_in_afterwards() {
         threads: 1,
         in_flight_limit: 10,
         slot,
+        retry_window: Duration::from_secs(120),
         send_windows: SendWindows::default(),
     };
     let router = open(listener, config, node, Arc::new(|| {})).unwrap();

@@ -2,7 +2,7 @@
 //!
 //! A request that says any of this has [`Kind::ANNOTATED`] added to its kind, and its payload begins with
 //! `present u8 | [currency u16] | [category u16] | [retrieval number] | [merchant] | [on behalf of] | [author]`.
-//! `present` has a bit for each of those, from the lowest, and then one for a blocked card. A text is its length in one byte
+//! `present` has a bit for each of those, from the lowest, then one for a blocked card, and one for a retry only. A text is its length in one byte
 //! and its ASCII. A currency with its top bit set is followed by a [`Checked`], and may be 0 for none.
 //! A request that says none of it is as short as ever.
 
@@ -54,12 +54,18 @@ pub struct Annotations<'a> {
     pub is_card_blocked: bool,
     /// How far the sender of a posting has searched history. It is not in the feed.
     pub checked: Option<Checked>,
+    /// Whether it is to be refused as `overloaded`, unless it has been decided before. A router adds this while the sender is beyond
+    /// its share of the memory for IDs. Such a request changes nothing, so the feed never has this.
+    pub is_retry_only: bool,
 }
 
 const NUMBERS: usize = 2;
 /// Set in the currency, since `present` has no bit to spare.
 const IS_CHECKED: u16 = 1 << 15;
 const CARD_IS_BLOCKED: u8 = 1 << (NUMBERS + MOST_TEXT_BYTES.len());
+const RETRY_ONLY: u8 = CARD_IS_BLOCKED << 1;
+/// A currency of zero.
+const NOT_VALID: [u8; 3] = [1, 0, 0];
 /// How long each text may be, in the order of [`Annotations::texts`].
 const MOST_TEXT_BYTES: [usize; 4] = [
     Annotations::MAX_RETRIEVAL_NUMBER_BYTES,
@@ -103,10 +109,10 @@ impl<'a> Annotations<'a> {
     /// Appends them to `out`. Those that are not valid are written so that they do not decode.
     pub fn encode(&self, out: &mut Vec<u8>) {
         if !self.is_valid() {
-            return out.push(u8::MAX);
+            return out.extend(NOT_VALID);
         }
         let start = out.len();
-        out.push(CARD_IS_BLOCKED * u8::from(self.is_card_blocked));
+        out.push(CARD_IS_BLOCKED * u8::from(self.is_card_blocked) + RETRY_ONLY * u8::from(self.is_retry_only));
         let currency = self.currency.map_or(0, Currency::code) | self.checked.map_or(0, |_| IS_CHECKED);
         if currency != 0 {
             out[start] |= 1;
@@ -140,7 +146,7 @@ impl<'a> Annotations<'a> {
             *text = str::from_utf8(reader.bytes(length.into())?).or(Err(WRONG))?;
         }
         let [retrieval_number, merchant, on_behalf_of, author] = texts;
-        let (is_card_blocked, is_known) = (present & CARD_IS_BLOCKED != 0, present < CARD_IS_BLOCKED << 1);
+        let (is_card_blocked, is_retry_only) = (present & CARD_IS_BLOCKED != 0, present & RETRY_ONLY != 0);
         let annotations = Self {
             currency,
             category,
@@ -149,9 +155,10 @@ impl<'a> Annotations<'a> {
             on_behalf_of,
             author,
             is_card_blocked,
-            checked,
+checked,
+            is_retry_only,
         };
-        if is_known && annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
+        if annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
     }
 }
 
@@ -239,6 +246,18 @@ impl<'a> Request<'a> {
         if self.kind == Kind::AUTHORIZE { self } else { self.sent_by_in_general(sender, buffer) }
     }
 
+    /// Whether a ledger keeps its ID, if it is decided.
+    #[inline]
+    pub fn takes_id_memory(&self) -> bool {
+        self.kind == Kind::AUTHORIZE || !(self.kind.is_read() || self.kind == Kind::RAISE_BUDGETS)
+    }
+
+    /// The same request, [for a retry only](Annotations::is_retry_only). That adds one to its [cost](Self::cost) at most.
+    pub fn for_retry_only(self, buffer: &'a mut Vec<u8>) -> Self {
+        let Some((plain, own)) = self.split() else { return self };
+        plain.annotate(&Annotations { is_retry_only: true, ..own }, buffer)
+    }
+
     #[inline(never)]
     fn sent_by_in_general(self, sender: &str, buffer: &'a mut Vec<u8>) -> Self {
         let author = if self.kind.records_author() { sender } else { "" };
@@ -272,6 +291,7 @@ mod tests {
             author: &name,
             is_card_blocked: true,
             checked: None,
+            is_retry_only: true,
         };
         let (plain, buffer) = (request(Kind::AUTHORIZE), &mut Vec::new());
         let annotated = plain.annotate(&longest, buffer);

@@ -70,6 +70,7 @@ impl Front {
             },
             in_flight_limit: IN_FLIGHT_LIMIT,
             slot: cluster.settings.slot(),
+            retry_window: Duration::from_millis(cluster.settings.retry_window_millis),
         };
         let listener = TcpListener::bind(cluster.node(me).gateways.listen_on()?)?;
         rustix::net::listen(&listener, BACKLOG)?;

@@ -35,6 +35,34 @@ fn init_advises_routers_for_a_large_load_and_gives_each_a_table_and_a_certificat
 }
 
 #[test]
+fn a_gateway_that_floods_the_memory_for_ids_gets_most_of_it_and_its_retries_while_others_still_pay() {
+    let layout = Layout::small(Grid { routers: 2, ..Grid::new(2, 1) }).set("id_memory", "2MiB");
+    let harness = Harness::started(&layout.set("retry_window_millis", 3_600_000));
+    let (cluster, account) = (harness.cluster(), AccountId(1));
+    let [flooder, other] = [Role::Gateway, Role::Issuer].map(|role| {
+        let endpoints = Endpoints::follow(cluster.credentials_for(role).unwrap(), cluster.follow_gateways());
+        Client::connect(endpoints.unwrap(), Options::default()).unwrap()
+    });
+    let decision = |reply| if let Reply::Decided(decision) = reply { Some(decision) } else { None };
+    let pay =
+        |client: &Client, id| eventually("a decision", || decision(client.authorize(account, id, 1).wait()));
+    let (opening, first_id) = (other.new_id(), flooder.new_id());
+    eventually("the account", || decision(other.open(account, opening, 1 << 40, 0, &[]).wait()));
+    let (first, mut approved) = (pay(&flooder, first_id), 0);
+    eventually("refusals once most of the memory is used", || {
+        loop {
+            let flood: Vec<_> = (0..1_000).map(|_| flooder.authorize(account, flooder.new_id(), 1)).collect();
+            match flood.into_iter().filter_map(|pending| decision(pending.wait())).count() {
+                0 => return (approved > 40_000).then_some(()),
+                count => approved += count,
+            }
+        }
+    });
+    assert_eq!(pay(&flooder, first_id).position, first.position);
+    (0..100).for_each(|_| assert!(pay(&other, other.new_id()).is_ok()));
+}
+
+#[test]
 fn a_gateway_pays_on_every_shard_while_its_routers_pause_die_and_drain() {
     let mut harness =
         Harness::started(&Layout::small(Grid { replicas: 2, shards: 3, routers: 3, spares: 0 }));

@@ -75,6 +75,8 @@ pub struct Need {
 pub struct Buckets {
     budget: usize,
     strays: Map<Stray, ()>,
+    /// How many each bucket has, if any.
+    stray_counts: Map<Bucket, usize>,
     strays_in_bucket: usize,
     index: Index,
     segment_bytes: usize,
@@ -107,6 +109,7 @@ impl Buckets {
         Ok(Self {
             budget,
             strays: Map::new(),
+            stray_counts: Map::new(),
             strays_in_bucket: segment_cells / CELLS_PER_STRAY,
             index: Index::new(most_segments, segment_cells, offset_limit, memory)?,
             segment_bytes,
@@ -126,6 +129,7 @@ impl Buckets {
     pub fn undo_step(&mut self, undo_step: UndoStep) {
         let Self {
             strays,
+            stray_counts,
             index,
             tables,
             vacant,
@@ -138,6 +142,7 @@ impl Buckets {
             width_bits: _,
         } = self;
         strays.undo_step(undo_step);
+        stray_counts.undo_step(undo_step);
         index.undo_step(undo_step);
         tables.undo_step(undo_step);
         vacant.undo_step(undo_step);
@@ -154,6 +159,24 @@ impl Buckets {
 
     pub fn used_bytes(&self) -> u64 {
         (self.index.used_segments() * self.segment_bytes + self.strays.len() * STRAY_BYTES) as u64
+    }
+
+    pub fn budget(&self) -> usize {
+        self.budget
+    }
+
+    /// What the buckets take that have `millis` or a later time.
+    pub fn bytes_from(&self, millis: u64) -> usize {
+        let kept = self.bucket_of(millis)..;
+        let segments: usize =
+            self.places.range(kept.clone()).map(|(_, &place)| self.tables[place].segments()).sum();
+        let strays: usize = self.stray_counts.range(kept).map(|(_, count)| count).sum();
+        segments * self.segment_bytes + strays * STRAY_BYTES
+    }
+
+    /// The first millisecond of the bucket of `millis`.
+    pub fn start_of(&self, millis: u64) -> u64 {
+        self.bucket_of(millis).0 << self.width_bits
     }
 
     /// Has about this much memory warmed.
@@ -269,6 +292,7 @@ impl Buckets {
             None if self.strays_beside(key).count() == self.strays_in_bucket => self.open_table(bucket),
             None => {
                 self.strays.insert(Stray { bucket, hash: key.hash, offset }, ());
+                self.stray_counts.insert(bucket, self.stray_counts.get(&bucket).map_or(1, |count| count + 1));
                 return;
             }
         };
@@ -284,6 +308,7 @@ impl Buckets {
         for (stray, ()) in self.strays.extract(of_bucket) {
             self.index.insert(&mut table, stray.hash, stray.offset);
         }
+        self.stray_counts.remove(bucket);
         let place = self.vacant.pop().unwrap_or(self.tables.len());
         self.tables.grow_to(place + 1);
         *self.tables.edit(place) = table;
@@ -316,5 +341,6 @@ impl Buckets {
             self.vacant.push(place);
         }
         *self.count -= self.strays.extract(..Stray::start_of(first_kept)).count() as u64;
+        self.stray_counts.extract(..first_kept).for_each(drop);
     }
 }

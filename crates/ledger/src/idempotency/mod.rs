@@ -15,6 +15,7 @@ mod late;
 mod namesakes;
 mod pages;
 mod repeats;
+mod room;
 mod stored_response;
 
 use types::cache::Address;
@@ -26,6 +27,7 @@ pub use buckets::RequestKey;
 use namesakes::Namesakes;
 use pages::{Pages, Stream};
 pub use repeats::{Likeness, Search};
+use room::Gauge;
 pub use stored_response::{Detail, Framed, StoredResponse};
 pub use types::are_one_message;
 
@@ -70,8 +72,10 @@ pub struct IdempotencyTable {
     /// IDs from before this millisecond are too old.
     horizon_millis: Value<u64>,
     retry_window_millis: u64,
-    /// How often it was full of IDs that it may not forget. This is no part of the state, and is never undone.
+    /// How often it had no space for an ID, or none for that sender's. This is no part of the state, and is never undone.
     pub refusals: u64,
+    /// Nor is this.
+    gauge: Gauge,
     /// See [`Ledger::follow`](crate::Ledger::follow).
     pub rules: Rules,
 }
@@ -96,6 +100,7 @@ impl IdempotencyTable {
             horizon_millis: Value::new(0),
             retry_window_millis,
             refusals: 0,
+            gauge: Gauge::default(),
             rules: Rules::LATEST,
         })
     }
@@ -108,8 +113,16 @@ impl IdempotencyTable {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { pages, buckets, namesakes, horizon_millis, retry_window_millis: _, refusals: _, rules: _ } =
-            self;
+        let Self {
+            pages,
+            buckets,
+            namesakes,
+            horizon_millis,
+            retry_window_millis: _,
+            refusals: _,
+            gauge: _,
+            rules: _,
+        } = self;
         pages.undo_step(undo_step);
         buckets.undo_step(undo_step);
         namesakes.undo_step(undo_step);
@@ -239,6 +252,7 @@ impl IdempotencyTable {
         key: &RequestKey,
         stored_response: &StoredResponse,
     ) {
+        self.gauge.count_id();
         let offset = self.pages.append(stream, stored_response);
         self.namesakes.note(stored_response, *self.horizon_millis);
         match vacancy {

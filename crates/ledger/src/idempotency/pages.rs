@@ -133,6 +133,17 @@ impl Pages {
         (self.live.len() * self.page_bytes) as u64
     }
 
+    pub fn budget(&self) -> usize {
+        self.page_count * self.page_bytes
+    }
+
+    /// What would be taken if the IDs from before `millis` were forgotten, for an ID that is timely.
+    pub fn bytes_from(&self, millis: u64) -> usize {
+        let [timely, early] = *self.filling;
+        let whole = self.full.range((millis, 0)..).count() + usize::from(early.is_some());
+        whole * self.page_bytes + timely.map_or(0, |place| self.pages[place].length)
+    }
+
     /// The place of the stream's last page, if another stored response fits there.
     #[inline]
     fn place_with_space(&self, stream: Stream) -> Option<usize> {

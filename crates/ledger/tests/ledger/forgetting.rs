@@ -1,6 +1,6 @@
 //! The horizon and the budget for IDs (Rule 12).
 
-use types::{Kind, Outcome, RequestId, Settings};
+use types::{IdRoom, Kind, Outcome, RequestId, Settings, UnixTime};
 
 use crate::support::{Ask, START_MILLIS, Shard, tiny};
 
@@ -36,6 +36,46 @@ fn a_full_budget_refuses_new_ids_until_the_old_have_left_the_retry_window() {
     assert_eq!(shard.send_new(Kind::CREDIT, 1, 1).0, Outcome::OK);
     assert_eq!(shard.send(Kind::CREDIT, 2, id, 1).0, Outcome::TOO_OLD);
     assert_eq!(shard.send(Kind::REVERSE, 2, id, 0).0, Outcome::TOO_OLD);
+}
+
+#[test]
+fn a_request_for_a_retry_only_gets_its_first_answer_and_otherwise_changes_nothing() {
+    let mut shard = Shard::new(tiny());
+    shard.open(1, 100, 0, &[]);
+    for kind in [Kind::AUTHORIZE, Kind::CREDIT, Kind::REVERSE] {
+        let ask = Ask::new(kind, 1, shard.new_id(), 5);
+        let marked: Ask = ask.request().for_retry_only(&mut Vec::new()).into();
+        let before = shard.ledger.stats();
+        assert_eq!(shard.ask(&marked).outcome, Outcome::OVERLOADED);
+        assert_eq!(shard.ledger.stats(), before);
+        let first = shard.ask(&ask);
+        assert_eq!(shard.ask(&marked), first);
+    }
+    assert_eq!(shard.ledger.id_refusals(), 3);
+}
+
+#[test]
+fn the_room_for_ids_is_what_still_fits_and_returns_as_they_grow_old() {
+    // Many in one millisecond fill the pages first, and a few in each the buckets.
+    for (in_a_step, step_millis) in [(100, 0), (10, 8), (100, 500)] {
+        let mut shard = Shard::new(Settings { id_memory: 1 << 20, ..Settings::default() });
+        let room = |shard: &mut Shard| shard.ledger.id_room(UnixTime(shard.now_millis * 1_000_000));
+        shard.open(1, 0, 0, &[]);
+        let mut rooms = Vec::new();
+        loop {
+            shard.now_millis += step_millis;
+            rooms.push(room(&mut shard).map_or(IdRoom::PARTS, |it| it.free_parts.into()));
+            let asks: Vec<Ask> =
+                (0..in_a_step).map(|_| Ask::new(Kind::AUTHORIZE, 1, shard.new_id(), 1)).collect();
+            if shard.apply_frames(&[&asks]).iter().any(|reply| reply.outcome == Outcome::OVERLOADED) {
+                break;
+            }
+        }
+        let [early, late, last] = [1, 7, 8].map(|eighths| rooms[(rooms.len() - 1) * eighths / 8]);
+        assert!(early == IdRoom::PARTS && (40..=90).contains(&late) && last < 16, "{early} {late} {last}");
+        shard.now_millis += 2 * Settings::default().retry_window_millis;
+        assert_eq!(room(&mut shard), None);
+    }
 }
 
 #[test]

@@ -102,6 +102,8 @@ pub struct Node {
     new_attempts: Vec<u64>,
     /// What it last told routers of its shard.
     told_view: ShardView,
+    /// As of the last tick.
+    id_room: Option<types::IdRoom>,
     local_replies: VecDeque<(u64, Reply)>,
     peers: Peers,
     /// The largest UDP payload that reaches each peer's process, where that is known.
@@ -194,6 +196,7 @@ impl Node {
             padding_heard_at: None,
             new_attempts: Vec::new(),
             told_view: ShardView::default(),
+            id_room: None,
             local_replies: VecDeque::new(),
             peers: Peers::default(),
             datagram_bytes: BTreeMap::new(),

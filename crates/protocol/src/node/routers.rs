@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use types::planted::Bug;
-use types::{Digest, Malformed, Moment, NodeId, Outcome, ReplicaId, ReplicaSet, Request, Requests};
+use types::{Digest, IdRoom, Malformed, Moment, NodeId, Outcome, ReplicaId, ReplicaSet, Request, Requests};
 
 use super::Node;
 use crate::ordering::in_flight::{batch_cost, sequencer_limit};
@@ -54,7 +54,14 @@ impl Node {
             is_member: self.is_member() && !self.cx.is_witness(),
             is_serving: self.is_serving(),
             shard_map: configuration.map(|it| it.shard_map()),
+            id_room: self.id_room,
         }
+    }
+
+    /// It goes by the last slot that was closed, as an idle shard has no entries to tell it that its IDs grow old.
+    fn measure_id_room(&mut self) -> Option<IdRoom> {
+        let now = self.configuration.as_ref()?.schedule().time_of(self.last_closed_slot()?);
+        self.shard_state.replica_mut()?.ledger.id_room(now)
     }
 
     /// Changes the size of the largest datagram for a router, whose network path has been found or has changed.
@@ -211,6 +218,9 @@ impl Node {
         }
         if is_tick && !Bug::KeepHungSessions.is_planted() {
             self.close_hung_sessions();
+        }
+        if is_tick {
+            self.id_room = self.measure_id_room();
         }
         let view = self.view();
         let has_changed = std::mem::replace(&mut self.told_view, view) != view;

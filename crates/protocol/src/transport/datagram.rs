@@ -331,6 +331,7 @@ mod tests {
             is_member: true,
             is_serving: true,
             shard_map,
+            id_room: Some(types::IdRoom { budget_bytes: most, free_parts: u8::MAX }),
         });
         let heartbeat = Some(SessionHeartbeat {
             link: LinkState::largest(),

@@ -19,7 +19,7 @@
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
-use types::{Epoch, Incarnation, Malformed, Moment, ReplicaSet, ShardId, ShardMap, UnixTime};
+use types::{Epoch, IdRoom, Incarnation, Malformed, Moment, ReplicaSet, ShardId, ShardMap, UnixTime};
 
 use super::MIN_DATAGRAM_BYTES;
 use super::datagram::{Clocks, HEARTBEAT_OVERHEAD, Header, PIECE_OVERHEAD};
@@ -136,6 +136,8 @@ pub struct ShardView {
     pub is_serving: bool,
     /// Which shard has each account, once it has seen a configuration.
     pub shard_map: Option<ShardMap>,
+    /// How much space its ledger has for new IDs, unless that is plenty.
+    pub id_room: Option<IdRoom>,
 }
 
 /// Which end of a session this is, and what that end tells the other.

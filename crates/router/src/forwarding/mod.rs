@@ -25,8 +25,8 @@ use protocol::transport::session::{DialId, SessionHeader};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
 use serde::{Deserialize, Serialize};
 use types::{
-    Answer, Class, Digest, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Schedule, Settings,
-    ShardId, ShardMap, Ticket, Tuning, UnixTime,
+    Answer, Class, Digest, Grid, IdRoom, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Schedule,
+    Settings, ShardId, ShardMap, Ticket, Tuning, UnixTime,
 };
 
 use self::batch::Ended;
@@ -100,6 +100,7 @@ struct Context {
     turns: Turns,
     /// The largest UDP payload that reaches each process, where that is known.
     datagram_bytes: BTreeMap<NodeId, usize>,
+    new_id_rooms: BTreeMap<ShardId, Option<IdRoom>>,
     dials: u64,
     attempts: u64,
     counters: ForwarderCounters,
@@ -157,6 +158,7 @@ impl Forwarder {
             active: Vec::new(),
             turns: Turns::new(settings.shards, tuning.shards_per_slot, timing.slots_in_a_round),
             datagram_bytes: BTreeMap::new(),
+            new_id_rooms: BTreeMap::new(),
             dials: 0,
             attempts: 0,
             counters: ForwarderCounters::default(),
@@ -203,6 +205,11 @@ impl Forwarder {
     /// Which shard has each account, once a replica has said.
     pub fn shard_map(&self) -> Option<ShardMap> {
         self.shard_map
+    }
+
+    /// How much space the shards have for new IDs, where that has changed since the last call.
+    pub(crate) fn take_id_rooms(&mut self) -> BTreeMap<ShardId, Option<IdRoom>> {
+        std::mem::take(&mut self.cx.new_id_rooms)
     }
 
     /// Takes a request for `shard`. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).

@@ -14,8 +14,8 @@ use protocol::transport::session::{LONG_DATAGRAMS_LOST, SessionHeader, ShardView
 use protocol::{Now, Reply};
 use types::planted::Bug;
 use types::{
-    Epoch, Malformed, Moment, NodeId, NodeSet, Outcome, ReplicaId, ReplicaSet, Request, ShardId, ShardMap,
-    Ticket,
+    Epoch, IdRoom, Malformed, Moment, NodeId, NodeSet, Outcome, ReplicaId, ReplicaSet, Request, ShardId,
+    ShardMap, Ticket,
 };
 
 use super::Context;
@@ -31,6 +31,8 @@ pub struct Route {
     members: ReplicaSet,
     /// As in [`ShardView`].
     replacements: (ReplicaSet, ReplicaSet),
+    /// The latest word of a serving replica.
+    id_room: Option<IdRoom>,
     /// The process that is being probed, how many have been, and when the next is due.
     probe: (Option<ReplicaId>, usize, Moment),
     filling: Filling,
@@ -67,6 +69,7 @@ impl Route {
             epoch: Epoch(0),
             members: ReplicaSet::EMPTY,
             replacements: Default::default(),
+            id_room: None,
             probe: (None, cx.config.grid.replicas.into(), cx.awake),
             filling: Filling::default(),
             queue: VecDeque::new(),
@@ -290,6 +293,9 @@ impl Route {
     }
 
     fn handle_view(&mut self, cx: &mut Context, view: ShardView) {
+        if view.is_serving && std::mem::replace(&mut self.id_room, view.id_room) != view.id_room {
+            cx.new_id_rooms.insert(self.shard, view.id_room);
+        }
         // A configuration that was rebuilt after a disaster may have taken the epochs back.
         let is_all_there_is = view.is_serving && self.is_unavailable(cx) && self.choice(cx).is_none();
         if view.epoch > self.epoch || is_all_there_is {

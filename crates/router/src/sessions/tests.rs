@@ -102,6 +102,7 @@ fn sessions(limits: ConnectionLimits) -> Sessions<Repeating> {
         threads: 1,
         in_flight_limit: 1_000,
         slot: Duration::from_millis(1),
+        retry_window: Duration::from_secs(120),
         send_windows: SendWindows::default(),
     };
     Sessions::new(0, Arc::new(Shared::new(config, limits)))

@@ -185,6 +185,11 @@ impl RouterHandle {
         self.io_threads[router::io_thread_of(ticket)].answers.push(ticket, &answer);
     }
 
+    /// What sets the limits of its I/O threads.
+    pub fn controller(&self) -> &Controller {
+        &self.controller
+    }
+
     /// Sends the answers on their way, and says whether gateways should use this node: they should if it gives
     /// the shard map by which it is `serving`.
     ///

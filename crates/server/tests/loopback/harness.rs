@@ -113,6 +113,7 @@ impl Node {
             threads: 2,
             in_flight_limit,
             slot,
+            retry_window: Duration::from_secs(120),
             send_windows: SendWindows::default(),
         };
         let fixture = fixture();

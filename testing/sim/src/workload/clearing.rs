@@ -98,6 +98,7 @@ impl Ask {
             on_behalf_of: "",
             author: if dice.is_multiple_of(7) { "somebody-else" } else { "" },
             is_card_blocked: dice < 4,
+            is_retry_only: false,
         };
         Self { annotations: EncodedAnnotations::new(&annotations), ..self }
     }

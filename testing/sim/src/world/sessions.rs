@@ -60,8 +60,17 @@ impl Router {
     pub fn new(parameters: &Parameters, me: NodeId) -> Self {
         let RequestPath { io_threads: threads, in_flight_limit, send_windows, .. } = parameters.request_path;
         let (grid, slot) = (parameters.grid, parameters.settings.slot());
-        let config =
-            RouterConfig { cluster: CLUSTER, grid, me, threads, in_flight_limit, slot, send_windows };
+        let retry_window = Duration::from_millis(parameters.settings.retry_window_millis);
+        let config = RouterConfig {
+            cluster: CLUSTER,
+            grid,
+            me,
+            threads,
+            in_flight_limit,
+            slot,
+            retry_window,
+            send_windows,
+        };
         let (shared, outputs) =
             (Arc::new(Shared::new(config, ConnectionLimits::default())), SharedOutputs::default());
         let io_thread = |number| IoThread {
@@ -277,6 +286,7 @@ impl World {
         });
         verdict?;
         let serving = process.core.shard_map().filter(|_| process.core.is_serving());
+        process.core.inform(&router.controller);
         if router.controller.advance(monotonic, serving) || !numbers.is_empty() {
             router.due = Duration::ZERO;
         }

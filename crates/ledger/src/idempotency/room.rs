@@ -1,0 +1,45 @@
+//! How much space the table has left, if it forgets all that it may. Routers divide that among the senders.
+
+use types::IdRoom;
+
+use super::IdempotencyTable;
+
+/// Measuring goes through every bucket of the retry window. It is done this often, and whenever a part may have been taken.
+const MEASURE_EVERY_MILLIS: u64 = 50;
+
+/// The last measurement.
+#[derive(Default)]
+pub struct Gauge {
+    room: Option<IdRoom>,
+    at_millis: u64,
+    ids_since: u64,
+}
+
+impl Gauge {
+    #[inline]
+    pub fn count_id(&mut self) {
+        self.ids_since += 1;
+    }
+}
+
+impl IdempotencyTable {
+    pub fn room(&mut self, now_millis: u64) -> Option<IdRoom> {
+        let Gauge { at_millis, ids_since, .. } = self.gauge;
+        let budget = (self.pages.budget() + self.buckets.budget()) as u64;
+        if now_millis.abs_diff(at_millis) >= MEASURE_EVERY_MILLIS
+            || ids_since * IdRoom::BYTES_FOR_AN_ID > budget / IdRoom::PARTS
+        {
+            let room = IdRoom::new(budget, self.free_parts(now_millis));
+            self.gauge = Gauge { room, at_millis: now_millis, ids_since: 0 };
+        }
+        self.gauge.room
+    }
+
+    /// Of the pages or the buckets, whichever has fewer.
+    fn free_parts(&self, now_millis: u64) -> u64 {
+        let kept_from = self.buckets.start_of(now_millis.saturating_sub(self.retry_window_millis));
+        let free = |budget: usize, taken| budget.saturating_sub(taken) as u64 * IdRoom::PARTS / budget as u64;
+        free(self.pages.budget(), self.pages.bytes_from(kept_from))
+            .min(free(self.buckets.budget(), self.buckets.bytes_from(kept_from)))
+    }
+}
