@@ -74,10 +74,10 @@ impl Caller {
     /// As [`Client::submit`].
     pub fn submit(&self, request: Request<'_>, done: impl FnOnce(Reply) + Send + 'static) {
         let mut buffer = Vec::new();
-        let request = self.attribute(request, &mut buffer);
+        let (cost, request) = (request.cost(), self.attribute(request, &mut buffer));
         let (listener_kind, metrics, began) = (self.listener_kind, Arc::clone(&self.metrics), Instant::now());
         metrics.request_began(listener_kind);
-        let charge = self.share.admit(request.cost());
+        let charge = self.share.admit(cost);
         // Without TLS there is nobody else to leave space for.
         let is_beyond_share = charge.is_none() && self.name.is_some();
         let done = move |reply: Reply| {
@@ -177,11 +177,14 @@ impl Caller {
         }
     }
 
-    /// The feed names the edge as a request's author. This adds the edge's caller.
+    /// The feed names the edge as a request's author. This adds the edge's caller, and names that to the router for any request, so that one caller
+    /// cannot take the whole edge's share of the memory for IDs.
     fn attribute<'a>(&self, request: Request<'a>, buffer: &'a mut Vec<u8>) -> Request<'a> {
-        let name = self.name.as_deref().filter(|_| request.kind.records_author());
-        let Some((on_behalf_of, (plain, annotations))) = name.zip(request.split()) else { return request };
-        plain.annotate(&Annotations { on_behalf_of, ..annotations }, buffer)
+        let Some((author, (plain, annotations))) = self.name.as_deref().zip(request.split()) else {
+            return request;
+        };
+        let on_behalf_of = if request.kind.records_author() { author } else { annotations.on_behalf_of };
+        plain.annotate(&Annotations { on_behalf_of, author, ..annotations }, buffer)
     }
 
     /// Sends the request at once, whether or not the reply is awaited.

@@ -8,11 +8,11 @@ use std::time::Duration;
 use datagram::{Streamed, Way};
 use smallvec::SmallVec;
 use types::gateway::{Batch, Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGateway, ToNode, VERSION};
-use types::{Answer, ClusterId, Grid, Malformed, Moment, Outcome, Request, ShardId};
+use types::{Answer, ClusterId, Grid, Malformed, Moment, Outcome, Request};
 
 use crate::connection_limits::{Admitted, Permissions};
 use crate::holder::Holder;
-use crate::id_share::{Period, is_within_share};
+use crate::id_share::{Claim, Period, Share};
 use crate::in_flight_limit::Rivalry;
 use crate::io::{Cipher, CoreQueues, DatagramSocket};
 use crate::path::Path;
@@ -311,10 +311,11 @@ impl<C: Cipher> Connection<C> {
         let (group, mut refused, mut invalid) = (self.response_batch.group(now), 0, 0);
         let (mut with_author, mut with_mark) = (Vec::new(), Vec::new());
         for (tag, request) in requests {
+            let shard = shared.shard_for(request.account);
+            let claim = Claim { shard, period, caller: request.claimed_author() };
             let request = request.sent_by(&self.holder.name, &mut with_author);
-            let (shard, takes_id) = (shared.shard_for(request.account), request.takes_id_memory());
-            let is_held_back =
-                takes_id && self.is_beyond_id_share(shard, period, shared) && request.is_valid();
+            let id_share = request.takes_id_memory().then(|| self.id_share(claim, shared));
+            let is_held_back = id_share == Some(Share::Beyond) && request.is_valid();
             let request = if is_held_back { request.for_retry_only(&mut with_mark) } else { request };
             let cost = request.cost() as u32;
             let outcome = if !self.permissions.allow(request.kind_to_permit()) {
@@ -329,8 +330,8 @@ impl<C: Cipher> Connection<C> {
             } else {
                 self.in_flight[shard.index()] += cost;
                 self.holder.count_request(self.io_thread, shard, cost);
-                if takes_id && !is_held_back {
-                    self.holder.sent_ids.count(self.io_thread, shard, period);
+                if let Some(id_share) = id_share {
+                    self.holder.sent_ids.count(self.io_thread, claim, id_share);
                 }
                 self.response_batch.expect(group);
                 let origin = Origin {
@@ -353,10 +354,10 @@ impl<C: Cipher> Connection<C> {
     }
 
     #[inline]
-    fn is_beyond_id_share(&self, shard: ShardId, period: Period, shared: &Shared) -> bool {
-        shared.crowding[shard.index()].get().is_some_and(|room| {
-            let (sent, in_flight) = (self.holder.sent_ids.to(shard, period), self.holder.in_flight(shard));
-            !is_within_share(room, sent, in_flight as u64, shared.routers.get(), &shared.config)
+    fn id_share(&self, claim: Claim, shared: &Shared) -> Share {
+        shared.crowding[claim.shard.index()].get().map_or(Share::Own, |room| {
+            let in_flight = self.holder.in_flight(claim.shard) as u64;
+            self.holder.sent_ids.share(claim, room, in_flight, shared.routers.get(), &shared.config)
         })
     }
 

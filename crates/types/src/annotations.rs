@@ -47,7 +47,8 @@ pub struct Annotations<'a> {
     pub merchant: &'a str,
     /// Whom the author says that it speaks for. An edge names its own caller's certificate here.
     pub on_behalf_of: &'a str,
-    /// The name in the sender's certificate. The router writes it, over whatever the sender has put here.
+    /// The name in the sender's certificate. The router writes it, over whatever the sender has put here. An edge puts its
+    /// caller's name here, by which the router divides the edge's share of the memory for IDs.
     pub author: &'a str,
     /// Whether it was made with a blocked card, and so is to be declined where a freeze would decline it. The ledger does
     /// that, and not the sender, so that the retry of a payment from before the block still gets its first answer.
@@ -244,6 +245,12 @@ impl<'a> Request<'a> {
     #[inline(always)]
     pub fn sent_by(self, sender: &str, buffer: &'a mut Vec<u8>) -> Self {
         if self.kind == Kind::AUTHORIZE { self } else { self.sent_by_in_general(sender, buffer) }
+    }
+
+    /// Whom its sender has named as the author, before a router replaces that.
+    #[inline]
+    pub fn claimed_author(self) -> &'a str {
+        self.split().map_or("", |(_, annotations)| annotations.author)
     }
 
     /// Whether a ledger keeps its ID, if it is decided.

@@ -1,0 +1,48 @@
+//! Counting the IDs that a shard may still have to keep.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use types::{Moment, RequestId};
+
+use crate::RouterConfig;
+
+/// An ID is counted for so many whole periods after its own.
+const PERIODS_IN_A_LIFE: u32 = 3;
+
+/// How long a shard may have to keep an ID, even one from the future.
+pub fn longest_life(config: &RouterConfig) -> Duration {
+    config.retry_window + Duration::from_millis(RequestId::MOST_MILLIS_AHEAD)
+}
+
+/// The number of a span of time in which IDs are counted together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Period(u32);
+
+impl Period {
+    #[inline]
+    pub fn at(now: Moment, config: &RouterConfig) -> Self {
+        Self((u128::from(now.0) * u128::from(PERIODS_IN_A_LIFE) / longest_life(config).as_nanos()) as u32)
+    }
+}
+
+/// A period's number and its count, for each of the latest in turn. Only one thread at a time may add to it.
+#[derive(Debug, Default)]
+pub struct Counts([(AtomicU32, AtomicU32); PERIODS_IN_A_LIFE as usize + 1]);
+
+impl Counts {
+    #[inline]
+    pub fn add_one(&self, Period(now): Period) {
+        let (period, count) = &self.0[now as usize % self.0.len()];
+        let earlier = if period.load(Relaxed) == now { count.load(Relaxed) } else { 0 };
+        count.store(earlier.saturating_add(1), Relaxed);
+        period.store(now, Relaxed);
+    }
+
+    pub fn recent(&self, Period(now): Period) -> u64 {
+        let recent =
+            self.0.iter().filter(|(period, _)| now.saturating_sub(period.load(Relaxed)) <= PERIODS_IN_A_LIFE);
+        recent.map(|(_, count)| u64::from(count.load(Relaxed))).sum()
+    }
+}

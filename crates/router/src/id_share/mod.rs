@@ -1,0 +1,196 @@
+//! How a shard's memory for request IDs is divided among holders.
+//!
+//! An ID must be kept for the retry window, so holding a flood back once the memory is full would free nothing. Instead each holder
+//! must leave some of it free, and the more it has sent of late, the more. The one who sends most is thus stopped first, and what is freed
+//! goes to the others for as long as they send less. A holder that is alone gets over nine tenths.
+//!
+//! A router sees only what is sent through it, and a flood could move on to the next. So the last part is a *reserve*, of which a holder
+//! gets so little at each router that it cannot use it up through all of them.
+//!
+//! An edge is one holder, and names the *caller* from whom it has each request. A caller must leave more free than its edge, by the same rule. Nothing
+//! proves those names, so they get a holder no more than one more share of the reserve.
+//!
+//! Only the ledger can tell a new request from a retry, which must get its first answer. So the router refuses nothing, but marks
+//! the request as [for a retry only](types::Annotations::is_retry_only).
+
+mod counts;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
+
+use types::{Digest, IdRoom, ShardId};
+
+pub use self::counts::Period;
+use self::counts::{Counts, longest_life};
+use crate::RouterConfig;
+
+/// The reserve is this part of the memory.
+const RESERVE_PART: u64 = 32;
+/// No holder must leave more than this part free besides.
+const GRADED_PART: u64 = 8;
+/// It must leave half of that if it has sent enough to fill the memory this many times.
+const FILLS_FOR_HALF: u64 = 2;
+/// A hostile sender can make its IDs take this many times as much as a payment's.
+const WORST_SIZE: u64 = 4;
+
+/// One of a holder's callers gets this part of the holder's share of the reserve.
+const CALLERS_PART: u64 = 4;
+/// A holder may make up its callers' names. Beyond so many, by shard, a caller is taken to have sent all that the holder has.
+const MOST_CALLERS: usize = 16_384;
+
+/// One request's claim to a place for its ID.
+#[derive(Clone, Copy)]
+pub struct Claim<'a> {
+    pub shard: ShardId,
+    pub period: Period,
+    /// Whom the holder says that it has the request from, or nothing.
+    pub caller: &'a str,
+}
+
+/// Where such a place would come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Share {
+    Own,
+    Reserve,
+    Beyond,
+}
+
+/// How many requests a holder has sent, whose IDs the shards may still have to keep. It outlasts the holder's connections.
+#[derive(Debug)]
+pub struct SentIds {
+    /// By I/O thread, and then by shard.
+    counts: Box<[Box<[Counts]>]>,
+    callers: Mutex<Callers>,
+}
+
+#[derive(Debug, Default)]
+struct Callers {
+    /// By a digest of the name.
+    each: BTreeMap<(u64, ShardId), Counts>,
+    /// What they have had of the reserve together.
+    in_reserve: BTreeMap<ShardId, Counts>,
+    tidied_in: Period,
+}
+
+impl Claim<'_> {
+    fn key(&self) -> (u64, ShardId) {
+        (Digest::default().then(self.caller.as_bytes()).0, self.shard)
+    }
+}
+
+impl SentIds {
+    pub fn new(config: &RouterConfig) -> Self {
+        let by_shard = |_| config.grid.shard_ids().map(|_| Counts::default()).collect();
+        Self { counts: (0..config.threads).map(by_shard).collect(), callers: Mutex::default() }
+    }
+
+    /// Judges a claim at one of so many `routers`. The `room` has yet to show what the holder has `in_flight`.
+    pub fn share(
+        &self,
+        claim: Claim,
+        room: IdRoom,
+        in_flight: u64,
+        routers: u64,
+        config: &RouterConfig,
+    ) -> Share {
+        let bytes = |ids: u64| ids.saturating_mul(IdRoom::BYTES_FOR_AN_ID);
+        let graded = |ids: u64| graded(bytes(ids), room.budget_bytes, config);
+        let sent = self.to(claim.shard, claim.period);
+        let (for_caller, in_reserve) = match self.of_caller(claim, sent) {
+            Some((own, in_reserve)) => (graded(own), in_reserve.max(own * CALLERS_PART)),
+            None => (0, sent),
+        };
+        if room.budget_bytes / RESERVE_PART + graded(sent) + for_caller + bytes(in_flight)
+            <= room.free_bytes()
+        {
+            Share::Own
+        } else if bytes(in_reserve).saturating_mul(routers * WORST_SIZE) <= room.free_bytes() {
+            Share::Reserve
+        } else {
+            Share::Beyond
+        }
+    }
+
+    /// Notes that a request was admitted with this `share`.
+    #[inline]
+    pub fn count(&self, io_thread: u8, claim: Claim, share: Share) {
+        if share != Share::Beyond {
+            self.counts[usize::from(io_thread)][claim.shard.index()].add_one(claim.period);
+            if !claim.caller.is_empty() {
+                self.count_for_caller(claim, share);
+            }
+        }
+    }
+
+    pub fn is_empty(&self, now: Period) -> bool {
+        self.counts.iter().flatten().all(|counts| counts.recent(now) == 0)
+    }
+
+    fn to(&self, shard: ShardId, now: Period) -> u64 {
+        self.counts.iter().map(|by_shard| by_shard[shard.index()].recent(now)).sum()
+    }
+
+    /// What the claim's caller has sent of `all` that the holder has, and what its callers have had of the reserve.
+    fn of_caller(&self, claim: Claim, all: u64) -> Option<(u64, u64)> {
+        let callers = (!claim.caller.is_empty()).then(|| self.callers(claim.period))?;
+        let unknown = if callers.each.len() < MOST_CALLERS { 0 } else { all };
+        let recent = |counts: &Counts| counts.recent(claim.period);
+        Some((
+            callers.each.get(&claim.key()).map_or(unknown, recent),
+            callers.in_reserve.get(&claim.shard).map_or(0, recent),
+        ))
+    }
+
+    fn count_for_caller(&self, claim: Claim, share: Share) {
+        let Callers { each, in_reserve, .. } = &mut *self.callers(claim.period);
+        if each.len() < MOST_CALLERS || each.contains_key(&claim.key()) {
+            each.entry(claim.key()).or_default().add_one(claim.period);
+        }
+        if share == Share::Reserve {
+            in_reserve.entry(claim.shard).or_default().add_one(claim.period);
+        }
+    }
+
+    fn callers(&self, now: Period) -> MutexGuard<'_, Callers> {
+        let mut callers = self.callers.lock().expect("nothing panics while it holds the callers");
+        if std::mem::replace(&mut callers.tidied_in, now) != now {
+            callers.each.retain(|_, counts| counts.recent(now) > 0);
+        }
+        callers
+    }
+}
+
+/// How much of the `budget` a sender must leave free for having `sent` IDs that take so many bytes.
+fn graded(sent: u64, budget: u64, config: &RouterConfig) -> u64 {
+    let in_a_window = u128::from(sent) * config.retry_window.as_nanos() / longest_life(config).as_nanos();
+    (u128::from(budget / GRADED_PART) * in_a_window / (in_a_window + u128::from(budget * FILLS_FOR_HALF)))
+        as u64
+}
+
+/// A shard's [`IdRoom`], while that is so small that some holder may be beyond its share.
+#[derive(Debug, Default)]
+pub struct Crowding(AtomicU64);
+
+impl Crowding {
+    pub fn set(&self, room: Option<IdRoom>, config: &RouterConfig) {
+        let in_flight = (config.in_flight_limit as u64).saturating_mul(IdRoom::BYTES_FOR_AN_ID);
+        let is_small = |room: &IdRoom| {
+            room.free_bytes().saturating_sub(in_flight)
+                <= room.budget_bytes / RESERVE_PART + 2 * room.budget_bytes / GRADED_PART
+        };
+        let packed =
+            room.filter(is_small).map_or(0, |it| it.budget_bytes << u8::BITS | u64::from(it.free_parts));
+        self.0.store(packed, Relaxed);
+    }
+
+    #[inline]
+    pub fn get(&self) -> Option<IdRoom> {
+        let packed = self.0.load(Relaxed);
+        (packed != 0).then_some(IdRoom { budget_bytes: packed >> u8::BITS, free_parts: packed as u8 })
+    }
+}
+
+#[cfg(test)]
+mod tests;

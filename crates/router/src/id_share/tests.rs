@@ -1,0 +1,118 @@
+//! Floods beside honest senders, in a model of one shard's memory.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use types::{ClusterId, Grid, Moment, NodeId};
+
+use super::*;
+use crate::SendWindows;
+use crate::holder::Holders;
+
+const CAPACITY: u64 = 100_000;
+const WINDOW_S: u64 = 120;
+const ROUTERS: u64 = 16;
+
+fn config() -> RouterConfig {
+    RouterConfig {
+        cluster: ClusterId(7),
+        grid: Grid::new(2, 1),
+        me: NodeId(0),
+        threads: 1,
+        in_flight_limit: 1_000,
+        slot: Duration::from_millis(1),
+        retry_window: Duration::from_secs(WINDOW_S),
+        send_windows: SendWindows::default(),
+    }
+}
+
+/// Some load that one holder sends through one router.
+#[derive(Clone, Copy, Default)]
+struct Sender {
+    /// Those with the same number are counted together.
+    holder: usize,
+    caller: &'static str,
+    from_second: u64,
+    per_second: u64,
+}
+
+fn flood(holder: usize, from_second: u64) -> Sender {
+    Sender { holder, from_second, per_second: CAPACITY, caller: "" }
+}
+
+fn steady(per_second: u64) -> Sender {
+    Sender { per_second, ..Sender::default() }
+}
+
+/// How many IDs the last of the senders gets in. In each second they take their turns in order.
+fn admitted(senders: &[Sender], seconds: u64) -> u64 {
+    let (config, mut kept, mut total) = (config(), VecDeque::new(), 0);
+    let holders: Vec<_> = (0..=ROUTERS).map(|_| SentIds::new(&config)).collect();
+    for second in 0..seconds {
+        while kept.pop_front_if(|made| *made + WINDOW_S <= second).is_some() {}
+        let period = Period::at(Moment(0) + Duration::from_secs(second), &config);
+        for (place, sender) in (1..).zip(senders).filter(|(_, it)| second >= it.from_second) {
+            let (sent, claim) =
+                (&holders[sender.holder], Claim { shard: ShardId(0), period, caller: sender.caller });
+            for _ in 0..sender.per_second {
+                let free = CAPACITY - kept.len() as u64;
+                let room = IdRoom::new(CAPACITY * IdRoom::BYTES_FOR_AN_ID, free * IdRoom::PARTS / CAPACITY);
+                let share = room.map_or(Share::Own, |room| sent.share(claim, room, 0, ROUTERS, &config));
+                if free == 0 || share == Share::Beyond {
+                    break;
+                }
+                sent.count(0, claim, share);
+                kept.push_back(second);
+                total += u64::from(place == senders.len());
+            }
+        }
+    }
+    total
+}
+
+#[test]
+fn a_holder_that_is_alone_gets_nine_tenths() {
+    let rate = CAPACITY * 9 / 10 / WINDOW_S;
+    assert_eq!(admitted(&[steady(rate)], 1_000), rate * 1_000);
+}
+
+#[test]
+fn a_flood_takes_nothing_from_a_busy_holder_that_sends_less() {
+    let rate = CAPACITY / 4 / WINDOW_S;
+    assert_eq!(admitted(&[flood(1, 200), steady(rate)], 1_000), rate * 1_000);
+}
+
+#[test]
+fn nor_does_one_through_an_edge_from_its_other_callers() {
+    let rate = CAPACITY / 4 / WINDOW_S;
+    let senders = [Sender { caller: "greedy", ..flood(0, 200) }, Sender { caller: "modest", ..steady(rate) }];
+    assert_eq!(admitted(&senders, 1_000), rate * 1_000);
+}
+
+#[test]
+fn a_flood_through_every_router_leaves_the_reserve_to_a_newcomer() {
+    for (holder, callers) in [(ROUTERS as usize, ["", ""]), (0, ["greedy", "modest"])] {
+        let floods =
+            (0..ROUTERS).map(|router| Sender { caller: callers[0], ..flood(router as usize, router) });
+        let newcomer = Sender { holder, caller: callers[1], from_second: 110, per_second: 1 };
+        assert_eq!(admitted(&floods.chain([newcomer]).collect::<Vec<_>>(), 120), 10);
+    }
+}
+
+#[test]
+fn a_holder_that_makes_up_callers_cannot_take_the_reserve() {
+    let made_up = (0..500).map(|number| Sender { caller: number.to_string().leak(), ..flood(1, 0) });
+    assert_eq!(admitted(&made_up.chain([steady(1)]).collect::<Vec<_>>(), 30), 30);
+}
+
+#[test]
+fn a_holder_that_connects_again_is_known_for_as_long_as_its_ids_may_be_kept() {
+    let (holders, config) = (Holders::default(), config());
+    let sent_by = |(name, seconds): (&str, u64)| {
+        let now = Moment(0) + Duration::from_secs(seconds);
+        let (holder, period) = (holders.enter(name.into(), name, now, &config), Period::at(now, &config));
+        holder.sent_ids.count(0, Claim { shard: ShardId(0), period, caller: "" }, Share::Own);
+        holder.sent_ids.to(ShardId(0), period)
+    };
+    assert_eq!([("a", 179), ("b", 180), ("c", 180), ("a", 359), ("a", 720)].map(sent_by), [1, 1, 1, 2, 1]);
+}
