@@ -277,9 +277,11 @@ impl Entry {
         if let Role::Page(level) = self.role { level } else { 0 }
     }
 
-    /// What a page lists.
+    /// What a page lists. That lies below it, so that no walk through the pages goes round in a circle.
     pub fn read_page(&self, place: &Place) -> Result<Vec<Self>> {
-        parse(&self.name, &self.read(place)?)
+        let listed: Vec<Self> = parse(&self.name, &self.read(place)?)?;
+        let is_below = listed.iter().all(|entry| entry.level() < self.level());
+        if is_below { Ok(listed) } else { Err(damaged(&self.name)("it lists a page that is not below it")) }
     }
 
     pub fn read(&self, place: &Place) -> Result<Bytes> {

@@ -425,7 +425,9 @@ impl State {
             .filter(|_| is_timely(request.id, now_millis))
             .ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
-        let Annotations { currency, is_card_blocked, checked, is_retry_only, author, retrieval_number, .. } = annotations;
+        let Annotations {
+            currency, is_card_blocked, checked, is_retry_only, author, retrieval_number, ..
+        } = annotations;
         let valid = Valid {
             command,
             change,

@@ -1,12 +1,17 @@
 //! A folder that only its owner can read.
+//!
+//! Somebody else may be able to write it, and so to choose the names in a manifest, or to plant links. Neither may lead to another file
+//! of this host. So a name is followed one folder at a time, never upward and never through a link.
 
 use std::fs::{self, DirBuilder, File, Metadata, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, lchown};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
+use rustix::io::Errno;
 use tempfile::Builder;
 
 use crate::{Tail, Version};
@@ -15,6 +20,8 @@ use crate::{Tail, Version};
 const UNFINISHED: &str = ".unfinished-";
 /// One sync of a whole large file would delay the log of a node that shares the disk.
 const SYNC_EVERY_BYTES: usize = 4 << 20;
+/// Opens for reading. It follows no link, and waits for no named pipe.
+const WITHIN: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 
 #[derive(Clone, Debug)]
 pub struct Folder(pub PathBuf);
@@ -42,34 +49,31 @@ impl Folder {
     }
 
     pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<Version> {
-        let path = self.0.join(name);
-        self.create_subfolder(parent(&path))?;
+        let (folder, leaf) = self.make_way_to(name)?;
         let mut file = Builder::new().prefix(UNFINISHED).tempfile_in(&self.0)?;
         for piece in bytes.chunks(SYNC_EVERY_BYTES) {
             file.write_all(piece)?;
             file.as_file().sync_data()?;
         }
-        let file = file.persist(&path)?;
-        sync(parent(&path))?;
-        Ok(version(&file.metadata()?))
+        renameat(CWD, file.path(), &folder, leaf)?;
+        file.disable_cleanup(true);
+        folder.sync_all()?;
+        Ok(version(&file.as_file().metadata()?))
     }
 
     /// It gets the owner of the whole folder. One that root had made for itself would lock that owner's writer out.
-    fn create_subfolder(&self, path: &Path) -> io::Result<()> {
-        if path.is_dir() {
-            return Ok(());
-        }
-        create_durably(path)?;
-        let owner = self.0.metadata()?;
-        for created in path.ancestors().take_while(|it| it.starts_with(&self.0) && *it != self.0) {
-            // Only root may, and only root gets into another's private folder.
-            _ = lchown(created, Some(owner.uid()), Some(owner.gid()));
-        }
-        Ok(())
+    fn create_subfolder(&self, above: &File, name: &str) -> io::Result<File> {
+        mkdirat(above, name, Mode::RWXU)
+            .or_else(|error| if error == Errno::EXIST { Ok(()) } else { Err(error) })?;
+        let (created, owner) =
+            (File::from(openat(above, name, WITHIN | OFlags::DIRECTORY, Mode::empty())?), self.0.metadata()?);
+        // Only root may, and only root gets into another's private folder.
+        _ = fchown(&created, Some(owner.uid()), Some(owner.gid()));
+        above.sync_all().map(|()| created)
     }
 
     pub fn read_tail(&self, name: &str, length: Option<u64>) -> io::Result<Option<Tail>> {
-        let Some(file) = if_found(File::open(self.0.join(name)))? else { return Ok(None) };
+        let Some(file) = if_found(self.open(name))? else { return Ok(None) };
         let metadata = file.metadata()?;
         let start = length.map_or(0, |length| metadata.len().saturating_sub(length));
         Ok(Some(Tail { bytes: read(&file, start..metadata.len())?, version: version(&metadata) }))
@@ -81,7 +85,7 @@ impl Folder {
         expected: &Version,
         ranges: &[Range<u64>],
     ) -> io::Result<Option<Vec<Bytes>>> {
-        let Some(file) = if_found(File::open(self.0.join(name)))? else { return Ok(None) };
+        let Some(file) = if_found(self.open(name))? else { return Ok(None) };
         let metadata = file.metadata()?;
         if version(&metadata) != *expected {
             return Ok(None);
@@ -94,6 +98,7 @@ impl Folder {
 
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
+        if_found(self.open(prefix))?;
         for entry in if_found(fs::read_dir(self.0.join(prefix)))?.into_iter().flatten() {
             let entry = entry?;
             let name = format!("{prefix}/{}", entry.file_name().to_string_lossy());
@@ -103,16 +108,58 @@ impl Folder {
     }
 
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let (from, to) = (self.0.join(from), self.0.join(to));
-        create_durably(parent(&to))?;
-        if_found(fs::rename(&from, &to))?;
-        sync(parent(&to))?;
-        sync(parent(&from))
+        let (target, to) = self.make_way_to(to)?;
+        let Some((source, from)) = if_found(self.locate(from))? else { return target.sync_all() };
+        if_found(renameat(&source, from, &target, to).map_err(Into::into))?;
+        target.sync_all()?;
+        source.sync_all()
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.0.join(name);
-        if_found(fs::remove_file(&path))?.map_or(Ok(()), |()| sync(parent(&path)))
+        let remove = |(folder, leaf): (File, &str)| {
+            unlinkat(&folder, leaf, AtFlags::empty())?;
+            folder.sync_all()
+        };
+        if_found(self.locate(name).and_then(remove)).map(drop)
+    }
+
+    fn open(&self, name: &str) -> io::Result<File> {
+        self.locate(name).and_then(|(folder, leaf)| open_in(&folder, leaf))
+    }
+
+    /// The folder that has `name`, and the last part of that.
+    fn locate<'a>(&self, name: &'a str) -> io::Result<(File, &'a str)> {
+        self.descend(name, open_in)
+    }
+
+    /// The same, after making the folders that are missing.
+    fn make_way_to<'a>(&self, name: &'a str) -> io::Result<(File, &'a str)> {
+        create_durably(&self.0)?;
+        self.descend(name, |folder, part| {
+            if_found(open_in(folder, part))?.map_or_else(|| self.create_subfolder(folder, part), Ok)
+        })
+    }
+
+    fn descend<'a>(
+        &self,
+        name: &'a str,
+        enter: impl Fn(&File, &str) -> io::Result<File>,
+    ) -> io::Result<(File, &'a str)> {
+        if name.split('/').any(|part| matches!(part, "" | "." | "..")) {
+            return Err(io::Error::other(format!("{name:?} is no name of a file within it")));
+        }
+        let mut parts = name.split('/');
+        let leaf = parts.next_back().expect("a text has a last part");
+        Ok((parts.try_fold(File::open(&self.0)?, |folder, part| enter(&folder, part))?, leaf))
+    }
+}
+
+fn open_in(folder: &File, name: &str) -> io::Result<File> {
+    match openat(folder, name, WITHIN, Mode::empty()) {
+        Err(Errno::LOOP) => {
+            Err(io::Error::other(format!("{name} is a symbolic link; put what it stands for in its place")))
+        }
+        opened => Ok(opened?.into()),
     }
 }
 
@@ -152,6 +199,8 @@ fn version(file: &Metadata) -> Version {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::lchown;
+
     use super::*;
 
     #[test]

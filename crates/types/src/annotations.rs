@@ -113,7 +113,9 @@ impl<'a> Annotations<'a> {
             return out.extend(NOT_VALID);
         }
         let start = out.len();
-        out.push(CARD_IS_BLOCKED * u8::from(self.is_card_blocked) + RETRY_ONLY * u8::from(self.is_retry_only));
+        out.push(
+            CARD_IS_BLOCKED * u8::from(self.is_card_blocked) + RETRY_ONLY * u8::from(self.is_retry_only),
+        );
         let currency = self.currency.map_or(0, Currency::code) | self.checked.map_or(0, |_| IS_CHECKED);
         if currency != 0 {
             out[start] |= 1;
@@ -156,7 +158,7 @@ impl<'a> Annotations<'a> {
             on_behalf_of,
             author,
             is_card_blocked,
-checked,
+            checked,
             is_retry_only,
         };
         if annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }

@@ -7,6 +7,8 @@
 mod batcher;
 mod compaction;
 mod follower;
+#[cfg(test)]
+mod forgeries;
 mod history;
 mod repair;
 #[cfg(test)]

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use types::planted::Bug;
-use types::{Digest, IdRoom, Malformed, Moment, NodeId, Outcome, ReplicaId, ReplicaSet, Request, Requests};
+use types::{
+    Digest, IdRoom, Kind, Malformed, Moment, NodeId, Outcome, ReplicaId, ReplicaSet, Request, Requests,
+};
 
 use super::Node;
 use crate::ordering::in_flight::{batch_cost, sequencer_limit};
@@ -12,6 +14,9 @@ use crate::transport::link::Message;
 use crate::transport::session::{DialId, Padding, Session, SessionHeader, SessionId, ShardView, Side, Wait};
 use crate::transport::{MIN_DATAGRAM_BYTES, session_window};
 use crate::{Event, Now};
+
+/// Well over what the replies to an honest router can take, for each unit of the cost that it may have unanswered.
+const REPLY_BYTES_FOR_A_COST: usize = 4 * Request::HEAD_BYTES;
 
 /// One router in another process.
 pub(super) struct RouterPeer {
@@ -100,6 +105,8 @@ impl Node {
             self.open_session(from, header);
         }
         let (most, mut batches) = (batch_cost(&self.cx.config.settings).max(Request::MAX_COST), Vec::new());
+        let most_unreceived =
+            REPLY_BYTES_FOR_A_COST * sequencer_limit(&self.cx.config.settings, &self.cx.config.tuning);
         let is_its_own = |it: &&mut Session| header.belongs_to(it.dial(), it.id());
         let Some(session) = self.session_of(from).filter(is_its_own) else {
             self.routers.entry(from).or_default().reset = Some(header.dial);
@@ -108,8 +115,11 @@ impl Node {
         };
         let origin = Origin::Remote(from, session.id().expect("a replica's session has an ID"));
         let receipt = session.newest_receipt();
-        let received =
-            session.receive(now, datagram, |message| read_batch(message, most).map(|it| batches.push(it)));
+        let mut received = session
+            .receive(now, datagram, |message| read_batch(message, from, most).map(|it| batches.push(it)));
+        if session.unreceived_bytes() > most_unreceived {
+            received = Err(Malformed("a router does not take its replies"));
+        }
         let is_reached = session.newest_receipt() > receipt;
         if received.is_err() || session.has_output() {
             self.routers_due.insert(from);
@@ -283,12 +293,15 @@ impl Node {
 }
 
 /// Checks a router's batch, so that the ledger will find exactly as many commands in it as the router awaits answers.
-fn read_batch(message: Message<'_>, most_cost: usize) -> Result<Batch, Malformed> {
+fn read_batch(message: Message<'_>, from: NodeId, most_cost: usize) -> Result<Batch, Malformed> {
     let Message::Requests(attempt, commands) = message else {
         return Err(Malformed("a router sent something other than requests"));
     };
     let (mut count, mut cost, mut bytes) = (0, 0, 0);
     for request in Requests::new(commands) {
+        if request.kind == Kind::RAISE_BUDGETS && from.is_router() {
+            return Err(Malformed("a router sent an order that only an operator may give, to a node"));
+        }
         (count, cost, bytes) = (count + 1, cost + request.cost(), bytes + request.encoded_len());
     }
     if count == 0 || bytes != commands.len() || (cost > most_cost && count > 1) {

@@ -7,6 +7,8 @@ use types::{
 };
 
 use super::Node;
+
+mod hostile_routers;
 use crate::transport::datagram::{Header, Standing};
 use crate::{Action, Config, Fatal, Now};
 
@@ -15,6 +17,10 @@ const NOW: Now = Now { monotonic: Moment(0), wall: UnixTime(1 << 60), slot_clock
 
 /// One of two nodes, which has found its disk empty and has asked the arbiter for the configuration.
 fn started(me: NodeId) -> Node {
+    started_with(me, Tuning::default())
+}
+
+fn started_with(me: NodeId, tuning: Tuning) -> Node {
     let config = Config {
         cluster: CLUSTER,
         grid: Grid::new(2, 1),
@@ -22,7 +28,7 @@ fn started(me: NodeId) -> Node {
         place: types::Place::default(),
         has_room: true,
         settings: Settings::default(),
-        tuning: Tuning::default(),
+        tuning,
         receive_buffer_bytes: 1 << 20,
         seed: me.0.into(),
     };

@@ -304,6 +304,11 @@ impl Session {
         self.heartbeats_due = self.heartbeats_due.max(1);
     }
 
+    /// How much of what was sent is not known to have arrived.
+    pub fn unreceived_bytes(&self) -> usize {
+        self.link.unreceived_bytes()
+    }
+
     /// Whether all that was sent has arrived, in both directions.
     pub fn is_settled(&self) -> bool {
         self.link.is_settled()

@@ -209,6 +209,11 @@ impl Link {
         self.outgoing.is_received() && self.gaps().next().is_none()
     }
 
+    /// How much of what was given to `send` is not known to have arrived.
+    pub fn unreceived_bytes(&self) -> usize {
+        self.outgoing.unreceived_bytes()
+    }
+
     /// The start of a message whose end has not arrived yet.
     pub fn undelivered_bytes(&self) -> usize {
         self.incoming.undelivered_bytes()

@@ -15,7 +15,8 @@ pub struct Piece {
     pub is_retransmission: bool,
 }
 
-/// Its size is bounded by the sequencers, which frame only so much before they get answers.
+/// Its size is bounded by the sequencers, which frame only so much before they get answers. A replica closes the session of a router that
+/// lets it grow.
 pub struct Outgoing {
     /// The stream from `received` on.
     bytes: VecDeque<u8>,
@@ -143,6 +144,10 @@ impl Outgoing {
         let is_doubtful = self.rounds_lost >= DOUBTFUL_ROUNDS && !Bug::NoPathProbe.is_planted();
         self.rounds_lost %= DOUBTFUL_ROUNDS;
         is_doubtful
+    }
+
+    pub fn unreceived_bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     pub fn is_received(&self) -> bool {

@@ -1,0 +1,100 @@
+//! Whoever can write an archive must not reach, through the archiver, anything else on its host.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use place::Place;
+use tempfile::TempDir;
+use types::{ClusterId, Slot, UnixTime};
+
+use super::{Limits, Writer};
+use crate::manifest::{self, Entry, Extent, Manifest, PRIVATE, Role, Span};
+
+const EXTENT: Extent = Extent {
+    records: 1,
+    slots: Span(Slot(1), Slot(1)),
+    times: Span(UnixTime(1), UnixTime(1)),
+    id_millis: None,
+};
+
+/// A host with an `archive` folder, and a key in `keys/key.pem`.
+struct Host(TempDir);
+
+impl Host {
+    fn new() -> Self {
+        let host = Self(TempDir::new().unwrap());
+        ["keys", "archive"].into_iter().for_each(|name| fs::create_dir(host.path(name)).unwrap());
+        fs::write(host.path("keys/key.pem"), "secret").unwrap();
+        host
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn place(&self) -> Place {
+        Place::at(self.path("archive").to_str().unwrap()).unwrap()
+    }
+
+    fn forge_staged_run(&self, staged_as: &str, name: &str) {
+        let staged_as = Some(staged_as.into());
+        let mut forged = Manifest::new(ClusterId(1));
+        forged.entries.push(Entry {
+            name: name.into(),
+            role: Role::Published,
+            staged_as,
+            extent: EXTENT,
+            losses: Vec::new(),
+        });
+        forged.swap(&self.place(), None).unwrap();
+    }
+
+    fn expect_archiver_to_leave_the_key(&self) {
+        let opened =
+            Writer::open(self.place(), ClusterId(1), Limits { records: 10, age: Duration::from_secs(1) });
+        assert_eq!(fs::read_to_string(self.path("keys/key.pem")).ok().as_deref(), Some("secret"));
+        assert!(opened.is_err());
+    }
+}
+
+#[test]
+fn a_forged_manifest_moves_no_file_into_the_archive_or_out_of_it() {
+    let host = Host::new();
+    host.place().write("_lookup/own", &"forged".into()).unwrap();
+    for key in ["../keys/key.pem", "_lookup/../../keys/key.pem", host.path("keys/key.pem").to_str().unwrap()]
+    {
+        for (from, to) in [(key, "changes/loot"), ("_lookup/own", key)] {
+            host.forge_staged_run(from, to);
+            host.expect_archiver_to_leave_the_key();
+        }
+    }
+}
+
+#[test]
+fn a_link_in_the_archive_is_not_followed() {
+    let host = Host::new();
+    symlink(host.path("keys"), host.path("archive").join(PRIVATE)).unwrap();
+    host.expect_archiver_to_leave_the_key();
+    host.forge_staged_run("_lookup/key.pem", "changes/loot");
+    host.expect_archiver_to_leave_the_key();
+    symlink(host.path("keys/key.pem"), host.path("archive/link")).unwrap();
+    assert!(host.place().read("link").is_err());
+}
+
+#[test]
+fn a_page_that_lists_itself_is_damaged() {
+    let (host, losses) = (Host::new(), Vec::new());
+    let page = Entry {
+        name: "_lookup/loop.page".into(),
+        role: Role::Page(1),
+        staged_as: None,
+        extent: EXTENT,
+        losses,
+    };
+    let written = Entry::of_page(&host.place(), 1, std::slice::from_ref(&page)).unwrap();
+    host.place().rename(&written.name, &page.name).unwrap();
+    assert!(page.read_page(&host.place()).is_err());
+    assert!(manifest::runs(&host.place(), &[page], |_| true).next().unwrap().is_err());
+}
