@@ -53,8 +53,18 @@ pub fn faults(world: &mut World) -> Step {
     for _ in 0..2 {
         raise_false_alarms(world, shard, failed)?;
         demand_lasting_service(world)?;
+        let sound = any_with_a_part(world, shard);
+        if !failed.contains(sound) && world.rng.one_in(3) {
+            world.supervise(sound);
+            world.drain(sound);
+        }
     }
-    Ok(())
+    // No witness lasts for ever.
+    if world.parameters.replace_after() < world.parameters.slots(2_000) {
+        world
+            .demand("each replica has been readmitted or replaced", |world| world.roles(shard).is_whole())?;
+    }
+    demand_lasting_service(world)
 }
 
 /// The end of a false alarm would mend a machine that has `failed`, so those have none.

@@ -47,6 +47,8 @@ pub enum Move {
         node: NodeId,
         period: Duration,
     },
+    /// Start the node if it is down, and look again soon.
+    Supervise(NodeId),
     /// Cut or restore the node's links, and do the opposite after the period.
     Flap {
         node: NodeId,
@@ -98,6 +100,11 @@ impl World {
         self.keep_crashed_nodes_down();
         let period = self.rng.span(self.parameters.slots(10), self.parameters.slots(1_000));
         self.plan(Duration::ZERO, Move::Relapse { fault, node, period });
+    }
+
+    /// Until the world is healed, this process is started again whenever it ends, even if no other is.
+    pub fn supervise(&mut self, node: NodeId) {
+        self.plan(Duration::ZERO, Move::Supervise(node));
     }
 
     /// Until the world is healed, a process that ends is not started again.
@@ -178,6 +185,10 @@ impl World {
                 let life = self.rng.about(life);
                 self.plan(life, Move::InjectForGood(fault, node));
                 self.plan(period, next);
+            }
+            Move::Supervise(node) => {
+                self.start(node);
+                self.plan(self.parameters.slots(100), next);
             }
             Move::InjectForGood(fault, node) => self.strike_for_good(fault, node)?,
             Move::Flap { node, period, until } => self.flap(node, period, until),
