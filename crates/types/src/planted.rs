@@ -401,6 +401,12 @@ pub enum Bug {
     OfferedStretchShrinks,
     /// A replica begins a short epoch for a recruit that does not hear it.
     MuteReplicaRecruits,
+    /// A joiner leaves the next epoch to a member that has not heard of the seal.
+    AwaitMemberThatMissedSeal,
+    /// Rule 21: a silent node that has lost its place is not thought to have answered with a replica that is now blank.
+    ReplacedNodeCannotKnow,
+    /// A member stops when an old arbiter shows it an earlier epoch with a replica that has since been removed.
+    OldArbiterStopsMembers,
     /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.
     BelieveRestartedArbiter,
     /// Rule 21: a spare that has restarted is believed like one that kept running.

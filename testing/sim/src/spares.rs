@@ -127,7 +127,8 @@ impl Parameters {
         };
         // Each sync takes a page at least. A scenario that demands service must not outlast its witnesses.
         let lasting = (16 * self.tuning.log_bytes).max(64 * MIB);
-        let least = if may_run_short { self.tuning.log_bytes } else { lasting };
+        let is_replaced_soon = self.profile == Profile::LastingFaults && replace_after < self.slots(2_000);
+        let least = if may_run_short || is_replaced_soon { self.tuning.log_bytes } else { lasting };
         self.tuning.replace_after_millis = replace_after.as_millis() as u32;
         self.tuning.witness_bytes = rng.spread(least..=lasting.min(8 * least)).next_multiple_of(4 * KIB);
         self.tuning.evict_slow_replicas = !rng.one_in(4);

@@ -155,8 +155,9 @@ impl Inquiry<'_> {
                 && !Bug::BelieveRestartedSpare.is_planted()
         };
         let blank = vouching.filter(|it| self.parts_of(it).all(is_blank));
-        // A node that has been replaced may be gone for good.
-        let silent = silent & (self.replicas() | self.spares());
+        let has_place_or_is_spare = |it| (self.replicas() | self.spares()).contains(it);
+        let silent =
+            silent.filter(|it| has_place_or_is_spare(it) || !Bug::ReplacedNodeCannotKnow.is_planted());
         !silent.is_empty()
             && !((silent | blank) & self.replicas()).is_empty()
             && self.machines(silent | blank) >= self.min_copies()

@@ -50,7 +50,9 @@ impl Node {
     fn check_configuration(&self, configuration: &Configuration) -> Result<(), Fatal> {
         let config = &self.cx.config;
         // Only a member must know all the others. A replica set may have been added or removed while it was away.
-        let is_named = configuration.names(self.cx.me(), self.cx.incarnation);
+        // An arbiter with an old disk may also show an epoch that it has left behind, from before a removal.
+        let is_past = configuration.epoch < self.epoch() && !Bug::OldArbiterStopsMembers.is_planted();
+        let is_named = configuration.names(self.cx.me(), self.cx.incarnation) && !is_past;
         let names_a_stranger = is_named && !(configuration.member_set() - self.cx.known()).is_empty();
         let what = if configuration.cluster != config.cluster {
             format!("another cluster ID ({})", configuration.cluster)
@@ -229,12 +231,20 @@ impl Node {
     }
 
     /// Whether it can talk with a replica that is a member, and could propose the next epoch. One whose seal never reaches its
-    /// disk cannot, and neither can one without the arbiter.
+    /// disk cannot, and neither can one without the arbiter. That one does not even seal, unless it hears a member that has.
     fn has_member_peer(&self) -> bool {
-        let is_helpless = |report: &Report| {
-            report.standing != Standing::Open
-                && matches!(report.unhealthy, Some(Unhealthy::Disk | Unhealthy::Arbiter))
-                && !Bug::AwaitHelplessMember.is_planted()
+        let is_sealed = |report: &Report| matches!(report.standing, Standing::Sealed { .. });
+        let sealed = self.peers.such_that(self.peers.alive(), self.epoch(), is_sealed);
+        let is_helpless = |report: &Report| match report.standing {
+            Standing::Open => {
+                !sealed.is_empty()
+                    && (sealed & report.hears).is_empty()
+                    && !Bug::AwaitMemberThatMissedSeal.is_planted()
+            }
+            _ => {
+                matches!(report.unhealthy, Some(Unhealthy::Disk | Unhealthy::Arbiter))
+                    && !Bug::AwaitHelplessMember.is_planted()
+            }
         };
         let members = self.member_sources().replicas();
         !(members - self.peers.such_that(members, self.epoch(), is_helpless)).is_empty()

@@ -59,10 +59,10 @@ pub fn faults(world: &mut World) -> Step {
             world.drain(sound);
         }
     }
-    // No witness lasts for ever.
-    if world.parameters.replace_after() < world.parameters.slots(2_000) {
-        world
-            .demand("each replica has been readmitted or replaced", |world| world.roles(shard).is_whole())?;
+    // The witnesses may be small enough to fill meanwhile, unless a replica is readmitted or replaced.
+    let replace_after = world.parameters.replace_after();
+    if replace_after < world.parameters.slots(2_000) {
+        world.run_for(replace_after * 2 + world.parameters.slots(1_000))?;
     }
     demand_lasting_service(world)
 }
