@@ -125,11 +125,11 @@ impl Parameters {
             }
             _ => Duration::from_secs(600),
         };
+        self.tuning.replace_after_millis = replace_after.as_millis() as u32;
         // Each sync takes a page at least. A scenario that demands service must not outlast its witnesses.
         let lasting = (16 * self.tuning.log_bytes).max(64 * MIB);
-        let is_replaced_soon = self.profile == Profile::LastingFaults && replace_after < self.slots(2_000);
-        let least = if may_run_short || is_replaced_soon { self.tuning.log_bytes } else { lasting };
-        self.tuning.replace_after_millis = replace_after.as_millis() as u32;
+        let may_fill = may_run_short || (self.profile == Profile::LastingFaults && self.is_replaced_soon());
+        let least = if may_fill { self.tuning.log_bytes } else { lasting };
         self.tuning.witness_bytes = rng.spread(least..=lasting.min(8 * least)).next_multiple_of(4 * KIB);
         self.tuning.evict_slow_replicas = !rng.one_in(4);
         self.fault_schedule.cues.extend(Probe::OF_SPARES.iter().filter(|_| rng.one_in(3)));
@@ -157,6 +157,11 @@ impl Parameters {
         if self.profile == Profile::OldArbiter && rng.one_in(2) {
             self.spares.arbiters_host = Some(NodeId::spare(0));
         }
+    }
+
+    /// Whether a run lasts long enough for a replica to be replaced.
+    pub fn is_replaced_soon(&self) -> bool {
+        self.replace_after() < self.slots(2_000)
     }
 
     /// For how long a replica may be silent before it counts as lost.

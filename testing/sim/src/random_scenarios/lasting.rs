@@ -54,15 +54,15 @@ pub fn faults(world: &mut World) -> Step {
         raise_false_alarms(world, shard, failed)?;
         demand_lasting_service(world)?;
         let sound = any_with_a_part(world, shard);
-        if !failed.contains(sound) && world.rng.one_in(3) {
+        // A spare that has been asked to leave takes no place, so none is if the witnesses may fill.
+        if !failed.contains(sound) && !world.parameters.is_replaced_soon() && world.rng.one_in(3) {
             world.supervise(sound);
             world.drain(sound);
         }
     }
     // The witnesses may be small enough to fill meanwhile, unless a replica is readmitted or replaced.
-    let replace_after = world.parameters.replace_after();
-    if replace_after < world.parameters.slots(2_000) {
-        world.run_for(replace_after * 2 + world.parameters.slots(1_000))?;
+    if world.parameters.is_replaced_soon() {
+        world.run_for(world.parameters.replace_after() * 2 + world.parameters.slots(1_000))?;
     }
     demand_lasting_service(world)
 }
