@@ -253,7 +253,7 @@ impl Members {
         {
             node.set_can_replace(self.config.has_room && promised.is_none_or(|promised| promised == shard));
             node.set_has_place(
-                promised.is_some_and(|promised| Grid::pool_of(promised) == Grid::pool_of(shard)),
+                promised.is_some_and(|it| it == shard || Bug::PlaceElsewhereSilences.is_planted()),
             );
             *due = node.advance(now, &mut has_time);
             if !self.active.contains(&shard) {

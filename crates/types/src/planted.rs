@@ -407,6 +407,10 @@ pub enum Bug {
     ReplacedNodeCannotKnow,
     /// A member stops when an old arbiter shows it an earlier epoch with a replica that has since been removed.
     OldArbiterStopsMembers,
+    /// Rule 21: a cluster whose added replica has yet to be admitted believes the arbiter's disk, as a test cluster does.
+    GrowingClusterBelievesDisk,
+    /// Rule 21: a process that has lost its replica, and has since become another shard's, never counts as having vouched.
+    PlaceElsewhereSilences,
     /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.
     BelieveRestartedArbiter,
     /// Rule 21: a spare that has restarted is believed like one that kept running.

@@ -87,7 +87,11 @@ impl Node {
     /// A test cluster in which one replica may answer alone has no other way to go on while a replica is away. It takes the
     /// risk only if nothing speaks against the arbiter's disk, and this replica has not slept while it may have been replaced.
     fn may_believe_disk(&self, doubting: &Doubting, newest: &Configuration) -> bool {
-        newest.settings.min_copies < self.cx.grid().replicas
+        // A real cluster's configuration has fewer copies than replicas too, until a replica that was added is admitted.
+        let is_test_cluster = self.cx.config.settings.min_copies < self.wanted_replicas
+            || Bug::GrowingClusterBelievesDisk.is_planted();
+        is_test_cluster
+            && newest.settings.min_copies < self.cx.grid().replicas
             && !self.cx.is_witness()
             && doubting.stored.as_ref() == Some(newest)
             && self.cx.since(doubting.since) >= self.cx.timing.settle

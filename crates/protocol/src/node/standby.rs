@@ -19,7 +19,7 @@ impl Node {
         self.can_replace = can_replace;
     }
 
-    /// Says whether this witness's process has a replica in its shard's pool.
+    /// Says whether this witness's process has a replica of its shard.
     pub fn set_has_place(&mut self, has_place: bool) {
         self.has_place = has_place;
     }

@@ -107,7 +107,7 @@ pub struct Report {
     pub vouch: Option<Vouch>,
     /// The last slot that it has heard a peer call committed in this epoch.
     pub heard_committed: Slot,
-    /// Whether it is a witness whose process has a replica in this shard's pool.
+    /// Whether it is a witness whose process has a replica of this shard.
     pub has_place: bool,
     /// Whether a replica's process may have a witness of the same shard, whose word a doubt needs too.
     pub has_witness: bool,

@@ -8,7 +8,7 @@ use types::{Grid, NodeId, NodeSet};
 use super::steps::pass_some_time;
 use crate::Trace;
 use crate::failure::Step;
-use crate::world::{ArbiterDisk, Death, LinkFaults, Snapshot, World};
+use crate::world::{ArbiterDisk, Death, LinkFaults, Observation, Snapshot, World};
 
 /// In half of the runs the operator changes the cluster file meanwhile, and only those on the arbiter's side get the new one.
 pub fn goes_back(world: &mut World) -> Step {
@@ -76,8 +76,7 @@ fn remember_disks(world: &mut World, is_changing: bool) -> Vec<(NodeId, Snapshot
     world.save_arbiter();
     let (spare, spares) = (NodeId::spare(0), world.parameters.spares);
     let is_alone = whole_machines(world, NodeSet::only(spare)).len() == 1;
-    let shares =
-        spares.arbiters_host.is_some() || (is_alone && world.holders().filter(|it| it == spare).is_empty());
+    let shares = spares.arbiters_host.is_some() || is_alone;
     let mut failing = NodeSet::only(spare).filter(|_| shares && !world.rng.one_in(4));
     // A cluster that loses a replica is promised one failure fewer.
     for _ in 2..world.parameters.settings.min_copies - u8::from(is_changing) {
@@ -88,7 +87,11 @@ fn remember_disks(world: &mut World, is_changing: bool) -> Vec<(NodeId, Snapshot
 
 fn restore_disks(world: &mut World, pasts: Vec<(NodeId, Snapshot)>) -> Step {
     let disk = world.rng.weighted(&[(4, ArbiterDisk::Saved), (1, ArbiterDisk::Old), (1, ArbiterDisk::Empty)]);
-    for (process, past) in pasts {
+    // Once the spare has had a place, its machine is one failure with the arbiter's only if the file says so.
+    let has_had_place =
+        |it| world.observations.iter().filter_map(Observation::epoch).any(|roles| roles.holders.contains(it));
+    let is_spared = world.parameters.spares.arbiters_host.is_none() && has_had_place(NodeId::spare(0));
+    for (process, past) in pasts.into_iter().filter(|&(it, _)| !(is_spared && it == NodeId::spare(0))) {
         match disk {
             ArbiterDisk::Empty => world.destroy(process)?,
             _ => world.roll_back(process, &past)?,
