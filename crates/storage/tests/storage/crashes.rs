@@ -171,7 +171,7 @@ fn clearing_leaves_only_the_wanted_parts_that_are_intact() {
 }
 
 #[test]
-fn the_zeros_ahead_of_a_first_lap_never_cost_a_batch() {
+fn the_blanks_ahead_of_a_first_lap_never_cost_a_batch() {
     const RING_BYTES: u64 = 8 << 20;
     let disk = MemoryDisk::new(0);
     let mut rig = Rig::install(disk.clone(), RING_BYTES);

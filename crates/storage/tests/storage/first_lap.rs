@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use proptest::prelude::*;
 use storage::{Done, FileKind, Job, LogPosition, MemoryDisk, Recovery};
 
 use crate::rig::{PAGE, Rig, SECTOR, intact, recover};
@@ -19,16 +20,33 @@ fn log_after(batches: &[u64], seed: u64) -> (MemoryDisk, Rig) {
 
 /// Writes one more batch, and demands that zeros in any part of it are found.
 fn assert_zeros_are_damage(disk: &MemoryDisk, rig: &mut Rig, commands: u64) {
-    let offset = |rig: &Rig| (rig.state.log.head() - LogPosition::default()) as usize;
-    let start = offset(rig);
+    let position = |rig: &Rig| (rig.state.log.head() - LogPosition::default()) as usize;
+    let start = position(rig);
     rig.write(commands);
-    let (end, sound) = (offset(rig), disk.snapshot());
+    let (end, sound) = (position(rig), disk.snapshot());
     let holes: [Range<usize>; 4] = [start..start + SECTOR, end - SECTOR..end, end - PAGE..end, start..end];
-    for hole in holes.into_iter().chain(Some(start..RING_BYTES as usize)) {
-        disk.corrupt("log", hole.clone(), |_| 0);
+    for hole in holes.into_iter().chain(Some(start..end + 16 * PAGE)) {
+        for offset in hole.clone().step_by(SECTOR).map(|position| position % RING_BYTES as usize) {
+            disk.corrupt("log", offset..offset + SECTOR, |_| 0);
+        }
         assert!(matches!(recover(disk), Recovery::Damaged { .. }), "zeros at {hole:?}");
         disk.restore(&sound);
     }
+}
+
+/// Publishes a checkpoint behind a batch, and cuts the power before that batch is written.
+fn skip_batch(disk: &MemoryDisk, rig: &mut Rig, commands: u64) {
+    let end = rig.append(1, commands).point;
+    rig.commit(end.slot);
+    drop(rig.state.log.poll_batch());
+    rig.checkpoint().unwrap();
+    disk.crash_keeping(|| false);
+}
+
+fn replace_log(disk: &MemoryDisk, rig: &mut Rig) {
+    disk.remove_file(FileKind::Log);
+    let mend = Job::MendLog(rig.state.log.plan_scrub_of_file(PAGE));
+    assert!(matches!(rig.store.run(mend), Ok(Done::LogMended { intact: true })));
 }
 
 #[test]
@@ -67,11 +85,8 @@ fn a_killed_process_and_a_power_cut_in_the_next_batch_leave_no_damage() {
 #[test]
 fn a_checkpoint_behind_a_batch_that_is_never_written_leaves_no_damage() {
     let (disk, mut rig) = log_after(&[], 0);
-    let end = rig.append(1, 3_000).point;
-    rig.commit(end.slot);
-    drop(rig.state.log.poll_batch());
-    rig.checkpoint().unwrap();
-    disk.crash_keeping(|| false);
+    skip_batch(&disk, &mut rig, 3_000);
+    let end = rig.state.log.end();
     let mut rig = Rig::restart(disk.clone());
     assert_eq!(rig.state.log.end(), end);
     assert_zeros_are_damage(&disk, &mut rig, 1);
@@ -80,9 +95,7 @@ fn a_checkpoint_behind_a_batch_that_is_never_written_leaves_no_damage() {
 #[test]
 fn a_log_that_was_replaced_is_stamped_like_the_old_one() {
     let (disk, mut rig) = log_after(&[1], 0);
-    disk.remove_file(FileKind::Log);
-    let mend = Job::MendLog(rig.state.log.plan_scrub_of_file(PAGE));
-    assert!(matches!(rig.store.run(mend), Ok(Done::LogMended { intact: true })));
+    replace_log(&disk, &mut rig);
     let end = rig.state.log.end();
     rig.append(1, 120);
     disk.fail_syncs(true);
@@ -96,4 +109,63 @@ fn a_log_that_was_replaced_is_stamped_like_the_old_one() {
     let mut rig = Rig::restart(disk.clone());
     assert_eq!(rig.state.log.end(), end);
     assert_zeros_are_damage(&disk, &mut rig, 1);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Write,
+    /// The process ends after so many steps of the write, with or without the power.
+    Interrupt {
+        steps: u64,
+        cuts_power: bool,
+    },
+    /// A checkpoint passes a batch that is never written.
+    Skip,
+    Mend,
+}
+
+fn steps() -> impl Strategy<Value = Vec<(Step, u64)>> {
+    let step = prop_oneof![
+        Just(Step::Write),
+        (0..7u64, any::<bool>()).prop_map(|(steps, cuts_power)| Step::Interrupt { steps, cuts_power }),
+        Just(Step::Skip),
+        Just(Step::Mend),
+    ];
+    prop::collection::vec((step, prop_oneof![1..5u64, 1..3_000u64]), 0..24)
+}
+
+fn take(disk: &MemoryDisk, mut rig: Rig, step: Step, commands: u64) -> Rig {
+    rig.commit(rig.state.log.end().slot);
+    rig.checkpoint().unwrap();
+    match step {
+        Step::Write => {
+            assert_zeros_are_damage(disk, &mut rig, commands);
+            return rig;
+        }
+        Step::Mend => {
+            replace_log(disk, &mut rig);
+            return rig;
+        }
+        Step::Skip => skip_batch(disk, &mut rig, commands),
+        Step::Interrupt { steps, cuts_power } => {
+            rig.append(1, commands);
+            disk.fail_after(Some(steps));
+            drop(rig.sync());
+            disk.fail_after(None);
+            if cuts_power {
+                disk.crash();
+            }
+        }
+    }
+    Rig::restart(disk.clone())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+
+    #[test]
+    fn zeros_are_damage_and_torn_writes_are_not_whatever_came_before(seed: u64, steps in steps()) {
+        let (disk, rig) = log_after(&[], seed);
+        steps.into_iter().fold(rig, |rig, (step, commands)| take(&disk, rig, step, commands));
+    }
 }
