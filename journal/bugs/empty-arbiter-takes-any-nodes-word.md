@@ -10,6 +10,7 @@ Severity: security. Status: fixed.
 
 Asking the node's home shard whether it has been displaced was rejected, since the same key can write that shard's configuration.
 
-**Test.** `an_empty_built_in_arbiter_gives_no_part_to_another_shards_node`, and its twin for etcd.
+**Test.** `an_empty_built_in_arbiter_gives_no_part_to_another_shards_node`, and its twin for etcd. `security/empty_arbiter_with_only_other_shards_nodes.py` shows that a shard which only such nodes
+serve still catches its arbiter up.
 
 **Cost.** If every home node and every spare of a shard is gone or has missed its last epoch, and the arbiter's disk is lost too, the shard needs `clockwork recover rebuild-configuration`.
