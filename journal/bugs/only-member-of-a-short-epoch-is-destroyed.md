@@ -1,11 +1,18 @@
 # A shard waits although its retired replicas have every answer
 
-Severity: stall. Status: open.
+Severity: stall. Status: fixed in part.
 
-**How it shows.** The simulator's seed 902734 at 4d04477 wiped the only member of an epoch that answers nothing. The retired replicas had every answer, but the shard waited for an operator to accept a loss.
+**How it showed.** The simulator's seed 902734 at 4d04477 wiped the only member of an epoch that answers nothing. The retired replicas had every answer, but the shard waited for an operator to accept a loss.
+It waited just the same if that member was only down.
 
-**Cause.** A cold start needs a member's disk that reaches the last cut, even where the entries before that cut were never answered.
+**Cause.** The next epoch needed a member's seal, or a member's disk in a cold start, since the members may have added to the log.
 
-**A fix** would let a cold start go back to the last entry that can have been answered. It was not tried.
+**Fix.** Such an epoch now logs nothing while it has a retired replica. Its cut is then known, and any replica that reaches it goes on (Rule 16).
 
-**Test.** The scenario `only-member-of-a-short-epoch-is-destroyed`, which is expected to fail.
+**Tests.** The scenarios `rule-16-only-member-of-an-interim-epoch-stays-down` and `rule-16-interim-epoch-logs-nothing`.
+
+**Cost.** A backup, or a reader of the feed that needs that shard to reach a later slot, waits until the shard answers again, as it does while the shard is sealed.
+
+**What is left.** The shard still waits for an operator if no retired node reaches the cut. The entries before the cut are committed, and a reader of the feed may have seen them, so to go on without them is a loss
+even if no gateway had an answer. And a retired replica that has restarted cannot show that it has every answer, for the reason in [this proof](destroyed-replica-and-a-restart.md).
+`recover accept-loss` names those slots, and the shard goes on. The scenario `only-member-of-a-short-epoch-is-destroyed` is expected to fail.

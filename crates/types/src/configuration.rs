@@ -186,6 +186,12 @@ impl Configuration {
         self.machines(self.member_set().replicas()) >= self.settings.min_copies.into()
     }
 
+    /// Whether the epoch answers nothing while a retired replica may return. It then logs nothing either, so that the shard can
+    /// leave it without its members (Rule 16).
+    pub fn is_interim(&self) -> bool {
+        self.members.len() < self.settings.min_copies.into() && self.floor().is_some()
+    }
+
     /// Who has the place of replica set `set` in this shard.
     pub fn holder_of(&self, set: u8) -> ReplicaId {
         self.replacements.get(&set).copied().unwrap_or(ReplicaId(set))

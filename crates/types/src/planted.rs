@@ -411,6 +411,10 @@ pub enum Bug {
     GrowingClusterBelievesDisk,
     /// Rule 21: a process that has lost its replica, and has since become another shard's, never counts as having vouched.
     PlaceElsewhereSilences,
+    /// Rule 16: an interim epoch cannot be left without its members.
+    InterimMemberIsIndispensable,
+    /// Rule 16: an interim epoch logs an empty entry for a reader, which the next cut may leave out.
+    InterimEpochLogs,
     /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.
     BelieveRestartedArbiter,
     /// Rule 21: a spare that has restarted is believed like one that kept running.

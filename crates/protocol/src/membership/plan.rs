@@ -6,6 +6,8 @@
 //! sealed member is enough (Rule 6), even a witness (Rule 17). A restarted one is not, because its disk may be old and
 //! the others may still be running: then it takes the word of them all (Rule 10).
 //!
+//! An interim epoch logs nothing, so it needs neither: its cut is the one that it began with (Rule 16).
+//!
 //! The next epoch has a replica and `min_copies` members on different machines, with witnesses to make up the number
 //! (Rule 16). Everything else here, such as who hears whom, only makes it a good one.
 
@@ -70,7 +72,8 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
     if view.heard.values().any(|heard| heard.report.has_diverged) {
         return Err(Stuck::Diverged { shard });
     }
-    let Anchors { nodes: anchors, cold, is_loss } = view.anchors()?;
+    let Anchors { nodes: anchors, cold, is_loss } =
+        view.anchors().or_else(|why| view.anchors_past_interim().ok_or(why))?;
     let eligibility = view.eligibility();
     let ready = view.such_that(|report| match report.standing {
         Standing::Joining { ready, trusted, durable } => {
@@ -99,7 +102,7 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
     let witnesses = (anchors | joiners.filter(|it| view.has(it, cut))).witnesses().filter(|_| !is_loss);
     let (wanted, members) = view.make_up_copies(replicas, witnesses, anchors, cut);
     let mut members = view.one_on_each_machine_if_short(members, anchors);
-    if !is_loss && view.copies(members) < view.copies_required(members) {
+    if !is_loss && view.copies(members) < view.copies_required(members, anchors) {
         // Only an epoch can name a recruit, and only a recruit may be able to end the shortage. A full witness stays.
         members = view.one_on_each_machine_if_short(view.fill(members, anchors, anchors), anchors);
         if !view.finds_new_recruit(members) {
@@ -274,7 +277,7 @@ impl<'a> View<'a> {
 
     /// Rule 16 allows an epoch one copy fewer for each member that has really failed. Such an epoch answers nothing. But it
     /// ends the wait for that member, which may need to give up its disk before it can catch up.
-    fn copies_required(&self, members: ReplicaSet) -> usize {
+    fn copies_required(&self, members: ReplicaSet, anchors: ReplicaSet) -> usize {
         let (old, committed) = (self.configuration.member_set(), self.committed().slot);
         let has_failed = self.such_that(|report| match report.standing {
             Standing::Joining { trusted: false, .. } if !Bug::RefilledDiskIsAwaited.is_planted() => true,
@@ -289,7 +292,10 @@ impl<'a> View<'a> {
         let full =
             self.such_that(|report| report.unhealthy == Some(Unhealthy::Full)) & (old - members - excused);
         let missing = ((old - members) & excused).len() + full.len().min(self.failed_retired_replicas());
-        self.min_copies().min(old.len()).saturating_sub(missing)
+        // Two sides of a partition would otherwise take an interim epoch from each other for ever.
+        let passes_over =
+            self.configuration.is_interim() && (anchors & old).is_empty() && !(old - excused).is_empty();
+        if passes_over { self.min_copies() } else { self.min_copies().min(old.len()).saturating_sub(missing) }
     }
 
     /// How many retired replicas are lost, or no longer have what they are listed with. A witness that is full of the log
@@ -382,6 +388,16 @@ impl<'a> View<'a> {
             return Err(Stuck::NoGoodDisk { shard });
         }
         Ok(Anchors { nodes: candidates.filter(|it| self.durable(it).slot == longest), cold: true, is_loss })
+    }
+
+    /// The nodes that have all of the log, if the epoch is an interim one and so has added nothing to it.
+    fn anchors_past_interim(&self) -> Option<Anchors> {
+        let configuration = self.configuration;
+        let is_at_cut = |report: &Report| matches!(report.standing, Standing::Joining { durable, .. } if durable == configuration.last_cut());
+        let nodes = self.such_that(is_at_cut)
+            & (configuration.roster(self.sets) | configuration.listed().witnesses());
+        let applies = configuration.is_interim() && !Bug::InterimMemberIsIndispensable.is_planted();
+        (applies && !nodes.is_empty()).then_some(Anchors { nodes, cold: true, is_loss: false })
     }
 
     /// The replicas that an accepted loss may go on from. One that has lost its place counts only if its log is longer than all

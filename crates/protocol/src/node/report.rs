@@ -184,7 +184,12 @@ impl Node {
     ///
     /// Only a committed entry can say so (Rule 15), so an idle shard makes an empty one, at most ten times a second.
     pub fn want_entry(&mut self, slot: Slot) {
-        self.shard_state.open_mut().into_iter().for_each(|open| open.want_entry(slot));
+        let is_interim = self.configuration.as_ref().is_some_and(Configuration::is_interim);
+        if let Some(open) =
+            self.shard_state.open_mut().filter(|_| !is_interim || Bug::InterimEpochLogs.is_planted())
+        {
+            open.want_entry(slot);
+        }
     }
 
     /// Everything that an operator may want to know.
