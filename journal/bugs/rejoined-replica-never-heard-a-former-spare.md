@@ -11,7 +11,9 @@ its witness. The arbiter came back with a disk from before that, while those two
 That replaces three guesses at how many such nodes there might be.
 
 **What failed.** Counting the nodes that a replica had heard, and assuming one after a restart, each left a case. To assume one always would have stopped a cluster whenever a replica fell silent together with the arbiter.
+Announcing such a node at once made healthy shards change their epochs for another shard's failure, which seed 2000159 showed.
 
-**Test.** The scenario `rejoined-replica-never-heard-a-former-spare`, and `an_epoch_has_no_process_that_a_doubt_could_overlook` in the model.
+**Test.** The scenarios `rejoined-replica-never-heard-a-former-spare`, `replaced-node-disturbs-no-other-shard`, and `an_epoch_has_no_process_that_a_doubt_could_overlook` in the model.
 
-**Cost.** A node that becomes a spare causes one or two changes of epoch in each other shard of its pool, and cannot stand in there for a second or two. The formats of folders, of the arbiter's records and of datagrams changed.
+**Cost.** Another shard's node cannot stand in until it is listed, which takes up to two changes of epoch in the two seconds after a standby is lost. So it no longer helps a shard that loses a replica and its spare at once.
+ The formats of folders, of the arbiter's records and of datagrams changed.

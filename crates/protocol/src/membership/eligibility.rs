@@ -63,15 +63,26 @@ impl View<'_> {
         self.eligibility_if_synced(self.such_that(|it| matches!(it.standing, Standing::Sealed { .. })))
     }
 
-    /// Whether a seal would let the lists grow. They shrink in whichever epoch comes next.
+    /// Whether the epoch should end so that the lists can grow. They shrink in whichever epoch comes next.
     pub(super) fn has_newcomer(&self) -> bool {
         let (old, members) = (self.configuration, self.configuration.member_set());
         let Eligibility { announced, eligible } = self.eligibility_if_synced(members);
+        // An added replica is listed by the epoch that admits it.
+        let new = ((announced - old.announced) | (eligible - old.eligible)).filter(|it| !it.is_home());
+        // Another shard's troubles must not disturb this one, so its nodes are listed only once they may be needed.
+        let is_wanted = !(new & in_any_file(old, self.heard)).is_empty() || self.lacks_standby();
         // A change of epoch would let a member that drains go before its gateways have moved.
         let is_calm = self.copies(members) >= self.min_copies()
             && (members & self.such_that(|it| it.is_draining)).is_empty();
-        // An added replica is listed by the epoch that admits it.
-        is_calm && ((announced - old.announced) | (eligible - old.eligible)).iter().any(|it| !it.is_home())
+        !new.is_empty() && is_wanted && is_calm
+    }
+
+    /// Whether a standby is in use, or one that is eligible is silent or unfit.
+    fn lacks_standby(&self) -> bool {
+        let old = self.configuration;
+        let fit = self.heard.iter().filter(|(_, it)| it.report.unhealthy.is_none() && !it.report.is_draining);
+        let fit: ReplicaSet = fit.map(|(&node, _)| node).collect();
+        !old.is_whole() || !(old.eligible - fit.processes()).is_empty()
     }
 
     /// `synced` have the present configuration on their disks.

@@ -394,9 +394,12 @@ impl<'a> View<'a> {
     fn anchors_past_interim(&self) -> Option<Anchors> {
         let configuration = self.configuration;
         let is_at_cut = |report: &Report| matches!(report.standing, Standing::Joining { durable, .. } if durable == configuration.last_cut());
-        let nodes = self.such_that(is_at_cut)
+        let nodes = self.one_for_each_place(self.such_that(is_at_cut))
             & (configuration.roster(self.sets) | configuration.listed().witnesses());
-        let applies = configuration.is_interim() && !Bug::InterimMemberIsIndispensable.is_planted();
+        // With the second of these bugs, the model lets a short epoch answer.
+        let is_undone =
+            [Bug::InterimMemberIsIndispensable, Bug::EvictWithoutWitness].into_iter().any(Bug::is_planted);
+        let applies = configuration.is_interim() && !is_undone;
         (applies && !nodes.is_empty()).then_some(Anchors { nodes, cold: true, is_loss: false })
     }
 
