@@ -10,6 +10,7 @@ mod holds;
 mod loading;
 mod model;
 mod naive_account;
+mod naive_follow_ups;
 mod outcomes;
 mod resharding;
 mod sizes;

@@ -14,11 +14,12 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use types::feed::Change;
 use types::{
-    AccountId, CardId, CardRequest, Currency, Digest, Entry, Instruction, Kind, LateStep, LinkedCard,
-    Outcome, Position, Posting, ReplicaId, RequestId, Settings, UnixTime,
+    AccountId, Advice, Alias, CardId, CardRequest, Class, Currency, Digest, Entry, FollowUp, Instruction,
+    Kind, LateStep, LinkedCard, Outcome, Position, Posting, ReplicaId, RequestId, Settings, UnixTime,
 };
 
 use crate::naive_account::{Decided, NaiveAccount};
+use crate::naive_follow_ups::{Record, follow_up_of};
 use crate::support::{Ask, Reply, SHARD, Shard};
 
 const WINDOW_MILLIS: u64 = 40;
@@ -32,6 +33,7 @@ struct Model {
     answered: BTreeMap<Key, (Ask, Reply)>,
     /// Declined holds whose place in `answered` a forced hold has taken.
     overruled: BTreeMap<Key, (Ask, Reply)>,
+    follow_ups: BTreeMap<(u64, RequestId), Vec<(Ask, Reply)>>,
     /// When something was filed under a stand-in ID, and whether that is certain. A refused request may have left its mark.
     stand_ins: Vec<(u64, bool)>,
 }
@@ -65,7 +67,7 @@ fn is_valid(ask: &Ask, now_millis: u64) -> bool {
         Kind::REVERSE => is_timely && ask.payload.is_empty(),
         Kind::OPEN => is_timely && ask.payload.len() >= 8 && ask.amount as i64 >= limit_of(ask),
         Kind::WRITE_PROFILE => is_timely && !ask.payload.is_empty(),
-        _ => is_timely && ask.instruction().is_some(),
+        _ => is_timely && (ask.instruction().is_some() || follow_up_of(ask).is_some()),
     }
 }
 
@@ -87,7 +89,7 @@ impl Model {
             };
             let first = self.first_answer(ask, is_late);
             if first.is_none() && ask.id.millis() + WINDOW_MILLIS < self.now_millis {
-                let stand_in = (self.now_millis, !is_refused && outcome != Outcome::OVERLOADED);
+                let stand_in = (self.now_millis, outcome.class() == Class::Decided);
                 // What can be a card network's message has one for its name too.
                 self.stand_ins
                     .extend(std::iter::repeat_n(stand_in, 1 + usize::from(ask.id.has_whole_second())));
@@ -104,6 +106,9 @@ impl Model {
         let before = self.accounts.get(&ask.account).cloned();
         let decided =
             self.decide(ask, unwrapped.annotations.currency, shard.settings.account_memory as usize);
+        if let Some(outcome) = decided.err().filter(|outcome| outcome.class() == Class::Refused) {
+            return refusal(outcome);
+        }
         let account =
             self.accounts.get(&ask.account).filter(|_| CardRequest::parse(&ask.request()).is_none());
         let reply = Reply {
@@ -112,7 +117,9 @@ impl Model {
             balance: account.map_or(0, |account| account.available() as i64),
             payload: decided.map_or(Vec::new(), |amount| self.payload(ask, amount, before)),
         };
-        if !ask.kind.is_read()
+        if ask.kind.is_follow_up() {
+            self.follow_ups.entry((ask.account, ask.id)).or_default().push((ask.clone(), reply.clone()));
+        } else if !ask.kind.is_read()
             && let Some(declined) = self.answered.insert(key_of(ask), (ask.clone(), reply.clone()))
         {
             self.overruled.insert(key_of(ask), declined);
@@ -121,9 +128,17 @@ impl Model {
     }
 
     fn first_answer(&self, ask: &Ask, is_late: bool) -> Option<Reply> {
+        let Record { reversals, follow_ups, .. } = self.record(ask);
+        if ask.kind.is_follow_up() {
+            let first = follow_ups.iter().find(|(first, _)| first.request() == ask.request());
+            let is_one_too_many = follow_ups.len() >= FollowUp::MOST && !is_late;
+            return first
+                .map(|(_, reply)| reply.clone())
+                .or(is_one_too_many.then(|| refusal(Outcome::ID_CONFLICT)));
+        }
         let Some((first, reply)) = self.answered.get(&key_of(ask)) else {
-            let is_one_too_many =
-                ask.kind == Kind::REVERSE_PART && self.reversals_of(ask, 1).count() >= 4 && !is_late;
+            let parts = reversals.iter().filter(|(it, _)| it.kind == Kind::REVERSE_PART).count();
+            let is_one_too_many = ask.kind == Kind::REVERSE_PART && parts >= 4 && !is_late;
             return is_one_too_many.then(|| refusal(Outcome::ID_CONFLICT));
         };
         if ask.kind == Kind::FORCE_HOLD && matches!(first.kind, Kind(6 | 7)) && reply.outcome != Outcome::OK {
@@ -136,12 +151,6 @@ impl Model {
         let mut decided =
             [&self.answered, &self.overruled].into_iter().filter_map(|all| all.get(&key_of(ask)));
         Some(decided.find(is_same).map_or(refusal(Outcome::ID_CONFLICT), |(_, reply)| reply.clone()))
-    }
-
-    /// What each leaves, from `least` on, and its outcome.
-    fn reversals_of(&self, ask: &Ask, least: u64) -> impl Iterator<Item = (u64, Outcome)> {
-        let [first, last] = [least, u64::MAX].map(|leaving| (ask.account, ask.id, Some(leaving)));
-        self.answered.range(first..=last).map(|(key, (_, reply))| (key.2.unwrap(), reply.outcome))
     }
 
     /// Of an `ok` that names `amount`, to an account that was `before`.
@@ -160,11 +169,11 @@ impl Model {
                     statement.encode_trailer(&mut payload);
                 }
             }
-            (kind, Some((account, before))) if kind.is_forced() => {
+            (kind, Some((account, before))) if kind.is_forced() && amount.is_some() => {
                 let [to_arrears, from_hold] =
                     [account.arrears() - before.arrears(), before.held() - account.held()]
                         .map(|it| it.max(0) as u64);
-                payload.extend(Posting { amount: ask.amount, to_arrears, from_hold }.to_bytes());
+                payload.extend(Posting { amount: amount.unwrap(), to_arrears, from_hold }.to_bytes());
             }
             _ => payload.extend(amount.into_iter().flat_map(u64::to_le_bytes)),
         }
@@ -182,7 +191,10 @@ impl Model {
 
     fn decide(&mut self, ask: &Ask, currency: Option<Currency>, budget: usize) -> Decided {
         let before = (self.accounts.clone(), self.profiles.clone(), self.cards.clone());
-        let mut decided = self.decide_with_space(ask, currency)?;
+        let record = self.record(ask);
+        let decided = self
+            .decide_with_space(ask, currency, &record)
+            .inspect_err(|_| self.accounts = before.0.clone())?;
         let holds: usize =
             self.accounts.values().map(|account| account.holds.len() + account.refunds.len()).sum();
         let controls = self.accounts.values().filter(|account| account.has_had_controls).count();
@@ -193,28 +205,25 @@ impl Model {
             (self.accounts, self.profiles, self.cards) = before;
             return Err(if is_full { Outcome::LEDGER_FULL } else { Outcome::OVERFLOW });
         }
-        let approved = decided.unwrap_or(ask.amount);
-        let left = self.left_of(ask, approved);
-        if matches!(ask.kind, Kind(1 | 5 | 9 | 40 | 41)) && left < approved {
-            self.accounts.get_mut(&ask.account).unwrap().refund(ask.id, approved - left)?;
-            decided = if ask.kind == Kind::AUTHORIZE_UP_TO { Some(left) } else { decided };
+        match self.accounts.get_mut(&ask.account) {
+            Some(account) => record.settle(account, ask, decided),
+            None => Ok(decided),
         }
-        Ok(decided)
     }
 
-    /// What reversals leave of a debit of `amount`. A partial one counts although it found nothing to reverse.
-    fn left_of(&self, ask: &Ask, amount: u64) -> u64 {
-        let counts = |&(left, outcome): &_| {
-            outcome == Outcome::OK || (left > 0 && outcome == Outcome::NOTHING_TO_REVERSE)
-        };
-        self.reversals_of(ask, 0).filter(counts).map(|(left, _)| left).fold(amount, u64::min)
+    fn record(&self, &Ask { account, id, .. }: &Ask) -> Record {
+        let reversals = self.answered.range((account, id, Some(0))..=(account, id, Some(u64::MAX)));
+        Record {
+            original: self.answered.get(&(account, id, None)).cloned(),
+            reversals: reversals.map(|(_, decided)| decided.clone()).collect(),
+            follow_ups: self.follow_ups.get(&(account, id)).cloned().unwrap_or_default(),
+        }
     }
 
-    fn decide_with_space(&mut self, ask: &Ask, currency: Option<Currency>) -> Decided {
+    fn decide_with_space(&mut self, ask: &Ask, currency: Option<Currency>, record: &Record) -> Decided {
         if let Some((card, asked)) = CardRequest::parse(&ask.request()) {
             return self.decide_card(card, asked).map(|()| None);
         }
-        let is_reversed = self.answered.contains_key(&(ask.account, ask.id, Some(0)));
         match (ask.kind, self.accounts.get_mut(&ask.account)) {
             (Kind::OPEN, Some(_)) => Err(Outcome::ACCOUNT_EXISTS),
             (Kind::OPEN, None) if self.cards.contains_key(&ask.account) => Err(Outcome::ACCOUNT_EXISTS),
@@ -223,31 +232,41 @@ impl Model {
                 opened.inspect(|_| self.accounts.get_mut(&ask.account).unwrap().currency = currency)
             }
             (_, None) => Err(Outcome::UNKNOWN_ACCOUNT),
-            (Kind(1 | 5..=9 | 40..=43), _) if is_reversed => Err(Outcome::ALREADY_REVERSED),
-            (Kind::REVERSE, _) => self.reverse(ask),
+            _ if record.stops(ask) => Err(Outcome::ALREADY_REVERSED),
+            (Kind::REVERSE, _) => self.reverse(ask, record),
+            (Kind::REVERSE_REFUND, Some(account)) => {
+                record.follow_up(account, ask.id, FollowUp::ReverseRefund)
+            }
             (_, Some(account)) if currency.zip(account.currency).is_some_and(|(named, own)| named != own) => {
                 Err(Outcome::WRONG_CURRENCY)
             }
-            (Kind::REVERSE_PART, _) => self.reverse(ask),
+            (Kind::REVERSE_PART, _) => self.reverse(ask, record),
             (Kind::WRITE_PROFILE, _) => self.store(ask, &ask.payload),
             (Kind::AUTHORIZE, Some(account)) => account.authorize(ask.id, ask.amount, false),
             (Kind::CREDIT, Some(account)) => account.credit(ask.amount),
-            (_, Some(account)) => ask.instruction().map_or(Ok(None), |it| account.follow(ask.id, it)),
+            (_, Some(account)) => match follow_up_of(ask) {
+                Some(follow_up) => record.follow_up(account, ask.id, follow_up),
+                None => ask.instruction().map_or(Ok(None), |it| account.follow(ask.id, it)),
+            },
         }
     }
 
-    fn reverse(&mut self, ask: &Ask) -> Decided {
-        let approved =
-            self.answered.get(&(ask.account, ask.id, None)).filter(|(_, reply)| reply.outcome == Outcome::OK);
-        let (first, reply) = approved.ok_or(Outcome::NOTHING_TO_REVERSE)?;
-        let (amount, leaving) = (reply.amount().unwrap_or(first.amount), key_of(ask).2.unwrap());
-        let (standing, account) = (self.left_of(ask, amount), self.accounts.get_mut(&ask.account).unwrap());
+    fn reverse(&mut self, ask: &Ask, record: &Record) -> Decided {
+        let ((first, _), amount) =
+            record.original.as_ref().zip(record.approved()).ok_or(Outcome::NOTHING_TO_REVERSE)?;
+        let [standing, leaving] =
+            [None, Some(ask)].map(|one_more| record.left_of(first.kind, amount, one_more));
+        let account = self.accounts.get_mut(&ask.account).unwrap();
         match (first.kind, first.instruction()) {
             (Kind(1 | 5 | 9 | 40 | 41), _) if standing > leaving => {
                 let is_plain = (first.kind, ask.kind) == (Kind::AUTHORIZE, Kind::REVERSE);
                 account.refund(ask.id, standing - leaving).map(|amount| amount.filter(|_| !is_plain))
             }
-            (_, Some(instruction)) if leaving == 0 => account.reverse(ask.id, instruction, amount),
+            _ if ask.kind == Kind::REVERSE_PART => Err(Outcome::NOTHING_TO_REVERSE),
+            (_, Some(instruction)) => account.reverse(ask.id, instruction, amount),
+            (Kind::FORCE_HOLD, _) => {
+                account.reverse(ask.id, Instruction::ForceHold { amount, lifetime_millis: 1 }, amount)
+            }
             _ => Err(Outcome::NOTHING_TO_REVERSE),
         }
     }
@@ -297,6 +316,12 @@ enum Draft {
     ReuseId(Index, Kind),
     /// With what it leaves.
     ReversePart(Index, u64),
+    /// About an earlier request of a kind that it suits, or any, or else one that is yet to come.
+    FollowUp {
+        earlier: Option<Index>,
+        unique: u128,
+        follow_up: FollowUp,
+    },
     /// With a currency, and whether its card is blocked.
     Annotated(Box<Self>, u16, bool),
     /// For one of a few accounts. What names a hold gets one that is open, if there is any.
@@ -367,6 +392,30 @@ fn instruction() -> impl Strategy<Value = Instruction> {
     ]
 }
 
+fn follow_up() -> impl Strategy<Value = FollowUp> {
+    let advice = select(vec![Advice::Whole, Advice::Whole, Advice::Part, Advice::Refund]);
+    prop_oneof![
+        3 => (1..200u64).prop_map(|amount| FollowUp::OverruleDebit { amount, hold: None }),
+        3 => (1..80u64, advice).prop_map(|(amount, advice)| FollowUp::OverruleHold { amount, quoted: None, advice }),
+        1 => (1..80u64, 1..300u32)
+            .prop_map(|(amount, lifetime_millis)| FollowUp::StandIn { amount, lifetime_millis, alias: Alias(u64::MAX) }),
+        // No other reversal leaves as much.
+        2 => (60..150u64).prop_map(|leaving| FollowUp::ReversePart { leaving, replaced: 150 }),
+        2 => (1..80u64).prop_map(FollowUp::CapHold),
+        2 => (1..30u64, 0..2u64).prop_map(|(amount, posting)| FollowUp::DeductHold { amount, posting }),
+        1 => (1..80u64).prop_map(FollowUp::DeclineHold),
+        3 => select(vec![FollowUp::ReverseRefund, FollowUp::EndHold, FollowUp::FindCompletion]),
+    ]
+}
+
+fn suits(follow_up: FollowUp, kind: Kind) -> bool {
+    match follow_up {
+        FollowUp::OverruleDebit { .. } | FollowUp::ReversePart { .. } => kind.is_debit(),
+        FollowUp::ReverseRefund => matches!(kind, Kind::CREDIT | Kind::POST_REFUND | Kind::AUTHORIZE_REFUND),
+        _ => kind.opens_hold() || kind == Kind::INCREASE_HOLD,
+    }
+}
+
 fn draft() -> impl Strategy<Value = Draft> {
     let annotated = (plain_draft(), 0..3u16, prop::bool::weighted(0.3))
         .prop_map(|(draft, currency, is_blocked)| Draft::Annotated(draft.into(), currency, is_blocked));
@@ -421,6 +470,8 @@ fn plain_draft() -> impl Strategy<Value = Draft> {
         6 => (0..3u64, any::<u128>(), instruction(), any::<Index>())
             .prop_map(|(half, unique, instruction, hold)| Draft::Instruct { account: 2 * half, unique, instruction, hold }),
         2 => (any::<Index>(), select(vec![Kind::REVERSE, Kind::REVERSE, Kind::READ_STATEMENT, Kind::READ_FULL_STATEMENT])).prop_map(|(earlier, kind)| Draft::ReuseId(earlier, kind)),
+        4 => (prop::option::weighted(0.8, any::<Index>()), any::<u128>(), follow_up())
+            .prop_map(|(earlier, unique, follow_up)| Draft::FollowUp { earlier, unique, follow_up }),
         1 => any::<Index>().prop_map(Draft::Retry),
         1 => any::<Index>().prop_map(Draft::Force),
         2 => (any::<Index>(), 0..60u64).prop_map(|(earlier, leaving)| Draft::ReversePart(earlier, leaving)),
@@ -489,7 +540,17 @@ impl World {
             Draft::Annotated(draft, currency, is_blocked) => {
                 return self.complete(*draft).map(|ask| ask.annotated(currency, is_blocked));
             }
+            Draft::FollowUp { earlier: None, unique, follow_up } => {
+                let (account, id) =
+                    (AccountId(unique as u64 % 3 * 2), RequestId::new(self.steady.now_millis, unique));
+                follow_up.request(account, id, &mut Vec::new()).into()
+            }
             _ if recent.is_empty() => return None,
+            Draft::FollowUp { earlier: Some(earlier), unique, follow_up } => {
+                let is_chosen = |ask: &&Ask| unique.is_multiple_of(8) || suits(follow_up, ask.kind.base());
+                let ask = recent[..=earlier.index(recent.len())].iter().rfind(is_chosen)?;
+                follow_up.request(AccountId(ask.account), ask.id, &mut Vec::new()).into()
+            }
             Draft::ReversePart(earlier, amount) => {
                 Ask { kind: Kind::REVERSE_PART, amount, ..earlier.get(recent).clone() }.with(&[])
             }
@@ -502,19 +563,19 @@ impl World {
             Draft::Retry(earlier) => earlier.get(recent).clone(),
             Draft::ReuseId(earlier, kind) => Ask { kind, ..earlier.get(recent).clone() }.with(&[]),
         };
-        // Random bytes can make up a follow-up. The model knows none, and they have tests of their own.
-        if ask.request().unwrapped().is_some_and(|it| types::FollowUp::parse(&it.request).is_some()) {
-            return None;
-        }
         self.sent.push(ask.clone());
         Some(ask)
     }
 
-    /// One in sixteen takes the account and ID of the last reversal, which may so have overtaken it. A day starts
-    /// at this second or the next.
+    /// One in sixteen takes the account and ID of the last reversal, and one of the last follow-up, which may so have overtaken it.
+    /// A day starts at this second or the next.
     fn instruct(&self, account: u64, unique: u128, mut instruction: Instruction, hold: Index) -> Ask {
         let now_millis = self.steady.now_millis;
-        let reversal = self.sent.iter().rfind(|ask| unique.is_multiple_of(16) && ask.kind == Kind::REVERSE);
+        let reversal = self.sent.iter().rfind(|ask| match unique % 16 {
+            0 => ask.kind == Kind::REVERSE,
+            1 => ask.kind.is_follow_up(),
+            _ => false,
+        });
         let (account, id) =
             reversal.map_or((account, RequestId::new(now_millis, unique)), |ask| (ask.account, ask.id));
         let open: Vec<_> = self
@@ -619,7 +680,9 @@ impl World {
         assert!((horizon_before..=self.steady.now_millis - WINDOW_MILLIS).contains(&stats.horizon_millis));
         assert!(stats.id_bytes <= self.steady.settings.id_memory);
         let decided = self.model.answered.keys().chain(self.model.overruled.keys());
-        let remembered = decided.filter(|key| key.1.millis() >= stats.horizon_millis);
+        let follow_ups = self.model.follow_ups.values().flatten().map(|(ask, _)| ask.id);
+        let remembered =
+            decided.map(|key| key.1).chain(follow_ups).filter(|id| id.millis() >= stats.horizon_millis);
         let period = WINDOW_MILLIS / 8;
         let stand_ins = self
             .model
