@@ -120,6 +120,19 @@ pub struct Provenance {
     pub increment: Alias,
     /// Whether an increment has been asked for. A completion may quote one that was declined too.
     pub is_increased: bool,
+    /// The part of `granted` that is a fee.
+    pub fee: u64,
+    pub overtaken: Overtaken,
+}
+
+/// The increments that a partial reversal has counted, and that have not arrived.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Overtaken {
+    pub amount: u64,
+    /// How much of that the reversal has given back.
+    pub given_back: u64,
+    /// The Unix time in the reversal's ID.
+    pub second: u64,
 }
 
 impl Hold {
@@ -323,9 +336,19 @@ impl Annexes {
                 out,
             );
             if has_provenance {
-                let Provenance { asked, granted, ceiling, alias, is_repeated, increment, is_increased } =
-                    provenance;
-                let more = Some([increment.0]).filter(|more| *more != [0]);
+                let Provenance {
+                    asked,
+                    granted,
+                    ceiling,
+                    alias,
+                    is_repeated,
+                    increment,
+                    is_increased,
+                    fee,
+                    overtaken,
+                } = provenance;
+                let more = Some([increment.0, fee, overtaken.amount, overtaken.given_back, overtaken.second])
+                    .filter(|more| *more != [0; 5]);
                 let marks = u64::from(is_repeated)
                     | (IS_INCREASED * u64::from(is_increased))
                     | (IS_CLEARED * u64::from(is_cleared));
@@ -362,7 +385,8 @@ impl Annexes {
             let [asked, granted, ceiling, alias, marks] =
                 if flags & HAS_PROVENANCE == 0 { [0; 5] } else { take(reader)? };
             let (is_repeated, is_cleared) = (marks & 1 != 0, marks & IS_CLEARED != 0);
-            let [increment] = if marks & HAS_MORE == 0 { [0] } else { take(reader)? };
+            let [increment, fee, amount, given_back, second] =
+                if marks & HAS_MORE == 0 { [0; 5] } else { take(reader)? };
             let (alias, increment) = (Alias(alias), Alias(increment));
             let provenance = Provenance {
                 asked,
@@ -372,6 +396,8 @@ impl Annexes {
                 is_repeated,
                 increment,
                 is_increased: marks & IS_INCREASED != 0,
+                fee,
+                overtaken: Overtaken { amount, given_back, second },
             };
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };
             let hold = Hold {

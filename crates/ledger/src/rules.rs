@@ -9,8 +9,8 @@
 use types::planted::Bug;
 use types::{
     AccountId, Advice, Annotations, Answer, Approval, Budgets, CardId, CardRequest, Checked, Class, Currency,
-    FollowUp, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId,
-    Settings, ShardId, Unwrapped,
+    FollowUp, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Pricing, Request,
+    RequestId, Settings, ShardId, Unwrapped,
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
@@ -122,6 +122,7 @@ struct Valid<'a> {
     is_card_blocked: bool,
     checked: Option<Checked>,
     is_retry_only: bool,
+    pricing: Option<Pricing>,
     /// The name in its sender's certificate, if it records one.
     author: &'a str,
     retrieval_number: &'a str,
@@ -426,7 +427,14 @@ impl State {
             .ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
         let Annotations {
-            currency, is_card_blocked, checked, is_retry_only, author, retrieval_number, ..
+            currency,
+            is_card_blocked,
+            checked,
+            pricing,
+            is_retry_only,
+            author,
+            retrieval_number,
+            ..
         } = annotations;
         let valid = Valid {
             command,
@@ -436,6 +444,7 @@ impl State {
             is_card_blocked,
             checked,
             is_retry_only,
+            pricing,
             author,
             retrieval_number,
             framed,
@@ -811,6 +820,7 @@ impl State {
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
         live.author = author;
+        live.pricing = valid.pricing;
         (live.checked, live.slot) = (valid.checked, valid.framed.slot);
         let (before, arrears) = (live.balances(), live.arrears());
         // A reversal in full names no amount. It is decided once, so a decline would leave the money where it is for good.

@@ -189,7 +189,11 @@ impl Trail {
     ) -> Change {
         let Unwrapped { request, annotations, .. } = request.unwrapped().expect("it was decided");
         let usual = Change {
-            annotations: EncodedAnnotations::new(&Annotations { checked: None, ..annotations }),
+            annotations: EncodedAnnotations::new(&Annotations {
+                checked: None,
+                pricing: None,
+                ..annotations
+            }),
             ..self.authorization(&request, answer)
         };
         let effect = match (answer.outcome, request.kind) {

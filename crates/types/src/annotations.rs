@@ -3,7 +3,7 @@
 //! A request that says any of this has [`Kind::ANNOTATED`] added to its kind, and its payload begins with
 //! `present u8 | [currency u16] | [category u16] | [retrieval number] | [merchant] | [on behalf of] | [author]`.
 //! `present` has a bit for each of those, from the lowest, then one for a blocked card, and one for a retry only. A text is its length in one byte
-//! and its ASCII. A currency with its top bit set is followed by a [`Checked`], and may be 0 for none.
+//! and its ASCII. A currency with its top bit set is followed by a [`Checked`], and one with the next bit set by a [`Pricing`]. It may then be 0 for none.
 //! A request that says none of it is as short as ever.
 
 use std::fmt;
@@ -58,11 +58,33 @@ pub struct Annotations<'a> {
     /// Whether it is to be refused as `overloaded`, unless it has been decided before. A router adds this while the sender is beyond
     /// its share of the memory for IDs. Such a request changes nothing, so the feed never has this.
     pub is_retry_only: bool,
+    /// What a card network's message about a hold says of its amount. It is not in the feed.
+    pub pricing: Option<Pricing>,
+}
+
+/// `fee u64 | replaced u64`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pricing {
+    /// The part of the amount that is a fee. A hold keeps it through a `reduce_hold` whose pricing has none.
+    pub fee: u64,
+    /// The total that a `reduce_hold` replaces, with that fee. It may count an increase that is yet to come.
+    pub replaced: u64,
+}
+
+impl Pricing {
+    fn encode(self, out: &mut Vec<u8>) {
+        out.extend([self.fee, self.replaced].map(u64::to_le_bytes).as_flattened());
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { fee: reader.u64()?, replaced: reader.u64()? })
+    }
 }
 
 const NUMBERS: usize = 2;
 /// Set in the currency, since `present` has no bit to spare.
 const IS_CHECKED: u16 = 1 << 15;
+const IS_PRICED: u16 = 1 << 14;
 const CARD_IS_BLOCKED: u8 = 1 << (NUMBERS + MOST_TEXT_BYTES.len());
 const RETRY_ONLY: u8 = CARD_IS_BLOCKED << 1;
 /// A currency of zero.
@@ -82,7 +104,7 @@ impl<'a> Annotations<'a> {
     pub const MAX_MERCHANT_BYTES: usize = 15;
     /// The longest name that a certificate can have.
     pub const MAX_NAME_BYTES: usize = 63;
-    /// The longest encoding without a [`Checked`], which only short requests have.
+    /// The longest encoding without a [`Checked`] or a [`Pricing`], which only short requests have.
     pub const MAX_BYTES: usize = 1
         + NUMBERS * size_of::<u16>()
         + MOST_TEXT_BYTES.len()
@@ -116,11 +138,14 @@ impl<'a> Annotations<'a> {
         out.push(
             CARD_IS_BLOCKED * u8::from(self.is_card_blocked) + RETRY_ONLY * u8::from(self.is_retry_only),
         );
-        let currency = self.currency.map_or(0, Currency::code) | self.checked.map_or(0, |_| IS_CHECKED);
+        let currency = self.currency.map_or(0, Currency::code)
+            | self.checked.map_or(0, |_| IS_CHECKED)
+            | self.pricing.map_or(0, |_| IS_PRICED);
         if currency != 0 {
             out[start] |= 1;
             out.extend(currency.to_le_bytes());
             self.checked.into_iter().for_each(|checked| checked.encode(out));
+            self.pricing.into_iter().for_each(|pricing| pricing.encode(out));
         }
         if let Some(category) = self.category {
             out[start] |= 1 << 1;
@@ -140,8 +165,11 @@ impl<'a> Annotations<'a> {
         let code = (present & 1 == 1).then(|| reader.u16()).transpose()?;
         let checked =
             code.filter(|code| code & IS_CHECKED != 0).map(|_| Checked::decode(reader)).transpose()?;
-        let code = code.filter(|&code| code != IS_CHECKED);
-        let currency = code.map(|code| Currency::new(code & !IS_CHECKED).ok_or(WRONG)).transpose()?;
+        let pricing =
+            code.filter(|code| code & IS_PRICED != 0).map(|_| Pricing::decode(reader)).transpose()?;
+        let has_flags = checked.is_some() || pricing.is_some();
+        let code = code.map(|code| code & !(IS_CHECKED | IS_PRICED)).filter(|&code| code != 0 || !has_flags);
+        let currency = code.map(|code| Currency::new(code).ok_or(WRONG)).transpose()?;
         let category = (present >> 1 & 1 == 1).then(|| reader.u16()).transpose()?;
         let mut texts = [""; MOST_TEXT_BYTES.len()];
         for (_, text) in (NUMBERS..).zip(&mut texts).filter(|(bit, _)| present >> bit & 1 == 1) {
@@ -160,6 +188,7 @@ impl<'a> Annotations<'a> {
             is_card_blocked,
             checked,
             is_retry_only,
+            pricing,
         };
         if annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
     }
@@ -301,6 +330,7 @@ mod tests {
             is_card_blocked: true,
             checked: None,
             is_retry_only: true,
+            pricing: None,
         };
         let (plain, buffer) = (request(Kind::AUTHORIZE), &mut Vec::new());
         let annotated = plain.annotate(&longest, buffer);

@@ -43,7 +43,7 @@ pub enum FollowUp {
     },
     /// Takes back this credit or cancels this pending refund. One that has not arrived is declined when it does.
     ReverseRefund,
-    /// Brings this hold down to a total, now or when it is placed.
+    /// Brings this hold down to a total and its fee, now or when it is placed.
     CapHold(u64),
     /// Takes what a posting has used of this hold off it, now or when it is placed.
     DeductHold {

@@ -36,7 +36,7 @@ mod shard_map;
 mod statement;
 mod time;
 
-pub use annotations::{Annotations, Currency, EncodedAnnotations};
+pub use annotations::{Annotations, Currency, EncodedAnnotations, Pricing};
 pub use answer::{Answer, Class, Outcome, Position, Posting, Results};
 pub use budgets::Budgets;
 pub use card::{CardId, CardRequest, LinkedCard};

@@ -1,6 +1,6 @@
 //! What a message asks for.
 
-use types::{Advice, Annotations, EncodedAnnotations, Instruction, RequestId, UnixTime};
+use types::{Advice, Annotations, EncodedAnnotations, Instruction, Pricing, RequestId, UnixTime};
 
 use super::action::{Action, Part};
 use super::allowed::{PARTIAL, Purpose, Stage, Transaction, VERIFICATION};
@@ -70,7 +70,8 @@ impl Meaning {
         let Some(action) = Reading { message, purpose, now }.action()? else { return Ok(Self::Notice) };
         // A full reversal often leaves the billing fields out, and must not be declined for that.
         let currency = if action.names_an_amount() { billing_currency(message)? } else { None };
-        let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(message) });
+        let pricing = pricing(message, action)?;
+        let annotations = EncodedAnnotations::new(&Annotations { currency, pricing, ..reference(message) });
         let has_own_id = purpose.stage != Stage::Reversal
             || !matches!(action, Action::Reverse { .. } | Action::ReverseRefund { .. });
         let named = || if has_own_id { Origin::own(message, now) } else { Origin::quoted(message, now) };
@@ -261,6 +262,20 @@ impl Reading<'_> {
             None => Action::Reverse { id, part: None },
         })
     }
+}
+
+/// What the ledger needs beside the amount, to leave a hold's fee and its increments as a partial reversal means them.
+fn pricing(message: &Message, action: Action) -> Result<Option<Pricing>, Objection> {
+    Ok(match action {
+        Action::ReduceHold { .. } => {
+            let price = Price::of(message)?;
+            Some(Pricing { fee: price.fees(), replaced: price.debit()? })
+        }
+        Action::StandIn { .. } | Action::Instruct(_, Instruction::PlaceHold { .. }) => {
+            Some(Pricing { fee: Price::of(message)?.fees(), replaced: 0 }).filter(|it| it.fee > 0)
+        }
+        _ => None,
+    })
 }
 
 fn card(message: &Message) -> Result<u64, Objection> {

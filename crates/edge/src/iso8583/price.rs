@@ -56,6 +56,11 @@ impl Price {
         within_range(i128::from(self.billed) - self.fees, Field::TRANSACTION_FEE)
     }
 
+    /// Those that the cardholder pays.
+    pub(super) fn fees(self) -> u64 {
+        self.fees.try_into().unwrap_or(0)
+    }
+
     pub(super) fn has_fees(self) -> bool {
         self.fees != 0
     }

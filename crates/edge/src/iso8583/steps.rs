@@ -340,7 +340,8 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         if reduced.outcome() != Outcome::UNKNOWN_HOLD {
             return reduced;
         }
-        match self.follow_up(hold, FollowUp::CapHold(total)).await {
+        let without_fee = total.saturating_sub(self.annotations.pricing.unwrap_or_default().fee).max(1);
+        match self.follow_up(hold, FollowUp::CapHold(without_fee)).await {
             // What it quotes is an increment.
             refusal @ Reply::Refused(Outcome::INVALID) => refusal,
             capped => unless_unfinished(reduced, &capped),

@@ -64,7 +64,12 @@ impl LiveAccount<'_> {
             self.give_back_debit(approved - left, done.day);
             left
         } else if let Some(mut hold) = self.annexes.hold(self.account, id).filter(|_| kind.opens_hold()) {
-            hold.provenance = Provenance { asked, granted: approved, ..hold.provenance };
+            hold.provenance = Provenance {
+                asked,
+                granted: approved,
+                fee: self.pricing.unwrap_or_default().fee,
+                ..hold.provenance
+            };
             self.annexes.set_hold(self.account, id, hold);
             approved - self.trim(id, earlier.follow_ups)
         } else if kind == Kind::INCREASE_HOLD {
@@ -86,9 +91,10 @@ impl LiveAccount<'_> {
         }
     }
 
-    /// Brings a hold down to its cap, takes off what postings have used of it, and returns how much less is held.
+    /// Brings a hold down to its cap and its fee, takes off what postings have used of it, and returns how much less is held.
     pub(super) fn trim(&mut self, id: RequestId, FollowUps { cap, deducted, .. }: FollowUps) -> u64 {
         let Ok(hold) = self.hold_with(id, 0) else { return 0 };
+        let cap = if cap == 0 { 0 } else { cap.saturating_add(hold.provenance.fee) };
         let over_cap = if cap == 0 { 0 } else { (hold.remaining + hold.captured).saturating_sub(cap) };
         let given_back = over_cap.saturating_add(deducted).min(hold.remaining);
         let captured = hold.captured + given_back.saturating_sub(over_cap);
@@ -268,8 +274,13 @@ impl LiveAccount<'_> {
             None if earlier.is_reversed => Err(Outcome::ALREADY_REVERSED),
             None => {
                 let (increased, hold) = found.ok_or(Outcome::UNKNOWN_HOLD)?;
-                let hold = self.with_increment(hold, id);
-                self.resize(increased, hold, earlier.approval.map_or(0, |it| it.amount), amount)?;
+                self.advise_increment(
+                    id,
+                    increased,
+                    hold,
+                    earlier.approval.map_or(0, |it| it.amount),
+                    amount,
+                )?;
                 if earlier.approval.is_none() {
                     self.deduct_instalments(increased, earlier);
                 }
@@ -310,11 +321,26 @@ impl LiveAccount<'_> {
             (false, _) if hold.is_refund => return Err(Outcome::UNKNOWN_HOLD),
             (false, true) => return Err(Outcome::ALREADY_REVERSED),
             (false, false) => {
-                self.resize(quoted, self.with_increment(hold, id), 0, amount)?;
+                self.advise_increment(id, quoted, hold, 0, amount)?;
                 self.deduct_instalments(quoted, earlier);
             }
         }
         Ok(quoted)
+    }
+
+    /// Changes what the `increment` adds to the hold `id` `from` one amount `to` another.
+    fn advise_increment(
+        &mut self,
+        increment: RequestId,
+        id: RequestId,
+        hold: Hold,
+        from: u64,
+        to: u64,
+    ) -> Result<(), Outcome> {
+        let mut hold = self.with_increment(hold, increment);
+        let to =
+            if to > from { from + hold.provenance.overtaken.meet_advice(increment, to - from) } else { to };
+        self.resize(id, hold, from, to)
     }
 
     /// Makes `amount` what the hold's first authorization adds to it.

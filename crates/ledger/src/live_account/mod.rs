@@ -14,11 +14,12 @@ mod cleared;
 mod follow_ups;
 mod increments;
 mod postings;
+mod reductions;
 
 use types::planted::Bug;
 use types::{
-    Approval, Checked, Currency, Instruction, Kind, NO_CAP, OpenHold, Outcome, RequestId, SECONDS_IN_A_DAY,
-    Slot, Statement,
+    Approval, Checked, Currency, Instruction, Kind, NO_CAP, OpenHold, Outcome, Pricing, RequestId,
+    SECONDS_IN_A_DAY, Slot, Statement,
 };
 
 use self::cleared::Portion;
@@ -45,6 +46,8 @@ pub struct LiveAccount<'a> {
     pub author: Author,
     /// How far its sender has searched history.
     pub checked: Option<Checked>,
+    /// What it says of its amount, if it is a card network's.
+    pub pricing: Option<Pricing>,
     /// The slot in which it is decided.
     pub slot: Slot,
 }
@@ -68,6 +71,7 @@ impl<'a> LiveAccount<'a> {
             is_card_blocked: false,
             author: Author::UNKNOWN,
             checked: None,
+            pricing: None,
             slot: Slot(0),
         };
         let controls = live.controls();
@@ -170,10 +174,7 @@ impl<'a> LiveAccount<'a> {
             Instruction::Release(id, amount) => {
                 self.hold_with(id, amount).map(|hold| self.give_back(id, hold, amount, hold.day))
             }
-            Instruction::ReduceHold(id, total) => self.hold_with(id, 0).map(|hold| {
-                let stays = total.saturating_sub(hold.captured);
-                self.give_back(id, hold.reduced_to(total), hold.remaining.saturating_sub(stays), hold.day)
-            }),
+            Instruction::ReduceHold(hold, total) => self.reduce_hold(id, hold, total),
             Instruction::CloseHold(id) => self.close_hold(id).ok_or(Outcome::UNKNOWN_HOLD),
             Instruction::Post { amount, hold, is_final } => {
                 self.check_not_cleared(
@@ -341,8 +342,9 @@ impl<'a> LiveAccount<'a> {
         hold = self.with_increment(hold, increment);
         // The increment that a partial reversal had overtaken needs no advice after all.
         hold.provenance.ceiling = 0;
-        self.approvable(amount, amount, hold.remaining + hold.captured)?;
-        Ok(Detail { day: self.set_aside(id, hold, amount), hold: id, ..Detail::moved(amount) })
+        let growth = hold.provenance.overtaken.meet_request(increment, amount);
+        self.approvable(growth, growth, hold.remaining + hold.captured)?;
+        Ok(Detail { day: self.set_aside(id, hold, growth), hold: id, ..Detail::moved(amount) })
     }
 
     fn set_aside(&mut self, id: RequestId, hold: Hold, amount: u64) -> Day {

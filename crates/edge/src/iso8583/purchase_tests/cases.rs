@@ -321,3 +321,17 @@ fn a_completion_finds_its_hold_by_the_latest_increment_when_all_names_are_forgot
         assert_eq!(bank.books(), books(4_900, 0));
     }
 }
+
+#[test]
+fn a_partial_reversal_does_not_count_an_increment_that_was_sent_after_it() {
+    let stay = Wire::new(100, 1, 3_000);
+    for message_type in [100, 120] {
+        let (bank, reversal) = (&mut Bank::new(), stay.quoted_by(420, 3).of(5_000).leaving(2_500).at(5));
+        let [later, counted] =
+            [(4, 6), (2, 4)].map(|(trace, second)| stay.quoted_by(message_type, trace).of(2_000).at(second));
+        assert_eq!(codes(bank, [&stay, &reversal, &later]), ["00"; 3]);
+        bank.restart();
+        assert_eq!(bank.books(), books(0, 4_500));
+        assert_eq!((bank.code(&counted), bank.books()), ("00".into(), books(0, 4_500)));
+    }
+}

@@ -362,6 +362,36 @@ fn a_partial_reversal_that_leaves_more_than_the_hold_had_before_its_increment() 
 }
 
 #[test]
+fn a_partial_reversal_that_counts_an_increment() {
+    let stay = Wire::new(100, 1, 3_000);
+    let increment = stay.quoted_by(100, 2).of(2_000);
+    for total in [2_500, 3_000, 4_500] {
+        check_after(
+            &[tells(stay.clone(), &[Asked(Hold)])],
+            &[
+                tells(increment.clone(), &[Asked(Increment)]),
+                tells(increment.again(120), &[Approved(Increment, 2_000)]),
+                tells(stay.quoted_by(420, 3).of(5_000).leaving(total), &[Reduced(Hold, total)]),
+                tells(stay.quoted_by(420, 4).of(5_000).leaving(total - 200), &[Reduced(Hold, total - 200)]),
+            ],
+        );
+    }
+}
+
+#[test]
+fn a_hold_with_a_fee_and_partial_reversals_that_repeat_it_or_leave_it_out() {
+    let cash = Wire::new(100, 1, 3_000).with(28, "D00000200");
+    for advice in [cash.again(120), cash.quoted_by(120, 4).with(28, "D00000200")] {
+        check(&[
+            tells(cash.clone(), &[Asked(Hold)]),
+            tells(advice, &[Approved(Hold, 3_200)]),
+            tells(cash.quoted_by(420, 2).leaving(2_000).with(28, "D00000200"), &[Reduced(Hold, 2_200)]),
+            tells(cash.quoted_by(420, 3).leaving(1_000), &[Reduced(Hold, 1_200)]),
+        ]);
+    }
+}
+
+#[test]
 fn a_refund_with_its_advices_and_its_reversal() {
     let pending = Wire::new(100, 1, 500).with(3, REFUND);
     for advice in [pending.again(120), pending.quoted_by(120, 2)] {

@@ -53,9 +53,9 @@ fn a_repeat_is_known_over_a_day_after_its_original_is_forgotten() {
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_partial_reversal_counts_the_increment_that_it_overtakes() {
+fn a_partial_reversal_counts_the_increment_that_it_overtakes_with_its_hold() {
     let reversal = stay().quoted_by(420, 3).of(5_000).leaving(2_500);
-    ends_with(&[&stay(), &reversal, &stay().quoted_by(120, 2).of(2_000)], 0, 2_500);
+    ends_with(&[&reversal, &stay(), &stay().quoted_by(120, 2).of(2_000)], 0, 2_500);
 }
 
 #[test]
@@ -68,11 +68,4 @@ fn a_completion_that_quotes_a_lost_increment_ends_its_hold() {
 #[should_panic = "the books are wrong"]
 fn an_advice_of_a_hold_may_have_another_amount_and_a_name_of_its_own() {
     ends_with(&[&stay(), &stay().quoted_by(120, 2).of(2_900)], 0, 2_900);
-}
-
-#[test]
-#[should_panic = "the books are wrong"]
-fn a_partial_reversal_of_a_hold_that_leaves_out_the_fee_keeps_it_held() {
-    let cash = stay().with(28, "D00000200");
-    ends_with(&[&cash, &cash.quoted_by(420, 2).leaving(2_000)], 0, 2_200);
 }

@@ -1,0 +1,55 @@
+//! A card network's partial reversal of a hold, which may leave out the fee, and may count increments that it has overtaken.
+
+use types::{Pricing, RequestId};
+
+use super::{Decided, LiveAccount};
+use crate::annex::{Hold, Overtaken, Provenance};
+
+impl LiveAccount<'_> {
+    /// Brings the hold `id` down to a `total`, for the request `reversal`.
+    pub(super) fn reduce_hold(&mut self, reversal: RequestId, id: RequestId, mut total: u64) -> Decided {
+        let mut hold = self.hold_with(id, 0)?;
+        if let Some(Pricing { fee, replaced }) = self.pricing {
+            let left_out = if fee == 0 { hold.provenance.fee } else { 0 };
+            total = total.saturating_add(left_out);
+            hold.provenance.overtaken =
+                overtaken_by(reversal, hold, replaced.saturating_add(left_out), total);
+        }
+        let stays = total.saturating_sub(hold.captured);
+        Ok(self.give_back(id, hold.reduced_to(total), hold.remaining.saturating_sub(stays), hold.day))
+    }
+}
+
+/// What the hold awaits after a `reversal` that says it had `replaced`, and leaves `total`.
+fn overtaken_by(reversal: RequestId, hold: Hold, replaced: u64, total: u64) -> Overtaken {
+    let Provenance { asked, granted, overtaken: before, .. } = hold.provenance;
+    let has = hold.remaining + hold.captured;
+    let room = total.saturating_sub(has);
+    if before.amount > 0 {
+        return Overtaken { given_back: before.given_back.max(before.amount.saturating_sub(room)), ..before };
+    }
+    // A reversal may name what was asked for, although less was approved or is left.
+    let amount = replaced.saturating_sub(has.saturating_add(asked.saturating_sub(granted)));
+    if amount == 0 || asked == 0 || replaced == asked {
+        return Overtaken::default();
+    }
+    Overtaken { amount, given_back: amount.saturating_sub(room), second: reversal.millis() / 1_000 }
+}
+
+impl Overtaken {
+    /// What an increment of `amount` adds to the hold. A reversal's field 4 may be wrong, so only that very amount meets it.
+    pub(super) fn meet_request(&mut self, increment: RequestId, amount: u64) -> u64 {
+        if amount == self.amount { self.meet_advice(increment, amount) } else { amount }
+    }
+
+    /// What an advice that approves `amount` more adds to it. One that was sent after the reversal cannot have been counted.
+    pub(super) fn meet_advice(&mut self, advice: RequestId, amount: u64) -> u64 {
+        if amount > self.amount || advice.millis() / 1_000 > self.second {
+            return amount;
+        }
+        let given_back = self.given_back.min(amount);
+        let rest = Self { amount: self.amount - amount, given_back: self.given_back - given_back, ..*self };
+        *self = if rest.amount == 0 { Self::default() } else { rest };
+        amount - given_back
+    }
+}

@@ -1,0 +1,12 @@
+# A completion that quotes a lost increment leaves the hold standing
+
+Severity: wrong money. Status: open.
+
+**How it shows.** Neither the increment nor its advice ever arrives. The 0220 is debited once, but the hold stays until it expires. The same goes for a forgotten increment that was not the hold's latest, without an archive.
+
+**What was tried.** [It is fixed](iso-completion-quotes-an-increment.md) wherever the increment arrives, early or late.
+
+**Proof that no fix is possible without field 37.** A terminal holds 30.00, and an 0220 then quotes an 0100 that we never get. In one history that was the hold's increment. In the other it was a second purchase.
+The bytes are the same, and the hold must end only in the first.
+
+**Test.** `a_completion_that_quotes_a_lost_increment_ends_its_hold`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, is expected to fail.

@@ -1,0 +1,10 @@
+# A completion that does not quote its hold leaves it standing
+
+Severity: wrong money. Status: open.
+
+**How it shows.** A 0200 or 0220 without field 90 is debited once, but its hold stays until it expires.
+
+**Proof that no fix is possible without field 37.** A terminal holds 30.00, and then sends an 0220 for 30.00 that quotes nothing. In one history it completes the hold. In the other it is a second, offline sale, and
+the hold's completion is yet to come. The bytes are the same, and the hold must end only in the first.
+
+**Test.** `a_completion_that_quotes_nothing_ends_its_hold`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, is expected to fail.
