@@ -10,7 +10,7 @@ Severity: wrong money. Status: fixed.
 
 **Test.** `every_order::an_increment_with_its_advice_and_its_reversal`; `an_increment_for_as_much_as_its_hold_is_known_by_its_request`.
 
-**Cost.** An 0120 with a name of its own whose amount differs from its 0100's, without `10` in field 39, now counts as an increment. [Some cases remain](iso-messages-that-cannot-be-matched.md).
+**Cost.** An 0120 with a name of its own whose amount differs from its 0100's, without `10` in field 39, now counts as an increment. [Some cases remain](iso-advice-with-another-amount.md).
 
 **A bug in the first fix.** A hold in an earlier release's backup does not say what it asked for. If it had been reduced or increased, its 0120 was held on top of it after the restore, or undid the reduction, and the advice of a declined increment got `91`. The ledger now takes the amount from the hold's stored response, and the increment's hold from field 90. The test is `advices_are_matched_to_what_an_earlier_release_decided`.
 

@@ -5,7 +5,7 @@
 
 use types::packed::{pack, unpack};
 use types::{AccountId, Alias, Budgets, Malformed, NO_CAP, Reader, RequestId, Statement};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::Account;
@@ -71,6 +71,10 @@ const IS_INCREASED: u64 = 1 << 7;
 
 /// Set there if the provenance goes on with what came with the fourth rules.
 const HAS_MORE: u64 = 1 << 2;
+/// Set there if an advice has placed the hold.
+const IS_FORCED: u64 = 1 << 1;
+/// The reference is there from this bit on.
+const REFERENCE_SHIFT: u32 = 16;
 
 /// An open hold, or a pending refund.
 #[derive(Clone, Copy, Debug, Default)]
@@ -123,6 +127,25 @@ pub struct Provenance {
     /// The part of `granted` that is a fee.
     pub fee: u64,
     pub overtaken: Overtaken,
+    pub reference: Reference,
+    /// Whether an advice has placed it, if it has a reference.
+    pub is_forced: bool,
+}
+
+/// Stands for the retrieval number and the merchant by which a card network knows a purchase.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reference(u32);
+
+impl Reference {
+    pub const NONE: Self = Self(0);
+
+    /// Some terminals fill the retrieval number with zeros. A collision can only end a hold early, as any gateway may.
+    pub fn of(retrieval_number: &str, merchant: &str) -> Self {
+        if retrieval_number.bytes().all(|digit| digit == b'0') {
+            return Self::NONE;
+        }
+        Self((xxh3_64_with_seed(retrieval_number.as_bytes(), xxh3_64(merchant.as_bytes())) as u32).max(1))
+    }
 }
 
 /// The increments that a partial reversal has counted, and that have not arrived.
@@ -346,11 +369,15 @@ impl Annexes {
                     is_increased,
                     fee,
                     overtaken,
+                    reference,
+                    is_forced,
                 } = provenance;
                 let more = Some([increment.0, fee, overtaken.amount, overtaken.given_back, overtaken.second])
                     .filter(|more| *more != [0; 5]);
                 let marks = u64::from(is_repeated)
                     | (IS_INCREASED * u64::from(is_increased))
+                    | (IS_FORCED * u64::from(is_forced))
+                    | (u64::from(reference.0) << REFERENCE_SHIFT)
                     | (IS_CLEARED * u64::from(is_cleared));
                 append([asked, granted, ceiling, alias.0, marks | more.map_or(0, |_| HAS_MORE)], 0, out);
                 more.into_iter().for_each(|more| append(more, 0, out));
@@ -398,6 +425,8 @@ impl Annexes {
                 is_increased: marks & IS_INCREASED != 0,
                 fee,
                 overtaken: Overtaken { amount, given_back, second },
+                reference: Reference((marks >> REFERENCE_SHIFT) as u32),
+                is_forced: marks & IS_FORCED != 0,
             };
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };
             let hold = Hold {

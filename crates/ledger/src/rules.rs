@@ -14,7 +14,7 @@ use types::{
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
-use crate::annex::{Author, Day};
+use crate::annex::{Author, Day, Reference};
 use crate::earlier::{Earlier, Reversal};
 use crate::fence::Fence;
 use crate::idempotency::{
@@ -126,6 +126,7 @@ struct Valid<'a> {
     /// The name in its sender's certificate, if it records one.
     author: &'a str,
     retrieval_number: &'a str,
+    merchant: &'a str,
     framed: Framed,
     now_millis: u64,
 }
@@ -434,6 +435,7 @@ impl State {
             is_retry_only,
             author,
             retrieval_number,
+            merchant,
             ..
         } = annotations;
         let valid = Valid {
@@ -447,6 +449,7 @@ impl State {
             pricing,
             author,
             retrieval_number,
+            merchant,
             framed,
             now_millis,
         };
@@ -814,13 +817,16 @@ impl State {
             self.make_room(true, valid.now_millis);
         }
         let author = Author::named(if self.rules >= Rules::Third { valid.author } else { "" });
+        let has_reference = self.rules >= Rules::Fourth && id.has_whole_second();
+        let reference =
+            Reference::of(if has_reference { valid.retrieval_number } else { "" }, valid.merchant);
         let placement = self.placement(valid, earlier);
         let may_have_placed =
             self.rules >= Rules::Fourth && kind == Kind::OVERRULE_HOLD && earlier.is_unnamed_increase();
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
         live.author = author;
-        live.pricing = valid.pricing;
+        (live.pricing, live.reference) = (valid.pricing, reference);
         (live.checked, live.slot) = (valid.checked, valid.framed.slot);
         let (before, arrears) = (live.balances(), live.arrears());
         // A reversal in full names no amount. It is decided once, so a decline would leave the money where it is for good.

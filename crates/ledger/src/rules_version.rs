@@ -23,7 +23,9 @@ impl Rules {
     /// Earlier ones refuse it as invalid.
     pub(crate) fn first_with(follow_up: FollowUp) -> Self {
         match follow_up {
-            FollowUp::NameIncrease(_) | FollowUp::FindCompletion => Self::Fourth,
+            FollowUp::NameIncrease(_) | FollowUp::FindCompletion | FollowUp::EndPurchase { .. } => {
+                Self::Fourth
+            }
             _ => Self::Third,
         }
     }

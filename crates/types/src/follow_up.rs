@@ -56,6 +56,11 @@ pub enum FollowUp {
     EndHold,
     /// Asks whether an `EndHold` is waiting for this request, whose hold only the asker knows.
     FindCompletion,
+    /// Ends the holds of a card network that have this request's retrieval number and merchant. It has an ID of its own.
+    EndPurchase {
+        /// Whether it ends only those that an advice has placed.
+        only_forced: bool,
+    },
     /// Says that this advice stands for the increase that it has quoted, so that whatever undoes or completes it goes there.
     NameIncrease(RequestId),
     /// Asks whether this hold was asked for with this amount. If it is yet to come with that amount, it will be declined.
@@ -149,6 +154,7 @@ impl FollowUp {
             Self::EndHold => (Kind::DEDUCT_HOLD, 0, Vec::new()),
             Self::NameIncrease(increase) => (Kind::NAME_INCREASE, 0, name(Some(increase))),
             Self::FindCompletion => (Kind::FIND_COMPLETION, 0, Vec::new()),
+            Self::EndPurchase { only_forced } => (Kind::END_PURCHASE, only_forced.into(), Vec::new()),
             Self::DeclineHold(amount) => (Kind::DECLINE_HOLD, amount, Vec::new()),
             Self::FindOriginal => (Kind::FIND_ORIGINAL, 0, Vec::new()),
             Self::Clear(ClearedRow { amount, hold, alias, is_refund, needs_hold }) => (
@@ -200,6 +206,9 @@ impl FollowUp {
                 Self::NameIncrease(RequestId(reader.u128().ok()?))
             }
             (Kind::FIND_COMPLETION, _) if request.amount == 0 => Self::FindCompletion,
+            (Kind::END_PURCHASE, _) if request.amount <= 1 => {
+                Self::EndPurchase { only_forced: request.amount == 1 }
+            }
             (Kind::DECLINE_HOLD, Some(amount)) => Self::DeclineHold(amount),
             (Kind::REVERSE_REFUND, _) if request.amount == 0 => Self::ReverseRefund,
             (Kind::FIND_ORIGINAL, _) if Self::sought_by(request).is_some() => {

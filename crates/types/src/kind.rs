@@ -84,7 +84,7 @@ named_codes! {
     READ_FULL_SUMMARY = 44, "read_full_summary";
     /// Returns a [`LinkedCard`](crate::LinkedCard).
     READ_CARD = 45, "read_card";
-    /// Makes `amount` what the debit with the same ID costs. This and the next eight are [follow-ups](crate::FollowUp).
+    /// Makes `amount` what the debit with the same ID costs. This and the next nine are [follow-ups](crate::FollowUp).
     OVERRULE_DEBIT = 46, "overrule_debit";
     /// Makes `amount` what the hold or the increase with the same ID sets aside.
     OVERRULE_HOLD = 47, "overrule_hold";
@@ -102,6 +102,8 @@ named_codes! {
     NAME_INCREASE = 53, "name_increase";
     /// Says `ok` if a final completion has quoted this ID before its request came.
     FIND_COMPLETION = 54, "find_completion";
+    /// Ends the holds that have its retrieval number and merchant.
+    END_PURCHASE = 55, "end_purchase";
     /// Returns the [`Lineage`](crate::Lineage) of the account's shard. The account need not exist.
     READ_LINEAGE = 62, "read_lineage";
     /// Raises a shard's [`Budgets`](crate::Budgets). Only a node submits it, for an operator.
@@ -151,7 +153,7 @@ impl Kind {
     /// Whether it has the ID of another request, and is no reversal. See [`FollowUp`](crate::FollowUp).
     #[inline]
     pub fn is_follow_up(self) -> bool {
-        (Self::OVERRULE_DEBIT.0..=Self::FIND_COMPLETION.0).contains(&self.0)
+        (Self::OVERRULE_DEBIT.0..=Self::END_PURCHASE.0).contains(&self.0)
     }
 
     /// Whether it undoes or completes, and so is about the increase that an advice with its ID has quoted.

@@ -41,6 +41,8 @@ pub struct Task {
     pub has_own_id: bool,
     /// The ID that a posting with that name may have in a ledger that was restored from an earlier release's backup.
     pub former_id: Option<RequestId>,
+    /// Whether it is a final completion with a retrieval number, which may name holds that it does not quote.
+    pub ends_purchase: bool,
     /// The currency and the reference, for each request that the action makes.
     pub annotations: EncodedAnnotations,
 }
@@ -80,7 +82,10 @@ impl Meaning {
             Action::Post { .. } | Action::Reverse { .. } => named()?.former_id(),
             _ => None,
         };
-        Ok(Self::Task(Task { card, action, is_repeat, has_own_id, former_id, annotations }))
+        let ends_purchase = matches!(action, Action::Post { .. })
+            && message.get(Field::OPTIONS) != Some(PARTIAL)
+            && message.get(Field::RETRIEVAL_NUMBER).is_some();
+        Ok(Self::Task(Task { card, action, is_repeat, has_own_id, former_id, ends_purchase, annotations }))
     }
 }
 

@@ -62,6 +62,9 @@ impl Task {
             Reply::Decided(read) if action == Action::Inquiry && card.is_blocked => {
                 Reply::Decided(Decision { outcome: Outcome::CARD_BLOCKED, ..read })
             }
+            Reply::Decided(posted) if self.ends_purchase && posted.is_ok() => {
+                steps.end_purchase(action, posted).await
+            }
             reply => reply,
         };
         let Reply::Decided(Decision { outcome, .. }) = reply else { return reply.into() };
@@ -153,6 +156,14 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             _ => return posted,
         };
         unless_unfinished(posted, &rest)
+    }
+
+    /// A completion that has found its hold leaves others that we approved, should a terminal give them all one retrieval number.
+    async fn end_purchase(&self, completion: Action, posted: Decision) -> Reply {
+        let Action::Post { id, .. } = completion else { return Reply::Decided(posted) };
+        let only_forced = posted.posting().is_some_and(|it| it.from_hold > 0);
+        let ended = self.follow_up(RequestId(id.0 ^ 2), FollowUp::EndPurchase { only_forced }).await;
+        unless_unfinished(Reply::Decided(posted), &ended)
     }
 
     /// A completion may quote an increment or its advice. To `give_back` what it quotes would then leave the rest of the hold.

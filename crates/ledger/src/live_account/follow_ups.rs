@@ -8,7 +8,7 @@ use types::{Advice, Alias, Approval, FollowUp, FollowUps, Kind, Outcome, Request
 use super::cleared::Portion;
 use super::{Decided, LiveAccount};
 use crate::Rules;
-use crate::annex::{Controls, Day, Hold, Provenance};
+use crate::annex::{Controls, Day, Hold, Provenance, Reference};
 use crate::earlier::Earlier;
 use crate::idempotency::{Detail, are_one_message};
 
@@ -68,6 +68,8 @@ impl LiveAccount<'_> {
                 asked,
                 granted: approved,
                 fee: self.pricing.unwrap_or_default().fee,
+                reference: self.reference,
+                is_forced: kind == Kind::FORCE_HOLD && self.reference != Reference::NONE,
                 ..hold.provenance
             };
             self.annexes.set_hold(self.account, id, hold);
@@ -124,6 +126,7 @@ impl LiveAccount<'_> {
                 earlier,
             ),
             FollowUp::EndHold => self.end_hold(id, earlier),
+            FollowUp::EndPurchase { only_forced } => self.end_purchase(only_forced),
             FollowUp::FindCompletion => {
                 earlier.follow_ups.is_ended.then(Detail::default).ok_or(Outcome::ID_CONFLICT)
             }

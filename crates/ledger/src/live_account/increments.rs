@@ -4,7 +4,7 @@ use types::{Alias, FollowUps, Outcome, RequestId, SECONDS_IN_A_DAY};
 
 use super::{Decided, LiveAccount};
 use crate::Rules;
-use crate::annex::{Hold, Provenance};
+use crate::annex::{Hold, Provenance, Reference};
 use crate::earlier::Earlier;
 use crate::idempotency::Detail;
 
@@ -43,6 +43,20 @@ impl LiveAccount<'_> {
             None => return Err(Outcome::ID_CONFLICT),
         }
         Ok(Detail::default())
+    }
+
+    /// Ends the holds that a completion has not quoted, but that have its reference.
+    pub(super) fn end_purchase(&mut self, only_forced: bool) -> Decided {
+        let is_of_it = |(_, hold): &(RequestId, Hold)| {
+            let Provenance { reference, is_forced, .. } = hold.provenance;
+            reference == self.reference
+                && reference != Reference::NONE
+                && !hold.is_refund
+                && (is_forced || !only_forced)
+        };
+        let holds: Vec<_> = self.annexes.holds(self.account).filter(is_of_it).collect();
+        holds.iter().for_each(|&(id, _)| _ = self.close_hold(id));
+        if holds.is_empty() { Err(Outcome::ID_CONFLICT) } else { Ok(Detail::default()) }
     }
 
     /// Takes off a hold what the partial completions that have overtaken its increment have used.

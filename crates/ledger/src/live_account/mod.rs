@@ -25,7 +25,7 @@ use types::{
 use self::cleared::Portion;
 use crate::Rules;
 use crate::accounts::{Account, Status};
-use crate::annex::{Annexes, Author, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold};
+use crate::annex::{Annexes, Author, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold, Reference};
 use crate::idempotency::Detail;
 use crate::trail::{Balances, Expiry};
 
@@ -48,6 +48,8 @@ pub struct LiveAccount<'a> {
     pub checked: Option<Checked>,
     /// What it says of its amount, if it is a card network's.
     pub pricing: Option<Pricing>,
+    /// By which that network knows its purchase.
+    pub reference: Reference,
     /// The slot in which it is decided.
     pub slot: Slot,
 }
@@ -72,6 +74,7 @@ impl<'a> LiveAccount<'a> {
             author: Author::UNKNOWN,
             checked: None,
             pricing: None,
+            reference: Reference::NONE,
             slot: Slot(0),
         };
         let controls = live.controls();

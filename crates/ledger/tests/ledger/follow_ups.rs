@@ -3,8 +3,8 @@
 use clockwork_ledger::Rules;
 use proptest::prelude::*;
 use types::{
-    AccountId, Advice, Alias, ClearedRow, FollowUp, Instruction, Kind, Outcome, RequestId, Settings,
-    Statement,
+    AccountId, Advice, Alias, Annotations, ClearedRow, FollowUp, Instruction, Kind, Outcome, Pricing,
+    RequestId, Settings, Statement,
 };
 
 use crate::support::{Ask, START_MILLIS, Shard};
@@ -37,6 +37,18 @@ fn a_partial_reversal_that_comes_first_reduces_its_debit_but_not_by_earlier_rule
 }
 
 #[test]
+fn a_partial_approval_names_what_a_waiting_partial_reversal_leaves() {
+    for (asked, leaving, stands) in [(80, 30, 30), (500, 30, 30), (500, 200, 100)] {
+        let mut shard = shard_with_account(Rules::LATEST);
+        let id = shard.new_id();
+        assert_eq!(shard.send(Kind::REVERSE_PART, 1, id, leaving).0, Outcome::NOTHING_TO_REVERSE);
+        let reply = shard.ask(&Ask::new(Kind::AUTHORIZE_UP_TO, 1, id, asked));
+        assert_eq!((reply.amount(), reply.balance), (Some(stands), 100 - stands as i64));
+        assert_eq!(shard.send(Kind::REVERSE, 1, id, 0), (Outcome::OK, 100));
+    }
+}
+
+#[test]
 fn earlier_rules_know_no_follow_up() {
     let mut shard = shard_with_account(Rules::Second);
     let id = shard.new_id();
@@ -50,7 +62,7 @@ fn id() -> impl Strategy<Value = RequestId> + Clone {
 
 fn any_request() -> impl Strategy<Value = Ask> {
     let amount = || prop::sample::select(vec![10, 10, 30, 30, 60, 200, 1 << 62, i64::MAX as u64]);
-    (0..25, id(), id(), amount(), amount(), any::<bool>()).prop_map(
+    (0..29, id(), id(), amount(), amount(), any::<bool>()).prop_map(
         |(choice, id, other, amount, second, flag)| {
             let (lifetime_millis, hold) = (60_000, flag.then_some(other));
             let instruct = |instruction| Ask::instruct(1, id, instruction);
@@ -91,6 +103,18 @@ fn any_request() -> impl Strategy<Value = Ask> {
                             needs_hold: flag,
                         }),
                     )
+                }
+                24 => follow_up(id, FollowUp::NameIncrease(other)),
+                25 => follow_up(id, FollowUp::FindCompletion),
+                26 | 27 => {
+                    let pricing = Some(Pricing { fee: if flag { second } else { 0 }, replaced: second });
+                    let hold = Instruction::PlaceHold { amount, lifetime_millis, up_to: false };
+                    let priced =
+                        instruct(if choice == 26 { hold } else { Instruction::ReduceHold(other, amount) });
+                    priced
+                        .request()
+                        .annotate(&Annotations { pricing, ..Annotations::default() }, &mut Vec::new())
+                        .into()
                 }
                 _ => follow_up(id, FollowUp::FindOriginal),
             }

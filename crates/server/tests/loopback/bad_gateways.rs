@@ -64,7 +64,7 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     assert_eq!(Raw::connect_as("operator", &node).goodbye(), Reason::WRONG_ROLE);
     let mut gateway = Raw::greet_as("gateway", &node);
     // As docs/wire.md lists them.
-    let is_allowed = |kind: Kind| matches!(kind.0, 1 | 3..=15 | 40..=47 | 49..=54);
+    let is_allowed = |kind: Kind| matches!(kind.0, 1 | 3..=15 | 40..=47 | 49..=55);
     let late = Late {
         is_ambiguous: false,
         complete_before_millis: 0,

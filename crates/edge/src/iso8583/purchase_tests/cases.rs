@@ -335,3 +335,24 @@ fn a_partial_reversal_does_not_count_an_increment_that_was_sent_after_it() {
         assert_eq!((bank.code(&counted), bank.books()), ("00".into(), books(0, 4_500)));
     }
 }
+
+#[test]
+fn a_completion_ends_the_holds_that_have_its_retrieval_number() {
+    let numbered = |wire: Wire| wire.with(37, "700512345678").with(42, "HOTEL          ");
+    let (stay, advice) = (numbered(Wire::new(100, 1, 3_000)), numbered(Wire::new(120, 2, 2_000)));
+    let others = [
+        numbered(Wire::new(120, 5, 10)).with(37, "700512345679"),
+        numbered(Wire::new(120, 6, 1)).with(42, "SHOP           "),
+    ];
+    for completion in
+        [Wire::new(220, 3, 5_000), stay.quoted_by(220, 3), stay.quoted_by(100, 4).quoted_by(220, 3)]
+    {
+        let (bank, completion) = (&mut Bank::new(), numbered(completion.of(5_000)));
+        assert_eq!(codes(bank, [&stay, &advice, &others[0], &others[1]]), ["00"; 4]);
+        assert_eq!(bank.code(&numbered(Wire::new(220, 7, 100)).with(60, "PARTIAL")), "00");
+        assert_eq!(bank.books(), books(100, 5_011));
+        bank.restart();
+        assert_eq!(codes(bank, [&completion, &completion.again(221)]), ["00"; 2]);
+        assert_eq!(bank.books(), books(5_100, 11));
+    }
+}

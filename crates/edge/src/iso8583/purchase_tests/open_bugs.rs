@@ -1,4 +1,4 @@
-//! Each of these is expected to fail. journal/bugs/iso-messages-that-cannot-be-matched.md says why.
+//! Each of these is expected to fail. Its file in journal/bugs/ says why.
 
 use super::bank::{Bank, Books, Wire};
 
