@@ -14,8 +14,8 @@ use ledger::{Ledger, Memory, Places, Rules, SnapshotStep};
 use storage::Checkpoint;
 use types::{
     AccountId, Advice, Alias, Annotations, CardId, CardRequest, ClusterId, Currency, Entry, Epoch, FollowUp,
-    Grid, HashKey, Instruction, Kind, Point, Position, ReplicaId, Request, RequestId, Results, Settings,
-    ShardId, ShardMap, Slot, UnixTime,
+    Grid, HashKey, Instruction, Kind, Point, Position, Pricing, ReplicaId, Request, RequestId, Results,
+    Settings, ShardId, ShardMap, Slot, UnixTime,
 };
 
 use crate::backup::files::Writer;
@@ -213,7 +213,42 @@ fn life_of(account: AccountId, time: UnixTime, rules: Rules) -> Vec<u8> {
     if rules > Rules::Second {
         add_follow_ups(account, time, &mut commands);
     }
+    if rules > Rules::Third {
+        add_increments(account, time, &mut commands);
+    }
     commands
+}
+
+/// What came with the fourth rules: a hold with a fee and a reference, and what overtakes its increments.
+fn add_increments(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
+    let id = |number| RequestId::new(time.millis(), number);
+    let annotated = |retrieval_number, fee, replaced| Annotations {
+        retrieval_number,
+        pricing: Some(Pricing { fee, replaced }),
+        ..Annotations::default()
+    };
+    let hold = Instruction::ForceHold { amount: 32, lifetime_millis: 3_600_000 };
+    for (number, instruction, annotations) in [
+        (70, hold, annotated("1", 2, 0)),
+        (71, Instruction::ReduceHold(id(70), 25), annotated("1", 0, 50)),
+        (72, hold, annotated("2", 0, 0)),
+    ] {
+        instruction
+            .request(account, id(number), &mut [0; 16])
+            .annotate(&annotations, &mut Vec::new())
+            .encode(commands);
+    }
+    for (number, follow_up) in [
+        (73, FollowUp::NameIncrease(id(15))),
+        (74, FollowUp::EndHold),
+        (74, FollowUp::FindCompletion),
+        (75, FollowUp::EndPurchase { only_forced: true }),
+    ] {
+        follow_up
+            .request(account, id(number), &mut Vec::new())
+            .annotate(&annotated("2", 0, 0), &mut Vec::new())
+            .encode(commands);
+    }
 }
 
 /// The kinds that came with the third rules. Some follow an earlier command, and some come before their request.
