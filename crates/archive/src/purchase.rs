@@ -42,10 +42,32 @@ impl Purchase {
                     purchase.0.extend(change.hold.into_iter().chain([change.id]));
                 }
             }
+            let unquoting: Vec<_> =
+                changes.iter().filter_map(|end| purchase.completion_behind(end, changes)).collect();
+            purchase.0.extend(unquoting);
             if purchase.0.len() == known {
                 return purchase;
             }
         }
+    }
+
+    /// The completion that `end` has followed, if that has ended a hold of this purchase by its retrieval number.
+    fn completion_behind(&self, end: &Change, changes: &[Change]) -> Option<RequestId> {
+        let completion = Self::completion_that_ended_holds(end)?;
+        let was_ended = |hold: &Change| {
+            let [ours, theirs] = [hold, end].map(Change::annotations);
+            hold.kind.opens_hold()
+                && hold.position < end.position
+                && self.has(hold)
+                && (ours.retrieval_number, ours.merchant) == (theirs.retrieval_number, theirs.merchant)
+        };
+        changes.iter().any(was_ended).then_some(completion)
+    }
+
+    /// The completion that this change has followed, if it has ended holds which that did not quote.
+    pub fn completion_that_ended_holds(change: &Change) -> Option<RequestId> {
+        ((change.kind, change.outcome) == (Kind::END_PURCHASE, Outcome::OK))
+            .then(|| FollowUp::paired_with(change.id))
     }
 
     /// Whether `change` is about it.

@@ -132,6 +132,11 @@ impl FollowUp {
     /// How much later it may be. A terminal's trace numbers are unique only within a day.
     pub const FAR_REPEAT_MILLIS: u64 = crate::SECONDS_IN_A_DAY as u64 * 1_000;
 
+    /// The ID of the `end_purchase` that follows this completion, or the other way round.
+    pub fn paired_with(id: RequestId) -> RequestId {
+        RequestId(id.0 ^ 2)
+    }
+
     /// The request that carries it, whose payload is kept in `buffer`.
     pub fn request(self, account: AccountId, id: RequestId, buffer: &mut Vec<u8>) -> Request<'_> {
         let name = |hold: Option<RequestId>| Vec::from_iter(hold.iter().flat_map(|it| it.0.to_le_bytes()));

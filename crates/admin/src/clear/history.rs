@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use archive::Archive;
+use archive::{Archive, Purchase};
 use client::feed::{Change, FeedError, FeedPosition, FeedReader, Sources};
 use types::{AccountId, RequestId, Slot, UnixTime};
 
@@ -97,10 +97,19 @@ impl Sieve {
     fn new(suspects: &[Suspect]) -> Self {
         let names =
             suspects.iter().flat_map(|it| it.names.map(|name| (it.account, RequestId::new(0, name.0))));
-        Self { names: names.collect(), kept: BTreeMap::new() }
+        Self {
+            names: names.collect(),
+            kept: suspects.iter().map(|it| (it.account, BTreeMap::new())).collect(),
+        }
     }
 
     fn see(&mut self, change: &Change) {
+        if let Some(completion) = Purchase::completion_that_ended_holds(change)
+            && let Some(kept) = self.kept.get_mut(&change.account)
+        {
+            self.names.insert((change.account, RequestId::new(0, completion.0)));
+            kept.insert(change.position, change.clone());
+        }
         let names =
             [change.id, change.hold.unwrap_or(change.id)].map(|it| (change.account, RequestId::new(0, it.0)));
         if names.iter().any(|name| self.names.contains(name)) {

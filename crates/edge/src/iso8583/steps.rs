@@ -162,7 +162,7 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
     async fn end_purchase(&self, completion: Action, posted: Decision) -> Reply {
         let Action::Post { id, .. } = completion else { return Reply::Decided(posted) };
         let only_forced = posted.posting().is_some_and(|it| it.from_hold > 0);
-        let ended = self.follow_up(RequestId(id.0 ^ 2), FollowUp::EndPurchase { only_forced }).await;
+        let ended = self.follow_up(FollowUp::paired_with(id), FollowUp::EndPurchase { only_forced }).await;
         unless_unfinished(Reply::Decided(posted), &ended)
     }
 

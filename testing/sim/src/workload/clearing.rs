@@ -90,6 +90,7 @@ impl Ask {
             return self;
         }
         let annotations = Annotations {
+            pricing: None,
             checked: None,
             currency: Currency::new([0, 978, 978, 978, 840][dice as usize % 5]),
             category: Some(dice as u16),
