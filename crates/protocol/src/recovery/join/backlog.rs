@@ -26,23 +26,26 @@ pub struct Piece {
 }
 
 #[derive(Default)]
-enum Work {
+enum Write {
     #[default]
     Idle,
-    Writing {
+    InFlight {
         position: LogPosition,
         ring_bytes: u64,
     },
-    /// Removing files, or writing one for a log that is gone.
-    Other,
+    /// In flight for a log that is gone.
+    Obsolete,
 }
 
 /// Committed entries without a gap, which the ring continues.
 #[derive(Default)]
 pub struct Backlog {
     pieces: VecDeque<Piece>,
+    /// Of its files, those that are being removed included.
     bytes: u64,
-    work: Work,
+    write: Write,
+    /// The bytes of the files that are being removed, if any are.
+    removing: Option<u64>,
     next_write: Moment,
 }
 
@@ -71,22 +74,22 @@ impl Backlog {
 
     /// Forgets its files, which go with the rest of the folder.
     pub fn forget(&mut self) {
-        let work = if matches!(self.work, Work::Idle) { Work::Idle } else { Work::Other };
-        *self = Self { work, ..Self::default() };
+        let write = if matches!(self.write, Write::Idle) { Write::Idle } else { Write::Obsolete };
+        *self = Self { write, removing: self.removing.map(|_| 0), ..Self::default() };
     }
 
     /// Once a slot. The joiners need the entries after `needed`, and `spared_bytes` of older checkpoints.
+    ///
+    /// A write never waits for a removal, or the ring would fill while a joiner works through the files.
     pub fn tick(&mut self, cx: &mut Context, replica: &Replica, needed: Option<Slot>, spared_bytes: u64) {
-        if !matches!(self.work, Work::Idle) {
-            return;
-        }
         let unneeded = self.pieces.partition_point(|it| needed.is_none_or(|slot| it.file.through <= slot));
-        if unneeded > 0 {
+        if unneeded > 0 && self.removing.is_none() {
             let files: Vec<_> = self.pieces.drain(..unneeded).map(|piece| piece.file).collect();
-            self.bytes -= files.iter().map(|file| file.bytes).sum::<u64>();
-            self.work = Work::Other;
+            self.removing = Some(files.iter().map(|file| file.bytes).sum());
             cx.run(Job::RemoveBacklog(files));
-        } else if let Some(needed) = needed.filter(|_| cx.awake >= self.next_write) {
+        }
+        let may_write = matches!(self.write, Write::Idle) && cx.awake >= self.next_write;
+        if let Some(needed) = needed.filter(|_| may_write) {
             self.extend(cx, replica, needed, spared_bytes);
         }
     }
@@ -109,20 +112,24 @@ impl Backlog {
         }
         // Others may share the disk, so it also leaves them as much as it takes.
         let spare_bytes = self.bytes + checkpoint_bytes + tuning.log_bytes;
-        self.work = Work::Writing { position, ring_bytes: read.bytes() };
+        self.write = Write::InFlight { position, ring_bytes: read.bytes() };
         cx.run(Job::WriteBacklog { read, spare_bytes });
     }
 
     pub fn handle_disk(&mut self, cx: &Context, done: Done) {
-        match (std::mem::take(&mut self.work), done) {
-            (Work::Writing { position, ring_bytes }, Done::BacklogWritten(Some(file))) => {
+        let Done::BacklogWritten(file) = done else {
+            self.bytes -= self.removing.take().expect("files were being removed");
+            return;
+        };
+        match (std::mem::take(&mut self.write), file) {
+            (Write::InFlight { position, ring_bytes }, Some(file)) => {
                 let end = self.pieces.back().map(|piece| piece.file.through);
                 assert!(end.is_none_or(|end| end == file.after), "a backlog has no gap");
                 self.bytes += file.bytes;
                 self.pieces.push_back(Piece { file, position, ring_bytes });
             }
-            (Work::Writing { .. }, _) => self.next_write = cx.awake + cx.timing.settle,
-            (Work::Idle | Work::Other, _) => {}
+            (Write::InFlight { .. }, None) => self.next_write = cx.awake + cx.timing.settle,
+            (Write::Idle | Write::Obsolete, _) => {}
         }
     }
 }
