@@ -7,13 +7,15 @@
 //! Each notice has a name of its own, so a writer never removes one that came after it had looked.
 
 use place::Place;
-use types::ClusterId;
+use types::{ClusterId, ShardId, Slot};
 
-use crate::manifest::{Manifest, PUBLISHED};
+use crate::manifest::{Loss, Manifest, PUBLISHED};
 use crate::{ArchiveError, Result};
 
 /// It is no `date=DAY`, so no query passes it over as being of another day.
 const FOLDER: &str = "unconfirmed";
+
+const LOSS: &str = "loss-in-shard-";
 
 const TEXT: &str = "The cluster may have given up changes that this archive has, so do not query it.\n\
                     Run `clockwork archive`, with --after-restore after a restore. It takes those changes out, and removes this file.\n";
@@ -22,7 +24,14 @@ const TEXT: &str = "The cluster may have given up changes that this archive has,
 #[derive(Clone, Copy, Debug)]
 pub enum Notice {
     /// A shard goes on without some of its answers.
-    Loss,
+    Loss {
+        /// Which one.
+        shard: ShardId,
+        /// It keeps those up to this slot.
+        kept: Slot,
+    },
+    /// A shard may go on without some of its answers, and nobody knows from which slot on.
+    Risk,
     /// This cluster is made from a backup, and is to go on with the archive.
     RestoreAs(ClusterId),
 }
@@ -32,7 +41,8 @@ impl Notice {
     pub fn post(self, place: &Place) -> Result<()> {
         let (manifest, _) = Manifest::read(place)?.ok_or_else(|| ArchiveError::Absent(place.to_string()))?;
         let subject = match self {
-            Self::Loss => "loss".into(),
+            Self::Loss { shard, kept } => format!("{LOSS}{}-{kept}", shard.0),
+            Self::Risk => "risk".into(),
             Self::RestoreAs(cluster) if cluster == manifest.cluster => return Ok(()),
             Self::RestoreAs(_) => leaving(manifest.cluster),
         };
@@ -54,6 +64,16 @@ fn posted(place: &Place) -> Result<Vec<String>> {
 
 pub(crate) fn expect_none(place: &Place) -> Result<()> {
     posted(place)?.pop().map_or(Ok(()), |name| Err(ArchiveError::Noticed(name)))
+}
+
+/// The most that each posted [`Notice::Loss`] can have given up.
+pub(crate) fn losses(place: &Place) -> Result<Vec<Loss>> {
+    let parse = |name: &String| {
+        let mut numbers = name.split_once(LOSS)?.1.split('-');
+        let (shard, kept) = (numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?);
+        Some(Loss { shard: Some(ShardId(shard)), kept: Slot(kept), is_read_again: false })
+    };
+    Ok(posted(place)?.iter().filter_map(parse).collect())
 }
 
 /// Those that a writer of `cluster` can see to. A cluster that has been restored elsewhere still has all that it gave the archive.

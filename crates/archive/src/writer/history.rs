@@ -155,6 +155,9 @@ impl Writer {
             self.write(self.batcher()?.publish())?;
             self.manifest.gapless_since = None;
         }
+        if origin.cluster == self.manifest.cluster && origin.settled > reached {
+            self.give_up_noticed_losses()?;
+        }
         let manifest = &mut self.manifest;
         let forebears = manifest.origins.iter().take_while(|it| it.cluster != origin.cluster);
         manifest.origins = forebears.copied().chain([origin]).collect();
@@ -169,6 +172,17 @@ impl Writer {
         (manifest.cluster, manifest.complete_slot, manifest.complete_time) =
             (cluster, origin.slot, UnixTime(0));
         self.give_up(Loss { shard: None, kept, is_read_again: false })
+    }
+
+    /// For a backup from after a loss that no writer has taken out. The old cluster is not there to be asked, so only the notice tells.
+    fn give_up_noticed_losses(&mut self) -> Result<()> {
+        for loss in notice::losses(&self.place)? {
+            // A writer may have seen to it, and have been killed before it removed the notice.
+            if !self.manifest.given_up.iter().any(|slots| slots.0 == loss.kept.next()) {
+                self.give_up(loss)?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -144,6 +144,19 @@ fn the_files_of_an_archive_that_the_cluster_names_refuse_every_reader_from_a_los
 }
 
 #[test]
+fn a_loss_that_no_archiver_saw_before_the_cluster_was_restored_is_taken_out_by_its_notice() {
+    let layout = Layout::small(Grid::new(2, 2)).with_feed().set("archive", "out");
+    let (old, lost, _) = lose_an_archived_account_of(&layout);
+    old.run("backup --to saved").exits(0);
+    old.run(&format!("restore --from saved --dir new {SIZES} --archive out")).exits(0);
+    let new = &old.path().join("new");
+    let _restored = Harness::restored(new);
+    clockwork(new, "archive --to ../out --until-now --after-restore").exits(0);
+    clockwork(new, &format!("lookup --archive ../out --account {lost}")).exits(0).says("Found nothing");
+    clockwork(new, "lookup --archive ../out --account 1").exits(0).says("open");
+}
+
+#[test]
 fn a_running_archiver_lets_readers_in_again_only_once_it_has_taken_the_loss_out() {
     let mut harness = Harness::started(&Layout::small(PAIR).with_feed().set("archive", "out"));
     let _archiver = Background::start(harness.path(), "archive --to out");
@@ -162,8 +175,9 @@ fn a_running_archiver_lets_readers_in_again_only_once_it_has_taken_the_loss_out(
 #[test]
 fn no_loss_is_accepted_behind_the_back_of_an_archive_that_is_out_of_reach_unless_that_is_asked_for() {
     let mut harness = Harness::started(&Layout::small(PAIR).with_feed().set("archive", "elsewhere"));
-    harness.kill_everything();
-    harness.start(Process::Arbiter).unwrap();
+    harness.kill(R0S0);
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness.kill(R1S0);
     harness.start(R0S0).unwrap();
     status_when(harness.path(), "the cold start to wait", |it| it.to_string().contains("waits for r1s0"));
     let accept = "recover accept-loss --shard 0 --lose-acknowledged-answers";

@@ -58,7 +58,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if !args.lose_acknowledged_answers {
             return Ok(());
         }
-        args.notice.post(cluster, Notice::Loss)?;
+        args.notice.post(cluster, Notice::Loss { shard, kept: consent.keep_through })?;
         go_on(cluster, consent, running)
     });
     if args.lose_acknowledged_answers {

@@ -57,7 +57,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let newest = stored.as_ref().filter(|it| it.epoch > newest.epoch).unwrap_or(newest);
         // One that comes back with an empty folder is not waited for, so no `accept-loss` need follow.
         if !(excused - vouching).is_empty() {
-            args.notice.post(cluster, Notice::Loss)?;
+            args.notice.post(cluster, Notice::Risk)?;
         }
         let request = ArbiterRequest::CatchUp(doubt.expect("the shard is in doubt"), newest.clone());
         let report = arbiter.ask(&request)?;
