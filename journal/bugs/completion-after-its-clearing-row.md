@@ -29,6 +29,6 @@ Nor can the ledger know of rows that it had forgotten, or never noted, under the
 **Cost.** Cleared holds fill what open ones leave of their quarter of `account_memory`, and checkpoints grow with them. Their accounts do not take the short way for authorizations.
 An account that has had a posting takes 8 more bytes in a checkpoint. It no longer keeps its next expiry, so its holds are searched while any in the shard is overdue. None of this was timed.
 A restore keeps cleared holds, so a smaller cluster needs room for them too. Some valid 0220s get `94`, and their money moves only with their rows: a later part that is no larger than
-the parts so far, and, without an archive, one that finds no untouched hold and is named before a forgotten row or within a minute after it.
+the parts so far, and, without an archive, one that finds no untouched hold and is named before a forgotten row or within a minute after it. A row whose hold has ended is sent up to 64 times, and stays in doubt if its account has another completion each time.
 
 **What failed.** A mark for each row in `id_memory` lasts two minutes, so `clear` would have to keep up with the feed for as long as it runs. It was not built.

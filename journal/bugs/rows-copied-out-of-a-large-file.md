@@ -22,4 +22,5 @@ To refuse both would refuse every daily file on a cluster without an archive. A 
 **Test.** `ledger/tests/ledger/cleared_holds.rs`, `command_line/clear.rs` and `testing/end_to_end/test_clearing.py`, where the long file without any history is expected to fail.
 
 **Cost.** A pass over the whole feed for each file, and over the whole archive if the file has more than 4,096 accounts. One more read for each card, one more round trip for each batch, 25 bytes for each row
-in the log, and about 50 in the command's memory. Files are posted one after another, and one that waits is checked again every few seconds. None of this was timed.
+in the log, and about 50 in the command's memory. Files are posted one after another, and one that waits is checked again every few seconds. Under 100,000 payments a second on three cores, with 3 million changes in the feed, a file of 20,040 rows took 3.4 s and 42 MiB. It took 4.4 s and 522 MiB when
+every change of an account with an ended hold was kept. Each was run once.

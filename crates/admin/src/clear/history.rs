@@ -64,6 +64,13 @@ pub fn ask_feed(sources: &Sources, suspects: &[Suspect]) -> anyhow::Result<Compl
     judge(suspects, |take| Ok(search_feed(sources, take)?.1))
 }
 
+/// Whether the feed has nothing about the `suspects` from this slot on.
+pub fn has_no_news(sources: &Sources, from: Slot, suspects: &[Suspect]) -> bool {
+    let mut sieve = Sieve::new(suspects);
+    let read = sources.answered().and_then(|end| read_feed(sources, from, end, |change| sieve.see(change)));
+    read.is_ok() && sieve.kept.is_empty()
+}
+
 /// `search` shows history to its argument, in any order.
 fn judge(
     suspects: &[Suspect],

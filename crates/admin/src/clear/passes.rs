@@ -469,7 +469,7 @@ fn check_for_doubts(entries: &[Entry]) -> anyhow::Result<()> {
     let mut lines = entries.iter().filter(|entry| entry.is_in_doubt()).map(|entry| entry.line.0);
     let Some(first) = lines.next() else { return Ok(()) };
     bail!(
-        "an earlier run stopped within lines {first} to {}, too long ago for the ledger to tell which of them it posted; \
+        "the ledger cannot tell which of lines {first} to {} are posted, since they were begun too long ago, or 0220s have come meanwhile; \
          give an --archive that reaches back to then and link any cards that the ledger has lost, or add --skip-errors to list them as in_doubt and go on",
         lines.next_back().unwrap_or(first)
     )

@@ -26,7 +26,7 @@ const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 /// How long an archive that is behind gets to catch up.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a row is looked up again because its account has had yet another completion.
-const MOST_LOOKUPS: usize = 16;
+const MOST_LOOKUPS: usize = 64;
 
 /// A row that is to be sent, and its entry in the report.
 pub(super) struct Item<'a> {
@@ -110,22 +110,33 @@ impl Poster {
     /// Gives each entry its result. One that neither the ledger nor an archive can tell of stays in doubt. Returns false if
     /// another file has taken the turn.
     pub(super) fn post(&mut self, mut items: Vec<Item>) -> anyhow::Result<bool> {
+        let mut looked_at = None;
         for _ in 0..MOST_LOOKUPS {
             let Some(ended) = self.send(items)? else { return Ok(false) };
-            items = self.look_up(ended)?;
+            if ended.is_empty() {
+                break;
+            }
+            let slot = self.present_slot()?;
+            items = self.look_up(ended, looked_at.replace(slot), slot)?;
         }
         Ok(true)
     }
 
-    /// Returns those of the rows whose holds have `ended` that are to be sent again.
-    fn look_up<'a>(&mut self, ended: Vec<Item<'a>>) -> anyhow::Result<Vec<Item<'a>>> {
-        if ended.is_empty() {
-            return Ok(ended);
-        }
-        let completions_before = self.present_slot()?;
-        let suspects = ended.iter().filter_map(|it| Suspect::regardless(it.index, it.row, it.account));
-        let (completions, mut unposted) =
-            (self.completions_among(&suspects.collect::<Vec<_>>())?, Vec::new());
+    /// Returns those of the rows whose holds have `ended` that are to be sent again. A busy account has its next completion
+    /// sooner than history can be searched, so if they were `looked_at` before, only the feed since then is read.
+    fn look_up<'a>(
+        &self,
+        ended: Vec<Item<'a>>,
+        looked_at: Option<Slot>,
+        completions_before: Slot,
+    ) -> anyhow::Result<Vec<Item<'a>>> {
+        let suspects: Vec<_> =
+            ended.iter().filter_map(|it| Suspect::regardless(it.index, it.row, it.account)).collect();
+        let tail =
+            self.feed.as_ref().zip(looked_at).filter(|_| !ended.iter().any(|it| it.checked.has_other_names));
+        let has_no_news = tail.is_some_and(|(feed, from)| history::has_no_news(feed, from, &suspects));
+        let completions = if has_no_news { Completions::new() } else { self.completions_among(&suspects)? };
+        let mut unposted = Vec::new();
         for item in ended {
             let checked = CheckedRow { completions_before, ..item.checked };
             let terms = if item.terms == Terms::Plain { Terms::Plain } else { Terms::Final };

@@ -210,6 +210,25 @@ fn two_files_that_are_cleared_at_once_are_both_posted_whole() {
     assert_eq!((1..=32).map(|account| taken(&harness, account)).collect::<Vec<_>>(), [512; 32]);
 }
 
+/// A full ledger stops the run before each of its markers in turn, as a kill might.
+#[test]
+fn a_run_that_stops_between_any_two_markers_leaves_a_completed_row_out_when_it_is_resumed() {
+    const MOST_ACCOUNTS: u64 = (1 << 20) / ledger::ACCOUNT_BYTES;
+    for room in 3..=5 {
+        let layout = Layout::small(PAIR).set("feed_bytes", "32MiB").set("account_memory", "1MiB");
+        let harness = with_accounts(Harness::started(&layout), MOST_ACCOUNTS - room);
+        let hold = harness.decide("hold place --account 1 --amount 9").exits(0).json();
+        let hold = hold["id"].as_str().unwrap();
+        harness.decide(&format!("post --account 1 --amount 5 --hold {hold}")).exits(0);
+        write(&harness, "day.csv", format!("account,amount,hold\n1,5,{hold}\n"));
+        harness.run("clear day.csv").fails_with("ledger_full");
+
+        harness.run("raise-memory --account-memory 2MiB").exits(0);
+        harness.run("clear day.csv").exits(0).says("0 posted, 1 done before");
+        assert_eq!(taken(&harness, 1), 5);
+    }
+}
+
 #[test]
 fn a_declined_row_is_never_called_done_and_can_be_posted_once_from_another_file() {
     let harness = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
