@@ -305,6 +305,10 @@ pub enum Bug {
     WitnessDropsWhatTheFeedNeeds,
     /// A witness that is called, or short of space, gives up entries that the feed may need, and saves none of them.
     WitnessSavesNothing,
+    /// A retired witness rests, until no log reaches back to the end of its stretch.
+    RetiredWitnessRests,
+    /// A shard whose only spare is a retired witness that cannot catch up waits for `replace_after` before it recruits.
+    StrandedWitnessIsAwaited,
     /// A displaced replica erases a state from which it could have filled a gap in the members' feeds.
     DisplacedReplaysNothing,
     /// A replica that is not listed clears a state from which it could have filled a gap in the members' feeds.

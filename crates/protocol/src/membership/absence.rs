@@ -42,6 +42,8 @@ pub struct Absences {
     timed_out: ReplicaSet,
     given_up: ReplicaSet,
     stranded: ReplicaSet,
+    /// Since when the shard has been stopped for want of a witness that is there, and cannot catch up.
+    blocked_at: Option<Moment>,
 }
 
 impl Absence {
@@ -96,6 +98,8 @@ impl Absences {
         let expected = (configuration.listed() | cx.replicas()).without(cx.me());
         self.away.retain(|&node, _| expected.contains(node));
         self.given_up = self.given_up & configuration.listed();
+        self.blocked_at = is_blocked_by_stretch(evidence).then(|| self.blocked_at.unwrap_or(cx.awake));
+        let is_urgent = self.blocked_at.is_some_and(|at| cx.since(at) >= cx.timing.hung);
         self.overdue = expected.filter(|node| {
             let heard = peers.heard(node).filter(|heard| is_present(cx, heard));
             if heard.is_some_and(|heard| is_of_use(configuration, node, heard)) {
@@ -108,7 +112,9 @@ impl Absences {
             let elapsed = if counts && !is_gaining { elapsed } else { Duration::ZERO };
             absence.idle += elapsed;
             absence.silent = if heard.is_some() { Duration::ZERO } else { absence.silent + elapsed };
-            !is_gaining && absence.idle >= cx.timing.replace_after
+            let is_in_the_way = is_urgent && !node.is_witness() && configuration.retired.contains_key(&node);
+            let limit = if is_in_the_way { cx.timing.hung } else { Duration::MAX };
+            !is_gaining && absence.idle >= limit.min(cx.timing.replace_after)
         });
         let is_back = |node: ReplicaId| !node.is_witness() && !self.away.contains_key(&node);
         self.given_up = self.given_up - self.given_up.filter(is_back);
@@ -126,6 +132,25 @@ impl Absences {
             self.given_up = self.given_up.filter(|_| is_next) - configuration.member_set();
         }
     }
+}
+
+/// Whether its epoch is sealed, and it hears a retired witness that could replace a replica, but whose stretch no log continues.
+///
+/// That witness may not skip ahead while a retired replica is silent, so waiting for `replace_after` would only prolong the stop.
+fn is_blocked_by_stretch(Evidence { configuration, peers, own }: Evidence<'_>) -> bool {
+    let listed = configuration.listed();
+    let is_stranded = |report: &Report| {
+        let Some(end) = report.standing.durable().map(|it| it.slot) else { return false };
+        let continues = |it: &Report| it.log_from <= end && it.committed.slot > end;
+        report.can_replace
+            && end < own.log_from
+            && peers.such_that(listed, configuration.epoch, continues).is_empty()
+    };
+    let retired = (listed - configuration.member_set()).witnesses();
+    matches!(own.standing, Standing::Sealed { .. })
+        && own.needs_copies
+        && !peers.such_that(retired, configuration.epoch, is_stranded).is_empty()
+        && !Bug::StrandedWitnessIsAwaited.is_planted()
 }
 
 /// Whether this node has reason to think that its epoch is the latest.

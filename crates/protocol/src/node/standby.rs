@@ -11,7 +11,7 @@ use types::{Configuration, Point, ReplicaSet};
 use super::{CatchUp, LocalCopy, Node, Rebuild, Role, ShardState};
 use crate::membership::{keep, retirement};
 use crate::transport::datagram::{Report, Standing};
-use crate::{Action, Event, Now};
+use crate::{Action, Event, Now, Unhealthy};
 
 impl Node {
     /// Says whether this witness's process could take a place as a replica of its shard.
@@ -59,10 +59,10 @@ impl Node {
             && self.configuration.as_ref().is_some_and(|it| !it.listed().contains(self.cx.me()))
     }
 
-    /// Wakes a witness that is called or listed as a member, and lets it rest when it has been neither for a while.
+    /// Wakes a witness that is called or listed, and lets it rest when it has been neither for a while.
     pub(super) fn manage_rest(&mut self, now: Now) {
         let is_member = self.configuration.as_ref().is_some_and(|it| it.members.contains_key(&self.cx.me()));
-        if is_member || !self.callers().is_empty() {
+        if is_member || self.follows_while_retired() || !self.callers().is_empty() {
             self.needed_at = Some(self.cx.awake);
         }
         let is_needed = self.needed_at.is_some_and(|at| self.cx.since(at) < self.cx.timing.settle);
@@ -74,6 +74,13 @@ impl Node {
         if let ShardState::Loaded(_, Role::Joiner(catch_up)) = &mut self.shard_state {
             *catch_up = CatchUp::new(&self.cx, None);
         }
+    }
+
+    /// A retired witness may not skip what a silent replica needs. It can stand in again only if its stretch keeps up.
+    fn follows_while_retired(&self) -> bool {
+        self.configuration.as_ref().is_some_and(|it| it.retired.contains_key(&self.cx.me()))
+            && self.report.unhealthy != Some(Unhealthy::Full)
+            && !Bug::RetiredWitnessRests.is_planted()
     }
 
     /// The nodes that call the standbys. One that is an epoch ahead counts, so that a standby hurries to learn of it.
