@@ -68,7 +68,8 @@ def fields_of(request, names, random):
     if kind in ON_A_HOLD:
         fields |= names[request.hold()].quotation()
     if kind == REDUCE_HOLD:
-        fields |= {4: f"{request.amount + 100:012}", 95: f"{request.amount:012}{0:030}"}
+        # It does not know the hold's total. A plausible one could count an increment that is yet to come.
+        fields |= {4: f"{request.amount + 10**11:012}", 95: f"{request.amount:012}{0:030}"}
         repeat += random.choice([0, 20])
     return name.type + repeat, fields
 
