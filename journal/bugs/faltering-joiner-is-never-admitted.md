@@ -12,4 +12,6 @@ admission never applied, while the back-off grew to 3.2 s.
 
 **Test.** The scenario `faltering-joiner-is-never-admitted`. Under the same starvation, 12 of 12 runs of those two seeds then passed, where 9 of 11 had failed.
 
+Of all 142 chaos scenarios, run once with six at a time and 15 busy loops on five cores, 140 passed. `torn_tail` failed for a fault of the harness that has been mended, and `pause_40_ms_is_waited_out` could judge none of its pauses, as the host stretched each.
+
 **Cost.** An admission that fails stalls the shard for the whole wait: 20 ms at first, and 1 s after six misses in a row.

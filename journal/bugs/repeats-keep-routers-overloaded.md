@@ -14,5 +14,5 @@ those of a connection that breaks or a router that says that it does not serve.
 
 **Cost.** If a router hangs within 2 s of a false alarm, the requests that it has wait 60 to 480 ms longer.
 
-**What failed.** On five shared cores the load tool saturated before the routers, so the collapse was not reproduced on real processes, and the runs at the peak were not repeated. That this loop caused them is an inference from their
-dependence on the patience. A backlog that stands for half a second still ends in refusals, as any overload does.
+**What failed.** The collapse was not reproduced on real processes. At 3 million requests a second, with a patience of 30 ms and `crash_after` 25, none of 11 failovers refused anything before the fix, and none of 11 after it.
+After a kill the slowest request took 100 to 150 ms before, and 82 to 105 ms after, in seven alternating runs each. That this loop caused the old collapses is an inference from their dependence on the patience. A backlog that stands for half a second still ends in refusals, as any overload does.
