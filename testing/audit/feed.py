@@ -74,9 +74,16 @@ class Reader:
             *lines, torn = file.read(size - file.tell()).split(b"\n")
             return size - len(torn), next(from_json(lines[-1])).position if lines else None
 
+    def history(self, size):
+        """What the record that ends at `size` adds to its position, to make its bookmark."""
+        with open(self.path, "rb") as file:
+            file.seek(max(0, size - 2_000))
+            end = file.read(size - file.tell())
+        return end[-5:].hex() if self.form == "binary" else json.loads(end.splitlines()[-1])["bookmark"].partition("@")[2]
+
     def start(self):
         size, last = self.tail()
-        start = "--after {}.{}".format(*last) if last else "--from start"
+        start = "--after {}.{}@{}".format(*last, self.history(size)) if last else "--from start"
         with open(self.path, "ab") as file:
             file.truncate(size)
             self.program = self.cluster.launch("feed", f"feed {start} --format {self.form}", stdout=file)

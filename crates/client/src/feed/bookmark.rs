@@ -105,20 +105,11 @@ struct AcceptedLoss {
     shard: ShardId,
     /// The end of the log that the shard went on from.
     kept: Slot,
-    /// The end of the epoch before that log's last. The lost history may never have committed some entries after it, if the
-    /// configuration was rebuilt too. It then had other shards' changes in their slots.
-    surely_common: Slot,
 }
 
 impl AcceptedLoss {
     fn all_in(shard: ShardId, ended: &[Ended]) -> Vec<Self> {
-        let earlier_cuts = [Slot(0)].into_iter().chain(ended.iter().map(|it| it.cut.slot));
-        let losses = ended.iter().zip(earlier_cuts).filter(|(it, _)| it.loss.is_some());
-        losses.map(|(it, surely_common)| Self { shard, kept: it.cut.slot, surely_common }).collect()
-    }
-
-    fn concerns(&self, position: FeedPosition) -> bool {
-        position.slot > if position.shard() == self.shard { self.kept } else { self.surely_common }
+        ended.iter().filter(|it| it.loss.is_some()).map(|it| Self { shard, kept: it.cut.slot }).collect()
     }
 }
 
@@ -129,9 +120,9 @@ impl Ambiguity {
     }
 
     pub(super) fn refusal_of(&self, position: FeedPosition) -> Option<FeedError> {
-        let loss = self.losses.iter().filter(|loss| loss.concerns(position)).max_by_key(|loss| loss.kept);
+        let loss = self.losses.iter().filter(|loss| loss.kept < position.slot).max_by_key(|loss| loss.kept);
         let after_loss =
-            loss.map(|&AcceptedLoss { shard, kept, .. }| FeedError::AmbiguousAfterLoss { shard, kept });
+            loss.map(|&AcceptedLoss { shard, kept }| FeedError::AmbiguousAfterLoss { shard, kept });
         after_loss.or_else(|| self.restored_at.map(FeedError::AmbiguousAfterRestore))
     }
 }
@@ -172,7 +163,7 @@ mod tests {
     }
 
     #[test]
-    fn after_a_loss_every_later_position_is_ambiguous_and_so_are_other_shards_in_the_last_epoch() {
+    fn after_a_loss_every_later_position_of_any_shard_is_ambiguous() {
         let ended = [(10, None), (20, Some(Loss::MembersStopped)), (30, None)].map(|(slot, loss)| Ended {
             epoch: Epoch(slot),
             cut: Point { slot: Slot(slot), digest: Digest(1) },
@@ -180,6 +171,6 @@ mod tests {
         });
         let ambiguity = Ambiguity { restored_at: None, losses: AcceptedLoss::all_in(ShardId(0), &ended) };
         let covered = |shard| [10, 20, 21, 1 << 40].map(|slot| ambiguity.covers(request(slot, shard, 0)));
-        assert_eq!([covered(0), covered(1)], [[false, false, true, true], [false, true, true, true]]);
+        assert_eq!([covered(0), covered(1)], [[false, false, true, true]; 2]);
     }
 }

@@ -110,7 +110,7 @@ pub enum FeedError {
         /// The position's slot.
         slot: Slot,
     },
-    /// The position is from after an accepted loss, or shortly before, and does not say which history it is of.
+    /// The position is from after an accepted loss, and does not say which history it is of.
     #[error(
         "shard {} has accepted a loss of its changes after slot {kept}, and a position alone does not say whether it was read \
          before that; give the record's bookmark, or undo what you took from that shard before the loss and after that slot, and go on \
