@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledger::{Part, PartKey, Trail};
 use types::feed::{Ranges, Scrubbed};
-use types::{Configuration, Ended, Entry, Epoch, Slot};
+use types::{Configuration, Ended, Entry, Epoch, Point, Slot};
 
 use crate::{
     BacklogFile, Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Remake,
@@ -60,6 +60,8 @@ pub enum Job {
         configuration: Configuration,
         /// The epoch in which the folder was installed.
         born_in: Epoch,
+        /// For a witness, the entry that it last skipped to because every retired replica had it.
+        on_every_replica: Option<Point>,
     },
     /// Remove parts that the published checkpoint does not list. They need not exist.
     Remove(Vec<PartId>),

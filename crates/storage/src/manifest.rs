@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use types::{Configuration, Epoch, Reader};
+use types::{Configuration, Epoch, Point, Reader};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer::Buffer;
@@ -32,6 +32,7 @@ pub(crate) struct Published {
     pub configuration: Configuration,
     pub born_in: Epoch,
     pub ring: Ring,
+    pub on_every_replica: Option<Point>,
 }
 
 impl Published {

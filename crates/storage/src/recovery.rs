@@ -53,6 +53,8 @@ pub struct Stretch {
     pub born_in: Epoch,
     /// The files of earlier entries that the folder has beside it.
     pub saved: Vec<Saved>,
+    /// As it was last published.
+    pub on_every_replica: Option<Point>,
 }
 
 /// The state in an intact folder. All of it is durable.

@@ -138,7 +138,7 @@ impl<D: Disk> Store<D> {
                 parts.write(folder, id, &part.bytes)?;
                 Done::PartWritten { key: part.key, id }
             }
-            Job::Publish { checkpoint, replay_from, configuration, born_in } => {
+            Job::Publish { checkpoint, replay_from, configuration, born_in, on_every_replica } => {
                 self.prepare_log_to_begin_at(replay_from)?;
                 self.publish(Published {
                     checkpoint,
@@ -146,6 +146,7 @@ impl<D: Disk> Store<D> {
                     configuration,
                     born_in,
                     ring: self.log().ring,
+                    on_every_replica,
                 })?;
                 Done::Published
             }
@@ -342,6 +343,7 @@ impl<D: Disk> Store<D> {
             configuration,
             born_in,
             ring,
+            on_every_replica: None,
         })?;
         self.recover()
     }
@@ -371,7 +373,8 @@ impl<D: Disk> Store<D> {
     }
 
     fn resume_stretch(&self, published: &Published) -> Result<Stretch, ReadError> {
-        let Published { checkpoint, replay_from, mut configuration, born_in, ring } = published.clone();
+        let Published { checkpoint, replay_from, mut configuration, born_in, ring, on_every_replica } =
+            published.clone();
         let (file, base) = (LogFile::open(&self.folder, ring)?, checkpoint.image.applied);
         let mut committed = (base, checkpoint.image.applied_epoch);
         let Replayed { log, tail, torn } = recovery::replay(
@@ -384,11 +387,21 @@ impl<D: Disk> Store<D> {
         file.settle(log.head(), torn)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));
         let saved = Saved::list(&self.folder)?;
-        Ok(Stretch { base, committed, tail, log, replay_from, configuration, born_in, saved })
+        Ok(Stretch {
+            base,
+            committed,
+            tail,
+            log,
+            replay_from,
+            configuration,
+            born_in,
+            saved,
+            on_every_replica,
+        })
     }
 
     fn resume(&self, published: &Published) -> Result<Recovered, ReadError> {
-        let Published { checkpoint, replay_from, mut configuration, born_in, ring } = published.clone();
+        let Published { checkpoint, replay_from, mut configuration, born_in, ring, .. } = published.clone();
         let file = LogFile::open(&self.folder, ring)?;
         let mut remake = Vec::new();
         if let Some(feed) = &self.feed {

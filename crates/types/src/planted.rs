@@ -419,6 +419,10 @@ pub enum Bug {
     InterimMemberIsIndispensable,
     /// Rule 16: an interim epoch logs an empty entry for a reader, which the next cut may leave out.
     InterimEpochLogs,
+    /// Rule 21: in a doubt, a node asks no replica without a place in its configuration to vouch, and a witness asks no standby.
+    DoubtAsksOnlyHolders,
+    /// A retired replica waits for the stretch of a witness whose disk is hung, although it could copy a checkpoint.
+    AwaitHungStretch,
     /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.
     BelieveRestartedArbiter,
     /// Rule 21: a spare that has restarted is believed like one that kept running.

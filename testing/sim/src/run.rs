@@ -82,8 +82,10 @@ impl Run {
         if !self.is_plain {
             parameters.add_cards_and_feed(self.seed, &mut rng);
         }
-        // No other choice of a seed depends on this one, which only a test cluster has.
-        parameters.tuning.give_up_silent_replicas = self.seed % 7 == 6;
+        // No other choice of a seed depends on this one, which only a test cluster has. A replica that is given up is one of the f,
+        // and one profile has other uses for all of those.
+        parameters.tuning.give_up_silent_replicas =
+            self.seed % 7 == 6 && parameters.profile != Profile::OldArbiter;
         let mut world = World::new(parameters, rng, trace);
         world.say(Trace::Events, format_args!("{:?}", world.parameters));
 

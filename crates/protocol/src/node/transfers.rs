@@ -177,7 +177,11 @@ impl Node {
         };
         let from_retired =
             (retired & reaching & longer).filter(|_| configuration.listed().contains(self.cx.me()));
-        let choices = [furthest, usual & reaching, from_retired, too_late];
+        // A copy is quicker than a disk that is hung.
+        let hung = self.shard_peers_such_that(|it| {
+            it.unhealthy == Some(crate::Unhealthy::Disk) && !Bug::AwaitHungStretch.is_planted()
+        });
+        let choices = [furthest, usual & reaching, from_retired - hung, too_late, from_retired];
         let nodes = choices.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default();
         Sources { nodes, partial: retired.filter(|_| !members.is_empty()) }
     }

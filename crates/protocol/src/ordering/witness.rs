@@ -65,13 +65,14 @@ impl Witness {
             configuration,
             born_in,
             saved,
+            on_every_replica,
         } = stretch;
         Self {
             log: ShardLog::new(cx, log, Mark { epoch, point }, tail, configuration.epoch),
             saver: Saver::new(base, saved),
             start: Start { base, position: replay_from },
             born_in,
-            on_every_replica: None,
+            on_every_replica,
             moving: None,
             is_corrupt: false,
             is_manifest_corrupt: false,
@@ -90,7 +91,8 @@ impl Witness {
         self.born_in
     }
 
-    /// The entry that it last skipped to while it was retired.
+    /// The entry that it last skipped to while it was retired. It is in the manifest with the new base, which alone would look like
+    /// a break in the chain from a retired replica.
     pub fn on_every_replica(&self) -> Option<Point> {
         self.on_every_replica
     }
@@ -223,13 +225,18 @@ impl Witness {
     /// The same for a retired witness, to an entry that [`keep::furthest_skip_of_retired`] allows.
     pub fn skip_as_retired(&mut self, cx: &mut Context, configuration: &Configuration, held: Point) {
         assert!(held.slot > self.log.end().slot, "a witness keeps what it may have offered");
-        if self.begin_skip(cx, configuration, held) {
+        if self.can_begin_skip() {
             self.on_every_replica = Some(held);
+            self.begin_skip(cx, configuration, held);
         }
     }
 
+    fn can_begin_skip(&self) -> bool {
+        self.moving.is_none() && !self.log.file.is_writing()
+    }
+
     fn begin_skip(&mut self, cx: &mut Context, configuration: &Configuration, committed: Point) -> bool {
-        let is_free = self.moving.is_none() && !self.log.file.is_writing();
+        let is_free = self.can_begin_skip();
         if is_free {
             let to = Start { base: committed, position: self.log.file.head() };
             let skips = Some((configuration.epoch_of(committed.slot), configuration.epoch));
@@ -246,6 +253,7 @@ impl Witness {
             replay_from: position,
             configuration: configuration.clone(),
             born_in: self.born_in,
+            on_every_replica: self.on_every_replica,
         });
         (self.moving, self.is_corrupt) = (Some(moving), false);
         self.is_manifest_corrupt = false;
@@ -305,9 +313,9 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_log_whose_base_has_moved_is_no_longer_out_of_space() {
-        let (mut cx, cluster, shard) = (Context::example(), ClusterId(7), ShardId(0));
+    /// A new witness, whose ring holds 64 KiB.
+    fn installed() -> (Context, Store<MemoryDisk>, Configuration, Witness) {
+        let (cx, cluster, shard) = (Context::example(), ClusterId(7), ShardId(0));
         let configuration =
             Configuration::genesis(cluster, shard, Settings::default(), HashKey::new([1; 16]));
         let identity = Identity { cluster, node: NodeId::spare(0), shard, is_witness: true };
@@ -320,8 +328,26 @@ mod tests {
         let Ok(Done::Recovered(Recovery::Stretch(stretch))) = store.run(install) else {
             panic!("it is a witness")
         };
-        let mut witness = Witness::new(&cx, *stretch);
+        let witness = Witness::new(&cx, *stretch);
+        (cx, store, configuration, witness)
+    }
 
+    #[test]
+    fn a_restart_does_not_forget_why_a_retired_witness_has_skipped() {
+        let (mut cx, store, configuration, mut witness) = installed();
+        let held = Point { slot: Slot(9), ..Point::default() };
+        witness.skip_as_retired(&mut cx, &configuration, held);
+        finish_jobs(&mut cx, &store, &mut witness);
+        let Ok(Done::Recovered(Recovery::Stretch(stretch))) = store.run(Job::Recover) else {
+            panic!("it is a witness")
+        };
+        let restarted = Witness::new(&cx, *stretch);
+        assert_eq!((restarted.base(), restarted.on_every_replica()), (held, Some(held)));
+    }
+
+    #[test]
+    fn a_log_whose_base_has_moved_is_no_longer_out_of_space() {
+        let (mut cx, store, configuration, mut witness) = installed();
         while witness.log.admits(0) {
             let end = witness.log.end();
             let entry = Entry::new(end.digest, Epoch(0), end.slot.next(), UnixTime(0), Default::default());

@@ -220,7 +220,13 @@ impl Checkpoints {
             let (replay_from, configuration, born_in) =
                 (draft.replay_from, configuration.clone(), self.born_in);
             let written = draft.written.values().map(|id| id.bytes()).sum();
-            cx.run(Job::Publish { checkpoint: checkpoint.clone(), replay_from, configuration, born_in });
+            cx.run(Job::Publish {
+                checkpoint: checkpoint.clone(),
+                replay_from,
+                configuration,
+                born_in,
+                on_every_replica: None,
+            });
             self.stage = Stage::Publishing { checkpoint, replaced, replay_from, written };
             return false;
         }

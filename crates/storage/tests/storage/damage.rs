@@ -225,6 +225,7 @@ fn a_checkpoint_that_the_ledger_refuses_is_damage() {
             replay_from,
             configuration: configuration(1),
             born_in,
+            on_every_replica: None,
         })
         .unwrap();
     assert_damaged(&disk, "a wrong digest");

@@ -72,7 +72,13 @@ fn replay_may_start_among_entries_that_are_voided_later() {
     parts.into_iter().for_each(|part| drop(rig.store.run(Job::WritePart(part)).unwrap()));
     let replay_from = rig.state.replay_from;
     rig.store
-        .run(Job::Publish { checkpoint, replay_from, configuration: configuration(2), born_in: Epoch(1) })
+        .run(Job::Publish {
+            checkpoint,
+            replay_from,
+            configuration: configuration(2),
+            born_in: Epoch(1),
+            on_every_replica: None,
+        })
         .unwrap();
     assert_eq!(intact(recover(&disk)).tail, [after]);
 }

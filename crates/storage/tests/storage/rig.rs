@@ -153,6 +153,7 @@ impl<D: Disk> Rig<D> {
             replay_from,
             configuration,
             born_in,
+            on_every_replica: None,
         })?;
         state.log.keep_from(replay_from);
         let old = std::mem::replace(&mut state.checkpoint, checkpoint);

@@ -44,7 +44,13 @@ fn a_stretch_that_has_skipped_ahead_survives_a_power_cut_without_what_it_left_be
     let base = entry_after(entry_after(offered, 1, 1).point, 1, 1).point;
     let (checkpoint, replay_from) = (Arc::new(Checkpoint::of_stretch(base, Epoch(1))), stretch.log.head());
     store
-        .run(Job::Publish { checkpoint, replay_from, configuration: configuration(1), born_in: Epoch(1) })
+        .run(Job::Publish {
+            checkpoint,
+            replay_from,
+            configuration: configuration(1),
+            born_in: Epoch(1),
+            on_every_replica: None,
+        })
         .unwrap();
     stretch.log.restart(base);
     let [committed, end] = [(); 2].map(|()| append(&store, &mut stretch));

@@ -85,7 +85,13 @@ impl Checkpoints {
         }
         let replay_from = self.log.lock().position_after(image.applied.slot).expect("the log has been kept");
         let (checkpoint, configuration) = (Arc::new(Checkpoint { image, parts }), self.configuration.clone());
-        self.carry_out(Job::Publish { checkpoint, replay_from, configuration, born_in: Epoch(0) });
+        self.carry_out(Job::Publish {
+            checkpoint,
+            replay_from,
+            configuration,
+            born_in: Epoch(0),
+            on_every_replica: None,
+        });
         self.log.lock().keep_from(replay_from);
         self.published.send_replace(Some(meta));
         self.carry_out(Job::Remove(self.on_disk.difference(&needed).copied().collect()));

@@ -78,8 +78,9 @@ fn remember_disks(world: &mut World, is_changing: bool) -> Vec<(NodeId, Snapshot
     let is_alone = whole_machines(world, NodeSet::only(spare)).len() == 1;
     let shares = spares.arbiters_host.is_some() || is_alone;
     let mut failing = NodeSet::only(spare).filter(|_| shares && !world.rng.one_in(4));
-    // A cluster that loses a replica is promised one failure fewer.
-    for _ in 2..world.parameters.settings.min_copies - u8::from(is_changing) {
+    // A cluster that loses a replica is promised one failure fewer, and so is one whose file gives that spare a machine of its own.
+    let is_used_up = is_changing || (spares.arbiters_host.is_none() && !failing.is_empty());
+    for _ in 2..world.parameters.settings.min_copies - u8::from(is_used_up) {
         failing = failing | NodeSet::only(world.any_machine()).filter(|_| world.rng.one_in(2));
     }
     whole_machines(world, failing).iter().map(|process| (process, world.disk(process).snapshot())).collect()

@@ -44,6 +44,16 @@ fn a_campaign_with_spares_keeps_every_promise_and_reaches_their_probes() {
 }
 
 #[test]
+fn every_shard_decides_while_f_faults_last() {
+    demand_scenario_passes(Profile::LastingFaults, 0..20);
+}
+
+#[test]
+fn an_arbiter_that_goes_back_behind_a_partition_forgets_no_answer() {
+    demand_scenario_passes(Profile::OldArbiter, 0..20);
+}
+
+#[test]
 fn sixty_four_nodes_with_two_thousand_gateways_weather_a_storm() {
     demand_passes(Run::plain(0, Profile::Large));
 }

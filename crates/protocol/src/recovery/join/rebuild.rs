@@ -242,9 +242,13 @@ impl Rebuild {
             Step::Copying(copying) if copying.missing.is_empty() => {
                 let (checkpoint, configuration) = (copying.checkpoint.clone(), configuration.clone());
                 cx.run(match self.kept {
-                    Some(Kept { end: (_, replay_from), .. }) => {
-                        Job::Publish { checkpoint, replay_from, born_in: configuration.epoch, configuration }
-                    }
+                    Some(Kept { end: (_, replay_from), .. }) => Job::Publish {
+                        checkpoint,
+                        replay_from,
+                        born_in: configuration.epoch,
+                        configuration,
+                        on_every_replica: None,
+                    },
                     None => Job::Install { checkpoint, configuration },
                 });
                 self.step = Step::Loading;

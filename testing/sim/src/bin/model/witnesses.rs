@@ -80,7 +80,7 @@ struct Node {
     committed: Log,
     log: Log,
     born_in: Epoch,
-    /// What a retired witness has skipped to. A restart forgets it.
+    /// What a retired witness has skipped to.
     vouched: Log,
 }
 
@@ -313,13 +313,9 @@ impl Witnesses {
     /// What `act` makes of `node`, if it is possible.
     fn act(&self, world: &mut World, mut node: Node, act: Act) -> Option<Node> {
         let (tree, configuration, me) = (&world.tree, node.configuration, node.id);
-        let reborn = Node {
-            incarnation: Incarnation(node.incarnation.0 + 1),
-            role: Role::Joiner,
-            vouched: Log::EMPTY,
-            ..node
-        };
-        let blank = Node { base: Log::EMPTY, committed: Log::EMPTY, log: Log::EMPTY, ..reborn };
+        let reborn = Node { incarnation: Incarnation(node.incarnation.0 + 1), role: Role::Joiner, ..node };
+        let blank =
+            Node { base: Log::EMPTY, committed: Log::EMPTY, log: Log::EMPTY, vouched: Log::EMPTY, ..reborn };
         match act {
             Act::Confirm | Act::Fetch(_) if self.has_no_space(tree, &node) => return None,
             Act::Confirm => node.log = self.confirm(&mut world.tree, &node)?,
