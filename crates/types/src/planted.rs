@@ -423,6 +423,8 @@ pub enum Bug {
     DoubtAsksOnlyHolders,
     /// A retired replica waits for the stretch of a witness whose disk is hung, although it could copy a checkpoint.
     AwaitHungStretch,
+    /// A replica that is no member counts no time against one with a hung disk, as the members hear it.
+    HungReplicaIsHeard,
     /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.
     BelieveRestartedArbiter,
     /// Rule 21: a spare that has restarted is believed like one that kept running.

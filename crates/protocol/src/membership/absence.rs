@@ -108,7 +108,11 @@ impl Absences {
             }
             let absence = self.away.entry(node).or_default();
             let is_gaining = heard.is_some_and(|heard| absence.is_gaining(cx, evidence, heard));
-            let counts = if heard.is_some() { is_current(cx, evidence) } else { unseen.contains(node) };
+            // One that says itself that its disk is hung is away, however well the members hear it.
+            let is_hung = peers.heard(node).is_some_and(|it| it.report.unhealthy == Some(Unhealthy::Disk))
+                && !Bug::HungReplicaIsHeard.is_planted();
+            let counts =
+                if heard.is_some() || is_hung { is_current(cx, evidence) } else { unseen.contains(node) };
             let elapsed = if counts && !is_gaining { elapsed } else { Duration::ZERO };
             absence.idle += elapsed;
             absence.silent = if heard.is_some() { Duration::ZERO } else { absence.silent + elapsed };
