@@ -7,8 +7,10 @@ It did so too when only a witness had the newest configuration, and needed a sta
 
 **Cause.** A replica speaks to those that have a place in its own configuration, and learns of later ones only from an arbiter that is sure. The two replicas had no such contact. A standby spoke only to replicas.
 
-**Fix.** While the arbiter is in doubt, every replica and every witness that is awake speaks to all processes that may have a part, and standbys answer.
+**Fix.** Once a doubt has lasted for `hung_after`, every replica and every witness that is awake speaks to all processes that may have a part, and standbys answer.
 
 **Test.** The scenarios `rule-21-replica-missed-two-replacements` and `rule-21-only-a-witness-has-the-newest-epoch`.
 
-**Cost.** More heartbeats during a doubt.
+**Cost.** More heartbeats during a long doubt.
+
+**What is left.** A witness does not ask a replaced home node that stands by. If it needs that word, the operator must rebuild the configuration. This was not staged.

@@ -35,33 +35,31 @@ impl Node {
         }
     }
 
-    /// Whom it must speak to for a doubt to end: those that the arbiter's configuration names while the node does not adopt it,
-    /// and those that it asks to vouch. A standby answers whoever asks, as the newest configuration may be a witness's alone.
+    /// Who must be asked to vouch: those that the arbiter's configuration names while the node does not adopt it, and announced
+    /// nodes of other shards, which stop standing by if they lose their disks.
     pub(super) fn named_in_doubt(&self) -> ReplicaSet {
         let Some(doubting) = self.arbiter_client.doubting() else { return ReplicaSet::EMPTY };
         let named = |it: &Configuration| it.roster(self.cx.grid().replicas) | it.member_set();
         let unadopted =
             doubting.stored.as_ref().filter(|it| self.configuration.is_none() || self.epoch() < it.epoch);
-        let asked =
-            self.newest_in(doubting).filter(|_| !self.peers.is_resting).map(|it| self.asked_to_vouch(it));
-        unadopted.map_or(ReplicaSet::EMPTY, named)
-            | (asked.unwrap_or_default() - self.peers.alive())
-            | self.peers.awake().filter(|_| !Bug::DoubtAsksOnlyHolders.is_planted())
+        let announced = self.newest_in(doubting).map(|it| it.announced).unwrap_or_default();
+        let usual = self.cx.grid().home_nodes_and_spares(self.cx.shard()) | self.cx.replicas();
+        let strangers = as_witnesses(announced - usual).filter(|_| !self.cx.is_witness());
+        let has_lasted =
+            self.cx.since(doubting.since) > self.cx.timing.hung && !Bug::DoubtAsksOnlyHolders.is_planted();
+        let further =
+            if has_lasted { self.asked_in_a_long_doubt(usual | announced) } else { ReplicaSet::EMPTY };
+        unadopted.map_or(ReplicaSet::EMPTY, named) | (strangers - self.peers.alive()) | further
     }
 
-    /// A replica that has missed two replacements has no other contact with those that have the places now. A standby calls only
-    /// on replicas, and an announced node of another shard stops standing by if it loses its disk.
-    fn asked_to_vouch(&self, newest: &Configuration) -> ReplicaSet {
-        let usual = self.cx.grid().home_nodes_and_spares(self.cx.shard()) | self.cx.replicas();
-        let processes = usual | newest.announced;
-        let as_witnesses =
-            |nodes: ReplicaSet| nodes.iter().map(ReplicaId::as_witness).collect::<ReplicaSet>();
-        match (self.cx.is_witness(), Bug::DoubtAsksOnlyHolders.is_planted()) {
-            (false, false) => processes | as_witnesses(processes - usual),
-            (false, true) => as_witnesses(processes - usual),
-            (true, false) => processes | as_witnesses(processes - self.cx.replicas()),
-            (true, true) => ReplicaSet::EMPTY,
-        }
+    /// A replica that has missed two replacements has no contact with those that have the places now. And the newest configuration
+    /// may be a witness's alone, which standbys would never speak to. So in the end all `processes` are asked, and all answer.
+    fn asked_in_a_long_doubt(&self, processes: ReplicaSet) -> ReplicaSet {
+        // A frame for a home node's witness would start one there.
+        let others = (processes - self.cx.replicas()).filter(|it| !it.is_home());
+        let standbys = as_witnesses(others).filter(|_| self.cx.is_witness());
+        let unheard = (processes | standbys) - self.peers.alive();
+        self.peers.awake() | unheard.filter(|_| !self.peers.is_resting)
     }
 
     fn catch_up_request(&mut self) -> Option<ArbiterRequest> {
@@ -143,4 +141,8 @@ impl Node {
         self.cx.tell(Event::OtherHistory { epoch });
         (self.configuration, self.fingerprint, self.heard_committed) = (None, None, Point::default());
     }
+}
+
+fn as_witnesses(processes: ReplicaSet) -> ReplicaSet {
+    processes.iter().map(ReplicaId::as_witness).collect()
 }
