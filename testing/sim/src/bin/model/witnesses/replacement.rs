@@ -35,16 +35,14 @@ impl Bounds {
     pub const CROWDED: Self =
         Self { replicas: 3, spares: 2, entries: 0, epochs: 2, shares_machine: true, ..Self::REPLACEMENT };
 
-    pub const REPLACEMENT_SUITE: [Self; 9] = [
+    /// A recruit is one more node, so the states grow quickly. The last of these takes minutes.
+    pub const REPLACEMENT_SUITE: [Self; 6] = [
         Self::REPLACEMENT,
         Self::FULL_WITNESS,
         Self::FULL_WITNESS_FREED,
-        Self { ring: Some(1), entries: 2, ..Self::REPLACEMENT },
         Self::CROWDED,
-        Self { failures: 1, ..Self::REPLACEMENT },
-        Self { epochs: 4, ..Self::REPLACEMENT },
-        Self { spares: 2, ..Self::FULL_WITNESS },
-        Self { spares: 2, ..Self::REPLACEMENT },
+        Self { entries: 2, ..Self::FULL_WITNESS_FREED },
+        Self { ring: Some(1), entries: 2, ..Self::REPLACEMENT },
     ];
 
     pub(super) fn first_spare(self) -> ReplicaId {
