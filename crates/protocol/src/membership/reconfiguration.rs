@@ -82,6 +82,8 @@ pub struct Reconfiguration {
     loss_accepted: Option<Consent>,
     /// Whether it has proposed an epoch since. That swap may take effect at any later time.
     has_proposed_loss: bool,
+    /// Whether its log has entries that are not yet on its disk, and so not in its report.
+    is_syncing: bool,
     /// Whether a plan for this epoch has failed for want of copies.
     lacked_copies: bool,
     slowness: Slowness,
@@ -173,6 +175,11 @@ impl Reconfiguration {
     /// Whether a joiner may add to its log. It could not go back to a cut that it has proposed under an accepted loss.
     pub fn may_fetch(&self) -> bool {
         !self.has_proposed_loss || Bug::ProposeLossWhileFetching.is_planted()
+    }
+
+    /// An accepted loss waits for what has been fetched. Those entries may be answers, even if no log marks them as committed.
+    pub fn set_syncing(&mut self, is_syncing: bool) {
+        self.is_syncing = is_syncing && !Bug::ProposeLossWhileFetching.is_planted();
     }
 
     /// The nodes that have been of no use for `replace_after`.
@@ -397,7 +404,7 @@ impl Reconfiguration {
             shunned: self.repeat_offenders | self.slow(),
             overdue: self.absences.overdue() | overdue,
             lost: self.absences.lost() | lost,
-            loss_accepted: self.loss_accepted,
+            loss_accepted: self.loss_accepted.filter(|_| !self.is_syncing),
         }
     }
 

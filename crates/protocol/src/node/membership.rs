@@ -213,6 +213,8 @@ impl Node {
             self.takes_requests = false;
             self.sequencer.give_up();
         }
+        let log = self.shard_state.copy().map(LocalCopy::log);
+        self.reconfiguration.set_syncing(log.is_some_and(|log| log.end().slot > log.durable().slot));
         let situation = Situation {
             evidence,
             arbiter: &self.arbiter_client,
