@@ -309,6 +309,10 @@ pub enum Bug {
     RetiredWitnessRests,
     /// A shard whose only spare is a retired witness that cannot catch up waits for `replace_after` before it recruits.
     StrandedWitnessIsAwaited,
+    /// A replica that is not listed clears its state, as the shard's only member has yet to notice that its feed is lost.
+    UnlistedTrustsLoneFeed,
+    /// A joiner keeps asking a witness whose disk is hung, although it could copy a checkpoint.
+    AwaitHungWitness,
     /// A displaced replica erases a state from which it could have filled a gap in the members' feeds.
     DisplacedReplaysNothing,
     /// A replica that is not listed clears a state from which it could have filled a gap in the members' feeds.

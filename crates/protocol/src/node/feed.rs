@@ -133,9 +133,15 @@ impl Node {
         self.member_sources().replicas().iter().map(|it| self.peers.heard(it)?.report.feed_whole_after)
     }
 
-    /// Whether a member's feed has a gap that a state of the slot `end` might fill.
-    pub(super) fn has_member_a_gap_after(&self, end: Slot) -> bool {
-        self.members_gaps().flatten().any(|gap| gap > end)
+    /// Whether its own state, of the slot `end`, might fill a gap in a member's feed. While the shard is short of replicas, no
+    /// second one has read that feed, which may be lost unnoticed.
+    pub(super) fn may_state_fill_a_gap(&self, end: Slot) -> bool {
+        let is_from_before = self.shard_state.copy().is_some_and(|copy| copy.born_in() < self.epoch());
+        let is_unchecked = self.feed().is_some()
+            && is_from_before
+            && self.configuration.as_ref().is_some_and(|it| !it.is_whole())
+            && !Bug::UnlistedTrustsLoneFeed.is_planted();
+        is_unchecked || self.members_gaps().flatten().any(|gap| gap > end)
     }
 
     fn slot_to_replay_to(&self) -> Option<Slot> {

@@ -7,7 +7,9 @@ use super::{LocalCopy, Node, Role, ShardState};
 use crate::membership::keep;
 use crate::recovery::join::{Rebuild, Sources};
 use crate::transport::datagram::{Report, Standing};
-use crate::{Action, BackupReadRequest, CallId, Event, Now, PeerRequest, TransferReply, TransferRequest};
+use crate::{
+    Action, BackupReadRequest, CallId, Event, Now, PeerRequest, TransferReply, TransferRequest, Unhealthy,
+};
 
 impl Node {
     /// Takes a joiner's call. It gets exactly one [`Action::Reply`].
@@ -99,7 +101,8 @@ impl Node {
                 }
                 rebuild.disregard_budget();
             }
-        } else if self.has_member_a_gap_after(end)
+        } else if !self.is_listed()
+            && self.may_state_fill_a_gap(end)
             && self.lacked_room_at != Some(end)
             && !Bug::UnlistedClearsOldState.is_planted()
         {
@@ -158,7 +161,14 @@ impl Node {
             _ => return only(ReplicaSet::EMPTY),
         };
         let (members, end) = (self.member_sources(), copy.log().end().slot);
-        let reaching = self.shard_peers_such_that(|report| report.log_from <= end);
+        // Only the entries that are not yet committed are still in memory.
+        let cannot_read = |it: &Report| {
+            it.unhealthy == Some(Unhealthy::Disk)
+                && it.committed.slot > end
+                && !Bug::AwaitHungWitness.is_planted()
+        };
+        let reaching = self.shard_peers_such_that(|report| report.log_from <= end)
+            - self.shard_peers_such_that(cannot_read).witnesses();
         let longer = self.shard_peers_such_that(|it| it.standing.durable().is_some_and(|it| it.slot > end));
         let trusted =
             self.shard_peers_such_that(|it| matches!(it.standing, Standing::Joining { trusted: true, .. }));
