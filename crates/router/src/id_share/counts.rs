@@ -21,6 +21,10 @@ pub fn longest_life(config: &RouterConfig) -> Duration {
 pub struct Period(u32);
 
 impl Period {
+    pub fn length(config: &RouterConfig) -> Duration {
+        longest_life(config) / PERIODS_IN_A_LIFE
+    }
+
     #[inline]
     pub fn at(now: Moment, config: &RouterConfig) -> Self {
         Self((u128::from(now.0) * u128::from(PERIODS_IN_A_LIFE) / longest_life(config).as_nanos()) as u32)
@@ -38,6 +42,13 @@ impl Counts {
         let earlier = if period.load(Relaxed) == now { count.load(Relaxed) } else { 0 };
         count.store(earlier.saturating_add(1), Relaxed);
         period.store(now, Relaxed);
+    }
+
+    /// The count of the period that was so many `ago`.
+    pub fn in_period(&self, Period(now): Period, ago: u32) -> u64 {
+        let Some(wanted) = now.checked_sub(ago) else { return 0 };
+        let (period, count) = &self.0[wanted as usize % self.0.len()];
+        if period.load(Relaxed) == wanted { count.load(Relaxed).into() } else { 0 }
     }
 
     pub fn recent(&self, Period(now): Period) -> u64 {

@@ -5,7 +5,8 @@
 //! goes to the others for as long as they send less. A holder that is alone gets over nine tenths.
 //!
 //! A router sees only what is sent through it, and a flood could move on to the next. So the last part is a *reserve*, of which a holder
-//! gets so little at each router that it cannot use it up through all of them.
+//! gets so little at each router that it cannot use it up through all of them. Nor can it displace a modest sender
+//! that *keeps its pace*, and so needs only what its own old IDs free. Such a sender may draw on half of the reserve.
 //!
 //! An edge is one holder, and names the *caller* from whom it has each request. A caller must leave more free than its edge, by the same rule. Nothing
 //! proves those names, so they get a holder no more than one more share of the reserve.
@@ -32,6 +33,8 @@ const RESERVE_PART: u64 = 32;
 const GRADED_PART: u64 = 8;
 /// It must leave half of that if it has sent enough to fill the memory this many times.
 const FILLS_FOR_HALF: u64 = 2;
+/// A sender that keeps its pace must leave only this part of what is graded.
+const PART_AT_PACE: u64 = 4;
 /// A hostile sender can make its IDs take this many times as much as a payment's.
 const WORST_SIZE: u64 = 4;
 
@@ -53,6 +56,7 @@ pub struct Claim<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Share {
     Own,
+    AtPace,
     Reserve,
     Beyond,
 }
@@ -71,6 +75,8 @@ struct Callers {
     each: BTreeMap<(u64, ShardId), Counts>,
     /// What they have had of the reserve together.
     in_reserve: BTreeMap<ShardId, Counts>,
+    /// What the holder has had for keeping its pace, with or without a caller's name.
+    at_pace: BTreeMap<ShardId, Counts>,
     tidied_in: Period,
 }
 
@@ -102,10 +108,14 @@ impl SentIds {
             Some((own, in_reserve)) => (graded(own), in_reserve.max(own * CALLERS_PART)),
             None => (0, sent),
         };
-        if room.budget_bytes / RESERVE_PART + graded(sent) + for_caller + bytes(in_flight)
-            <= room.free_bytes()
-        {
+        let (reserve, besides) = (room.budget_bytes / RESERVE_PART, graded(sent) + for_caller);
+        let is_free = |wanted: u64| wanted + bytes(in_flight) <= room.free_bytes();
+        if is_free(reserve + besides) {
             Share::Own
+        } else if is_free(reserve / 2 + besides / PART_AT_PACE)
+            && self.keeps_pace(claim, most_at_pace(room.budget_bytes, routers, config))
+        {
+            Share::AtPace
         } else if bytes(in_reserve).saturating_mul(routers * WORST_SIZE) <= room.free_bytes() {
             Share::Reserve
         } else {
@@ -121,6 +131,9 @@ impl SentIds {
             if !claim.caller.is_empty() {
                 self.count_for_caller(claim, share);
             }
+            if share == Share::AtPace {
+                self.callers(claim.period).at_pace.entry(claim.shard).or_default().add_one(claim.period);
+            }
         }
     }
 
@@ -130,6 +143,19 @@ impl SentIds {
 
     fn to(&self, shard: ShardId, now: Period) -> u64 {
         self.counts.iter().map(|by_shard| by_shard[shard.index()].recent(now)).sum()
+    }
+
+    /// Whether the claim's sender has sent hardly more than it used to. Neither it nor its holder may have more than the `most` in a period.
+    fn keeps_pace(&self, claim: Claim, most: u64) -> bool {
+        let Callers { each, at_pace, .. } = &*self.callers(claim.period);
+        let of = |counts: Option<&Counts>, ago| counts.map_or(0, |it| it.in_period(claim.period, ago));
+        let sent = |ago| match claim.caller {
+            "" => self.counts.iter().map(|by_shard| of(by_shard.get(claim.shard.index()), ago)).sum(),
+            _ => of(each.get(&claim.key()), ago),
+        };
+        // One burst makes no pace.
+        let (least, greatest): (u64, u64) = (sent(1).min(sent(2)), sent(1).max(sent(2)));
+        sent(0) < least + least / 4 && greatest <= most && of(at_pace.get(&claim.shard), 0) < most
     }
 
     /// What the claim's caller has sent of `all` that the holder has, and what its callers have had of the reserve.
@@ -167,6 +193,13 @@ fn graded(sent: u64, budget: u64, config: &RouterConfig) -> u64 {
     let in_a_window = u128::from(sent) * config.retry_window.as_nanos() / longest_life(config).as_nanos();
     (u128::from(budget / GRADED_PART) * in_a_window / (in_a_window + u128::from(budget * FILLS_FOR_HALF)))
         as u64
+}
+
+/// How many IDs a holder may have in a period for keeping its pace. Through all routers, that comes to half of the `budget` in a
+/// window, so a flood that keeps its pace must still give way to a newcomer.
+fn most_at_pace(budget: u64, routers: u64, config: &RouterConfig) -> u64 {
+    let in_a_window = u128::from(budget / IdRoom::BYTES_FOR_AN_ID / (2 * routers.max(1)));
+    (in_a_window * Period::length(config).as_nanos() / config.retry_window.as_nanos().max(1)) as u64
 }
 
 /// A shard's [`IdRoom`], while that is so small that some holder may be beyond its share.

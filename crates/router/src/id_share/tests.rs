@@ -46,6 +46,10 @@ fn steady(per_second: u64) -> Sender {
 
 /// How many IDs the last of the senders gets in. In each second they take their turns in order.
 fn admitted(senders: &[Sender], seconds: u64) -> u64 {
+    admitted_through(ROUTERS, senders, seconds)
+}
+
+fn admitted_through(routers: u64, senders: &[Sender], seconds: u64) -> u64 {
     let (config, mut kept, mut total) = (config(), VecDeque::new(), 0);
     let holders: Vec<_> = (0..=ROUTERS).map(|_| SentIds::new(&config)).collect();
     for second in 0..seconds {
@@ -57,7 +61,7 @@ fn admitted(senders: &[Sender], seconds: u64) -> u64 {
             for _ in 0..sender.per_second {
                 let free = CAPACITY - kept.len() as u64;
                 let room = IdRoom::new(CAPACITY * IdRoom::BYTES_FOR_AN_ID, free * IdRoom::PARTS / CAPACITY);
-                let share = room.map_or(Share::Own, |room| sent.share(claim, room, 0, ROUTERS, &config));
+                let share = room.map_or(Share::Own, |room| sent.share(claim, room, 0, routers, &config));
                 if free == 0 || share == Share::Beyond {
                     break;
                 }
@@ -83,6 +87,12 @@ fn a_flood_takes_nothing_from_a_busy_holder_that_sends_less() {
 }
 
 #[test]
+fn nor_does_it_where_routers_are_few() {
+    let rate = CAPACITY / 4 / WINDOW_S;
+    assert_eq!(admitted_through(3, &[flood(1, 200), steady(rate)], 1_000), rate * 1_000);
+}
+
+#[test]
 fn nor_does_one_through_an_edge_from_its_other_callers() {
     let rate = CAPACITY / 4 / WINDOW_S;
     let senders = [Sender { caller: "greedy", ..flood(0, 200) }, Sender { caller: "modest", ..steady(rate) }];
@@ -97,6 +107,38 @@ fn a_flood_through_every_router_leaves_the_reserve_to_a_newcomer() {
         let newcomer = Sender { holder, caller: callers[1], from_second: 110, per_second: 1 };
         assert_eq!(admitted(&floods.chain([newcomer]).collect::<Vec<_>>(), 120), 10);
     }
+}
+
+/// Floods that turn to one router after another, and so come to each with no past.
+fn roaming(caller: &'static str) -> impl Iterator<Item = Sender> {
+    (0..ROUTERS).map(move |router| Sender { caller, ..flood(router as usize, 200 + router) })
+}
+
+#[test]
+fn a_flood_that_roams_among_routers_takes_nothing_from_a_holder_that_keeps_its_pace() {
+    let rate = CAPACITY / 50 / WINDOW_S;
+    for (holder, [greedy, modest]) in [(ROUTERS as usize, ["", ""]), (3, ["greedy", "modest"])] {
+        let senders: Vec<_> =
+            roaming(greedy).chain([Sender { holder, caller: modest, ..steady(rate) }]).collect();
+        assert_eq!(admitted(&senders, 1_000), rate * 1_000);
+    }
+}
+
+#[test]
+#[should_panic = "it is starved"]
+fn a_flood_that_roams_among_routers_takes_nothing_from_a_holder_that_has_just_begun() {
+    let rate = CAPACITY / 50 / WINDOW_S;
+    let newcomer = Sender { holder: ROUTERS as usize, from_second: 190, ..steady(rate) };
+    let senders: Vec<_> = roaming("").chain([newcomer]).collect();
+    assert_eq!(admitted(&senders, 300), rate * 110, "it is starved");
+}
+
+#[test]
+fn floods_that_keep_their_pace_still_give_way_to_a_newcomer() {
+    let (rate, holder) = (CAPACITY / 50 / WINDOW_S, ROUTERS as usize);
+    let paced = (0..holder).map(|holder| Sender { holder, ..steady(CAPACITY / ROUTERS / WINDOW_S) });
+    let senders: Vec<_> = paced.chain([Sender { holder, from_second: 500, ..steady(rate) }]).collect();
+    assert_eq!(admitted(&senders, 1_000) - admitted(&senders, 800), rate * 200);
 }
 
 #[test]
