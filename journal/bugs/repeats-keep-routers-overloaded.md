@@ -16,3 +16,6 @@ those of a connection that breaks or a router that says that it does not serve.
 
 **What failed.** The collapse was not reproduced on real processes. At 3 million requests a second, with a patience of 30 ms and `crash_after` 25, none of 11 failovers refused anything before the fix, and none of 11 after it.
 After a kill the slowest request took 100 to 150 ms before, and 82 to 105 ms after, in seven alternating runs each. That this loop caused the old collapses is an inference from their dependence on the patience. A backlog that stands for half a second still ends in refusals, as any overload does.
+
+**A fault of the fix.** If a silent node spoke again only to say that it did not serve, the wait was called off, and its requests were not repeated. Now they are at once
+(`requests_that_were_left_with_a_silent_node_move_when_it_wakes_and_does_not_serve`).

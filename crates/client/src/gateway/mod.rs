@@ -330,9 +330,11 @@ impl<T> Gateway<T> {
     /// Repeats what waits only for other nodes than the `usable` ones, unless their silence may yet end.
     fn entrust(&mut self, now: Moment, usable: LinkSet) {
         let silent = self.open.filter(|id| self.links[id].is_silent() && self.links[id].unanswered() > 0);
+        // One that has spoken again may only have said that it does not serve.
+        let has_woken_unfit = !(self.repeats.awaited() - silent - usable).is_empty();
         self.repeats.watch(now, self.open, silent);
         let has_lost_node = !(self.usable - usable).is_empty();
-        if self.repeats.take_due(now) || has_lost_node {
+        if self.repeats.take_due(now) || has_lost_node || has_woken_unfit {
             self.requests.repeat_unless_sent_to(usable | self.repeats.awaited());
         }
         if has_lost_node {

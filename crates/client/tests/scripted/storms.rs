@@ -110,3 +110,16 @@ fn after_a_false_alarm_new_requests_still_move_at_once_and_so_do_those_of_a_brok
     world.crash(0);
     assert_eq!(world.nodes[1].ids(), [3, 2]);
 }
+
+#[test]
+fn requests_that_were_left_with_a_silent_node_move_when_it_wakes_and_does_not_serve() {
+    let mut world = World::new(2, 1);
+    time_to_repeat(&mut world, 1);
+    world.submit(2, DEADLINE);
+    world.run(millis(60));
+    assert!(world.nodes[1].ids().is_empty());
+    world.nodes[0].is_frozen = false;
+    world.set_serving(0, false);
+    world.run(millis(600));
+    assert_eq!(world.nodes[1].ids(), [2]);
+}
