@@ -69,7 +69,7 @@ impl<'a> MemberStart<'a> {
         if !["initial-cluster", "data-dir", "wal-dir"].into_iter().any(|name| self.sets(name)) {
             self.replace_old_folder(inner, as_child, &mut guard)?;
             if is_empty(&member.data_dir) {
-                etcd.arg(format!("--initial-cluster-state={}", wait_to_start(self.cluster, self.index)?));
+                etcd.args(wait_to_start(self.cluster, self.index)?);
             }
         }
         guard()?;
@@ -153,12 +153,9 @@ fn inner_address(url: &EtcdUrl, index: usize) -> Result<SocketAddr, ArbiterError
 /// Members talk to each other on the port after the one in their URL.
 fn command(cluster: &Cluster, member: &EtcdMember, files: &EtcdFiles) -> Result<Command, ArbiterError> {
     let EtcdMember { name, url, data_dir } = member;
-    let peers = members(cluster).iter().map(|member| Ok(format!("{}={}", member.name, peer_url(member)?)));
-    let peers = peers.collect::<Result<Vec<_>, ArbiterError>>()?;
-
     let mut etcd = Command::new(env::var_os(config::ETCD_VARIABLE).unwrap_or_else(|| "etcd".into()));
     etcd.args(TIMING).args(HOUSEKEEPING).args(["--name", name, "--data-dir"]).arg(data_dir);
-    etcd.arg(format!("--initial-cluster={}", peers.join(",")));
+    etcd.arg(initial_cluster(members(cluster))?);
     etcd.arg(format!("--initial-cluster-token=clockwork-{}", cluster.id));
     let sides = [("client", "advertise", url), ("peer", "initial-advertise", &peer_url(member)?)];
     for (side, advertise, url) in sides {
@@ -177,6 +174,13 @@ fn command(cluster: &Cluster, member: &EtcdMember, files: &EtcdFiles) -> Result<
         etcd.arg(format!("--{side}cert-file")).arg(certificate).arg(format!("--{side}key-file")).arg(key);
     }
     Ok(etcd)
+}
+
+pub(super) fn initial_cluster<'a>(
+    members: impl IntoIterator<Item = &'a EtcdMember>,
+) -> Result<String, ArbiterError> {
+    let peers = members.into_iter().map(|member| Ok(format!("{}={}", member.name, peer_url(member)?)));
+    Ok(format!("--initial-cluster={}", peers.collect::<Result<Vec<_>, ArbiterError>>()?.join(",")))
 }
 
 pub(super) fn peer_url(member: &EtcdMember) -> Result<EtcdUrl, ArbiterError> {

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use tls::{EtcdCredentials, EtcdFiles, MemberCredentials};
 
 use super::MemberError;
-use super::command::{listen, members, own_member, peer_url};
+use super::command::{initial_cluster, listen, members, own_member, peer_url};
 use super::member::Member;
 use crate::ArbiterError;
 
@@ -37,27 +37,26 @@ pub fn is_empty(folder: &Path) -> bool {
     !files.any(|file| file.path().extension().is_some_and(|it| it == "wal"))
 }
 
-/// Waits until the empty member with this number may start. Returns etcd's `--initial-cluster-state`.
-pub fn wait_to_start(cluster: &Cluster, index: usize) -> Result<&'static str, ArbiterError> {
+/// Waits until the empty member with this number may start. Returns the flags that tell etcd what it joins.
+pub fn wait_to_start(cluster: &Cluster, index: usize) -> Result<Vec<String>, ArbiterError> {
     let (own, _) = own_member(cluster, index)?;
     let meeting = Arc::new(Meeting::new(cluster, index)?);
     let (listener, credentials) =
         (listen(&meeting.peers[index])?, MemberCredentials::for_members(&meeting.files)?);
     listener.set_nonblocking(true).map_err(|error| ArbiterError::Listen(own.url.address().clone(), error))?;
-    let calls: Vec<_> = (members(cluster).iter().cloned().enumerate().filter(|&(other, _)| other != index))
-        .map(|(other, member)| {
-            let meeting = Arc::clone(&meeting);
-            thread::spawn(move || meeting.keep_calling(other, &member))
-        })
-        .collect();
+    for (other, member) in members(cluster).iter().cloned().enumerate().filter(|&(other, _)| other != index) {
+        let meeting = Arc::clone(&meeting);
+        thread::spawn(move || meeting.keep_calling(other, &member));
+    }
     let mut complained_at = Instant::now();
     loop {
         meeting.take_callers(&listener, &credentials);
         if meeting.has_met_all() {
-            return Ok("new");
+            return Ok(vec!["--initial-cluster-state=new".into()]);
         }
-        if calls.iter().any(|call| call.is_finished()) && !meeting.has_met_all() {
-            return Ok("existing");
+        if let Some(listed) = meeting.joins.get().filter(|_| !meeting.has_met_all()) {
+            let listed = listed.iter().map(|&index| &members(cluster)[index]);
+            return Ok(vec!["--initial-cluster-state=existing".into(), initial_cluster(listed)?]);
         }
         if complained_at.elapsed() >= COMPLAIN_EVERY {
             complained_at = Instant::now();
@@ -90,13 +89,15 @@ struct Meeting {
     peers: Vec<EtcdUrl>,
     /// The members that are known to be empty, and that know it of this one.
     met: Mutex<BTreeSet<usize>>,
+    /// The members of the etcd that has made a place for this one. Others that are rejoining too may be missing.
+    joins: OnceLock<Vec<usize>>,
 }
 
 impl Meeting {
     fn new(cluster: &Cluster, index: usize) -> Result<Self, ArbiterError> {
         let (_, files) = own_member(cluster, index)?;
         let peers = members(cluster).iter().map(peer_url).collect::<Result<_, _>>()?;
-        Ok(Self { index, files, peers, met: Mutex::new([index].into()) })
+        Ok(Self { index, files, peers, met: Mutex::new([index].into()), joins: OnceLock::new() })
     }
 
     /// Returns once all members have been met, or the etcd of the `other` has made a place for this one.
@@ -154,14 +155,22 @@ impl Meeting {
         let find = |url: &EtcdUrl| {
             listed["members"].as_array()?.iter().find(|it| it["peerURLs"][0] == url.to_string())
         };
-        // One that lacks the others was restored on its own, and must not be helped to a majority.
-        let own = &self.peers[self.index];
-        if self.peers.iter().any(|url| url != own && find(url).is_none()) {
+        let (own, all) = (&self.peers[self.index], self.peers.len());
+        let present: Vec<_> = (0..all).filter(|&index| find(&self.peers[index]).is_some()).collect();
+        let others = present.iter().filter(|&&index| index != self.index).count();
+        // One that lacks so many was restored on its own, and must not be helped to a majority. A few may be rejoining as well,
+        // and etcd adds nobody until each of those has been removed.
+        if others + 1 < all && 2 * others <= all {
             return Ok(false);
         }
         match find(own) {
-            Some(place) if place.get("clientURLs").is_none() => return Ok(true),
+            Some(place) if place.get("clientURLs").is_none() => {
+                _ = self.joins.set(present);
+                return Ok(true);
+            }
             Some(place) => ask("remove", json!({ "ID": place["ID"] }))?,
+            // Members take turns, since etcd does not start if another was added after it had read the list.
+            None if (0..self.index).any(|earlier| !present.contains(&earlier)) => return Ok(false),
             None => ask("add", json!({ "peerURLs": [own.to_string()] }))?,
         };
         Ok(false)

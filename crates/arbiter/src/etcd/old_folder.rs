@@ -35,6 +35,8 @@ pub fn may_have_leader(others: &[&EtcdMember]) -> bool {
 }
 
 /// Runs `etcd`, which `member` reaches, until it has caught up or has ended. Returns whether it has found its folder too old.
+///
+/// A sign counts only if etcd ends by itself, since its log also quotes what any stranger says at its ports.
 pub fn is_too_old(etcd: &mut Command, member: &Member, mut meanwhile: impl FnMut()) -> io::Result<bool> {
     let mut trial = etcd.stderr(Stdio::piped()).spawn()?;
     let log = watch_log(&mut trial);
@@ -42,19 +44,20 @@ pub fn is_too_old(etcd: &mut Command, member: &Member, mut meanwhile: impl FnMut
         meanwhile();
         thread::sleep(BETWEEN_LOOKS);
     }
+    let has_ended = log.is_finished();
     trial.kill()?;
     trial.wait()?;
-    Ok(log.join().expect("reading a log does not panic"))
+    Ok(log.join().expect("reading a log does not panic") && has_ended)
 }
 
-/// Passes the log on, until it ends or shows that the folder is too old.
+/// Passes the log on until it ends. Returns whether it had a sign of age.
 fn watch_log(trial: &mut Child) -> thread::JoinHandle<bool> {
     let log = BufReader::new(trial.stderr.take().expect("it is piped"));
     thread::spawn(move || {
-        log.split(b'\n').map_while(Result::ok).any(|line| {
+        log.split(b'\n').map_while(Result::ok).fold(false, |had_sign, line| {
             let line = String::from_utf8_lossy(&line);
             _ = writeln!(io::stderr(), "{line}");
-            SIGNS_OF_AGE.iter().any(|sign| line.contains(sign))
+            had_sign || SIGNS_OF_AGE.iter().any(|sign| line.contains(sign))
         })
     })
 }

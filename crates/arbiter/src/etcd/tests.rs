@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -78,4 +79,20 @@ fn the_first_reply_has_the_clock_of_a_member_that_is_far_away() {
         (began.elapsed() < CALL_TIMEOUT).then_some(clocks)
     };
     assert_eq!((0..20).find_map(|_| clocks_at_first()), Some(3));
+}
+
+#[test]
+fn a_sign_of_age_in_the_log_counts_only_if_the_trial_ends_by_itself() {
+    let cluster = cluster_with(|_, _| {
+        thread::sleep(Duration::from_millis(100));
+        0
+    });
+    let etcd = cluster.arbiter.etcd().unwrap();
+    let is_too_old = |then: &str, url: &config::EtcdUrl| {
+        let mut trial = Command::new("sh");
+        trial.arg("-c").arg(format!("echo 'it has been permanently removed' >&2; {then}"));
+        old_folder::is_too_old(&mut trial, &Member::new(url, &etcd.files), || ()).unwrap()
+    };
+    assert!(is_too_old("exit 1", &"http://127.0.0.1:1".parse().unwrap()));
+    assert!(!is_too_old("exec sleep 600", &etcd.members[0].url));
 }
