@@ -72,9 +72,9 @@ pub struct Setup {
     part_bytes: ByteSize,
     #[arg(long, default_value = "1MiB")]
     checkpoint_every: ByteSize,
-    /// Space for so few IDs that the oldest are soon forgotten, after a retry window of 100 ms.
-    #[arg(long)]
-    id_memory: Option<ByteSize>,
+    /// Space for IDs. With less than the usual 16 MiB the oldest are soon forgotten, after a retry window of 100 ms.
+    #[arg(long, default_value_t = USUAL_ID_MEMORY)]
+    id_memory: ByteSize,
     /// The largest datagram.
     #[arg(long, default_value_t = 1_472)]
     mtu: usize,
@@ -89,13 +89,23 @@ pub struct Setup {
     rate: u32,
 }
 
+const USUAL_ID_MEMORY: ByteSize = ByteSize::mib(16);
+
 impl Setup {
+    fn is_memory_tight(&self) -> bool {
+        self.id_memory < USUAL_ID_MEMORY
+    }
+
     pub fn parameters(&self) -> Parameters {
         let settings = Settings {
             shards: self.shards,
             min_copies: self.min_copies.unwrap_or(if self.spares > 0 { self.replicas } else { 1 }),
-            id_memory: self.id_memory.map_or(16 * MIB, |size| size.0),
-            retry_window_millis: self.id_memory.map_or(Settings::default().retry_window_millis, |_| 100),
+            id_memory: self.id_memory.0,
+            retry_window_millis: if self.is_memory_tight() {
+                100
+            } else {
+                Settings::default().retry_window_millis
+            },
             account_memory: 16 * MIB,
             frame_bytes: self.frame_bytes.0 as u32,
             checkpoint_every: self.checkpoint_every.0,
@@ -176,7 +186,7 @@ impl Setup {
             opening_balance: 100_000,
             limit: 0,
             profile_bytes: 400,
-            is_memory_tight: self.id_memory.is_some(),
+            is_memory_tight: self.is_memory_tight(),
             has_cards: false,
             has_clearing: false,
         }
