@@ -13,4 +13,4 @@ symbolic link, it deleted every file in the folder that the link led to. A page 
 
 **Cost.** Nothing *within* the folder of an archive or a backup may be a symbolic link. The folder itself may.
 
-**What remains.** By reading, a forged run with right checksums can make the Parquet library panic, and so end an edge that looks into it. Its writer can already have money given back.
+**What remains.** [A forged run ends the process that reads it](forged-run-ends-its-reader.md).

@@ -5,6 +5,8 @@
 
 mod checksums;
 mod columns;
+#[cfg(test)]
+mod forgeries;
 mod read;
 mod write;
 
