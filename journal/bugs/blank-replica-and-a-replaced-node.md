@@ -9,6 +9,6 @@ The paused replica caught the arbiter up to its own old epoch. The simulator's p
 
 **Fix.** It waits for every silent process that may stand in.
 
-**Test.** The scenario `rule-21-blank-replica-and-a-replaced-node`.
+**Test.** The scenarios `rule-21-blank-replica-and-a-replaced-node` and `rule-21-blank-and-restarted-replicas-and-a-replaced-node`.
 
 **Cost.** If a replica comes back blank while the arbiter is in doubt and a replaced node is gone for good, the shard waits for that node or for `recover rebuild-configuration`.

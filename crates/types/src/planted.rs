@@ -441,6 +441,8 @@ pub enum Bug {
     OverlookFormerSpare,
     /// Rule 21: an epoch may rest on a process, or on a lower `min_copies`, that too few others know of.
     AnyoneIsEligible,
+    /// Rule 21: a spare that has restarted with the arbiter is believed if it has a replica's place.
+    BelievePlacedSpare,
     /// Rule 21: peers compare only the numbers of their epochs.
     CompareOnlyEpochs,
     /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Epoch, Incarnation, Moment, ReplicaId, ReplicaSet, UnixTime};
+use types::{Doubt, Epoch, Incarnation, Moment, ReplicaId, ReplicaSet, UnixTime};
 
 use crate::Now;
 use crate::clock::Reading;
@@ -107,6 +107,14 @@ impl Peers {
     /// Those of `nodes` that are alive, in `epoch`, and whose report passes `test`.
     pub fn such_that(&self, nodes: ReplicaSet, epoch: Epoch, test: impl Fn(&Report) -> bool) -> ReplicaSet {
         (nodes & self.alive).filter(|node| self.report(node, epoch).is_some_and(&test))
+    }
+
+    /// Whether some process has been heard as a witness, but has not been heard to vouch in this `doubt`.
+    pub fn awaits_a_standby(&self, doubt: Doubt) -> bool {
+        let heard: ReplicaSet = self.peers.keys().copied().collect();
+        let vouching =
+            heard.filter(|it| self.peers[&it].heard.report.vouch.is_some_and(|it| it.doubt == doubt));
+        !(heard.witnesses().processes() - vouching.processes()).is_empty()
     }
 
     /// Notes a datagram. Returns whether it has the newest heartbeat so far.

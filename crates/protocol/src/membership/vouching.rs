@@ -28,6 +28,8 @@ pub struct Vouch {
     pub doubt: Doubt,
     /// Whether it has been running since an arbiter that was sure showed it a configuration. If not, it goes by its disk.
     pub remembers: bool,
+    /// Whether it is a replica that has heard a standby, and has not heard it vouch.
+    pub misses_standby: bool,
 }
 
 /// What a node knows when it asks whether a doubt may end.
@@ -138,8 +140,13 @@ impl Inquiry<'_> {
         });
         // The arbiter's machine is one of the f that may fail. A spare often shares it, and no cluster file need say so.
         let (other_failures, is_replica_silent) = (needed.saturating_sub(2), !(silent & replicas).is_empty());
-        let fails_with_arbiter =
-            if is_replica_silent { beside_arbiter | (restarted - replicas) } else { beside_arbiter };
+        // A replaced node that is gone for good is silent too, so a spare with a place is doubted only beside a standby that was there.
+        let misses_standby =
+            self.heard.values().any(|it| it.report.vouch.is_some_and(|it| it.misses_standby));
+        let fails_with_arbiter = beside_arbiter
+            | (restarted - replicas).filter(|_| is_replica_silent)
+            | (restarted & self.spares() & replicas)
+                .filter(|_| (misses_standby || is_replica_silent) && !Bug::BelievePlacedSpare.is_planted());
         let failures = (other_failures + usize::from(!fails_with_arbiter.is_empty())).min(needed - 1);
         let may_be_old = if other_failures > 0 { restarted } else { fails_with_arbiter };
 

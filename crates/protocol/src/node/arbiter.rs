@@ -17,7 +17,8 @@ impl Node {
         let doubting = self.arbiter_client.doubting()?;
         let remembers = self.arbiter_client.has_seen_configuration();
         let has_read_disk = !matches!(self.shard_state, ShardState::Recovering);
-        has_read_disk.then_some(Vouch { doubt: doubting.doubt, remembers })
+        let misses_standby = !self.cx.is_witness() && self.peers.awaits_a_standby(doubting.doubt);
+        has_read_disk.then_some(Vouch { doubt: doubting.doubt, remembers, misses_standby })
     }
 
     /// Once a slot. An open epoch does not need the arbiter, but the arbiter can best be caught up while the epoch is open.

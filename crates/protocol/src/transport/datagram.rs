@@ -276,7 +276,7 @@ mod tests {
             checkpoint: Some(point),
             place: Place { machine: u32::MAX, host: u32::MAX, zone: u16::MAX, is_with_arbiter: true },
             configuration: Some(configuration.fingerprint()),
-            vouch: Some(Vouch { doubt: Doubt([u8::MAX; 8]), remembers: true }),
+            vouch: Some(Vouch { doubt: Doubt([u8::MAX; 8]), remembers: true, misses_standby: false }),
             heard_committed: point.slot,
             has_place: true,
             has_witness: true,

@@ -185,7 +185,11 @@ impl Doubts {
             },
             headcount: Headcount::of(self.grid()),
             configuration: Some(self.configuration(&node.history).fingerprint()),
-            vouch: node.doubt.map(|start| Vouch { doubt: Doubt([start; 8]), remembers: node.remembers }),
+            vouch: node.doubt.map(|start| Vouch {
+                doubt: Doubt([start; 8]),
+                remembers: node.remembers,
+                misses_standby: false,
+            }),
             place: Place {
                 is_with_arbiter: self.witnesses().next() == Some(id),
                 ..Place::of_its_own(NodeId(id.0.into()))
