@@ -1,12 +1,13 @@
-# A partial reversal that overtakes both its hold and an increment leaves the increment held
+# A partial reversal that overtook both its hold and an increment left the increment held
 
-Severity: wrong money. Status: open.
+Severity: wrong money. Status: fixed.
 
-**How it shows.** The reversal counts an increment, and arrives before the hold. The hold is brought down to its total, and the increment is then added in full, until the completion.
-The same goes for a reversal that overtakes two 0100 increments.
+**How it showed.** The reversal counted an increment, and arrived before the hold. The hold was brought down to its total, and the increment was then added in full, until the completion.
 
-**Cause.** A reversal that waits for its hold keeps only the total that it leaves.
+**Cause.** A reversal that waited for its hold kept only the total that it left.
 
-**What was tried.** [It is fixed](iso-partial-reversal-of-a-hold.md) where the hold comes first. To keep the replaced amount and the time too, in the ledger and in an archive's word, was not built.
+**Fix.** It also leaves a `reverse_part` under the hold's ID, which has the replaced amount and which an archive knows. The hold then awaits the increment, [as if it had come first](iso-partial-reversal-of-a-hold.md).
 
-**Test.** `a_partial_reversal_counts_the_increment_that_it_overtakes_with_its_hold`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, is expected to fail.
+**Test.** `a_partial_reversal_that_overtakes_a_hold_and_the_increment_that_it_counts`.
+
+**Cost.** Such a reversal takes one more request, and one more record in the feed. A hold that arrives between the two requests awaits nothing. An 0100 must still have exactly the missing amount, so two overtaken 0100s are held in full until the completion.

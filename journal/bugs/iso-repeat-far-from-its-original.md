@@ -12,7 +12,7 @@ marks the name of whatever it decides under an old ID, and so knows whether the 
 **Test.** `purchase_tests/far_repeats.rs`, and `test_a_repeat_with_a_new_time_is_matched_by_the_archive_or_refused`.
 
 **Cost.** A shard that forgets within a day refuses a repeat whose original was lost, with `91`, unless the edge has an archive that is a retry window ahead of what is forgotten.
-That includes a repeat with its original's time, since nothing shows that it has that. The index takes up to a quarter of `id_memory` beside it. Each ID with a whole
+[That was narrowed](iso-repeat-of-a-lost-advice-is-never-taken.md) to repeats whose time is fresh. The index takes up to a quarter of `id_memory` beside it. Each ID with a whole
 second, which is one in 1,000 of a gateway's too, goes into two trees, also when a checkpoint is loaded. That was not timed.
 
 **Rejected.** Field 12 is local time in an unknown zone, so it does not show how old a repeat is. A search of every second of a day would stop a shard for milliseconds.

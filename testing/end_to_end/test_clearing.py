@@ -295,10 +295,11 @@ def test_a_run_that_is_resumed_after_its_ids_are_forgotten_needs_the_archive_and
         assert postings(cluster) == expected
 
 
-def test_a_purchase_that_a_0220_has_completed_by_its_retrieval_number_is_not_posted_again(cluster, curl, line, file):
+@pytest.mark.parametrize("kind", ["0220", "0200"])
+def test_a_purchase_that_a_0220_has_completed_by_its_retrieval_number_is_not_posted_again(cluster, curl, line, file, kind):
     account = curl.open(10_000, currency=978)
     completed, other = (message("0100", account, 3_000, f37=number) for number in ("700512345678", "700512345679"))
-    for sent in (completed, other, about("0420", other), message("0220", account, 3_000, f37=completed["37"])):
+    for sent in (completed, other, about("0420", other), message(kind, account, 3_000, f37=completed["37"])):
         assert line.ask(sent)["39"] == "00"
     assert curl.standing(account) == (7_000, 7_000, 0)
     write(file, [{"account": account, "amount": 3_000, **quote(hold)} for hold in (completed, other)])

@@ -52,6 +52,12 @@ impl Order {
         Self::copy_of(FollowUp::search_for(self.request(), &mut Vec::new()))
     }
 
+    /// The same search, from an edge that has no archive.
+    pub(crate) fn without_archive(self) -> Self {
+        let payload = FollowUp::without_archive(&self.request());
+        self.carrying(payload)
+    }
+
     /// Whether an archive may know what the ledger has forgotten. A repeat's original may be forgotten before the repeat is.
     pub(crate) fn needs_archive(&self, refusal: Outcome) -> bool {
         refusal == Outcome::TOO_OLD

@@ -13,8 +13,9 @@ use crate::region::Region;
 use crate::undo::{Array, Map, UndoStep};
 use crate::{Memory, OutOfMemory};
 
-/// What an open hold is charged of `account_memory`: its place in two trees whose nodes may be half empty.
+/// What an open hold is charged of `account_memory`. Its place in two trees whose nodes are half empty is about 420 bytes.
 pub const HOLD_BYTES: u64 = 240;
+const _: () = assert!(size_of::<Hold>() <= 128, "Budgets::most_bytes allows for no more");
 /// What an account is charged, for good, when it first gets a control.
 pub const CONTROLS_BYTES: u64 = size_of::<Controls>() as u64;
 /// Gateways place holds. They get only this part of `account_memory`, and cannot crowd out the issuer's accounts.
@@ -145,6 +146,11 @@ impl Reference {
             return Self::NONE;
         }
         Self((xxh3_64_with_seed(retrieval_number.as_bytes(), xxh3_64(merchant.as_bytes())) as u32).max(1))
+    }
+
+    /// The ID under which a completion of this time is noted for its holds, which may be yet to come.
+    pub fn id_at(self, millis: u64) -> Option<RequestId> {
+        (self != Self::NONE).then(|| RequestId::new(millis, self.0.into()))
     }
 }
 

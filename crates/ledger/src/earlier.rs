@@ -119,6 +119,13 @@ impl Earlier {
         self.follow_ups.original == Some(Kind::INCREASE_HOLD) && self.named_hold().is_none()
     }
 
+    /// What a hold came to by the word of the partial reversals that have overtaken it, and left it their cap.
+    pub fn replaced_by_cap(&self) -> Option<u64> {
+        let stated = || self.reversals.iter().filter(|it| it.replaced != u64::MAX);
+        let has_left_it = stated().any(|it| it.leaving == self.follow_ups.cap);
+        stated().map(|it| it.replaced).max().filter(|_| has_left_it)
+    }
+
     /// The ID under which a request of this kind belongs instead: what undoes or completes an advice is about its increase.
     pub fn redirects(&self, kind: Kind) -> Option<RequestId> {
         self.stands_for.filter(|_| kind.goes_to_quoted_increase())

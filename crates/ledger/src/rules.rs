@@ -76,6 +76,7 @@ impl<'a> Change<'a> {
         let &Request { kind, amount, payload, .. } = Some(request).filter(|request| request.is_valid())?;
         match FollowUp::parse(request) {
             Some(follow_up) if rules < Rules::first_with(follow_up) => return None,
+            Some(_) if rules < Rules::Fourth && FollowUp::has_no_archive(request) => return None,
             Some(FollowUp::ReversePart { leaving, replaced }) => {
                 return Some(Self::Reverse(Reversal { leaving, replaced }));
             }
@@ -478,7 +479,8 @@ impl State {
         }
         let likeness = self.likeness(valid);
         let winner = self.idempotency_table.winner(&self.hash_key, &command.key, likeness, now_millis);
-        let earlier = self.earlier(&command.key, &recalled);
+        let mut earlier = self.earlier(&command.key, &recalled);
+        earlier.follow_ups.is_ended |= self.is_overtaken_by_reference(valid);
         let has_lost = recalled.is_new && winner.is_some_and(|winner| winner != command.request.id);
         if has_lost || self.redirect(&command.request, &earlier, now_millis).is_some() {
             return Err(Outcome::RENAMED);
@@ -504,7 +506,15 @@ impl State {
         }
         self.idempotency_table.remember(reservation, &command.key, &stored_response);
         if let Some(hold) = vacated.filter(|_| stored_response.outcome == Outcome::OK) {
-            self.note_vacancy(hold, stored_response, now_millis);
+            self.leave_note(hold, Earlier::VACANCY, stored_response, now_millis);
+        }
+        if let Some(purchase) = self.purchase_without_hold(valid, &stored_response) {
+            self.leave_note(
+                purchase,
+                (Kind::END_PURCHASE, Outcome::UNKNOWN_HOLD),
+                stored_response,
+                now_millis,
+            );
         }
         Ok(stored_response)
     }
@@ -650,18 +660,49 @@ impl State {
             .then_some(placed)
     }
 
-    /// If there is no space for this note, the hold's own advice is refused.
-    fn note_vacancy(&mut self, hold: RequestId, undoing: StoredResponse, now_millis: u64) {
+    /// By which a card network knows the purchase, if the request is a network's.
+    fn reference(&self, valid: &Valid) -> Reference {
+        let has_reference = self.rules >= Rules::Fourth && valid.command.request.id.has_whole_second();
+        Reference::of(if has_reference { valid.retrieval_number } else { "" }, valid.merchant)
+    }
+
+    /// The ID that stands for the reference of a final completion, if that has found no hold.
+    fn purchase_without_hold(&self, valid: &Valid, posted: &StoredResponse) -> Option<RequestId> {
+        let is_alone = matches!(valid.change, Change::Instruction(Instruction::Post { is_final: true, .. }))
+            && !matches!(valid.checked, Some(Checked::Row(_)))
+            && posted.outcome == Outcome::OK
+            && posted.detail.unwrap_or_default().from_hold == 0;
+        is_alone.then(|| self.reference(valid).id_at(posted.id.millis())).flatten()
+    }
+
+    /// Whether the request would place a hold that such a completion, which is no older, has ended.
+    fn is_overtaken_by_reference(&self, valid: &Valid) -> bool {
+        let Request { kind, id, account, .. } = valid.command.request;
+        let is_noted =
+            |id| self.idempotency_table.has_name_since(&RequestKey::new(&self.hash_key, account, id));
+        kind.opens_hold()
+            && kind != Kind::AUTHORIZE_REFUND
+            && self.reference(valid).id_at(id.millis()).is_some_and(is_noted)
+    }
+
+    /// Tells later requests under another `id` of a `decision`. If there is no space, they are decided without the note.
+    fn leave_note(
+        &mut self,
+        id: RequestId,
+        (kind, outcome): (Kind, Outcome),
+        decision: StoredResponse,
+        now_millis: u64,
+    ) {
         let (table, key) =
-            (&mut self.idempotency_table, RequestKey::new(&self.hash_key, undoing.account, hold));
+            (&mut self.idempotency_table, RequestKey::new(&self.hash_key, decision.account, id));
         if let Ok(reservation) =
             table.recall(&key).and_then(|recalled| table.reserve(&key, &recalled, now_millis))
         {
-            let ((kind, outcome), detail) = (Earlier::VACANCY, Some(Detail::default()));
+            let detail = Some(Detail::default());
             table.remember(
                 reservation,
                 &key,
-                &StoredResponse { id: hold, kind, terms: 0, outcome, detail, ..undoing },
+                &StoredResponse { id, kind, terms: 0, outcome, detail, ..decision },
             );
         }
     }
@@ -700,9 +741,9 @@ impl State {
             return Err(Outcome::ARCHIVE_BEHIND);
         }
         let (hash_key, key, likeness) = (&self.hash_key, &command.key, self.likeness(valid));
-        let winner = self
-            .idempotency_table
-            .find_original(&Search { hash_key, key, likeness, late, now_millis }, framed)?;
+        let has_no_archive = FollowUp::has_no_archive(&command.request);
+        let search = Search { hash_key, key, likeness, late, has_no_archive, now_millis };
+        let winner = self.idempotency_table.find_original(&search, framed)?;
         if let Some(row) = self.find_account(command).filter(|_| winner != command.request.id) {
             self.live(row, now_millis).note_repeat(winner);
         }
@@ -817,9 +858,7 @@ impl State {
             self.make_room(true, valid.now_millis);
         }
         let author = Author::named(if self.rules >= Rules::Third { valid.author } else { "" });
-        let has_reference = self.rules >= Rules::Fourth && id.has_whole_second();
-        let reference =
-            Reference::of(if has_reference { valid.retrieval_number } else { "" }, valid.merchant);
+        let reference = self.reference(valid);
         let placement = self.placement(valid, earlier);
         let may_have_placed =
             self.rules >= Rules::Fourth && kind == Kind::OVERRULE_HOLD && earlier.is_unnamed_increase();

@@ -25,13 +25,13 @@ pub enum NodeError {
     },
     /// The ledger may grow larger than the machine.
     #[error(
-        "account_memory and id_memory come to {} MiB, but this machine or container has {} MiB; use a \
-         larger one, or create the cluster with more shards or smaller budgets",
+        "account_memory and id_memory come to {} MiB with a quarter for indexes, but this machine or container \
+         has {} MiB; use a larger one, or create the cluster with more shards or smaller budgets",
         .needed >> 20,
         .available >> 20
     )]
     TooLittleMemory {
-        /// The sum of the budgets, in bytes.
+        /// What the ledger can come to, in bytes.
         needed: u64,
         /// What the process may use, in bytes.
         available: u64,

@@ -19,7 +19,7 @@ impl Machine {
 
     /// A node that could outgrow the machine would be killed in the middle of a busy day. Better to say so now.
     pub(crate) fn check_memory(self, budgets: Budgets) -> Result<(), NodeError> {
-        let needed = budgets.total();
+        let needed = budgets.most_bytes();
         if needed > self.memory {
             return Err(NodeError::TooLittleMemory { needed, available: self.memory });
         }
@@ -59,12 +59,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn budgets_that_together_pass_the_machines_memory_are_refused() {
+    fn budgets_that_with_a_quarter_more_pass_the_machines_memory_are_refused() {
         let machine = Machine::inspect();
-        let half = machine.memory / 2;
+        let half = machine.memory / 5 * 2;
         let budgets = |id_memory| Budgets { account_memory: half, id_memory };
         machine.check_memory(budgets(half)).unwrap();
-        for too_much in [half + 2, u64::MAX] {
+        for too_much in [half + 8, u64::MAX] {
             let error = machine.check_memory(budgets(too_much)).unwrap_err();
             assert!(error.to_string().contains("account_memory"), "{error}");
         }

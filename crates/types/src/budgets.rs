@@ -46,6 +46,12 @@ impl Budgets {
         self.account_memory.saturating_add(self.id_memory)
     }
 
+    /// What a ledger with these can come to. The index of names may add a quarter to `id_memory`, and what holds take beyond
+    /// their charge as much to `account_memory`. Charges decide answers, so they stay as the logs in backups have them.
+    pub fn most_bytes(self) -> u64 {
+        self.total().saturating_add(self.total() / 4)
+    }
+
     /// The command that raises a shard's budgets to these. Its payload is kept in `buffer`.
     pub fn request(self, id: RequestId, buffer: &mut [u8; 8]) -> Request<'_> {
         *buffer = self.id_memory.to_le_bytes();

@@ -124,6 +124,9 @@ impl Alias {
     }
 }
 
+/// Set in the first byte of a `find_original`'s payload, which is otherwise the kind of the request that it carries.
+const NO_ARCHIVE: u8 = 1 << 7;
+
 impl FollowUp {
     /// How many one ID may have, besides reversals. They share its place in a hash table.
     pub const MOST: usize = 8;
@@ -219,6 +222,9 @@ impl FollowUp {
             (Kind::FIND_ORIGINAL, _) if Self::sought_by(request).is_some() => {
                 return Some(Self::FindOriginal);
             }
+            (Kind::FIND_ORIGINAL, _) if request.amount == 0 && request.payload == [NO_ARCHIVE] => {
+                return Some(Self::FindOriginal);
+            }
             (Kind::FIND_ORIGINAL, _) if request.amount == 0 => Self::FindOriginal,
             _ => return None,
         };
@@ -232,10 +238,22 @@ impl FollowUp {
         Request { kind: Kind::FIND_ORIGINAL, id, account, amount, payload: buffer }
     }
 
+    /// The payload of this `find_original`, which has no annotations, from a sender that has no archive to ask.
+    pub fn without_archive(search: &Request) -> Vec<u8> {
+        let (&kind, rest) = search.payload.split_first().unwrap_or((&0, &[]));
+        [&[kind | NO_ARCHIVE], rest].concat()
+    }
+
+    /// Whether it is a `find_original` from such a sender.
+    pub fn has_no_archive(search: &Request) -> bool {
+        search.kind == Kind::FIND_ORIGINAL
+            && search.payload.first().is_some_and(|kind| kind & NO_ARCHIVE != 0)
+    }
+
     /// The request that a `find_original` carries.
     pub fn sought_by<'a>(search: &Request<'a>) -> Option<Request<'a>> {
         let (&kind, payload) = search.payload.split_first().filter(|_| search.kind == Kind::FIND_ORIGINAL)?;
-        let sought = Request { kind: Kind(kind), payload, ..*search };
+        let sought = Request { kind: Kind(kind & !NO_ARCHIVE), payload, ..*search };
         let is_plain = sought.kind == sought.kind.base() && sought.kind != Kind::FIND_ORIGINAL;
         (is_plain && sought.is_valid()).then_some(sought)
     }

@@ -41,8 +41,10 @@ pub struct Task {
     pub has_own_id: bool,
     /// The ID that a posting with that name may have in a ledger that was restored from an earlier release's backup.
     pub former_id: Option<RequestId>,
-    /// Whether it is a final completion with a retrieval number, which may name holds that it does not quote.
+    /// Whether it is a final completion or a debit with a retrieval number, which may name holds that it does not quote.
     pub ends_purchase: bool,
+    /// Whether the edge has an archive, in which to look for the original of a repeat.
+    pub has_archive: bool,
     /// The currency and the reference, for each request that the action makes.
     pub annotations: EncodedAnnotations,
 }
@@ -82,10 +84,19 @@ impl Meaning {
             Action::Post { .. } | Action::Reverse { .. } => named()?.former_id(),
             _ => None,
         };
-        let ends_purchase = matches!(action, Action::Post { .. })
+        let ends_purchase = matches!(action, Action::Post { .. } | Action::Debit { .. })
             && message.get(Field::OPTIONS) != Some(PARTIAL)
             && message.get(Field::RETRIEVAL_NUMBER).is_some();
-        Ok(Self::Task(Task { card, action, is_repeat, has_own_id, former_id, ends_purchase, annotations }))
+        Ok(Self::Task(Task {
+            card,
+            action,
+            is_repeat,
+            has_own_id,
+            former_id,
+            ends_purchase,
+            has_archive: false,
+            annotations,
+        }))
     }
 }
 

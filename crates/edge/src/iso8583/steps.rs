@@ -8,7 +8,9 @@
 //! that dies between two requests leaves nothing that the repeat does not finish.
 
 use client::{Decision, Outcome, Reply};
-use types::{AccountId, Advice, Alias, Annotations, FollowUp, Instruction, Kind, LinkedCard, RequestId};
+use types::{
+    AccountId, Advice, Alias, Annotations, FollowUp, Instruction, Kind, LinkedCard, Pricing, RequestId,
+};
 
 use super::action::{Action, Part};
 use super::{Ending, Task};
@@ -27,7 +29,10 @@ const GIVEN_ONLY_BEFORE_A_BLOCK: [Outcome; 6] = [
 impl Task {
     /// Its request, if that is usually all and the card's number is the account's.
     pub(super) fn only_order(&self) -> Option<Order> {
-        let order = self.action.only_order(AccountId(self.card)).filter(|_| !self.is_repeat)?;
+        let order = self
+            .action
+            .only_order(AccountId(self.card))
+            .filter(|_| !self.is_repeat && !self.ends_purchase)?;
         Some(order.annotated(&self.annotations.get()))
     }
 
@@ -37,7 +42,8 @@ impl Task {
         if !self.has_own_id {
             return by_name;
         }
-        self.action.own_order(account).map_or(by_name, |own| own.search()).annotated(&self.annotations.get())
+        let search = self.action.own_order(account).map_or(by_name, |own| own.search());
+        if self.has_archive { search } else { search.without_archive() }.annotated(&self.annotations.get())
     }
 
     /// Makes its requests with `send`, on the account of `card`.
@@ -160,7 +166,9 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
 
     /// A completion that has found its hold leaves others that we approved, should a terminal give them all one retrieval number.
     async fn end_purchase(&self, completion: Action, posted: Decision) -> Reply {
-        let Action::Post { id, .. } = completion else { return Reply::Decided(posted) };
+        let (Action::Post { id, .. } | Action::Debit { id, .. }) = completion else {
+            return Reply::Decided(posted);
+        };
         let only_forced = posted.posting().is_some_and(|it| it.from_hold > 0);
         let ended = self.follow_up(FollowUp::paired_with(id), FollowUp::EndPurchase { only_forced }).await;
         unless_unfinished(Reply::Decided(posted), &ended)
@@ -351,10 +359,16 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         if reduced.outcome() != Outcome::UNKNOWN_HOLD {
             return reduced;
         }
-        let without_fee = total.saturating_sub(self.annotations.pricing.unwrap_or_default().fee).max(1);
-        match self.follow_up(hold, FollowUp::CapHold(without_fee)).await {
+        let Pricing { fee, replaced } = self.annotations.pricing.unwrap_or_default();
+        let [leaving, replaced] = [total, replaced].map(|it| it.saturating_sub(fee).max(1));
+        match self.follow_up(hold, FollowUp::CapHold(leaving)).await {
             // What it quotes is an increment.
             refusal @ Reply::Refused(Outcome::INVALID) => refusal,
+            // The amount that it replaces may count increments, which the hold is then to await.
+            waiting if waiting.outcome() == Outcome::UNKNOWN_HOLD && leaving < replaced => unless_unfinished(
+                reduced,
+                &self.follow_up(hold, FollowUp::ReversePart { leaving, replaced }).await,
+            ),
             capped => unless_unfinished(reduced, &capped),
         }
     }

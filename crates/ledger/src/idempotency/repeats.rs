@@ -11,6 +11,9 @@
 //!
 //! Copies that are further apart meet through the index of [namesakes](super::namesakes), or an archive. A repeat becomes a
 //! payment of its own only if those two have everything of the day before it. Otherwise it is refused.
+//!
+//! A busy shard never has a whole day, so without an archive that would lose every advice whose first copy was lost. There
+//! a repeat is carried out once it [seems to have its original's time](Search::seems_to_keep_its_time).
 
 use types::{FollowUp, HashKey, Kind, Late, Outcome, RequestId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,6 +25,8 @@ const SECOND: u64 = 1_000;
 const PERIOD_MILLIS: u64 = 8 * SECOND;
 const SPAN_MILLIS: u64 = FollowUp::REPEAT_SECONDS * SECOND;
 const FAR_MILLIS: u64 = FollowUp::FAR_REPEAT_MILLIS;
+/// A repeat with a new time arrives within this long of it, and one that has waited for a response does not.
+const KEPT_TIME_MILLIS: u64 = 10 * SECOND;
 /// Bounds the work for a name that is used again and again.
 const MOST_NAMESAKES: usize = 16;
 
@@ -33,7 +38,21 @@ pub struct Search<'a> {
     pub likeness: Likeness,
     /// The word of an archive with the ledger's own history.
     pub late: Option<Late>,
+    /// Whether its sender says that it has none to ask.
+    pub has_no_archive: bool,
     pub now_millis: u64,
+}
+
+impl Search<'_> {
+    /// Only its age tells, so one with a new time that is held up, or is sent again as it is, seems so too.
+    fn seems_to_keep_its_time(&self) -> bool {
+        self.key.id.millis() + KEPT_TIME_MILLIS < self.now_millis
+    }
+
+    /// Whether an original far before it is as likely another purchase, whose trace number its terminal has used again.
+    fn may_reuse_trace_number(&self) -> bool {
+        self.likeness.request.is_some() && self.likeness.reference == 0 && self.seems_to_keep_its_time()
+    }
 }
 
 /// What all copies of a message have in common besides their name, as far as it is known.
@@ -90,6 +109,11 @@ impl IdempotencyTable {
         let own = key.id.millis();
         let most = if self.matches_far_repeats(key) { MOST_NAMESAKES } else { 0 };
         self.namesakes.times(key.account, key.id, own + gap_millis..=own + FAR_MILLIS).take(most)
+    }
+
+    /// Whether the name of `key` has been used at its time, or within the day after.
+    pub fn has_name_since(&self, key: &RequestKey) -> bool {
+        self.later_times(key, 0).next().is_some()
     }
 
     /// The ID that has won, if `key` is that of a repeat or has had one.
@@ -185,7 +209,7 @@ impl IdempotencyTable {
         repeated.chain(used.map(|millis| (millis, millis))).max().map(|(_, winner)| winner)
     }
 
-    /// The time of an original beyond the usual span. `None` only if there certainly was none within a day.
+    /// The time of an original beyond the usual span. `None` if the repeat is to be a payment of its own.
     fn far_original(&self, search: &Search) -> Result<Option<u64>, Outcome> {
         let (key, own) = (search.key, search.key.id.millis());
         let first = own.saturating_sub(FAR_MILLIS);
@@ -193,11 +217,12 @@ impl IdempotencyTable {
         let alike = |time| Some((time, self.latest_alike(search, time, time + SECOND)?));
         let found = times.by_ref().take(MOST_NAMESAKES).find_map(alike);
         match found {
-            Some((time, winner)) if time >= first => Ok(Some(winner)),
-            // It may as well be another day's payment with the same trace number.
+            Some((time, winner)) if time >= first && !search.may_reuse_trace_number() => Ok(Some(winner)),
+            // It may as well be another payment with the same trace number.
             Some(_) => Err(Outcome::ID_CONFLICT),
             None if times.next().is_some_and(|time| time >= first) => Err(Outcome::ID_CONFLICT),
             None if self.namesakes.complete_since(*self.horizon_millis) <= first => Ok(None),
+            None if search.has_no_archive && search.seems_to_keep_its_time() => Ok(None),
             // Its own ID is not too old.
             None => Ok(self.ask_archive(search).or(Err(Outcome::ARCHIVE_BEHIND))?.map(RequestId::millis)),
         }
@@ -210,7 +235,13 @@ impl IdempotencyTable {
     ) -> Result<Option<RequestId>, Outcome> {
         let late = late.ok_or(Outcome::TOO_OLD)?;
         self.check_copies(hash_key, key, &late, now_millis)?;
-        let forgotten = RequestId::new(self.namesakes.complete_since(*self.horizon_millis), 0);
+        let mut known_since = self.namesakes.complete_since(*self.horizon_millis);
+        if !self.is_old(key.id, now_millis) {
+            // The usual span has been searched in the table itself, and no copy can be beyond that yet.
+            known_since =
+                known_since.min(key.id.millis().saturating_sub(SPAN_MILLIS)).max(*self.horizon_millis);
+        }
+        let forgotten = RequestId::new(known_since, 0);
         match late.approval {
             None if !self.is_old(forgotten, late.complete_before_millis) => Err(Outcome::ARCHIVE_BEHIND),
             found => Ok(found.map(|it| it.hold)),

@@ -10,7 +10,7 @@ use types::{
 
 use super::{Decided, LiveAccount};
 use crate::Rules;
-use crate::annex::{Author, Hold, Provenance};
+use crate::annex::{Author, Hold, Provenance, Reference};
 use crate::idempotency::are_one_message;
 
 /// As long as the hold of an ISO 8583 message lasts.
@@ -91,7 +91,13 @@ impl LiveAccount<'_> {
             remaining: row.amount,
             is_refund: row.is_refund,
             is_cleared: true,
-            provenance: Provenance { alias, is_repeated, is_increased, ..Provenance::default() },
+            provenance: Provenance {
+                alias,
+                is_repeated,
+                is_increased,
+                reference: had.reference,
+                ..Provenance::default()
+            },
             // The reserve is for open holds.
             author: Author::UNKNOWN,
             ..self.new_hold(self.now_millis + REMEMBERED_MILLIS)
@@ -151,6 +157,9 @@ impl LiveAccount<'_> {
         if self.checked_row().is_some() || (hold.is_none() && !id.has_whole_second()) {
             return Ok(());
         }
+        if portion != Portion::Refund && self.annexes.hold(self.account, name).is_none() {
+            self.check_reference_not_posted(id)?;
+        }
         let repeats_parts = |parts: Hold| match portion {
             Portion::Final => amount == parts.remaining,
             Portion::Partial | Portion::Refund => amount <= parts.remaining,
@@ -184,6 +193,19 @@ impl LiveAccount<'_> {
         }
     }
 
+    /// Declines the posting `id` if a final row has posted a hold with its reference. A merchant may have used that again, so
+    /// the posting is never said to be done.
+    fn check_reference_not_posted(&self, id: RequestId) -> Result<(), Outcome> {
+        let has_it = |hold: &Hold| hold.provenance.reference == self.reference && !hold.is_refund;
+        let is_posted = |(key, hold): (RequestId, Hold)| {
+            has_it(&hold) && hold.captured == 0 && key.millis() <= id.millis()
+        };
+        let is_declined = self.reference != Reference::NONE
+            && self.cleared_holds().any(is_posted)
+            && !self.annexes.holds(self.account).any(|(_, hold)| has_it(&hold));
+        if is_declined { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
+    }
+
     /// Credits `amount`, unless it is an ISO 8583 refund that quotes nothing, and its row has come first.
     pub fn credit_once(&mut self, id: RequestId, amount: u64) -> Decided {
         if self.rules < Rules::Fourth || !id.has_whole_second() {
@@ -201,7 +223,7 @@ impl LiveAccount<'_> {
             self.check_not_cleared(id, None, amount, Portion::Final)
         } else {
             // No payment at a till is to wait for an archive.
-            self.check_not_posted(id, amount, false)
+            self.check_not_posted(id, amount, false).and_then(|()| self.check_reference_not_posted(id))
         }
     }
 

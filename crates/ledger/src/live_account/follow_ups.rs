@@ -72,7 +72,7 @@ impl LiveAccount<'_> {
                 is_forced: kind == Kind::FORCE_HOLD && self.reference != Reference::NONE,
                 ..hold.provenance
             };
-            self.annexes.set_hold(self.account, id, hold);
+            self.annexes.set_hold(self.account, id, self.awaiting_increments(id, hold, earlier));
             approved - self.trim(id, earlier.follow_ups)
         } else if kind == Kind::INCREASE_HOLD {
             self.deduct_instalments(done.hold, earlier);
@@ -126,7 +126,7 @@ impl LiveAccount<'_> {
                 earlier,
             ),
             FollowUp::EndHold => self.end_hold(id, earlier),
-            FollowUp::EndPurchase { only_forced } => self.end_purchase(only_forced),
+            FollowUp::EndPurchase { only_forced } => self.end_purchase(id, only_forced),
             FollowUp::FindCompletion => {
                 earlier.follow_ups.is_ended.then(Detail::default).ok_or(Outcome::ID_CONFLICT)
             }

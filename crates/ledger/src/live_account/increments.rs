@@ -45,14 +45,14 @@ impl LiveAccount<'_> {
         Ok(Detail::default())
     }
 
-    /// Ends the holds that a completion has not quoted, but that have its reference.
-    pub(super) fn end_purchase(&mut self, only_forced: bool) -> Decided {
-        let is_of_it = |(_, hold): &(RequestId, Hold)| {
+    /// Ends the holds that a completion has not quoted, but that have its reference. Only an advice can be later than that.
+    pub(super) fn end_purchase(&mut self, completion: RequestId, only_forced: bool) -> Decided {
+        let is_of_it = |(id, hold): &(RequestId, Hold)| {
             let Provenance { reference, is_forced, .. } = hold.provenance;
             reference == self.reference
                 && reference != Reference::NONE
                 && !hold.is_refund
-                && (is_forced || !only_forced)
+                && (is_forced || (!only_forced && id.millis() <= completion.millis()))
         };
         let holds: Vec<_> = self.annexes.holds(self.account).filter(is_of_it).collect();
         holds.iter().for_each(|&(id, _)| _ = self.close_hold(id));

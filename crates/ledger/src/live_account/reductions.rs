@@ -3,7 +3,9 @@
 use types::{Pricing, RequestId};
 
 use super::{Decided, LiveAccount};
+use crate::Rules;
 use crate::annex::{Hold, Overtaken, Provenance};
+use crate::earlier::Earlier;
 
 impl LiveAccount<'_> {
     /// Brings the hold `id` down to a `total`, for the request `reversal`.
@@ -13,15 +15,26 @@ impl LiveAccount<'_> {
             let left_out = if fee == 0 { hold.provenance.fee } else { 0 };
             total = total.saturating_add(left_out);
             hold.provenance.overtaken =
-                overtaken_by(reversal, hold, replaced.saturating_add(left_out), total);
+                overtaken_by(reversal.millis(), hold, replaced.saturating_add(left_out), total);
         }
         let stays = total.saturating_sub(hold.captured);
         Ok(self.give_back(id, hold.reduced_to(total), hold.remaining.saturating_sub(stays), hold.day))
     }
+
+    /// A new hold, which awaits the increments that the partial reversals before it have counted.
+    pub(super) fn awaiting_increments(&self, id: RequestId, mut hold: Hold, earlier: &Earlier) -> Hold {
+        let is_of_a_network = self.rules >= Rules::Fourth && id.has_whole_second();
+        if let Some(replaced) = earlier.replaced_by_cap().filter(|_| is_of_a_network) {
+            let [replaced, total] =
+                [replaced, earlier.follow_ups.cap].map(|it| it.saturating_add(hold.provenance.fee));
+            hold.provenance.overtaken = overtaken_by(self.now_millis, hold, replaced, total);
+        }
+        hold
+    }
 }
 
-/// What the hold awaits after a `reversal` that says it had `replaced`, and leaves `total`.
-fn overtaken_by(reversal: RequestId, hold: Hold, replaced: u64, total: u64) -> Overtaken {
+/// What the hold awaits after a reversal that was sent by `millis`, says it had `replaced`, and leaves `total`.
+fn overtaken_by(millis: u64, hold: Hold, replaced: u64, total: u64) -> Overtaken {
     let Provenance { asked, granted, overtaken: before, .. } = hold.provenance;
     let has = hold.remaining + hold.captured;
     let room = total.saturating_sub(has);
@@ -33,7 +46,7 @@ fn overtaken_by(reversal: RequestId, hold: Hold, replaced: u64, total: u64) -> O
     if amount == 0 || asked == 0 || replaced == asked {
         return Overtaken::default();
     }
-    Overtaken { amount, given_back: amount.saturating_sub(room), second: reversal.millis() / 1_000 }
+    Overtaken { amount, given_back: amount.saturating_sub(room), second: millis / 1_000 }
 }
 
 impl Overtaken {

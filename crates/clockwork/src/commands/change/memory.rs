@@ -96,7 +96,7 @@ fn expect_room(cluster: &Cluster, wanted: Budgets) -> anyhow::Result<NodeSet> {
 /// What a machine lacks for replicas with these rooms. They are taken to share its memory and one disk.
 fn lack_of_room(rooms: &[Room], wanted: Budgets) -> Option<String> {
     let on_disk = |it: Budgets| config::disk_for(Size(it.account_memory), Size(it.id_memory), Size(0)).0;
-    let memory = wanted.total().saturating_mul(rooms.len() as u64);
+    let memory = wanted.most_bytes().saturating_mul(rooms.len() as u64);
     let disk = rooms.iter().map(|room| on_disk(wanted).saturating_sub(on_disk(room.taken))).sum();
     let needs = [
         ("memory", memory, rooms.iter().map(|room| room.memory).min()?),
@@ -113,7 +113,7 @@ mod tests {
     #[test]
     fn replicas_on_one_machine_need_room_together_and_have_what_they_have_taken() {
         let budgets = |id_memory| Budgets { account_memory: 0, id_memory };
-        let room = Room { memory: 100, free_disk: 50, taken: budgets(20) };
+        let room = Room { memory: 125, free_disk: 50, taken: budgets(20) };
         assert_eq!(lack_of_room(&[room; 2], budgets(45)), None);
         assert!(lack_of_room(&[room; 2], budgets(46)).unwrap().contains("free disk"));
         assert!(lack_of_room(&[room; 2], budgets(51)).unwrap().contains("memory"));

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use crate::Order;
-use crate::iso8583::{Field, Message, MessageType, Step, receive, sent_at};
+use crate::iso8583::{Field, Message, MessageType, Step, Task, receive, sent_at};
 use client::{Decision, Reply};
 use ledger::{Ledger, Loader, Memory, Rules, SnapshotStep};
 use types::feed::{Block, Change};
@@ -177,6 +177,14 @@ impl Bank {
         assert_eq!(self.apply(order.request()).outcome(), Outcome::OK);
     }
 
+    /// Posts a final clearing row for this 0100.
+    pub fn clear(&mut self, hold: &Wire, amount: u64) {
+        let (hold, alias) = (self.id_as(100, hold), types::Alias::NONE);
+        let row = types::ClearedRow { amount, hold, alias, is_refund: false, needs_hold: true };
+        let order = Order::follow_up(self.card.account, self.new_id(), types::FollowUp::Clear(row));
+        assert_eq!(self.apply(order.request()).outcome(), Outcome::OK);
+    }
+
     /// This is how they made an ID.
     fn id_as(&self, message_type: u16, wire: &Wire) -> RequestId {
         let name = format!("{message_type:04}{:06}{:011}", wire.trace, 0);
@@ -241,7 +249,7 @@ impl Bank {
 
     pub fn ask(&mut self, wire: &Wire) -> Message {
         let (task, draft) = match receive(&wire.encode(self.card.account, self.opened), self.now) {
-            Step::Ask(task, draft) => (task, draft),
+            Step::Ask(task, draft) => (Task { has_archive: self.has_archive, ..task }, draft),
             Step::Respond(response) | Step::Object(response) => return response,
             other => panic!("{other:?}"),
         };

@@ -356,3 +356,51 @@ fn a_completion_ends_the_holds_that_have_its_retrieval_number() {
         assert_eq!(bank.books(), books(5_100, 11));
     }
 }
+
+#[test]
+fn the_repeat_of_a_completion_leaves_a_later_hold_that_has_its_retrieval_number() {
+    let (bank, sale) = (&mut Bank::new(), Wire::new(220, 1, 500).with(37, "700512345678"));
+    bank.ask(&sale);
+    let stay = Wire::new(100, 2, 3_000).with(37, "700512345678").at(bank.wait(20));
+    assert_eq!(codes(bank, [&stay, &sale.again(221)]), ["00"; 2]);
+    assert_eq!(bank.books(), books(500, 3_000));
+}
+
+#[test]
+fn a_debit_ends_the_hold_that_has_its_retrieval_number() {
+    let [stay, debit] =
+        [(100, 1), (200, 2)].map(|(it, trace)| Wire::new(it, trace, 3_000).with(37, "700512345678"));
+    let bank = &mut Bank::new();
+    assert_eq!(codes(bank, [&stay, &debit.clone().of(9_000).at(1)]), ["00", "51"]);
+    assert_eq!(bank.books(), books(0, 3_000));
+    assert_eq!(codes(bank, [&debit, &debit]), ["00"; 2]);
+    assert_eq!(bank.books(), books(3_000, 0));
+}
+
+#[test]
+fn a_hold_is_not_placed_after_a_completion_that_has_its_retrieval_number() {
+    for (message_type, code) in [(100, "05"), (120, "00")] {
+        let (bank, stay) = (&mut Bank::new(), Wire::new(message_type, 1, 3_000).with(37, "700512345678"));
+        let completion = Wire::new(220, 2, 2_000).with(37, "700512345678").at(bank.wait(30));
+        bank.ask(&completion);
+        bank.restart();
+        assert_eq!(codes(bank, [&stay, &Wire::new(100, 3, 10).with(37, "700512345679")]), [code, "00"]);
+        assert_eq!(bank.books(), books(2_000, 10));
+    }
+}
+
+#[test]
+fn a_completion_that_quotes_nothing_is_declined_after_the_row_of_the_hold_with_its_retrieval_number() {
+    for message_type in [200, 220] {
+        let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000).with(37, "700512345678"));
+        bank.ask(&stay);
+        bank.clear(&stay, 3_000);
+        bank.restart();
+        let completion = Wire::new(message_type, 2, 3_000).with(37, "700512345678");
+        assert_eq!(
+            codes(bank, [&completion, &Wire::new(message_type, 3, 10).with(37, "700512345679")]),
+            ["94", "00"]
+        );
+        assert_eq!(bank.books(), books(3_010, 0));
+    }
+}

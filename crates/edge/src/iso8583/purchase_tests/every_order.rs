@@ -379,6 +379,25 @@ fn a_partial_reversal_that_counts_an_increment() {
 }
 
 #[test]
+fn a_partial_reversal_that_overtakes_a_hold_and_the_increment_that_it_counts() {
+    let cases = [2_500, 3_000, 4_500].into_iter().flat_map(|total| [(total, 100), (total, 120)]);
+    for ((total, message_type), fee) in cases.flat_map(|it| [(it, 0), (it, 200)]) {
+        for has_archive in [false, true] {
+            let (mut bank, stay) = (Bank::new(), Wire::new(100, 1, 3_000).with(28, &format!("D{fee:08}")));
+            bank.has_archive = has_archive;
+            bank.ask(&stay.quoted_by(420, 3).of(5_000).leaving(total));
+            if has_archive {
+                bank.forget();
+            }
+            bank.ask(&stay);
+            bank.restart();
+            assert_eq!(bank.code(&stay.quoted_by(message_type, 2).of(2_000)), "00");
+            assert_eq!(bank.books().held, total + fee);
+        }
+    }
+}
+
+#[test]
 fn a_hold_with_a_fee_and_partial_reversals_that_repeat_it_or_leave_it_out() {
     let cash = Wire::new(100, 1, 3_000).with(28, "D00000200");
     for advice in [cash.again(120), cash.quoted_by(120, 4).with(28, "D00000200")] {

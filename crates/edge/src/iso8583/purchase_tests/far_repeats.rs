@@ -76,6 +76,51 @@ fn a_repeat_is_carried_out_where_its_original_is_known_not_to_have_come() {
 }
 
 #[test]
+fn a_repeat_that_keeps_its_time_needs_no_archive_on_a_shard_that_forgets() {
+    for (original, once) in payments() {
+        let bank = &mut Bank::new();
+        let later = bank.forget();
+        let repeat = repeat_at(&original, later);
+        bank.wait(15);
+        assert_eq!(bank.code(&repeat), "00");
+        for copy in [original.clone().at(later), original.clone().at(later - 20), repeat.at(later + 15)] {
+            assert_eq!((bank.code(&copy), bank.books()), ("00".into(), once));
+        }
+    }
+}
+
+#[test]
+fn an_archive_is_asked_about_a_repeat_of_any_age_and_a_reversal_that_quotes_one_is_refused_without() {
+    let (bank, payment) = (&mut Bank::new(), Wire::new(200, 1, 1_000).with(37, "700512345678"));
+    bank.ask(&payment);
+    let repeat = repeat_at(&payment, bank.forget());
+    bank.wait(30);
+    assert_eq!(bank.code(&repeat.quoted_by(420, 2)), "91");
+    bank.has_archive = true;
+    assert_eq!((bank.code(&repeat), bank.books().debited), ("00".into(), 1_000));
+}
+
+#[test]
+fn an_archive_settles_a_repeat_where_the_index_of_names_has_less_than_a_retry_window() {
+    let bank = &mut Bank::new();
+    bank.has_archive = true;
+    let later = bank.wait(1_000);
+    (2..300).for_each(|trace| assert_eq!(bank.code(&Wire::new(200, trace, 1).at(later)), "00"));
+    assert_eq!(bank.code(&Wire::new(221, 1, 1_000).at(later)), "00");
+}
+
+#[test]
+fn a_repeat_that_keeps_its_time_is_not_approved_as_an_earlier_purchase_with_its_trace_number() {
+    for second in [Wire::new(201, 1, 1_000), Wire::new(221, 1, 2_500)] {
+        let bank = &mut Bank::new();
+        bank.ask(&Wire::new(200, 1, 1_000));
+        let second = second.at(bank.wait(3_600));
+        bank.wait(30);
+        assert_eq!((bank.code(&second), bank.books().debited), ("94".into(), 1_000));
+    }
+}
+
+#[test]
 fn an_archive_tells_a_forgotten_payment_from_another_with_its_trace_number() {
     let first = Wire::new(200, 1, 1_000).with(37, "700512345678");
     for (second, total) in [(first.clone().of(2_500), 3_500), (first.clone().with(37, "700512345679"), 2_000)]

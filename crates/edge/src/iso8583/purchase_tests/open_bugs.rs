@@ -53,9 +53,13 @@ fn a_repeat_is_known_over_a_day_after_its_original_is_forgotten() {
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_partial_reversal_counts_the_increment_that_it_overtakes_with_its_hold() {
-    let reversal = stay().quoted_by(420, 3).of(5_000).leaving(2_500);
-    ends_with(&[&reversal, &stay(), &stay().quoted_by(120, 2).of(2_000)], 0, 2_500);
+fn a_repeat_with_a_new_time_that_is_held_up_is_known_without_an_archive() {
+    let (mut bank, payment) = (Bank::new(), Wire::new(200, 1, 1_000));
+    bank.ask(&payment);
+    let repeat = payment.again(201).at(bank.forget());
+    bank.wait(15);
+    bank.ask(&repeat);
+    assert_eq!(bank.books().debited, 1_000, "the books are wrong");
 }
 
 #[test]
@@ -68,4 +72,15 @@ fn a_completion_that_quotes_a_lost_increment_ends_its_hold() {
 #[should_panic = "the books are wrong"]
 fn an_advice_of_a_hold_may_have_another_amount_and_a_name_of_its_own() {
     ends_with(&[&stay(), &stay().quoted_by(120, 2).of(2_900)], 0, 2_900);
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_completion_that_quotes_nothing_is_known_after_its_row_is_forgotten() {
+    let (mut bank, stay) = (Bank::new(), stay().with(37, "700512345678"));
+    bank.ask(&stay);
+    bank.clear(&stay, 3_000);
+    let later = bank.wait(8 * 86_400);
+    bank.ask(&Wire::new(220, 2, 3_000).with(37, "700512345678").at(later));
+    assert_eq!(bank.books().debited, 3_000, "the books are wrong");
 }
