@@ -333,6 +333,10 @@ pub enum Event {
     Displaced { epoch: Epoch },
     #[error("the log is full, so it is no longer kept for {0}")]
     Unpinned(Names),
+    #[error(
+        "the disk or disk_budget has no room for the older checkpoint that {0} is copying, so that copy will begin again"
+    )]
+    NoRoomForCheckpoint(Names),
     #[error("checkpoint at slot {slot}: digest {digest}, {written} of its {bytes} bytes newly written")]
     Checkpointed { slot: Slot, digest: Digest, bytes: u64, written: u64 },
     #[error("found corruption in {what}; a new checkpoint from memory will replace it")]

@@ -25,7 +25,7 @@ impl BacklogFile {
         format!("{SCRATCH}/backlog-{}-{}", self.after.0, self.through.0)
     }
 
-    /// Copies the entries of `read` to a new file. `None` if they cannot be read, or if that would leave fewer than `spare_bytes`
+    /// Copies the entries of `read` to a new file. `None` if they cannot be read or written, or if that would leave fewer than `spare_bytes`
     /// free.
     pub(crate) fn write<D: Disk>(
         folder: &Folder<D>,
@@ -46,8 +46,9 @@ impl BacklogFile {
             .create(&file.name(), file.bytes, Access::Buffered)
             .and_then(|it| it.write_whole(&contents))
         {
-            Err(StoreError::Full { .. }) => file.remove(folder).map(|()| None),
-            written => written.map(|()| Some(file)),
+            Ok(()) => Ok(Some(file)),
+            // Nothing rests on this file. If the disk is failing, the log's own writes will show that.
+            Err(_) => file.remove(folder).map(|()| None),
         }
     }
 

@@ -97,6 +97,8 @@ pub enum Job {
     },
     /// Remove such files.
     RemoveBacklog(Vec<BacklogFile>),
+    /// Say how much of the disk is free.
+    MeasureSpace,
     /// Copy committed entries of a witness's log to a file of their own. One runs at a time.
     SaveEntries {
         /// Which.
@@ -258,10 +260,15 @@ pub enum Done {
         /// `None` if they were overwritten or are corrupt.
         entries: Option<Vec<Entry>>,
     },
-    /// Of `WriteBacklog`. `None` if there is no space, or the entries were overwritten or are corrupt.
+    /// Of `WriteBacklog`. `None` if there is no space, the write failed, or the entries were overwritten or are corrupt.
     BacklogWritten(Option<BacklogFile>),
     /// Of `RemoveBacklog`.
     BacklogRemoved,
+    /// Of `MeasureSpace`.
+    SpaceMeasured {
+        /// None at all, if the disk cannot say.
+        free_bytes: u64,
+    },
     /// Of `SaveEntries`.
     EntriesSaved(Saving),
     /// Of `ReadSaved`.

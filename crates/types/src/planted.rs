@@ -201,6 +201,8 @@ pub enum Bug {
     NoBacklogForJoiners,
     /// A member whose log is full takes a joiner's checkpoint away, although a witness has the entries behind it.
     UnpinBesideWitness,
+    /// A member keeps the checkpoint of a joiner that is left to a witness, however much of its disk that takes.
+    PinBeyondBudget,
     /// The wait for a joiner's last sync does not grow when it is missed.
     FixedWaitForJoiner,
     /// A joiner discards at each new epoch whatever it has fetched or asked for.

@@ -293,7 +293,9 @@ impl Node {
                 }
                 Source::handle_part_read(cx, CallId(reader), bytes);
             }
-            (done @ (Done::BacklogWritten(_) | Done::BacklogRemoved), _) => self.source.handle_disk(cx, done),
+            (done @ (Done::BacklogWritten(_) | Done::BacklogRemoved | Done::SpaceMeasured { .. }), _) => {
+                self.source.handle_disk(cx, done)
+            }
             (Done::SavedRead { reader, entries }, _) => self.handle_saved_read(CallId(reader), entries),
             (Done::FeedListed { reader, ranges }, _) => self.handle_feed_listed(reader, ranges),
             (Done::FeedRead { reader, blocks }, _) => Source::handle_part_read(cx, CallId(reader), blocks),

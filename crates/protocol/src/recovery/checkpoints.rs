@@ -63,6 +63,9 @@ pub struct Checkpoints {
     garbage: BTreeSet<PartId>,
     /// Garbage that a joiner was still copying when last looked at.
     spared: BTreeSet<PartId>,
+    /// When the last checkpoint was published: the bytes that it had written, and those of all the garbage.
+    written_bytes: u64,
+    garbage_bytes: u64,
     is_removing: bool,
     /// Whether the log is so full that the checkpoint must go on even while entries wait.
     is_hurried: bool,
@@ -92,6 +95,8 @@ impl Checkpoints {
             is_put_off: false,
             garbage: BTreeSet::new(),
             spared: BTreeSet::new(),
+            written_bytes: 0,
+            garbage_bytes: 0,
             is_removing: false,
             is_hurried: false,
             steps_left: 0,
@@ -121,6 +126,16 @@ impl Checkpoints {
     pub fn status(&self) -> CheckpointStatus {
         let Point { slot, digest } = self.fingerprint();
         CheckpointStatus { slot, digest, bytes: self.published.bytes() }
+    }
+
+    /// What the next checkpoint may be expected to write, if it follows a log of `log_bytes`.
+    pub fn next_bytes(&self, log_bytes: u64) -> u64 {
+        self.published.bytes().min(log_bytes).max(self.written_bytes)
+    }
+
+    /// The most that the parts of earlier checkpoints take, beside those that the published one has too.
+    pub fn garbage_bytes(&self) -> u64 {
+        self.garbage_bytes
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -304,6 +319,7 @@ impl Checkpoints {
         // Equal parts share a file, so one that was replaced may still be listed.
         self.published.parts.iter().for_each(|id| _ = self.garbage.remove(id));
         self.replay_from = replay_from;
+        (self.written_bytes, self.garbage_bytes) = (written, self.garbage.iter().map(|id| id.bytes()).sum());
         let CheckpointStatus { slot, digest, bytes } = self.status();
         cx.counters.checkpoints += 1;
         cx.tell(Event::Checkpointed { slot, digest, bytes, written });

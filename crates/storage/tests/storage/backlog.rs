@@ -8,7 +8,7 @@ use crate::rig::{LOG_BYTES, PAGE, Rig, intact, recover};
 fn write(rig: &Rig, through: Slot, spare_bytes: u64) -> Option<BacklogFile> {
     let read = rig.state.log.plan_read(Slot(0), 1 << 20).unwrap().up_to(through).unwrap();
     let Ok(Done::BacklogWritten(file)) = rig.store.run(Job::WriteBacklog { read, spare_bytes }) else {
-        panic!("a lack of space is not fatal")
+        panic!("a write that fails is not fatal")
     };
     file
 }
@@ -46,6 +46,15 @@ fn a_backlog_takes_no_space_that_must_stay_free() {
     disk.set_capacity(Some(disk.bytes_used() + 10_000));
     assert_eq!(write(&rig, end, 10_000), None);
     assert!(names(&disk).is_empty() && write(&rig, end, 5_000).is_some());
+}
+
+#[test]
+fn a_backlog_that_cannot_be_synced_is_dropped_and_stops_nothing() {
+    let (disk, mut rig) = Rig::new();
+    let end = rig.write(5).point.slot;
+    disk.fail_syncs(true);
+    assert_eq!(write(&rig, end, 0), None);
+    assert!(names(&disk).is_empty());
 }
 
 #[test]

@@ -231,6 +231,8 @@ pub enum Condition {
     BaseMoved,
     /// The process's disk has no replica's folder.
     Erased { node: String },
+    /// The parts of checkpoints on the process's disk take less than this.
+    PartsUnder { node: String, size: ByteSize },
     /// Every shard decides a new payment.
     Payment,
     /// Every member replica has the feed from its start, and says that it lacks nothing.

@@ -311,6 +311,9 @@ impl<'a> Player<'a> {
                 .iter()
                 .any(|(witness, base)| self.bases.get(witness).is_some_and(|was| was < base)),
             Condition::Erased { node } => self.named(node).iter().all(|node| self.is_erased(node)),
+            Condition::PartsUnder { node, size } => self.named(node).iter().all(|node| {
+                self.world.disk(node).all().map(|folder| folder.bytes_used_by("parts/")).sum::<u64>() < size.0
+            }),
             Condition::Payment => world.unfinished(Purpose::Proof) == 0,
             Condition::WholeFeed => world.members().iter().all(|node| world.has_whole_feed(node)),
             Condition::Answers => world.unfinished_errands() == 0,

@@ -55,6 +55,11 @@ impl Backlog {
         self.pieces.front().map(|piece| piece.file.after)
     }
 
+    /// What its files take.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// The pieces with the entries that follow `slot`. There are none if it lacks the first of those.
     pub fn pieces_after(&self, slot: Slot) -> impl DoubleEndedIterator<Item = &Piece> {
         let first = self.pieces.partition_point(|piece| piece.file.through <= slot);
@@ -103,9 +108,8 @@ impl Backlog {
         let Some(read) = log.plan_read(after, cx.log_range_bytes()).and_then(|it| it.up_to(committed)) else {
             return;
         };
-        // The next checkpoint needs space for the parts that it changes, and those grow with the log.
         let checkpoint_bytes = replica.checkpoints.published().bytes();
-        let taken = checkpoint_bytes + checkpoint_bytes.min(tuning.log_bytes) + spared_bytes;
+        let taken = checkpoint_bytes + replica.checkpoints.next_bytes(tuning.log_bytes) + spared_bytes;
         let room = tuning.checkpoint_room.saturating_sub(taken).min(tuning.backlog_bytes);
         if self.bytes + cx.log_range_bytes() as u64 > room || Bug::NoBacklogForJoiners.is_planted() {
             return;

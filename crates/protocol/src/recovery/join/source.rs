@@ -14,6 +14,7 @@ use crate::membership::peers::Peers;
 use crate::ordering::local_copy::LocalCopy;
 use crate::ordering::replica::{Replica, THROTTLE_FROM};
 use crate::ordering::shard_log::ShardLog;
+use crate::recovery::checkpoints::Checkpoints;
 use crate::transport::datagram::Standing;
 use crate::{Action, CallId, Event, LogRange, TransferReply, TransferRequest, Unhealthy};
 
@@ -65,6 +66,10 @@ impl Witnessed {
 pub struct Source {
     backlog: Backlog,
     pins: BTreeMap<ReplicaId, Pin>,
+    /// The slot of the checkpoint after which the disk's free space was last asked for.
+    measured_after: Option<Slot>,
+    /// What that was, from the answer until the next tick.
+    free_bytes: Option<u64>,
     /// Replies that wait for their entries to be read. The driver bounds the calls in flight.
     reading: BTreeMap<CallId, (Slot, LogRange)>,
 }
@@ -104,10 +109,14 @@ impl Source {
     ) {
         self.unpin_absent(cx, peers);
         self.unpin_for_space(cx, replica, Witnessed::by_members(configuration, peers));
-        let published = replica.checkpoints.published();
-        let older = self.pinned_checkpoints().filter(|it| !Arc::ptr_eq(it, published));
-        let spared_bytes = older.map(|checkpoint| checkpoint.bytes()).sum();
-        self.backlog.tick(cx, replica, self.needs().min(), spared_bytes);
+        self.unpin_for_disk(cx, &replica.checkpoints);
+        self.backlog.tick(cx, replica, self.needs().min(), self.older_bytes(&replica.checkpoints));
+    }
+
+    /// The most that its joiners' checkpoints can come to take beside the published one.
+    fn older_bytes(&self, checkpoints: &Checkpoints) -> u64 {
+        let older = self.pinned_checkpoints().filter(|it| !Arc::ptr_eq(it, checkpoints.published()));
+        older.map(|checkpoint| checkpoint.bytes()).sum()
     }
 
     fn unpin_absent(&mut self, cx: &Context, peers: &Peers) {
@@ -154,9 +163,37 @@ impl Source {
         }
     }
 
-    /// Takes the result of a job of the backlog's.
+    /// No lap of the log ends a pin that is left to a witness, and its checkpoint shares ever less with the published one. So it is
+    /// let go before the next checkpoint would exceed the budget, or fill the disk.
+    fn unpin_for_disk(&mut self, cx: &mut Context, checkpoints: &Checkpoints) {
+        let free_bytes = self.free_bytes.take();
+        if !self.pins.values().any(|pin| pin.is_left_to_witness) {
+            return;
+        }
+        let (tuning, published) = (cx.config.tuning, checkpoints.published());
+        let next = checkpoints.next_bytes(tuning.log_bytes);
+        let spared = self.older_bytes(checkpoints).min(checkpoints.garbage_bytes());
+        let exceeds_budget =
+            published.bytes() + spared + next + self.backlog.bytes() > tuning.checkpoint_room;
+        // A checkpoint may have begun since the disk was asked, and nothing is removed until its end.
+        let fills_disk = free_bytes.is_some_and(|free| free < 2 * next + tuning.log_bytes);
+        if (exceeds_budget || fills_disk) && !Bug::PinBeyondBudget.is_planted() {
+            let unpinned = self.pins.extract_if(.., |_, pin| pin.is_left_to_witness);
+            let joiners = unpinned.fold(ReplicaSet::EMPTY, |joiners, (joiner, _)| joiners.with(joiner));
+            cx.tell(Event::NoRoomForCheckpoint(cx.names(joiners)));
+        } else if self.measured_after.replace(published.image.applied.slot)
+            != Some(published.image.applied.slot)
+        {
+            cx.run(Job::MeasureSpace);
+        }
+    }
+
+    /// Takes the result of a job that it or its backlog has begun.
     pub fn handle_disk(&mut self, cx: &Context, done: Done) {
-        self.backlog.handle_disk(cx, done);
+        match done {
+            Done::SpaceMeasured { free_bytes } => self.free_bytes = Some(free_bytes),
+            done => self.backlog.handle_disk(cx, done),
+        }
     }
 
     /// Serves a call from `copy`, which is trimmed by `configuration`.
