@@ -119,7 +119,8 @@ impl Layout {
         const MOST_LOG: u64 = 8 * GIB;
         const LEAST_LOG: u64 = 16 * MIB;
         let (replicas, shards) = (u64::from(grid.replicas), u64::from(grid.shards));
-        let replica_memory = memory / 100 * 85 / replicas;
+        // A node refuses budgets that leave it less than a quarter of them.
+        let replica_memory = (memory / 100 * 85 / replicas).min(memory / 5 * 4);
         let ids = (replica_memory / 100 * 45).min(MOST_IDS);
         // Checkpoints and the load tool's histories need most of the disk.
         let log = (free_disk / 4 / replicas).min(MOST_LOG);
@@ -182,6 +183,7 @@ mod tests {
                 let nodes = grid.size() as u64;
                 let used = nodes * (settings.account_memory + settings.id_memory);
                 assert!((memory / 4 * 3..memory / 10 * 9).contains(&used), "{grid:?} in {memory}");
+                assert!(types::Budgets::at_first(&settings).most_bytes() <= memory, "{grid:?} in {memory}");
                 assert!(nodes * tuning.log_bytes <= disk / 2, "{grid:?} on {disk}");
             }
         }
