@@ -18,4 +18,4 @@ The four scenarios of the throttle and of pins now say `--backlog-bytes 0`, with
 
 **What failed.** At first a source did one job for its backlog at a time. Removals then crowded out the writes while a joiner fetched, and the shard was throttled.
 
-**What no fix can do.** The entries must be kept somewhere. If no disk has room for them, or the joiner applies them more slowly than they come, it gets in only when the load falls. The alternative is to refuse payments.
+**What no fix can do.** The entries must be kept somewhere. If [no disk has room](recruit-of-a-source-without-room.md) for them, or the joiner applies them more slowly than they come, it gets in only when the load falls. The alternative is to refuse payments.
