@@ -11,6 +11,8 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** A member that wakes from a pause of over 250 ms listens to the other clocks for 50 ms, in which it closes no slot and nobody follows it. A shard that lags by over 750 ms steps as soon as any voter has. A shard without voters follows them up to a lag of 1.25 s.
 
+At first such a member still released answers by the clock that it had yet to check, which a jump of its monotonic clock may have put ahead. The simulator's campaign showed that (`--seed 27 --spares false`, then). It now holds them back too.
+
 **What was rejected.** Making up the lag faster. A rate that depends on a shard's own wall clocks parts the shards, as they read each other only ten times a second. Carrying the rate through a pause fails for the same reason, once only some shards are still catching up.
 So a lag of under 1 s still takes minutes to make up. Ledger time is then within the 5 s that holds and IDs allow.
 

@@ -11,7 +11,8 @@
 //! another clock has spoken against that doubt.
 //!
 //! Steering goes on without a process that is paused, fastest while the shards make up a lag. So a member that wakes from a
-//! long pause listens to the others again before it closes a slot, and nobody follows its clock meanwhile.
+//! long pause listens to the others again before it closes a slot or releases an answer, and nobody follows its clock
+//! meanwhile.
 
 use std::time::Duration;
 
@@ -112,6 +113,9 @@ impl Node {
     pub(super) fn release_answers(&mut self, now: Now) -> Moment {
         let never = Moment(u64::MAX);
         let Some(schedule) = self.configuration.as_ref().map(Configuration::schedule) else { return never };
+        if self.is_resetting_clock() {
+            return never;
+        }
         let everywhere = shifted(self.schedule_time(now), -(self.cx.timing.skew_bound.as_nanos() as i64));
         let first_open =
             if Bug::ReleaseEarly.is_planted() { Slot::NEVER } else { schedule.slot_at(everywhere) };
