@@ -17,7 +17,7 @@ there on, or the witness saves the entry in a file (`feed/saver.rs`). Replicas a
 **Tests.** The scenarios `witness-is-called-while-the-replica-with-the-gap-is-down`, `replaced-replica-could-have-made-the-lost-feed`, `saved-entries-outlast-a-power-cut`, `second-copy-drops-the-first-old-state`,
 `unlisted-replica-could-have-made-the-lost-feed`, `unlisted-replica-meets-an-unnoticed-loss` and `member-witness-drops-the-later-part-of-a-gap`, each with a planted bug. `saved_entries_are_whole_or_absent_after_a_power_cut` tests the files.
 
-**Cost.** Up to `witness_bytes` more disk for a witness, which `init` does not set aside. A witness that is called with such entries, and that no log reaches back to, copies them before it stands in. While a member
+**Cost.** Up to `witness_bytes` more disk for a witness, which [`init` sets aside](no-disk-for-saved-entries.md). A witness that is called with such entries, and that no log reaches back to, copies them before it stands in. While a member
 has a gap after its end, a displaced replica keeps its folder for as long as any process that may have stood in is silent. The formats of folders, calls and frames have changed.
 
 **Limits.** A witness with no room for the files gives the entries up once its shard needs its log, and raises an alarm. A replica keeps four old states at most. Saved files are not scrubbed, as nothing could repair them.

@@ -114,6 +114,8 @@ pub struct Spread {
     pub disk_budget: Option<u64>,
     /// The most shards for which one process keeps a witness's log, beside that too. Without spares it is 0.
     pub witnessed_shards: u64,
+    /// Each such log, if the operator has chosen that.
+    pub witness_bytes: Option<u64>,
     pub replace_after: Duration,
     /// How fast a joiner copies, if the operator has chosen that.
     pub copy_bytes_per_s: Option<u64>,
@@ -136,6 +138,8 @@ impl Spread {
             feed_bytes: overrides.iter().any(|it| it.sets("feed_bytes")).then_some(cluster.tuning.feed_bytes),
             disk_budget: cluster.disk_budget.filter(|_| overrides.iter().any(|it| it.sets("disk_budget"))),
             witnessed_shards: 0,
+            witness_bytes: (overrides.iter().any(|it| it.sets("witness_bytes")))
+                .then_some(cluster.tuning.witness_bytes),
             copy_bytes_per_s: (overrides.iter().any(|it| it.sets("copy_bytes_per_s")))
                 .then_some(cluster.tuning.copy_bytes_per_s),
             slot: cluster.settings.slot(),
@@ -231,7 +235,7 @@ impl Demand {
         let disk = for_a_node(self.disk, if spread.disk_budget.is_some() { 1.0 } else { DISK_FOR_BUDGET });
         let least_budget = config::disk_for(account_memory, id_memory, self.least_log(spread.shards));
         // A spare may become a replica and a node a spare, so both need the space for both.
-        let witnessed = self.witness_bytes(spread).0.saturating_mul(spread.witnessed_shards);
+        let witnessed = self.disk_for_witnesses(spread);
         let least_feed =
             whole(rate * LEAST_FEED.as_secs_f64() * FEED_BYTES_FOR_A_CHANGE + LEAST_BUDGET as f64);
         let needed = spread.disk_budget.unwrap_or(least_budget.0).saturating_add(witnessed);
@@ -273,6 +277,13 @@ impl Demand {
         let commands = self.busiest_rate(spread.shards) * absence.as_secs_f64();
         let padding = config::witness_padding(spread.slot, absence);
         whole(commands * WITNESSED_BYTES + padding.0.max(LEAST_BUDGET) as f64)
+    }
+
+    /// What one process needs for all the shards that it is a witness of.
+    pub fn disk_for_witnesses(&self, spread: Spread) -> u64 {
+        let log = spread.witness_bytes.unwrap_or(self.witness_bytes(spread).0);
+        let saved = config::disk_for_saved_entries(log, spread.feed_bytes != Some(0));
+        log.saturating_add(saved).saturating_mul(spread.witnessed_shards)
     }
 
     /// A warning if the operator's own `witness_bytes` would not last so long.
@@ -368,6 +379,7 @@ mod tests {
         feed_bytes: Some(0),
         disk_budget: None,
         witnessed_shards: 0,
+        witness_bytes: None,
         replace_after: Duration::from_secs(60),
         copy_bytes_per_s: None,
         slot: Duration::from_millis(1),
@@ -417,6 +429,19 @@ mod tests {
         let large = Demand { disk: ByteSize::gib(128), ..KESTREL };
         let [without, with] = [USUAL, with_spares].map(|spread| large.budgets(spread).unwrap().disk_budget.0);
         assert_eq!(without - with, 8 * large.witness_bytes(USUAL).0);
+    }
+
+    #[test]
+    fn with_a_feed_every_witness_has_room_to_save_its_whole_log() {
+        let large = Demand { disk: ByteSize::gib(256), ..KESTREL };
+        for (feed_bytes, witness_bytes) in [(None, None), (Some(GIB), None), (None, Some(10 * GIB))] {
+            let spread = Spread { feed_bytes, witness_bytes, ..USUAL };
+            let [without, with] = [0, 2].map(|spares| {
+                let budgets = large.budgets(spread.with_grid(Grid { spares, ..Grid::new(2, 8) })).unwrap();
+                budgets.disk_budget.0 + budgets.feed_bytes.0
+            });
+            assert_eq!(without - with, 8 * 2 * witness_bytes.unwrap_or(large.witness_bytes(spread).0));
+        }
     }
 
     #[test]

@@ -113,6 +113,7 @@ keys! {
         replace_after_millis: u32 = Tuning::default().replace_after_millis,
         /// A spare's disk for each shard that it may stand in for, besides disk_budget. Allow 6 KiB for each
         /// slot and 32 bytes for each request, in replace_after_millis and the copy of a replica that follows. `init` works that out.
+        /// With a feed, keep as much again free.
         witness_bytes: Option<Size> = None,
         /// Whether a witness also stands in for a replica that is heard, but keeps holding up its shard.
         evict_slow_replicas: bool = Tuning::default().evict_slow_replicas,

@@ -24,7 +24,7 @@ pub use draft::{Draft, Override};
 pub use file::table_of;
 pub use follower::Follower;
 pub use place::MEMBERS_FOLDER;
-pub use resolve::{disk_for, grid, witness_padding};
+pub use resolve::{disk_for, disk_for_saved_entries, grid, witness_padding};
 pub use size::Size;
 use types::{Budgets, ClusterId, Grid, NodeId, Settings, Tuning};
 

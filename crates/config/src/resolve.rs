@@ -143,6 +143,11 @@ pub fn witness_padding(slot: Duration, replace_after: Duration) -> Size {
     Size(slots.saturating_mul(BYTES_FOR_A_SLOT).min(TIB).next_multiple_of(MIB))
 }
 
+/// The disk that a witness needs beside its log of `witness_bytes`, as it may have to save all of that for the feed's sake.
+pub fn disk_for_saved_entries(witness_bytes: u64, has_feed: bool) -> u64 {
+    if has_feed { witness_bytes } else { 0 }
+}
+
 /// The disk that a node needs for these budgets and this log.
 ///
 /// A checkpoint on disk is as large as the memory that it pictures, and a quarter of the accounts again while

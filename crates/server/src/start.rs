@@ -112,11 +112,16 @@ fn existing_folders(cluster: &Cluster, me: NodeId) -> Vec<MemberId> {
 /// Whether a spare could become a replica. One that ran out of memory then would take its witnesses down with it.
 fn has_room(cluster: &Cluster, me: NodeId, machine: Machine, existing: &[MemberId]) -> bool {
     let node = cluster.node(me);
+    let free = net::host::free_disk(&node.data_dir).unwrap_or(0);
+    let for_witnesses = disk_for_witnesses(cluster, me, existing);
+    if free < for_witnesses {
+        let (needed, free) = (for_witnesses >> 20, free >> 20);
+        tracing::warn!("this spare's witnesses may need {needed} MiB more of disk, and it has {free} MiB");
+    }
     if node.is_witness_only || existing.iter().any(|member| !member.replica.is_witness()) {
         return !node.is_witness_only;
     }
     let needed = disk_needed(cluster, me, existing);
-    let free = net::host::free_disk(&node.data_dir).unwrap_or(0);
     let lack = match machine.check_memory(cluster.budgets) {
         Err(error) => error.to_string(),
         Ok(()) if free < needed => {
@@ -128,11 +133,18 @@ fn has_room(cluster: &Cluster, me: NodeId, machine: Machine, existing: &[MemberI
     false
 }
 
-/// The free disk that a spare needs for a replica, and for the witnesses that have no folder yet.
+/// The free disk that a spare needs for the logs of the witnesses that have no folder yet, and for what any witness may save.
+fn disk_for_witnesses(cluster: &Cluster, me: NodeId, existing: &[MemberId]) -> u64 {
+    let (tuning, served) = (&cluster.tuning, cluster.grid.shards_served_by(me).len() as u64);
+    let present = existing.iter().filter(|member| member.replica.is_witness()).count() as u64;
+    let saved = config::disk_for_saved_entries(tuning.witness_bytes, tuning.feed_bytes > 0);
+    served.saturating_sub(present) * tuning.witness_bytes + served * saved
+}
+
+/// The free disk that a spare needs for a replica, beside its witnesses.
 fn disk_needed(cluster: &Cluster, me: NodeId, existing: &[MemberId]) -> u64 {
     let tuning = &cluster.tuning;
-    let new_witnesses = cluster.grid.shards_served_by(me).len().saturating_sub(existing.len()) as u64;
-    let beside = tuning.feed_bytes.saturating_add(new_witnesses * tuning.witness_bytes);
+    let beside = tuning.feed_bytes.saturating_add(disk_for_witnesses(cluster, me, existing));
     // Without `reserve_disk` the operator has chosen to find a full disk late.
     let Budgets { account_memory, id_memory } = cluster.budgets;
     let at_most = config::disk_for(Size(account_memory), Size(id_memory), Size(tuning.log_bytes)).0;
@@ -204,15 +216,25 @@ mod tests {
 
     use super::*;
 
+    /// What the only spare of a new cluster of these `shards` needs, with the sizes that are `set`.
+    fn needed(shards: u16, set: &[(&str, u64)]) -> u64 {
+        let address = |port| Address::new("127.0.0.1", port).unwrap();
+        let ports = |node: NodeId| [1, 2, 3, 4, 5].map(|port| address(node.0 * 10 + 10 + port));
+        let draft = Draft::new(Grid { spares: 1, ..Grid::new(2, shards) }, &address(1), ports);
+        let overrides: Vec<_> = set.iter().map(|&(key, bytes)| Override::new(key, Size(bytes))).collect();
+        let cluster = draft.with(&overrides).check(Path::new(config::FILE_NAME)).unwrap();
+        disk_needed(&cluster, NodeId::spare(0), &[])
+    }
+
     #[test]
     fn without_a_disk_budget_a_spare_needs_room_for_a_checkpoint_of_all_its_memory() {
-        let needed = |account_memory: u64| {
-            let address = |port| Address::new("127.0.0.1", port).unwrap();
-            let ports = |node: NodeId| [1, 2, 3, 4, 5].map(|port| address(node.0 * 10 + 10 + port));
-            let draft = Draft::new(Grid { spares: 1, ..Grid::new(2, 1) }, &address(1), ports);
-            let draft = draft.with(&[Override::new("account_memory", Size(account_memory))]);
-            disk_needed(&draft.check(Path::new(config::FILE_NAME)).unwrap(), NodeId::spare(0), &[])
-        };
+        let needed = |account_memory| needed(1, &[("account_memory", account_memory)]);
         assert!(needed(9 << 30) >= needed(1 << 30) + (8 << 30));
+    }
+
+    #[test]
+    fn with_a_feed_a_spare_needs_room_to_save_the_log_of_each_of_its_witnesses() {
+        let needed = |feed_bytes| needed(3, &[("witness_bytes", 2 << 30), ("feed_bytes", feed_bytes)]);
+        assert_eq!(needed(1 << 30) - needed(0), (1 << 30) + 3 * (2 << 30));
     }
 }

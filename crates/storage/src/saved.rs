@@ -13,6 +13,8 @@ use crate::log::{Contents, LogFile};
 use crate::{Access, Disk, LogRead, StoreError, checked};
 
 const SAVED: &str = "saved";
+/// What a file must leave free. The witness stops if it cannot write the manifest that lets go of the saved entries.
+const SPARE_BYTES: u64 = 1 << 20;
 
 /// One file of saved entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +66,7 @@ impl Saved {
             .encode(|it| bytes.extend_from_slice(it));
         let bytes = checked::encode(&bytes);
         let saved = Self { run: Run { after: read.after, through: last.slot }, bytes: bytes.len() as u64 };
-        if saved.bytes > room {
+        if saved.bytes > room.min(folder.free_bytes().saturating_sub(SPARE_BYTES)) {
             return Ok(Saving::NoRoom);
         }
         match folder.replace(&saved.name(), &bytes, Access::Buffered) {

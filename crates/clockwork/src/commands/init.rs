@@ -110,7 +110,7 @@ fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
         say!(
             "Add {} more for spares (--spares), in the arbiter's zone. With --witness-only those need only {} of disk each.",
             grid.spares,
-            size(demand.witness_bytes(spread).0 * spread.witnessed_shards)
+            size(demand.disk_for_witnesses(spread))
         );
     }
     if let Some((shards, disk)) = demand.with_more_disk(replicas, Spread::of(&trial, &args.overrides)) {

@@ -91,6 +91,31 @@ fn saved_entries_are_whole_or_absent_after_a_power_cut() {
 }
 
 #[test]
+fn saved_entries_leave_room_for_the_next_manifest() {
+    let disk = MemoryDisk::new(0);
+    let store = open_as_witness(&disk).unwrap();
+    let install = Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) };
+    let mut stretch = run(&store, install);
+    let base = append(&store, &mut stretch);
+    let (read, used) = (stretch.log.plan_read(Slot(0), 1 << 20).unwrap(), disk.bytes_used());
+    for free in (0..).map(|steps| steps * 64) {
+        disk.set_capacity(Some(used + free));
+        let saving = store.run(Job::SaveEntries { read: read.clone(), room: LOG_BYTES }).unwrap();
+        if matches!(saving, Done::EntriesSaved(Saving::Done(..))) {
+            break;
+        }
+    }
+    let publish = Job::Publish {
+        checkpoint: Arc::new(Checkpoint::of_stretch(base, Epoch(1))),
+        replay_from: stretch.log.head(),
+        configuration: configuration(1),
+        born_in: Epoch(1),
+        on_every_replica: None,
+    };
+    store.run(publish).unwrap();
+}
+
+#[test]
 fn a_witness_refuses_the_folder_of_a_replica() {
     let (disk, _) = Rig::new();
     assert!(matches!(open_as_witness(&disk), Err(StoreError::Foreign { .. })));
