@@ -445,6 +445,10 @@ pub enum Bug {
     AnyoneIsEligible,
     /// Rule 21: a spare that has restarted with the arbiter is believed if it has a replica's place.
     BelievePlacedSpare,
+    /// Rule 21: a doubt may be ended by processes that could not make up an epoch, and so need not know of an added one.
+    TooFewEndADoubt,
+    /// Rule 21: a short epoch does not say that it waits because too few know of a process that is ready.
+    ShortEpochHidesNewcomer,
     /// Rule 21: peers compare only the numbers of their epochs.
     CompareOnlyEpochs,
     /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.

@@ -123,10 +123,11 @@ impl View<'_> {
     }
 
     /// Whether the eligible processes could make up an epoch without `nodes`, and without those that have been given up.
+    /// If not, they cannot end a doubt either.
     fn could_go_on_without(&self, nodes: ReplicaSet) -> bool {
         let rest = self.configuration.eligible - (nodes | self.lost).processes();
         let proposers = rest & self.configuration.listed();
-        // A lone replica is in every later epoch, so it knows of all their members.
+        // Every doubt must hear a lone replica, and it knows of whomever it has named.
         let is_only_replica = (self.configuration.listed().replicas() - self.lost).len() <= 1;
         !proposers.is_empty() && self.copies(rest) >= self.min_copies() && !is_only_replica
     }

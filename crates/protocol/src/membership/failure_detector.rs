@@ -148,8 +148,20 @@ impl Evidence<'_> {
             .collect()
     }
 
-    /// The replicas and witnesses that have caught up, and that hear and are heard by every member.
+    /// The joiners that could be admitted.
     pub fn ready_joiners(&self, cx: &Context) -> ReplicaSet {
+        self.caught_up(cx).filter(|it| self.is_eligible(cx, it))
+    }
+
+    /// Whether the epoch answers nothing, although a process is ready that too few others know of (Rule 21).
+    pub fn is_short_beside_newcomer(&self, cx: &Context) -> bool {
+        self.configuration.members.len() < self.configuration.settings.min_copies.into()
+            && self.caught_up(cx) != self.ready_joiners(cx)
+            && !Bug::ShortEpochHidesNewcomer.is_planted()
+    }
+
+    /// The replicas and witnesses that have caught up, and that hear and are heard by every member.
+    fn caught_up(&self, cx: &Context) -> ReplicaSet {
         let members = self.configuration.member_set();
         let is_ready = |report: &Report| {
             let is_healthy = report.unhealthy.is_none() && (members - report.hears).is_empty();
@@ -157,17 +169,13 @@ impl Evidence<'_> {
         };
         let welcome = self.configuration.roster(cx.grid().replicas) | self.peers.alive().witnesses();
         let ready = self.peers.such_that(welcome - members, self.configuration.epoch, is_ready);
-        let welcome =
-            ready.filter(|joiner| self.members(cx, |report| report.hears.contains(joiner)) == members);
-        welcome.filter(|it| {
-            self.configuration.eligible.contains(it.as_replica()) || self.becomes_eligible(cx, it)
-        })
+        ready.filter(|joiner| self.members(cx, |report| report.hears.contains(joiner)) == members)
     }
 
-    fn becomes_eligible(&self, cx: &Context, joiner: ReplicaId) -> bool {
-        let heard = self.all_heard(cx);
-        let view = View::calm(self.configuration, cx.grid().replicas, &heard);
-        view.eligibility().eligible.contains(joiner.as_replica())
+    fn is_eligible(&self, cx: &Context, joiner: ReplicaId) -> bool {
+        let next =
+            || View::calm(self.configuration, cx.grid().replicas, &self.all_heard(cx)).eligibility().eligible;
+        self.configuration.eligible.contains(joiner.as_replica()) || next().contains(joiner.as_replica())
     }
 }
 

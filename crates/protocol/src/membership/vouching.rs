@@ -55,8 +55,9 @@ impl Inquiry<'_> {
         let silent = candidates - vouching;
         // The first epoch of a new or restored cluster waits for every replica, which no later one does.
         let is_new = self.newest.lineage.is_empty() && (self.replicas() & silent).is_empty();
-        let may_be_later =
-            self.could_have_answered(silent, vouching) || self.could_have_forgotten(silent, vouching);
+        let may_be_later = self.could_have_answered(silent, vouching)
+            || self.could_have_forgotten(silent, vouching)
+            || self.could_have_found_newcomer(silent, vouching);
         let is_settled = is_new || self.is_still_open() || !may_be_later;
         if is_settled || Bug::BelieveRestartedArbiter.is_planted() { Ok(()) } else { Err(silent) }
     }
@@ -169,6 +170,16 @@ impl Inquiry<'_> {
             && !((silent | blank) & self.replicas()).is_empty()
             && self.machines(silent | blank) >= self.min_copies()
             && !Bug::BelieveBlankProcess.is_planted()
+    }
+
+    /// Whether a silent replica may have gone on with a process that nobody here knows of. Such a one is
+    /// [eligible](crate::eligibility) if those that do not know of it are too few for an epoch, or have no listed replica.
+    fn could_have_found_newcomer(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
+        let listed = self.newest.listed().replicas();
+        let lacks_replica = !listed.is_empty() && (listed & vouching).is_empty();
+        !(silent & self.replicas()).is_empty()
+            && (lacks_replica || self.machines(vouching) < self.min_copies())
+            && !Bug::TooFewEndADoubt.is_planted()
     }
 
     fn machines(&self, processes: ReplicaSet) -> usize {
