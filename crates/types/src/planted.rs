@@ -449,6 +449,8 @@ pub enum Bug {
     TooFewEndADoubt,
     /// Rule 21: a short epoch does not say that it waits because too few know of a process that is ready.
     ShortEpochHidesNewcomer,
+    /// Rule 21: no standby is announced while a member drains, even if that member cannot go without it.
+    DrainKeepsNewcomerOut,
     /// Rule 21: peers compare only the numbers of their epochs.
     CompareOnlyEpochs,
     /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.

@@ -72,17 +72,29 @@ impl View<'_> {
         // Another shard's troubles must not disturb this one, so its nodes are listed only once they may be needed.
         let is_wanted = !(new & in_any_file(old, self.heard)).is_empty() || self.lacks_standby();
         // A change of epoch would let a member that drains go before its gateways have moved.
+        let draining = members & self.such_that(|it| it.is_draining);
         let is_calm = self.copies(members) >= self.min_copies()
-            && (members & self.such_that(|it| it.is_draining)).is_empty();
+            && (draining.is_empty() || !self.can_stand_in_for(draining));
         !new.is_empty() && is_wanted && is_calm
+    }
+
+    /// Whether the standbys that are eligible already would make up for these members.
+    fn can_stand_in_for(&self, leavers: ReplicaSet) -> bool {
+        let eligible = self.eligibility().eligible;
+        let standbys = self.fit().witnesses().filter(|it| eligible.contains(it.as_replica()));
+        self.copies((self.configuration.member_set() - leavers) | standbys) >= self.min_copies()
+            || Bug::DrainKeepsNewcomerOut.is_planted()
     }
 
     /// Whether a standby is in use, or one that is eligible is silent or unfit.
     fn lacks_standby(&self) -> bool {
         let old = self.configuration;
+        !old.is_whole() || !(old.eligible - self.fit().processes()).is_empty()
+    }
+
+    fn fit(&self) -> ReplicaSet {
         let fit = self.heard.iter().filter(|(_, it)| it.report.unhealthy.is_none() && !it.report.is_draining);
-        let fit: ReplicaSet = fit.map(|(&node, _)| node).collect();
-        !old.is_whole() || !(old.eligible - fit.processes()).is_empty()
+        fit.map(|(&node, _)| node).collect()
     }
 
     /// `synced` have the present configuration on their disks.
