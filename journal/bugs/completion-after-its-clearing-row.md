@@ -2,7 +2,7 @@
 
 Severity: wrong money. Status: open.
 
-It is fixed wherever anything links the 0220 to its row. For the rest there is a proof below.
+It is fixed wherever a name links the 0220 to its row. What is left is below.
 
 **How it showed.** A clearing row posted a purchase, and its 0220 came later. The account paid twice.
 
@@ -17,18 +17,26 @@ It is fixed wherever anything links the 0220 to its row. For the rest there is a
 | The cleared hold has expired, has given way, or found no room | The account keeps the time of the latest such row. A completion whose name is no later is refused as `history_needed`. An edge asks its archive, or else answers `94`. |
 | The 0220 quotes an increment | The row of a hold that had increments counts as forgotten at once, so the archive matches the two. |
 | The hold had ended, and the 0220 arrives during the run | The account keeps the slot of its latest completion, and each row says how far `clear` has looked. The ledger refuses the row, which is looked up again. |
+| The 0220 quotes nothing that is known, but has the hold's retrieval number and merchant | The cleared hold keeps those, and the 0220 gets `94`, unless an approved hold with them is open. |
+| The 0220 quotes an increment that never arrived, and the row exceeded its hold | The cleared hold notes that. A 0220 of the row's amount, which quotes something unknown from between the hold and the row, gets `94`. |
+| A 0200 arrives during the run | Its row names it, and the ledger refuses the row if the idempotency table has it as approved. One that is over three minutes old counts as a completion. |
+| A refund's row is cleared without history, and another refund is pending | The ledger takes it only if it finds the very hold that it names. It was credited again if an earlier file, or a 0220 under the third rules, had posted it. |
 
-**Still open, with no fix possible.** A 0220 quotes an increment that never reached the ledger, and the row names the first 0100. Take a second account on which the same hold was cleared by the same
-row, and another purchase was made whose 0100 was lost. Both ledgers and both archives have had the same bytes, and get the same 0220. It must be posted on the second and not on the first. To refuse both would refuse
-every completion of a lost 0100 on a card that is in use, which is what such advices are for.
+**Still open, with no exact fix possible.** A 0220 without its hold's retrieval number quotes an increment that never reached the ledger, and the row names the first 0100 and is within that hold. Take a second account on which the same hold was cleared by the same
+row, and another purchase of that amount was made whose 0100 was lost. Both ledgers and both archives have had the same bytes, and get the same 0220. It must be posted on the second and not on the first. To refuse both would refuse
+the completion of a lost 0100 wherever a card pays one price again and again.
+
+**Still open, and not tried.** The archive does not match by the retrieval number or by an exceeded hold, so those two cases hold only while the cleared hold is remembered. And a 0200 that arrives during
+the run, within three minutes of its time, is missed if the idempotency table forgets it before its row is sent.
 
 Nor can the ledger know of rows that it had forgotten, or never noted, under the third rules.
 
-**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the increment that never arrived is expected to fail.
+**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the increment that never arrived, of a hold that covered its row, is expected to fail.
 
 **Cost.** Cleared holds fill what open ones leave of their quarter of `account_memory`, and checkpoints grow with them. Their accounts do not take the short way for authorizations.
 An account that has had a posting takes 8 more bytes in a checkpoint. It no longer keeps its next expiry, so its holds are searched while any in the shard is overdue. None of this was timed.
 A restore keeps cleared holds, so a smaller cluster needs room for them too. Some valid 0220s get `94`, and their money moves only with their rows: a later part that is no larger than
-the parts so far, and, without an archive, one that finds no untouched hold and is named before a forgotten row or within a minute after it. A row whose hold has ended is sent up to 64 times, and stays in doubt if its account has another completion each time.
+the parts so far, one that is like a row in the two ways above, and, without an archive, one that finds no untouched hold and is named before a forgotten row or within a minute after it. A row whose hold has ended is sent up to 64 times, and stays in doubt if its account has another completion each time.
+Each such refusal costs a search of history, and with `--archive` a wait for its next file. A credit whose ID happens to have a whole second counts as an ISO 8583 refund, and can be refused like one.
 
 **What failed.** A mark for each row in `id_memory` lasts two minutes, so `clear` would have to keep up with the feed for as long as it runs. It was not built.

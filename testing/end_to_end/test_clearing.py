@@ -151,6 +151,46 @@ def test_a_0220_is_not_posted_again_if_its_hold_had_ended_and_it_arrives_while_i
     assert (run.process.wait(), curl.balance(card)) == (0, 9_000)
 
 
+def test_a_0200_that_arrives_while_its_file_is_being_cleared_is_not_posted_again(cluster, curl, line, card, file):
+    delayed, declined, other = message("0200", card, 1_000), message("0200", card, 20_000), curl.open(10_000)
+    rows = [{"account": other, "amount": 1}] * 2_048 + [{"account": card, "amount": 1_000} | quote(it) for it in (delayed, declined)]
+    run = cluster.start(f"clear {write(file, rows)} --rate 500")
+    eventually("the first rows", lambda: curl.balance(other) < 10_000)
+    run.process.send_signal(signal.SIGSTOP)
+    assert [line.ask(each)["39"] for each in (delayed, declined)] == ["00", "51"]
+    run.process.send_signal(signal.SIGCONT)
+    assert (run.process.wait(), curl.balance(card)) == (0, 8_000)
+
+
+def test_a_0220_that_has_only_its_retrieval_number_in_common_with_its_row_is_not_posted_again(cluster, curl, line, card, file):
+    known = {"f37": "700512345678", "f42": "HOTEL".ljust(15)}
+    hotel, again = (message("0100", card, 1_000, **known) for _ in range(2))
+    line.ask(hotel)
+    assert clear(cluster, str(write(file, [{"account": card, "amount": 1_000} | quote(hotel)])))[0] == 0
+    late = [message("0220", card, 1_000, **known), about("0220", about("0100", hotel), **known)]
+    assert ([line.ask(each)["39"] for each in late], curl.balance(card)) == (["94", "94"], 9_000)
+
+    # These are other purchases, although a terminal may give them all one number.
+    others = [again, about("0220", again, **known)]
+    others += [message("0220", card, 1_000, **known | it) for it in ({"f37": "700512345679"}, {"f42": "TAXI".ljust(15)})]
+    assert ([line.ask(each)["39"] for each in others], curl.balance(card)) == (["00"] * 4, 6_000)
+
+
+def test_a_refund_is_not_credited_again_for_the_sake_of_another_that_is_pending(tmp_path):
+    with Cluster(tmp_path, crash_after=5000) as cluster:
+        curl, shoes, hat = Curl(cluster.http), new_key(), new_key()
+        account = curl.open(10_000)
+        for key in shoes, hat:
+            curl.decide("POST", account, "/pending-refunds", {"amount": 300}, key)
+
+        def clear_refund(name, key):
+            rows = [{"account": account, "amount": 300, "type": "refund", "hold": key, "note": name}]
+            return clear(cluster, f"{write(tmp_path / name, rows)} --identity certificates/holders/issuer.pem")[0]
+
+        codes = [clear_refund(*it) for it in (("a.csv", shoes), ("b.csv", shoes), ("c.csv", hat))]
+        assert (codes, curl.balance(account)) == ([0, 1, 0], 10_600)
+
+
 @pytest.mark.parametrize("options, codes, balance", [("--archive", ["00", "94", "00", "00"], 96_400), ("", ["94"] * 4, 96_900)])
 def test_a_0220_whose_row_the_ledger_has_forgotten_is_left_to_the_archive(tmp_path, options, codes, balance):
     with Cluster(tmp_path, crash_after=5000, options=options) as cluster:
@@ -167,6 +207,23 @@ def test_a_0220_whose_row_the_ledger_has_forgotten_is_left_to_the_archive(tmp_pa
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/completion-after-its-clearing-row.md")
+def test_a_0220_that_quotes_an_increment_which_never_arrived_is_not_posted_after_a_row_that_its_hold_covered(cluster, curl, line, card, file):
+    hotel = message("0100", card, 1_000)
+    line.ask(hotel)
+    clear(cluster, str(write(file, [{"account": card, "amount": 900} | quote(hotel)])))
+    line.ask(about("0220", about("0100", hotel), 900))
+    assert curl.balance(card) == 9_100
+
+
+def test_a_0220_that_is_declined_for_being_like_another_purchases_row_is_posted_by_its_own(cluster, curl, line, card, file):
+    dinner, lost = message("0100", card, 1_000), message("0100", card, 1_200)
+    line.ask(dinner)
+    clear(cluster, str(write(file, [{"account": card, "amount": 1_200} | quote(dinner)])))
+    assert [line.ask(each)["39"] for each in (about("0220", lost), message("0220", card, 1_200))] == ["94", "00"]
+    code, *_ = clear(cluster, str(write(file.with_stem(f"next-{file.stem}"), [{"account": card, "amount": 1_200} | quote(lost)])))
+    assert (code, curl.balance(card)) == (0, 6_400)
+
+
 def test_a_0220_that_quotes_an_increment_which_never_arrived_is_not_posted_after_its_row(cluster, curl, line, card, file):
     hotel = message("0100", card, 1_000)
     line.ask(hotel)

@@ -10,7 +10,7 @@ use types::planted::Bug;
 use types::{
     AccountId, Advice, Annotations, Answer, Approval, Budgets, CardId, CardRequest, Checked, Class, Currency,
     FollowUp, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Pricing, Request,
-    RequestId, Settings, ShardId, Unwrapped,
+    RequestId, Settings, ShardId, Unwrapped, are_one_message,
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
@@ -829,7 +829,14 @@ impl State {
         }
     }
 
-    /// The error is the refusal of a clearing row that another file may have posted.
+    /// Whether the 0200 with this `name` was approved, and still costs something.
+    fn is_debited(&self, account: AccountId, name: RequestId, now_millis: u64) -> bool {
+        let found = self.look_up(account, name, now_millis).filter(|&(id, _)| are_one_message(id, name));
+        let standing = found.filter(|(_, it)| !it.is_reversed).and_then(|(_, it)| it.standing());
+        standing.is_some_and(|it| it.kind.is_debit() && !it.kind.is_forced() && it.amount > 0)
+    }
+
+    /// The error is the refusal of a clearing row that another file or an 0200 may have posted.
     fn change_behind_fence(
         &mut self,
         row: Row,
@@ -840,6 +847,12 @@ impl State {
             return Ok(self.change_account(row, valid, earlier));
         };
         self.fence.check(checked)?;
+        if checked
+            .debit
+            .is_some_and(|name| self.is_debited(valid.command.request.account, name, valid.now_millis))
+        {
+            return Err(Outcome::HOLD_ENDED);
+        }
         let (decided, before) = self.change_account(row, valid, earlier);
         if decided.is_ok() {
             self.fence.note(checked, valid.framed.slot);
@@ -901,7 +914,9 @@ impl State {
             kind,
             Kind::POST | Kind::POST_PART | Kind::POST_REFUND | Kind::CAPTURE | Kind::OVERRULE_DEBIT
         );
-        if completes && decided.is_ok() {
+        // The idempotency table may forget such a debit before its row comes to ask.
+        let is_old_debit = kind.is_debit() && id.has_whole_second() && live.is_delayed(id);
+        if (completes || is_old_debit) && decided.is_ok() {
             live.note_completion();
         }
         let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));

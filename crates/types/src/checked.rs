@@ -4,7 +4,7 @@
 //! the posting is sent, and something may be posted in between. So the posting says how far they were read, and the ledger
 //! refuses it if anything that matters has happened since.
 
-use crate::{Kind, Malformed, Reader, Request, Slot};
+use crate::{Kind, Malformed, Reader, Request, RequestId, Slot};
 
 /// It is one of a request's [annotations](crate::Annotations), and so no part of its identity. It needs an issuer's role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub struct CheckedRow {
     pub completions_before: Slot,
     /// Whether its hold had increments or advices, which a completion may quote.
     pub has_other_names: bool,
+    /// The ID of the 0200 that would have posted it. Those are too many to count as completions, so the ledger looks this one up.
+    pub debit: Option<RequestId>,
 }
 
 impl Checked {
@@ -37,16 +39,18 @@ impl Checked {
         kind.is_debit() || matches!(kind, Kind::POST_REFUND | Kind::CREDIT | Kind::FIND_ORIGINAL)
     }
 
-    /// `0 u8 | before u64`, or `1 u8 | file u64 | files before u64 | completions before u64`, with 2 if it has other names.
+    /// `0 u8 | before u64`, or `1 u8 | file u64 | files before u64 | completions before u64 | [debit u128]`. That 1 is
+    /// one more if it has other names, and two more if it has a debit.
     pub(crate) fn encode(self, out: &mut Vec<u8>) {
         match self {
             Self::Completion { before_millis } => {
                 out.push(0);
                 out.extend(before_millis.to_le_bytes());
             }
-            Self::Row(CheckedRow { file, files_before, completions_before, has_other_names }) => {
-                out.push(1 + u8::from(has_other_names));
+            Self::Row(CheckedRow { file, files_before, completions_before, has_other_names, debit }) => {
+                out.push(1 + u8::from(has_other_names) + 2 * u8::from(debit.is_some()));
                 out.extend([file, files_before.0, completions_before.0].map(u64::to_le_bytes).as_flattened());
+                out.extend(debit.iter().flat_map(|id| id.0.to_le_bytes()));
             }
         }
     }
@@ -54,11 +58,12 @@ impl Checked {
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         match reader.u8()? {
             0 => Ok(Self::Completion { before_millis: reader.u64()? }),
-            form @ (1 | 2) => Ok(Self::Row(CheckedRow {
+            form @ 1..=4 => Ok(Self::Row(CheckedRow {
                 file: reader.u64()?,
                 files_before: Slot(reader.u64()?),
                 completions_before: Slot(reader.u64()?),
-                has_other_names: form == 2,
+                has_other_names: form % 2 == 0,
+                debit: (form > 2).then(|| reader.u128().map(RequestId)).transpose()?,
             })),
             _ => Err(Malformed("a posting's word on history makes no sense")),
         }

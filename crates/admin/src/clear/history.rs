@@ -34,6 +34,11 @@ impl Since {
     pub fn covers(self, millis: u64) -> bool {
         self == Self::EVER || self.0 < earliest(millis)
     }
+
+    /// Whether it has seen all that was decided from this ledger time on.
+    pub fn includes(self, time: UnixTime) -> bool {
+        self.0 <= time
+    }
 }
 
 /// The ledger decides nothing long before the time in its ID.

@@ -198,7 +198,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
             file: self.digest as u64,
             files_before: slot,
             completions_before: slot,
-            has_other_names: false,
+            ..CheckedRow::default()
         };
         self.find_open_batches(is_begun, poster)?;
         if self.open_batches.is_empty() {
@@ -242,13 +242,15 @@ impl<'a, O: Observer> Clearing<'a, O> {
             return Ok(());
         }
         let since = poster.search_history(&mut repeats)?;
+        let has_seen_long_files = repeats.first_long_file.is_some_and(|time| since.includes(time));
         let repeated = repeats.repeated();
         self.completions.extend(repeated.keys().map(|&index| (index, Completion::Disputed)));
         if let Some(line) = repeated.into_values().next().filter(|_| !is_begun) {
             return refuse_repeat(Some(line), false);
         }
         // Rows are copied by hand into short files, and a sample all but surely misses so few.
-        let first_long_file = poster.sender.read(Marker::of_first_long_file())?;
+        let first_long_file =
+            poster.sender.read(Marker::of_first_long_file())?.filter(|_| !has_seen_long_files);
         ensure!(
             !is_new_and_short || may_leave_doubts || first_long_file.is_none_or(|it| since.covers(it.value)),
             "nothing was posted, since these few rows may have been posted from a longer file, and neither the feed nor \

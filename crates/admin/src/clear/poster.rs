@@ -18,7 +18,7 @@ use super::history::{self, Since};
 use super::layouts::Layouts;
 use super::repeats::Repeats;
 use super::report::{DISPUTED, Entry, POSTED_BEFORE, READY};
-use super::rows::{Holder, Row, Terms};
+use super::rows::{Holder, Row, RowType, Terms};
 use super::standing::Standing;
 use crate::bulk::Sender;
 
@@ -43,8 +43,9 @@ pub(super) struct Item<'a> {
 
 impl Item<'_> {
     fn order(&self) -> Order {
-        let annotations =
-            Annotations { checked: Some(Checked::Row(self.checked)), ..self.row.annotations.get() };
+        let may_be_debited = (self.terms, self.row.row_type) == (Terms::Final, RowType::Purchase);
+        let checked = CheckedRow { debit: self.row.financial_id.filter(|_| may_be_debited), ..self.checked };
+        let annotations = Annotations { checked: Some(Checked::Row(checked)), ..self.row.annotations.get() };
         self.row.order(self.account, self.entry.id(), self.terms).annotated(&annotations)
     }
 

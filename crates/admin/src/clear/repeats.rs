@@ -5,10 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use client::feed::Change;
-use types::{AccountId, EncodedAnnotations, Kind, Outcome, RequestId, RowId};
+use types::{AccountId, EncodedAnnotations, Kind, Outcome, RequestId, RowId, UnixTime};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::fingerprints::{RUN_ROWS, SHORT_FILE_ROWS, hash_of};
+use super::marker::Marker;
 use super::rows::without_leading_zeros;
 use super::{Row, RowType};
 use crate::bulk::Line;
@@ -35,13 +36,15 @@ pub struct Repeats {
     /// By the time and the serial number in their IDs.
     postings: HashMap<(u64, u64), Key>,
     reversed: HashSet<(u64, u64)>,
+    /// When [that marker](Marker::of_first_long_file) was written, if history has shown it.
+    pub first_long_file: Option<UnixTime>,
 }
 
 impl Repeats {
     /// For the file with this `digest`.
     pub fn new(digest: u128) -> Self {
         let (rows, keys, accounts, postings, reversed) = Default::default();
-        Self { digest, rows, keys, accounts, postings, reversed }
+        Self { digest, rows, keys, accounts, postings, reversed, first_long_file: None }
     }
 
     /// Takes the file's next row, which is `None` if it cannot be posted. A row that ends a hold is left to the `completions`.
@@ -68,6 +71,11 @@ impl Repeats {
 
     /// Takes a change from the history. They may come in any order, and more than once.
     pub fn see(&mut self, change: &Change) {
+        if (change.kind, change.outcome) == (Kind::LINK_CARD, Outcome::OK)
+            && change.account == Marker::of_first_long_file().0.key()
+        {
+            self.first_long_file = Some(change.time);
+        }
         let is_posting = matches!(change.kind, Kind::POST | Kind::POST_PART | Kind::POST_REFUND);
         if change.outcome != Outcome::OK || !(is_posting || change.kind == Kind::REVERSE) {
             return;

@@ -75,6 +75,19 @@ fn the_same_command_posts_the_rows_that_a_restore_has_lost_and_keeps_the_old_rep
     assert_eq!(new.run("clear ../day.csv --json").exits(0).json()["resumed_after"], 1_500);
 }
 
+#[test]
+fn a_short_file_is_taken_if_a_restored_clusters_feed_has_all_the_long_ones() {
+    let old = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
+    old.run("backup --to backup").exits(0);
+    old.run(&format!("restore --from backup --dir new {SMALL} --set feed_bytes=32MiB")).exits(0);
+    let new = Harness::restored(&old.path().join("new"));
+    for (name, rows) in [("day.csv", 0..100), ("corrections.csv", 100..101)] {
+        write(&new, name, numbered(rows));
+        new.run(&format!("clear {name}")).exits(0);
+    }
+    assert_eq!(taken(&new, 1), 101);
+}
+
 /// A backup ends at one slot, so this order is what keeps rows and their markers together in it.
 #[test]
 fn rows_lie_between_the_claim_and_the_finish_of_their_batch_while_clocks_are_apart() {

@@ -5,7 +5,7 @@
 //! recent a row it has forgotten, and a completion that may belong to such a row needs [an archive's word](Checked).
 
 use types::{
-    Alias, Checked, CheckedRow, ClearedRow, FollowUp, Outcome, RequestId, SECONDS_IN_A_DAY, Statement,
+    Alias, Checked, CheckedRow, ClearedRow, FollowUp, Outcome, RequestId, SECONDS_IN_A_DAY, Slot, Statement,
 };
 
 use super::{Decided, LiveAccount};
@@ -64,7 +64,9 @@ impl LiveAccount<'_> {
     /// Refuses a row if the account has had a completion since its sender looked, unless its own hold shows that it has not.
     fn check_not_completed(&self, id: RequestId, is_refund: bool) -> Result<(), Outcome> {
         let Some(row) = self.checked_row() else { return Ok(()) };
-        let is_missed = self.account.has_completion_since(row.completions_before, self.slot);
+        // A sender without history relies on the open hold. Earlier files and earlier rules have left no completion's slot.
+        let is_unchecked = row.completions_before == Slot(0) && self.annexes.hold(self.account, id).is_none();
+        let is_missed = is_unchecked || self.account.has_completion_since(row.completions_before, self.slot);
         if is_missed && !self.is_untouched(id, is_refund) { Err(Outcome::HOLD_ENDED) } else { Ok(()) }
     }
 
@@ -79,7 +81,7 @@ impl LiveAccount<'_> {
         }
     }
 
-    /// It keeps the other names that the `open` hold had.
+    /// It keeps the other names that the `open` hold had, and as `granted` what that had left, if the row took more.
     fn cleared_hold(&self, row: ClearedRow, open: Option<Hold>) -> Hold {
         let had = open.unwrap_or_default().provenance;
         let alias = if had.alias == Alias::NONE { row.alias } else { had.alias };
@@ -87,6 +89,8 @@ impl LiveAccount<'_> {
         let is_repeated = had.is_repeated || had.alias != Alias::NONE;
         // Its name may then be that of an earlier increment of a hold that is still open.
         let is_increased = open.is_none() && self.checked_row().is_some_and(|row| row.has_other_names);
+        let is_exceeded = |open: &Hold| self.rules >= Rules::Fourth && open.remaining < row.amount;
+        let granted = open.filter(is_exceeded).map_or(0, |open| open.remaining);
         Hold {
             remaining: row.amount,
             is_refund: row.is_refund,
@@ -95,6 +99,7 @@ impl LiveAccount<'_> {
                 alias,
                 is_repeated,
                 is_increased,
+                granted,
                 reference: had.reference,
                 ..Provenance::default()
             },
@@ -164,7 +169,10 @@ impl LiveAccount<'_> {
             Portion::Final => amount == parts.remaining,
             Portion::Partial | Portion::Refund => amount <= parts.remaining,
         };
-        if self.find_parts(name, is_refund).is_some_and(repeats_parts) {
+        let is_unknown_hold = !is_refund && hold.is_some() && self.annexes.hold(self.account, name).is_none();
+        if self.find_parts(name, is_refund).is_some_and(repeats_parts)
+            || (is_unknown_hold && self.may_be_lost_increment(name, amount))
+        {
             return Err(Outcome::POSTED_OTHERWISE);
         }
         // No row comes long before the time in a name of its purchase.
@@ -219,12 +227,28 @@ impl LiveAccount<'_> {
     pub fn check_debit_not_cleared(&self, id: RequestId, amount: u64) -> Result<(), Outcome> {
         if self.rules < Rules::Fourth || !id.has_whole_second() {
             Ok(())
-        } else if id.millis() + FollowUp::REPEAT_SECONDS * 1_000 < self.now_millis {
+        } else if self.is_delayed(id) {
             self.check_not_cleared(id, None, amount, Portion::Final)
         } else {
             // No payment at a till is to wait for an archive.
             self.check_not_posted(id, amount, false).and_then(|()| self.check_reference_not_posted(id))
         }
+    }
+
+    /// Whether nobody waits at a till for the request with this ID any longer.
+    pub fn is_delayed(&self, id: RequestId) -> bool {
+        id.millis() + FollowUp::REPEAT_SECONDS * 1_000 < self.now_millis
+    }
+
+    /// Whether a final row of this `amount` has exceeded a hold that was open at the time in the `name`.
+    fn may_be_lost_increment(&self, name: RequestId, amount: u64) -> bool {
+        name.has_whole_second()
+            && self.cleared_holds().any(|(id, it)| {
+                let latest_millis = it.expires_millis - REMEMBERED_MILLIS + RequestId::MOST_MILLIS_AHEAD;
+                (it.remaining, it.captured, it.is_refund) == (amount, 0, false)
+                    && it.provenance.granted > 0
+                    && (id.millis()..=latest_millis).contains(&name.millis())
+            })
     }
 
     fn find_cleared(&self, name: RequestId, is_refund: bool) -> Option<Hold> {

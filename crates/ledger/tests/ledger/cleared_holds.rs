@@ -48,7 +48,7 @@ fn send(shard: &mut Shard, ask: &Ask, checked: Checked) -> Outcome {
 /// What the run of a `file` says that has just searched all of history.
 fn searched(shard: &Shard, file: u64) -> CheckedRow {
     let slot = shard.ledger.applied().slot.next();
-    CheckedRow { file, files_before: slot, completions_before: slot, has_other_names: false }
+    CheckedRow { file, files_before: slot, completions_before: slot, ..CheckedRow::default() }
 }
 
 /// Sends a new row of account 1.
