@@ -17,7 +17,7 @@ It is fixed wherever a name links the 0220 to its row. What is left is below.
 | The cleared hold has expired, has given way, or found no room | The account keeps the time of the latest such row. A completion whose name is no later is refused as `history_needed`. An edge asks its archive, or else answers `94`. |
 | The 0220 quotes an increment | The row of a hold that had increments counts as forgotten at once, so the archive matches the two. |
 | The hold had ended, and the 0220 arrives during the run | The account keeps the slot of its latest completion, and each row says how far `clear` has looked. The ledger refuses the row, which is looked up again. |
-| The 0220 quotes nothing that is known, but has the hold's retrieval number and merchant | The cleared hold keeps those, and the 0220 gets `94`, unless an approved hold with them is open. |
+| The 0220 quotes nothing that is known, but has the hold's retrieval number and merchant | The cleared hold keeps those, and the 0220 gets `94`, unless a hold with them is open. |
 | The 0220 quotes an increment that never arrived, and the row exceeded its hold | The cleared hold notes that. A 0220 of the row's amount, which quotes something unknown from between the hold and the row, gets `94`. |
 | A 0200 arrives during the run | Its row names it, and the ledger refuses the row if the idempotency table has it as approved. One that is over three minutes old counts as a completion. |
 | A refund's row is cleared without history, and another refund is pending | The ledger takes it only if it finds the very hold that it names. It was credited again if an earlier file, or a 0220 under the third rules, had posted it. |
@@ -31,7 +31,7 @@ the run, within three minutes of its time, is missed if the idempotency table fo
 
 Nor can the ledger know of rows that it had forgotten, or never noted, under the third rules.
 
-**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the increment that never arrived, of a hold that covered its row, is expected to fail.
+**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the increment that never arrived, of a hold that covered its row, is expected to fail, as is the forgotten 0200.
 
 **Cost.** Cleared holds fill what open ones leave of their quarter of `account_memory`, and checkpoints grow with them. Their accounts do not take the short way for authorizations.
 An account that has had a posting takes 8 more bytes in a checkpoint. It no longer keeps its next expiry, so its holds are searched while any in the shard is overdue. None of this was timed.

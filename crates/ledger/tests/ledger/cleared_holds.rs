@@ -6,7 +6,8 @@ use types::{
     RequestId, Settings, Slot, Statement,
 };
 
-use crate::support::{Ask, START_MILLIS, Shard};
+use crate::clearing::forget;
+use crate::support::{Ask, START_MILLIS, Shard, tiny};
 
 const MEMORY: u64 = 1 << 18;
 const WEEK_MILLIS: u64 = 7 * 86_400_000;
@@ -305,4 +306,33 @@ fn a_completion_of_a_hold_is_not_posted_after_a_row_that_names_one_of_its_increm
         assert_eq!(send(&mut shard, &row, Checked::Row(checked)), Outcome::OK);
         assert_ne!(complete(&mut shard, 1, hold, 1), Outcome::OK);
     }
+}
+
+/// The outcome of a row that was looked up before its 0200 came, `delay_millis` after its time.
+fn row_after_its_debit(delay_millis: u64, is_forgotten: bool) -> Outcome {
+    let mut shard = Shard::new(tiny());
+    shard.open(1, 1_000, 0, &[]);
+    let (hold, debit) = (shard.new_id(), shard.new_id());
+    shard.now_millis += delay_millis;
+    let checked = CheckedRow { debit: Some(debit), ..searched(&shard, 1) };
+    assert_eq!(shard.ask(&Ask::new(Kind::AUTHORIZE, 1, debit, 1)).outcome, Outcome::OK);
+    if is_forgotten {
+        forget(&mut shard, debit);
+    }
+    let row = FollowUp::Clear(ClearedRow { needs_hold: false, ..row(hold) });
+    let row = row.request(AccountId(1), shard.new_id(), &mut Vec::new()).into();
+    send(&mut shard, &row, Checked::Row(checked))
+}
+
+#[test]
+fn a_row_is_refused_if_its_0200_has_come_since_it_was_looked_up() {
+    assert_eq!(row_after_its_debit(0, false), Outcome::HOLD_ENDED);
+    assert_eq!(row_after_its_debit(190_000, true), Outcome::HOLD_ENDED);
+}
+
+/// See `journal/bugs/completion-after-its-clearing-row.md`.
+#[test]
+#[should_panic(expected = "posted again")]
+fn a_row_is_refused_if_its_0200_has_come_and_been_forgotten_since_it_was_looked_up() {
+    assert_eq!(row_after_its_debit(0, true), Outcome::HOLD_ENDED, "posted again");
 }

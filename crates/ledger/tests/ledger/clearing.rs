@@ -78,7 +78,7 @@ fn a_request_within_the_retry_window_takes_one_entry_and_an_older_one_two() {
 }
 
 /// Other accounts' traffic goes on until `id` is too old.
-fn forget(shard: &mut Shard, id: RequestId) {
+pub fn forget(shard: &mut Shard, id: RequestId) {
     while shard.ledger.stats().horizon_millis <= id.millis() {
         shard.now_millis += 5;
         shard.send_new(Kind::CREDIT, 2, 1);
