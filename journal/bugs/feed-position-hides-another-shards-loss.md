@@ -7,7 +7,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Only the shard that the position names was asked whether it has that entry.
 
-**Fix.** Every shard is asked where it has accepted losses (`Call::Ended`, from its configuration). A position between such a cut and that shard's next entry is refused. A cut that is no longer listed counts as one.
+**Fix.** Every shard is asked where it has accepted losses (`Call::Ended`, from its configuration). A position between such a cut and that shard's next entry is refused. The first such cut [is never forgotten](feed-position-is-misjudged-after-32-epochs.md).
 
 **Test.** `a_reader_that_stopped_at_one_shards_change_is_told_of_what_another_has_given_up`, in `crates/clockwork/tests/command_line/archive.rs`.
 

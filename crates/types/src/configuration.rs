@@ -45,6 +45,8 @@ pub struct Configuration {
     pub slot_offset: u64,
     /// The latest epochs that ended, oldest first, with no gaps.
     pub ended: Vec<Ended>,
+    /// The first of the epochs before those that ended in an accepted loss. Only readers of the feed go by it.
+    pub first_old_loss: Option<Ended>,
     /// The fingerprints of the configurations that it comes from, oldest first, up to that of the last epoch.
     pub lineage: Vec<Fingerprint>,
     /// Why the epoch began, in its proposer's words. It is for people: nothing is decided by it.
@@ -103,6 +105,7 @@ impl Configuration {
             first_slot: Slot(0),
             slot_offset: 0,
             ended: Vec::new(),
+            first_old_loss: None,
             lineage: Vec::new(),
             reason: String::new(),
         }

@@ -94,8 +94,6 @@ impl Bookmarks {
 /// Which positions of a cluster may also be those of a history that it has given up, and so need their [`Bookmark`].
 #[derive(Clone, Debug, Default)]
 pub struct Ambiguity {
-    /// The slot of the backup that it was restored from. Another cluster from the same backup may use any of its slots.
-    restored_at: Option<Slot>,
     losses: Vec<AcceptedLoss>,
 }
 
@@ -121,9 +119,7 @@ impl Ambiguity {
 
     pub(super) fn refusal_of(&self, position: FeedPosition) -> Option<FeedError> {
         let loss = self.losses.iter().filter(|loss| loss.kept < position.slot).max_by_key(|loss| loss.kept);
-        let after_loss =
-            loss.map(|&AcceptedLoss { shard, kept }| FeedError::AmbiguousAfterLoss { shard, kept });
-        after_loss.or_else(|| self.restored_at.map(FeedError::AmbiguousAfterRestore))
+        loss.map(|&AcceptedLoss { shard, kept }| FeedError::AmbiguousAfterLoss { shard, kept })
     }
 }
 
@@ -132,8 +128,7 @@ impl Sources {
     pub fn ambiguity(&self) -> Result<Ambiguity, FeedError> {
         let losses =
             self.of_each_shard(|shard| self.ended(shard).map(|it| AcceptedLoss::all_in(shard, &it)))?;
-        let restored_at = self.lineage(ShardId(0))?.origin.map(|origin| origin.slot);
-        Ok(Ambiguity { restored_at, losses: losses.concat() })
+        Ok(Ambiguity { losses: losses.concat() })
     }
 }
 
@@ -169,7 +164,7 @@ mod tests {
             cut: Point { slot: Slot(slot), digest: Digest(1) },
             loss,
         });
-        let ambiguity = Ambiguity { restored_at: None, losses: AcceptedLoss::all_in(ShardId(0), &ended) };
+        let ambiguity = Ambiguity { losses: AcceptedLoss::all_in(ShardId(0), &ended) };
         let covered = |shard| [10, 20, 21, 1 << 40].map(|slot| ambiguity.covers(request(slot, shard, 0)));
         assert_eq!([covered(0), covered(1)], [[false, false, true, true]; 2]);
     }

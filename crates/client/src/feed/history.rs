@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Instant;
 
 use types::feed::{Block, BlockHeader, Call, FeedPosition, Reply};
-use types::{Branch, Configuration, Ended, Lineage, ShardId, Slot};
+use types::{Branch, Ended, Lineage, ShardId, Slot};
 
 use super::replicas::Replicas;
 use super::{BETWEEN_BARRIERS, Bookmark, FeedError, HistoryId, Sources, UNFITTING};
@@ -83,7 +83,7 @@ impl Sources {
         self.of_each_shard(|shard| self.lineage(shard))
     }
 
-    /// How the shard's latest epochs ended, oldest first.
+    /// How the shard's latest epochs ended, oldest first. Its first accepted loss is among them, however old.
     pub fn ended(&self, shard: ShardId) -> Result<Vec<Ended>, FeedError> {
         let open = |reply| if let Reply::Ended(ended) = reply { Ok(ended) } else { Err(UNFITTING) };
         Replicas::new(self, shard).ask(Call::Ended, open)
@@ -166,13 +166,13 @@ impl Sources {
         let check = |shard| {
             let (ended, is_own) =
                 (self.ended(shard)?, position.is_within_slot() && shard == position.shard());
-            if !is_own && !ended.iter().any(|it| it.loss.is_some()) && !may_have_forgotten(&ended, slot) {
+            if !is_own && !ended.iter().any(|it| it.loss.is_some()) {
                 return Ok(());
             }
             let next = self.entry_from(shard, slot)?;
             let (kept, begins_epoch) = (next.after.slot, next.point == next.branch_first);
             match begins_epoch && slot < next.point.slot {
-                true if may_be_loss(&ended, kept) => Err(FeedError::MayBeLost { shard, kept, slot }),
+                true if is_loss_after(&ended, kept) => Err(FeedError::MayBeLost { shard, kept, slot }),
                 true if is_own => self.expect_entry_at(position),
                 _ => Ok(()),
             }
@@ -187,32 +187,16 @@ impl Sources {
     }
 }
 
-/// Whether an epoch whose last entry is in slot `kept` may have ended in an accepted loss.
-fn may_be_loss(ended: &[Ended], kept: Slot) -> bool {
-    may_have_forgotten(ended, kept) || ended.iter().any(|it| it.cut.slot == kept && it.loss.is_some())
-}
-
-/// Whether an epoch may have ended by `slot` that is no longer listed.
-fn may_have_forgotten(ended: &[Ended], slot: Slot) -> bool {
-    ended.len() >= Configuration::ENDED_KEPT && slot <= ended[0].cut.slot
+/// Whether an epoch whose last entry is in slot `kept` is listed as having ended in an accepted loss.
+fn is_loss_after(ended: &[Ended], kept: Slot) -> bool {
+    ended.iter().any(|it| it.cut.slot == kept && it.loss.is_some())
 }
 
 #[cfg(test)]
 mod tests {
-    use types::{Digest, Epoch, Point};
+    use types::{Digest, Point};
 
     use super::*;
-
-    #[test]
-    fn an_epoch_that_is_no_longer_listed_may_have_ended_in_a_loss() {
-        let ordinary = |number| {
-            let cut = Point { slot: Slot(10 * number), digest: Digest(1) };
-            Ended { epoch: Epoch(number), cut, loss: None }
-        };
-        let ended: Vec<_> = (5..).map(ordinary).take(Configuration::ENDED_KEPT).collect();
-        assert_eq!([40, 60].map(|kept| may_be_loss(&ended, Slot(kept))), [true, false]);
-        assert!(!may_be_loss(&ended[1..], Slot(0)), "a young shard has forgotten nothing");
-    }
 
     #[test]
     fn what_is_saved_ends_with_the_branch_that_vouches_for_the_slot_however_far_ahead_the_fetching_is() {

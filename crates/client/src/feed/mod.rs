@@ -123,12 +123,6 @@ pub enum FeedError {
         /// Its last entry before the loss.
         kept: Slot,
     },
-    /// The position does not say which of the clusters that came from one backup it is of.
-    #[error(
-        "this cluster was restored from a backup at slot {0}, and a position alone does not say which cluster it is of; \
-         give the record's bookmark, or a slot with no place"
-    )]
-    AmbiguousAfterRestore(Slot),
     /// Some shard does not have what was read up to the bookmark.
     #[error(
         "that position is not this cluster's, or is of a history that `recover accept-loss` has given up; \

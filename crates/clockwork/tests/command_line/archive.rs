@@ -8,7 +8,7 @@ use harness::rig::Harness;
 use harness::{Layout, Process};
 use rustix::process::Signal;
 use types::feed::FeedPosition;
-use types::{Grid, NodeSet, ShardId};
+use types::{Configuration, Grid, NodeSet, ShardId};
 
 use crate::support::{
     Background, CommandLine, PAIR, R0S0, R1S0, clockwork, command, decide, eventually, status_when,
@@ -64,15 +64,10 @@ fn what_an_accepted_loss_gives_up_leaves_the_archive_whether_or_not_the_archiver
     }
 }
 
-/// Has shard 0 of two lose an account that the archive has. Returns that, and the position of a later change of shard 1.
-fn lose_an_archived_account() -> (Harness, u64, String) {
-    lose_an_archived_account_of(&Layout::small(Grid::new(2, 2)).with_feed())
-}
-
-fn lose_an_archived_account_of(layout: &Layout) -> (Harness, u64, String) {
-    let mut harness = Harness::started(layout);
+/// Opens new accounts until one is in the given shard. Returns that, and its position.
+fn opener() -> impl FnMut(&Harness, u16) -> (u64, String) {
     let mut opened = 0;
-    let mut open_in = |harness: &Harness, shard| {
+    move |harness, shard| {
         eventually("an account of that shard", || {
             opened += 1;
             let answer = harness.decide(&format!("open --account {opened} --balance 1")).exits(0).json();
@@ -80,7 +75,17 @@ fn lose_an_archived_account_of(layout: &Layout) -> (Harness, u64, String) {
             (position.parse::<FeedPosition>().unwrap().shard() == ShardId(shard))
                 .then_some((opened, position))
         })
-    };
+    }
+}
+
+/// Has shard 0 of two lose an account that the archive has. Returns that, and the position of a later change of shard 1.
+fn lose_an_archived_account() -> (Harness, u64, String) {
+    lose_an_archived_account_of(&Layout::small(Grid::new(2, 2)).with_feed())
+}
+
+fn lose_an_archived_account_of(layout: &Layout) -> (Harness, u64, String) {
+    let mut harness = Harness::started(layout);
+    let mut open_in = opener();
     open_in(&harness, 0);
     let mut found = None;
     harness.lose_what(|harness| {
@@ -254,7 +259,8 @@ fn expect_gap_after_restore(old: &Harness) {
 
 /// Has shard 0 go on without what `work` did, by a way that leaves no record of a loss in its configuration.
 fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
-    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    let (nodes, emptied) = (harness.cluster().grid.nodes(), harness.named(&["r1s0"]));
+    harness.wait_until_in_service(nodes).unwrap();
     harness.kill(R0S0);
     work(harness);
     harness.kill_everything();
@@ -262,11 +268,11 @@ fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
         std::fs::remove_dir_all(harness.path().join(folder)).unwrap();
     }
     harness.start(Process::Arbiter).unwrap();
-    harness.start(R0S0).unwrap();
+    (nodes - emptied).iter().for_each(|node| harness.start(node).unwrap());
     let rebuild = "recover rebuild-configuration --risk-lost-answers-without r1s0";
     eventually("the rebuilding", || harness.run(rebuild).code.filter(|&code| code == 0));
-    harness.start(R1S0).unwrap();
-    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.start("r1s0").unwrap();
+    harness.wait_until_in_service(nodes).unwrap();
 }
 
 #[test]
@@ -374,6 +380,76 @@ fn after_a_loss_records_of_both_forms_name_their_history_and_a_position_alone_is
         command(harness.path(), "feed --from start --until-now --format binary", &[]).output().unwrap();
     let history = hex::encode(binary.stdout.last_chunk::<5>().unwrap());
     assert_eq!([&last["position"], &last["bookmark"]], [&format!("{bare}@{history}"); 2]);
+}
+
+/// Restarts a replica of shard 0 until that shard no longer lists the present epoch.
+fn outlive_the_listed_epochs(harness: &mut Harness) {
+    let epoch =
+        |harness: &Harness| harness.run("status --json").json()["shards"][0]["epoch"].as_u64().unwrap();
+    let nodes = harness.cluster().grid.nodes();
+    harness.wait_until_in_service(nodes).unwrap();
+    let goal = epoch(harness) + Configuration::ENDED_KEPT as u64;
+    while epoch(harness) <= goal {
+        harness.restart("r1s0").unwrap();
+        harness.wait_until_in_service(nodes).unwrap();
+    }
+}
+
+#[test]
+fn a_position_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
+    let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
+    let mut open_in = opener();
+    let last_position = |harness: &Harness| {
+        let record = harness.run("feed --from start --until-now").exits(0).json();
+        record["position"].as_str().unwrap().to_owned()
+    };
+    // Shard 0 is idle, so this lies between two of its epochs.
+    let (_, between_epochs) = open_in(&harness, 1);
+    harness.restart("r1s0").unwrap();
+    harness.wait_until_in_service(harness.cluster().grid.nodes()).unwrap();
+    open_in(&harness, 0);
+    let (kept, mut lost) = (last_position(&harness), String::new());
+    harness.lose_what(|harness| {
+        open_in(harness, 0);
+        open_in(harness, 1);
+        lost = last_position(harness);
+    });
+    let (_, answered_since) = open_in(&harness, 0);
+    let read_since = last_position(&harness);
+
+    let expect_right_verdicts = |harness: &Harness| {
+        let resume = |position| harness.run(&format!("feed --after {position} --until-now"));
+        let records = harness.run("feed --from start --until-now").exits(0).stdout;
+        let read_now = records.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+        let read_now: Vec<_> = read_now.map(|it| it["position"].as_str().unwrap().to_owned()).collect();
+        for position in [&between_epochs, &kept, &read_since].into_iter().chain(&read_now) {
+            resume(position).exits(0);
+        }
+        resume(&lost).fails_with("shard 0 may have given up");
+        // A lost history whose clocks were ahead may have used it too.
+        resume(&answered_since).fails_with("give the record's bookmark");
+    };
+    expect_right_verdicts(&harness);
+    harness.wipe("r1s0").unwrap();
+    harness.start("r1s0").unwrap();
+    outlive_the_listed_epochs(&mut harness);
+    expect_right_verdicts(&harness);
+}
+
+/// `journal/bugs/feed-position-alone-passes-without-a-record.md`
+#[test]
+#[should_panic = "it goes on from another history"]
+fn a_position_alone_is_refused_although_the_cluster_has_no_record_of_the_loss() {
+    let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
+    let mut open_in = opener();
+    open_in(&harness, 0);
+    let mut position = String::new();
+    lose_without_a_record(&mut harness, |harness| {
+        open_in(harness, 0);
+        position = open_in(harness, 1).1;
+    });
+    let ran = harness.run(&format!("feed --after {position} --until-now"));
+    assert_ne!(ran.code, Some(0), "it goes on from another history");
 }
 
 #[test]

@@ -15,7 +15,7 @@ use harness::{ArbiterKind, Layout};
 use net::Link;
 use protocol::BackupReadRequest;
 use server::{PEER_TERMS, PeerCall, PeerReply};
-use types::{AccountId, Grid, Kind, NodeId, Request, RequestId, UnixTime};
+use types::{AccountId, ClusterId, Grid, Kind, NodeId, Request, RequestId, Slot, UnixTime};
 use zerocopy::IntoBytes;
 
 use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, clockwork, decide, eventually};
@@ -262,15 +262,49 @@ fn clusters_restored_from_one_backup_refuse_each_others_positions() {
         let running = Harness::restored(&folder);
         decide(&folder, "credit --account 1 --amount 5").exits(0);
         let change = clockwork(&folder, "feed --from oldest --until-now").exits(0).json();
-        let bare = format!("feed --until-now --after {}.{}", change["slot"], change["place"]);
-        clockwork(&folder, &bare).fails_with("give the record's bookmark");
-        (folder, format!("feed --until-now --after {}", change["position"].as_str().unwrap()), running)
+        assert_eq!(change["position"], format!("{}.{}", change["slot"], change["place"]));
+        (folder, change, running)
     });
     // One of the two positions lies among the slots that the other cluster skipped, and one beyond its end.
     for ((folder, own, _), (_, foreign, _)) in restored.iter().zip(restored.iter().rev()) {
-        clockwork(folder, own).exits(0);
-        clockwork(folder, foreign).fails_with("that position is not this cluster's");
+        for (option, field) in
+            [("after", "position"), ("from", "position"), ("after", "bookmark"), ("from", "bookmark")]
+        {
+            let resume = |change: &serde_json::Value| {
+                clockwork(folder, &format!("feed --until-now --{option} {}", change[field].as_str().unwrap()))
+            };
+            resume(own).exits(0);
+            resume(foreign).fails_with("that position is not this cluster's");
+        }
     }
+}
+
+/// `journal/bugs/feed-position-alone-passes-without-a-record.md`
+#[test]
+#[should_panic = "it goes on from another cluster's position"]
+fn restored_clusters_whose_slots_happen_to_overlap_refuse_each_others_positions() {
+    let old = Harness::serving();
+    old.run("backup --to saved").exits(0);
+    let mut starts: Vec<_> =
+        (0xc << 60..).take(1 << 22).map(|id| (Slot(0).first_after_restore(ClusterId(id)).0, id)).collect();
+    starts.sort_unstable();
+    let closest = starts.windows(2).min_by_key(|pair| pair[1].0 - pair[0].0).unwrap();
+    let [(one, _one), (other, _other)] = [closest[0].1, closest[1].1].map(|id| {
+        let id = format!("{id:016x}");
+        old.run(&format!("restore --from saved --dir {id} {SMALL} --set feed_bytes=4MiB --set id={id}"))
+            .exits(0);
+        (old.path().join(&id), Harness::restored(&old.path().join(&id)))
+    });
+    let slot_after = |folder: &Path, earlier| {
+        eventually("a later slot", || {
+            let answer = decide(folder, "credit --account 1 --amount 5").exits(0).json();
+            answer["slot"].as_u64().filter(|&slot| slot > earlier)
+        })
+    };
+    let foreign = slot_after(&other, slot_after(&one, 0));
+    slot_after(&one, foreign);
+    let ran = clockwork(&one, &format!("feed --until-now --from {foreign}.0"));
+    assert_ne!(ran.code, Some(0), "it goes on from another cluster's position");
 }
 
 #[test]

@@ -490,9 +490,13 @@ impl<'a> View<'a> {
 
     fn next_configuration(&self, members: ReplicaSet, cut: Point, is_loss: bool) -> Configuration {
         let old = self.configuration;
-        let mut ended = old.ended[old.ended.len().saturating_sub(Configuration::ENDED_KEPT - 1)..].to_vec();
+        let (dropped, kept) =
+            old.ended.split_at(old.ended.len().saturating_sub(Configuration::ENDED_KEPT - 1));
+        let mut first_old_loss =
+            old.first_old_loss.iter().chain(dropped).find(|it| it.loss.is_some()).cloned();
+        let mut ended = kept.to_vec();
         // Only an accepted loss can take a log back behind an earlier cut.
-        ended.iter_mut().for_each(|earlier| earlier.cut = cut.min(earlier.cut));
+        first_old_loss.iter_mut().chain(&mut ended).for_each(|earlier| earlier.cut = cut.min(earlier.cut));
         ended.push(Ended { epoch: old.epoch, cut, loss: is_loss.then(|| self.loss()) });
         // The proposal names no time (Rule 5): slots have theirs from the schedule, and the members go on by their clocks.
         let first_slot = old.first_slot.max(cut.slot.next());
@@ -510,6 +514,7 @@ impl<'a> View<'a> {
             recruits,
             first_slot,
             ended,
+            first_old_loss,
             reason: String::new(),
             ..old.clone()
         };

@@ -46,9 +46,10 @@ impl Node {
         }
     }
 
-    /// How the latest epochs ended, if it may serve a reader.
+    /// How the latest epochs ended, after the first older one that ended in a loss, if it may serve a reader.
     pub fn ended(&self) -> Option<Vec<Ended>> {
-        self.frontier().and(self.configuration.as_ref()).map(|it| it.ended.clone())
+        let configuration = self.frontier().and(self.configuration.as_ref())?;
+        Some(configuration.first_old_loss.iter().chain(&configuration.ended).cloned().collect())
     }
 
     fn last_frontier(&self) -> Frontier {

@@ -73,7 +73,7 @@ pub enum Call {
         /// How much of it the reader has.
         offset: u64,
     },
-    /// How did the epochs end that your configuration still lists?
+    /// How did the epochs end that your configuration still lists, and the first that ended in a loss?
     Ended,
 }
 

@@ -127,6 +127,23 @@ fn an_accepted_loss_takes_the_earlier_cuts_back_too() {
 }
 
 #[test]
+fn the_first_accepted_loss_is_remembered_when_its_epoch_is_no_longer_listed() {
+    let ended = |epoch, loss| Ended { epoch: Epoch(epoch), cut: at(80), loss };
+    let mut scene = Scene::new(&[0], &[None, restarted(60)]);
+    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
+    let mut first_old_loss = |before, dropped| {
+        scene.configuration.first_old_loss = before;
+        scene.configuration.ended = vec![ended(4, None); Configuration::ENDED_KEPT];
+        scene.configuration.ended[0] = dropped;
+        scene.plan().unwrap().configuration.first_old_loss.map(|it| (it.epoch, it.cut))
+    };
+    let loss = Some(Loss::MembersStopped);
+    assert_eq!(first_old_loss(None, ended(3, None)), None);
+    assert_eq!(first_old_loss(None, ended(3, loss)), Some((Epoch(3), at(60))));
+    assert_eq!(first_old_loss(Some(ended(2, loss)), ended(3, loss)), Some((Epoch(2), at(60))));
+}
+
+#[test]
 fn a_node_that_does_not_hear_the_log_which_the_operator_was_shown_goes_on_waiting() {
     let mut scene = Scene::new(&[0, 1, 2], &[None, None, restarted(105)]);
     scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(110) });

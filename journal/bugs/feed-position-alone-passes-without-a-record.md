@@ -1,0 +1,21 @@
+# A position alone passes if the cluster has no record of the other history
+
+Severity: wrong answer. Status: open.
+
+**How it shows.** `feed --from SLOT.PLACE` or `--after SLOT.PLACE` goes on with exit code 0 from a position that was read in another history. A [bookmark](feed-position-names-no-history.md) is refused in all these cases.
+
+- A shard went back without `accept-loss`: after `--risk-lost-answers-without`, from old copies of every disk, or when the arbiter and the last full replica both return empty. A position of another shard then passes.
+- The configuration was rebuilt at a risk, the surviving log had entries that were never committed, and the position lies just before the slot that a later `accept-loss` kept.
+- The position is of another cluster that was restored from the same backup, and both have used its slot. The chance is one in 400,000 after a month at 1 ms.
+
+In each case the position's own shard must have been under way in that slot. For `--after` it must also have an entry there.
+
+**Cause.** A position is a slot and a place. In these cases a reader of the cluster's own history may hold the very same one, so no check can refuse the one reader and let the other go on.
+
+**What was tried.** Every position alone was refused in a restored cluster, and the JSON's `position` was the bookmark there. It was undone: every upgrade is a restore, so it changed a documented field for good
+and stopped every reader that builds `SLOT.PLACE` from an answer. Refusing the whole last epoch before a loss was undone too, as it stopped every reader after an `accept-loss` that had lost nothing.
+
+**What to do.** Go on from the `bookmark` field.
+
+**Test.** Two are expected to fail, in `crates/clockwork/tests/command_line`: `a_position_alone_is_refused_although_the_cluster_has_no_record_of_the_loss` and
+`restored_clusters_whose_slots_happen_to_overlap_refuse_each_others_positions`, which searches for two IDs that collide. The second case was not staged.
