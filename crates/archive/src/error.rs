@@ -65,7 +65,7 @@ pub enum ArchiveError {
     /// A command has left a [notice](crate::Notice) under this name.
     #[error(
         "the cluster may have given up changes that the archive has, as its file {0} says; see that the archiver runs, with \
-         --after-restore once after a restore"
+         --after-restore once after a restore; if that restore was called off, remove the file"
     )]
     Noticed(String),
     /// The nodes keep the feed for the archive, and yet a new one cannot have its start.

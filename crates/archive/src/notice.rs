@@ -18,7 +18,8 @@ const FOLDER: &str = "unconfirmed";
 const LOSS: &str = "loss-in-shard-";
 
 const TEXT: &str = "The cluster may have given up changes that this archive has, so do not query it.\n\
-                    Run `clockwork archive`, with --after-restore after a restore. It takes those changes out, and removes this file.\n";
+                    Run `clockwork archive`, with --after-restore after a restore. It takes those changes out, and removes this file.\n\
+                    If a restore was called off, and the old cluster goes on, remove its file by hand.\n";
 
 /// What is about to happen to the cluster.
 #[derive(Clone, Copy, Debug)]

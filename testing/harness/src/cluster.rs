@@ -302,7 +302,9 @@ impl LocalCluster {
             Process::Etcd(member) => command.args(["arbiter", "--member", &member.to_string()]),
             Process::Node(node) => command.args([Role::of(node).name(), "--name", self.name(process)]),
             Process::Archiver => {
-                command.args(["archive", "--file-seconds", "5", "--to"]).arg(self.data_dir(process))
+                let is_late = self.edge.as_ref().is_some_and(|edge| edge.begins_archive_late);
+                command.args(["archive", "--file-seconds", "5", "--to"]).arg(self.data_dir(process));
+                command.args(is_late.then_some("--accept-gap"))
             }
             Process::Edge => return self.edge.as_ref().expect("an edge was added").command(&self.binary),
         };

@@ -22,6 +22,8 @@ pub struct LocalEdge {
     pub cores: Option<NonZero<usize>>,
     /// If given, it uses the archive in this folder, and the cluster has a process that writes that.
     pub archive: Option<PathBuf>,
+    /// Whether that archive may begin although the feed has dropped its start.
+    pub begins_archive_late: bool,
     _ports: Ports,
 }
 
@@ -29,7 +31,15 @@ impl LocalEdge {
     /// An edge on free ports, without TLS.
     pub fn new() -> Result<Self, LocalError> {
         let (ports, [http, iso8583]) = Ports::reserve_apart()?;
-        Ok(Self { http, iso8583, is_secure: false, cores: None, archive: None, _ports: ports })
+        Ok(Self {
+            http,
+            iso8583,
+            is_secure: false,
+            cores: None,
+            archive: None,
+            begins_archive_late: false,
+            _ports: ports,
+        })
     }
 
     pub(crate) fn command(&self, binary: &Path) -> Command {

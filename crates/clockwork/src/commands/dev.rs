@@ -44,7 +44,7 @@ pub struct Args {
     /// Keep the configurations in the running etcd with these members, in place of the built-in arbiter
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     etcd: Vec<EtcdUrl>,
-    /// Also archive the feed in DIR/archive, which grows for ever. The edge then answers lookups and late requests
+    /// Also archive the feed in DIR/archive, or where the cluster file says. It grows for ever. The edge then answers lookups and late requests
     #[arg(long)]
     archive: bool,
     /// Set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
@@ -55,10 +55,15 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_signals()?;
     let binary = env::current_exe()?;
-    let is_new = !LocalCluster::file_in(&args.dir).exists();
-    let mut local = if is_new { args.create(&binary)? } else { args.resume(&binary)? };
+    let file = LocalCluster::file_in(&args.dir);
+    let before = file.exists().then(|| Cluster::load(&file)).transpose()?;
+    let is_new = before.is_none();
+    let mut local = before.as_ref().map_or_else(|| args.create(&binary), |it| args.resume(&binary, it))?;
     let mut edge = LocalEdge::new()?;
-    edge.archive = args.archive.then(|| local.file().with_file_name(ARCHIVE));
+    edge.archive = local.cluster().archive.as_ref().filter(|_| args.archive).map(PathBuf::from);
+    // The nodes have kept the feed for nobody so far, so no other archive can have what they have dropped.
+    let is_absent = edge.archive.as_ref().is_some_and(|folder| !folder.exists());
+    edge.begins_archive_late = is_absent && before.is_some_and(|it| it.archiver.is_none());
     let (http, iso8583) = (edge.http.clone(), edge.iso8583.clone());
     local.add_edge(edge);
     local.start_all()?;
@@ -94,17 +99,15 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
-    fn overrides(&self) -> Vec<Override> {
+    /// An archive that the cluster file names `before` stays where it is.
+    fn overrides(&self, before: Option<&Cluster>) -> Vec<Override> {
         let crash_after = self.crash_after.map(|slots| Override::new("crash_after", slots));
         let etcd = (!self.etcd.is_empty()).then(|| Override::etcd(&self.etcd));
-        let archive = [Override::new("archiver", Role::Settlement.name()), Override::new("archive", ARCHIVE)];
-        archive
-            .into_iter()
-            .filter(|_| self.archive)
-            .chain(self.overrides.iter().cloned())
-            .chain(crash_after)
-            .chain(etcd)
-            .collect()
+        let archiver = self.archive.then(|| Override::new("archiver", Role::Settlement.name()));
+        let needs_place = self.archive && before.is_none_or(|it| it.archive.is_none());
+        let archive = needs_place.then(|| Override::new("archive", ARCHIVE));
+        let given = self.overrides.iter().cloned();
+        archiver.into_iter().chain(archive).chain(given).chain(crash_after).chain(etcd).collect()
     }
 
     fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
@@ -118,14 +121,14 @@ impl Args {
         )?;
         durable::create_folder(&self.dir, 0o777)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
-        let layout = Layout::for_development(grid, &self.dir, &self.overrides())?;
+        let layout = Layout::for_development(grid, &self.dir, &self.overrides(None))?;
         let arbiter_kind =
             if self.etcd.is_empty() { ArbiterKind::BuiltIn } else { ArbiterKind::Etcd(self.etcd.clone()) };
         Ok(LocalCluster::create(binary, &self.dir, &layout.with_arbiter(arbiter_kind))?)
     }
 
-    fn resume(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
-        let local = LocalCluster::resume(binary, &self.dir, &self.overrides())?;
+    fn resume(&self, binary: &Path, before: &Cluster) -> anyhow::Result<LocalCluster> {
+        let local = LocalCluster::resume(binary, &self.dir, &self.overrides(Some(before)))?;
         let types::Grid { replicas, shards, routers, spares } = local.cluster().grid;
         ensure!(
             self.replicas.is_none_or(|asked| asked == replicas)

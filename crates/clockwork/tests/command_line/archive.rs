@@ -198,7 +198,8 @@ fn a_restore_that_names_the_archive_stops_its_readers_until_the_new_clusters_arc
     old.run("archive --to out --until-now").exits(0);
     old.run(&format!("restore --from saved --dir new {SIZES} --set archive=../out")).exits(0);
     old.run("archive --to out --until-now").exits(0);
-    old.run("lookup --archive out --account 1 --cluster absent.toml").fails_with("may have given up changes");
+    let lookup = "lookup --archive out --account 1 --cluster absent.toml";
+    old.run(lookup).fails_with("may have given up changes").fails_with("if that restore was called off");
 
     let new = &old.path().join("new");
     let _restored = Harness::restored(new);
@@ -469,6 +470,32 @@ fn init_and_dev_name_the_archiver_of_a_cluster_that_has_an_archive() {
 }
 
 #[test]
+fn dev_begins_an_archive_late_and_where_the_cluster_file_says() {
+    let mut harness = Harness::started(&Layout::small(PAIR).set("feed_bytes", "1MiB").set("archive", "out"));
+    load_until_the_feed_drops_its_start(&harness);
+    harness.kill_everything();
+    let folder = tempfile::tempdir().unwrap();
+    let copy = Command::new("cp").arg("-a").arg(harness.path().join(".")).arg(folder.path()).status();
+    assert!(copy.unwrap().success());
+
+    let mut dev = Background::start(folder.path(), "dev --dir . --archive");
+    dev.wait_for("Every node is serving");
+    decide(folder.path(), "open --account 5000 --balance 1").exits(0);
+    eventually("the archive", || {
+        clockwork(folder.path(), "lookup --archive out --account 5000").stdout.contains("open").then_some(())
+    });
+}
+
+fn load_until_the_feed_drops_its_start(harness: &Harness) {
+    eventually("the feed to drop its start", || {
+        harness.run(
+            "load --accounts 100 --opening-balance 1000000 --limit 0 --gateways 2 --rate 10000 --seconds 1",
+        );
+        harness.run("feed --from start --until-now").stderr.contains("no longer reaches back").then_some(())
+    });
+}
+
+#[test]
 fn the_archiver_speaks_with_the_certificate_that_the_nodes_wait_for() {
     let harness = Harness::started(&Layout::small(PAIR).with_feed().set("archiver", "keeper"));
     harness.run("archive --to out --until-now").fails_with("keeper.pem");
@@ -496,12 +523,7 @@ fn neither_a_second_archive_nor_an_emptied_one_lets_the_nodes_drop_what_the_firs
     assert_eq!(eventually("the confirmation", || confirmed_slot(&harness, "r0s0")), slot - 1);
 
     let mut archiver = Background::start(harness.path(), "archive --to ./out/");
-    eventually("the feed to drop its start", || {
-        harness.run(
-            "load --accounts 100 --opening-balance 1000000 --limit 0 --gateways 2 --rate 10000 --seconds 1",
-        );
-        harness.run("feed --from start --until-now").stderr.contains("no longer reaches back").then_some(())
-    });
+    load_until_the_feed_drops_its_start(&harness);
     archiver.end_with(Signal::KILL);
     std::fs::rename(harness.path().join("out"), harness.path().join("unmounted")).unwrap();
     harness.run("archive --to out --until-now").fails_with("this archive is new");
