@@ -189,6 +189,25 @@ def test_in_a_bucket_a_second_archiver_takes_over_from_the_first(cluster):
     first.wait_for("another process writes")
 
 
+def test_in_a_bucket_a_restores_notice_stops_lookups_until_the_new_clusters_archiver_has_run(tmp_path):
+    def succeeds(cluster, line):
+        return cluster.start(line, through=bucket.keys).process.wait() == 0
+
+    archive, lookup = f"archive --to {Bucket.place} --until-now", f"lookup --archive {Bucket.place} --account 1 --cluster absent.toml"
+    with Cluster(tmp_path, crash_after=5000) as old:
+        bucket = Bucket(old)
+        old.request("open --account 1 --balance 1000")
+        old.run("backup --to saved")
+        old.request("authorize --account 1 --amount 2")
+        assert succeeds(old, archive) and succeeds(old, lookup)
+        sizes = "--set account_memory=16MiB --set id_memory=32MiB --set log_bytes=16MiB"
+        assert succeeds(old, f"restore --from saved --dir new --spares 0 {sizes} --set archive={Bucket.place}")
+        old.start(lookup, through=bucket.keys).wait_for("may have given up")
+        with Cluster(tmp_path / "new", crash_after=5000) as new:
+            assert succeeds(new, f"{archive} --after-restore") and succeeds(new, lookup)
+        assert duckdb.sql(f"SELECT amount FROM '{bucket.download()}/changes/*/*.parquet'").fetchall() == [(1000,)]
+
+
 @pytest.mark.parametrize("kind", [Folder, Bucket])
 def test_it_has_the_whole_feed_once_through_kills_of_the_archiver_and_a_failover(tmp_path, kind):
     with Cluster(tmp_path, crash_after=300, options="--shards 2") as cluster:
