@@ -74,16 +74,16 @@ class Reader:
             *lines, torn = file.read(size - file.tell()).split(b"\n")
             return size - len(torn), next(from_json(lines[-1])).position if lines else None
 
-    def history(self, size):
-        """What the record that ends at `size` adds to its position, to make its bookmark."""
+    def resumption(self, size, last):
+        """What `--after` gets for the record that ends at `size`. One form goes by its bookmark, and the other by its position."""
         with open(self.path, "rb") as file:
             file.seek(max(0, size - 2_000))
             end = file.read(size - file.tell())
-        return end[-5:].hex() if self.form == "binary" else json.loads(end.splitlines()[-1])["bookmark"].partition("@")[2]
+        return "{}.{}@{}".format(*last, end[-5:].hex()) if self.form == "binary" else json.loads(end.splitlines()[-1])["position"]
 
     def start(self):
         size, last = self.tail()
-        start = "--after {}.{}@{}".format(*last, self.history(size)) if last else "--from start"
+        start = f"--after {self.resumption(size, last)}" if last else "--from start"
         with open(self.path, "ab") as file:
             file.truncate(size)
             self.program = self.cluster.launch("feed", f"feed {start} --format {self.form}", stdout=file)
