@@ -427,8 +427,6 @@ pub enum Bug {
     InterimEpochLogs,
     /// Rule 21: in a doubt, a node asks no replica without a place in its configuration to vouch, and a witness asks no standby.
     DoubtAsksOnlyHolders,
-    /// A retired replica waits for the stretch of a witness whose disk is hung, although it could copy a checkpoint.
-    AwaitHungStretch,
     /// A replica that is no member counts no time against one with a hung disk, as the members hear it.
     HungReplicaIsHeard,
     /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.

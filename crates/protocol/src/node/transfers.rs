@@ -167,8 +167,8 @@ impl Node {
                 && it.committed.slot > end
                 && !Bug::AwaitHungWitness.is_planted()
         };
-        let reaching = self.shard_peers_such_that(|report| report.log_from <= end)
-            - self.shard_peers_such_that(cannot_read).witnesses();
+        let unreadable = self.shard_peers_such_that(cannot_read);
+        let reaching = self.shard_peers_such_that(|report| report.log_from <= end) - unreadable.witnesses();
         let longer = self.shard_peers_such_that(|it| it.standing.durable().is_some_and(|it| it.slot > end));
         let trusted =
             self.shard_peers_such_that(|it| matches!(it.standing, Standing::Joining { trusted: true, .. }));
@@ -185,13 +185,9 @@ impl Node {
             true => usual,
             false => usual.replicas() | (self.checkpoint_sources() & longer),
         };
-        let from_retired =
-            (retired & reaching & longer).filter(|_| configuration.listed().contains(self.cx.me()));
-        // A copy is quicker than a disk that is hung.
-        let hung = self.shard_peers_such_that(|it| {
-            it.unhealthy == Some(crate::Unhealthy::Disk) && !Bug::AwaitHungStretch.is_planted()
-        });
-        let choices = [furthest, usual & reaching, from_retired - hung, too_late, from_retired];
+        let from_retired = ((retired & reaching & longer) - unreadable)
+            .filter(|_| configuration.listed().contains(self.cx.me()));
+        let choices = [furthest, usual & reaching, from_retired, too_late];
         let nodes = choices.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default();
         Sources { nodes, partial: retired.filter(|_| !members.is_empty()) }
     }
