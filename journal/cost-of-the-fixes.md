@@ -1,5 +1,28 @@
 # What the fixes since e3b3163 cost in speed
 
+## With 80 million accounts
+
+The main job was timed at e3b3163 and at 6e9040fe, alternately and three times each, on one idle machine of 32 cores whose host had other tenants. Nothing was tuned, and the accounts had no profiles.
+
+    clockwork bench --accounts 80M --gateways 2000 --rate 3M --seconds 12 --scenario steady    # and kill
+
+| | e3b3163 | 6e9040fe |
+| --- | --- | --- |
+| The machine's wait for its host | 2, 19, 163 s | 4, 124, 6 s |
+| Calm, p50 | 6.0, 6.3, 13.6 ms | 6.5, 31.5, 6.9 ms |
+| Calm, p99 | 14.3, 14.4, 30.0 ms | 30.7, 102.8, 17.2 ms |
+| Calm, the nodes' cores | 10.1, 10.2, 10.3 | 10.4, 10.1, 10.9 |
+| Through a kill, p50 | 10.8, 11.3, 26.7 ms | 10.2, 77.6, 13.4 ms |
+| Through a kill, p99 | 64, 64, 102 ms | 56, 211, 81 ms |
+| Through a kill, the slowest answer | 157, 169, 223 ms | 154, 237, 180 ms |
+| Through a kill, refused | 0, 0, 0 | 0, 163,643, 0 |
+| Opening the accounts | 29, 26, 32 s | 36, 43, 43 s |
+
+Every answer was checked, and none was wrong or unknown. Each side had one run that its host disturbed, and the new code refused requests in its own. In the other runs **the calm median is about half a millisecond higher, the calm p99 is
+3 to 16 ms higher, and opening the accounts takes a quarter to two thirds longer.** None of that was traced to a fix. A log's first lap is now [written twice](bugs/torn-write-in-the-first-lap.md), which is a likely cause.
+
+## With 10 million accounts, earlier
+
 The main job was timed at e3b3163 and at 6752d07, alternately and three times each, on one idle machine of 32 cores whose host had other tenants. Nothing was tuned. It had 10 million accounts
 instead of 80 million, so this says nothing of the full size.
 
