@@ -137,3 +137,73 @@ The checker excuses every exit of etcd and does not wait for all three members, 
 1. The full arbiter is fixed. Its script held in 6 runs of 6.
 2. The joiner that copies for ever is [still open](bugs/joiner-never-catches-up.md), so P26 is still broken. It was joining after 45 s and 34 copies, and no payment was refused.
 3. `status` now asks etcd again before it calls an election a split. It was right in 8 staged elections of 8, but such elections did not show the bug before the fix either.
+
+## At 9cb18c31 and 4564f2a8
+
+Somebody else who wrote none of the code ran the same checker, with fresh seeds and 120 s of faults in each run. The runs shared six busy cores, on a host with a load of 55 to 290 on 32. The clusters' files were in memory,
+except for the scripts of the known bugs. **No run lost, doubled or contradicted an answer.** One stall was found.
+
+### What was found
+
+**With three replicas, two machines that are down, a restart and an election in etcd stop a shard (P23).** A replica and a spare were down. A second replica and one member of etcd restarted. The third replica never stopped, and
+the other spare and all of etcd ran, but the arbiter stayed `catching up` until the two machines came back. No answer was lost.
+
+To stage it, take three replicas, two spares and etcd, and kill `r2s0` and `spare1`. When the shard serves again, kill `r1s0` and etcd, and start both 3 s later with their disks. There was no service for 30 s at 4564f2a8
+and at 5663576. There was at e3b3163, and at 4564f2a8 if `r1s0` was only paused. Each of those ran once. By reading, this is a cost of Rule 21: two silent processes and a restarted one, whose disk may be old, make up `min_copies`.
+
+### Random faults
+
+| Commit | Layout | Episodes | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9cb18c31 | 2x1, a spare | all | 395775925 | 320 | 277,077 | Held |
+| 9cb18c31 | 2x2, a spare, two routers | all | 295280142 | 240 | 171,082 | Held, in a second run: see change 7 |
+| 9cb18c31 | 3x1, two spares, etcd | all | 972114233 | 72 | 73,721 | Held |
+| 9cb18c31 | 2x1, a spare, replaced after 1.5 s | ambush, storm, replace | 292315038 | 206 | 234,242 | Held |
+| 9cb18c31 | 3x1, two spares, replaced after 1.5 s | ambush, storm, replace | 1007432384 | 161 | 217,413 | Held |
+| 9cb18c31 | 2x2, two spares, two routers, replaced after 1.5 s | ambush, storm, replace | 432003007 | 173 | 234,666 | Held |
+| 9cb18c31 | 2x1, two spares | old_arbiter, lose_arbiter, accept_loss, outage | 106481808 | 147 | 235,533 | Held |
+| 9cb18c31 | 2x1, two spares, etcd | old_arbiter, ambush | 972525185 | 88 | 196,284 | Held |
+| 4564f2a8 | 2x2, a spare, two routers | all | 738962124 | 197 | 90,413 | Held |
+| 4564f2a8 | 3x1, two spares, etcd | all | 842992276 | 15 | 24,672 | **Stalled,** as above |
+| 4564f2a8 | 2x1, a spare, replaced after 1.5 s | ambush, storm, replace | 272745785 | 109 | 126,135 | Held |
+| 4564f2a8 | 2x1, two spares | old_arbiter, lose_arbiter, accept_loss, outage | 301343231 | 147 | 213,478 | Held |
+| 4564f2a8 | 2x1, two spares, etcd | old_arbiter, ambush | 982208272 | 157 | 231,452 | Held |
+
+The checker was changed in two more ways, which nobody else has reviewed. It then still noticed all 20 planted breaches.
+
+7. A final 0220 whose hold is yet to come now leaves a `deduct_hold` in the feed. The checker crashed on that kind, and that run's record was lost unchecked. It now replays the kind as docs/wire.md describes it.
+8. It allows for a member of etcd that has no folder yet.
+
+### Other runs
+
+| Commit | Run | Seed | Result |
+| --- | --- | --- | --- |
+| 9cb18c31 | Single promises, in seven runs | | 61 of 61 |
+| 4564f2a8 | The same, without the drains and the faults within the bounds | | 45 of 45 |
+| 9cb18c31 | testing/audit: the 44 scenarios that had not run since e3b3163, and one more | 2801736387, 3758304656, 4106420675 | 44 of 45, and F |
+| 4564f2a8 | testing/audit: 23 others | 3368318290, 219455847 | 23 of 23 |
+| 9cb18c31 | The review's scripts for lost answers and stalls | | 64 of 65, and G |
+| 9cb18c31 | The joiner with a slow disk, finding 2 at bd7595f | | It served after 4 s. |
+
+The other 123 scenarios of testing/audit, the other 63 scripts and the random power cuts were not run here.
+
+- **F.** `upkeep_backup_loses_its_sources_2x2` failed with seed 2801736387, and was not run again. Its cluster has `min_copies = 1` and no spare. `r0s1` fell silent with no fault injected, while the six cores were over 98% busy, and the arbiter
+  recorded its eviction 34 ms before the scenario killed `r1s1` to empty its disk. The only member's disk was then gone, which is beyond the conditions of P17 and P61. The shard refused requests, and the backup ended with an error.
+- **G.** `destroyed_replica_and_a_restart_stop_the_shard.py` shows its [known bug](bugs/destroyed-replica-and-a-restart.md). The three `python_` scripts first lacked the package, and held once it was built.
+
+### Verdicts
+
+*Held* again means that these runs tried the promise and saw no breach. They did not stage the README's other known issues, which stay broken promises.
+
+| Promises | Verdict |
+| --- | --- |
+| P1 to P22 | Held. Of P21 failed syncs and full disks were tried, and no power cuts. |
+| P23 | **Broken:** the stall above. |
+| P24 to P26 | Held. |
+| P27 | Held as it is worded. The brief's promise behind it, L6, is **broken:** G. |
+| P28 to P31 | Held. |
+| P32 | Held where two machines fail and nothing else restarts. |
+| P33 to P86 | Held. Of P35 the exits of etcd's members are excused, of P36 only floods of payments were tried, and of P78 the Python client only by three scripts. No archive or backup was in a bucket under faults. |
+| P87 to P93 | Held. Of P87 only missing and foreign certificates were tried. |
+| P94 | Not checked here. CI runs it. |
+| P95 | Held for `dev` and the README's first payments. The guides' other examples were not checked. |
