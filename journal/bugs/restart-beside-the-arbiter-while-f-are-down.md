@@ -1,0 +1,17 @@
+# A shard that has lost f machines waits if another process restarts together with the arbiter
+
+Severity: stall. Status: open.
+
+**How it shows.** Three replicas, two spares and etcd. `r2s0` and `spare1` are down. `r1s0` restarts while etcd elects a leader. `r0s0` has kept running, but the shard waits until one of the two is back, or for
+`clockwork recover rebuild-configuration`, which then loses nothing. That breaks P23. It served at e3b3163, and came with Rule 21. With two replicas the same happens if one is down, and the spare restarts with the arbiter.
+
+**Cause.** A process that has restarted since the arbiter was last sure speaks only for its disk. With the two that are silent, it could have made up an epoch.
+
+## Why no safe fix exists
+
+Take two runs. In run A, `r2s0` and `spare1` are destroyed, and `r1s0` and the arbiter restart with sound disks. In run B, `r0s0` and `spare0` are cut off just before that restart, for as long as a change of epoch takes. `r1s0`, `r2s0` and `spare1`
+begin an epoch and answer a payment. Then `r1s0` and the arbiter restart with disks from before it, while the other two are paused. That is two bad disks, which three replicas must survive.
+
+Those that run have the same disks and get the same messages in both, since no answer waits for a process that is not a member. If they serve in A, they fork the shard in B. The old behaviour was that fork, which is worse.
+
+**Test.** The scenario `rule-21-restart-beside-the-arbiter-while-two-are-down`, which is expected to fail.
