@@ -9,8 +9,8 @@ Severity: stall. Status: open.
 
 ## Why no safe fix exists
 
-Take two runs. In run A, `r2s0` and `spare1` are destroyed, and `r1s0` and the arbiter restart with sound disks. In run B, `r0s0` and `spare0` are cut off just before that restart, for as long as a change of epoch takes. `r1s0`, `r2s0` and `spare1`
-begin an epoch and answer a payment. Then `r1s0` and the arbiter restart with disks from before it, while the other two are paused. That is two bad disks, which three replicas must survive.
+Take two runs. In both, `r0s0` and `spare0` have long heard nothing from `r2s0` and `spare1`, and hear nothing at all for the moment before the restart. In run A those two are destroyed, and `r1s0` and the arbiter restart with sound disks.
+In run B they were only cut off, and in that moment begin an epoch with `r1s0` and answer a payment. Then `r1s0` and the arbiter restart with disks from before it, while the two are paused. That is two bad disks, which three replicas must survive.
 
 Those that run have the same disks and get the same messages in both, since no answer waits for a process that is not a member. If they serve in A, they fork the shard in B. The old behaviour was that fork, which is worse.
 
