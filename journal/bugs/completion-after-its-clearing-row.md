@@ -18,7 +18,7 @@ It is fixed wherever a name links the 0220 to its row. What is left is below.
 | The 0220 quotes an increment | The row of a hold that had increments counts as forgotten at once, so the archive matches the two. |
 | The hold had ended, and the 0220 arrives during the run | The account keeps the slot of its latest completion, and each row says how far `clear` has looked. The ledger refuses the row, which is looked up again. |
 | The 0220 quotes nothing that is known, but has the hold's retrieval number and merchant | The cleared hold keeps those, and the 0220 gets `94`, unless a hold with them is open. |
-| The 0220 quotes an increment that never arrived, and the row exceeded its hold | The cleared hold notes that. A 0220 of the row's amount, which quotes something unknown from between the hold and the row, gets `94`. |
+| The 0220 quotes an increment that never arrived, and the row exceeded its hold | The cleared hold notes that. A 0220 of the row's amount, which quotes something unknown from between the hold and the row, gets `94`. The archive does the same for a forgotten row. |
 | A 0200 arrives during the run | Its row names it, and the ledger refuses the row if the idempotency table has it as approved. One that is over three minutes old counts as a completion. |
 | A refund's row is cleared without history, and another refund is pending | The ledger takes it only if it finds the very hold that it names. It was credited again if an earlier file, or a 0220 under the third rules, had posted it. |
 
@@ -26,7 +26,7 @@ It is fixed wherever a name links the 0220 to its row. What is left is below.
 row, and another purchase of that amount was made whose 0100 was lost. Both ledgers and both archives have had the same bytes, and get the same 0220. It must be posted on the second and not on the first. To refuse both would refuse
 the completion of a lost 0100 wherever a card pays one price again and again.
 
-**Still open, and not tried.** The archive does not match by the retrieval number or by an exceeded hold, so those two cases hold only while the cleared hold is remembered. And a 0200 that arrives during
+**Still open, and not tried.** The archive does not match by the retrieval number, nor [a repeat with a new time](iso-repeat-with-a-new-time-after-its-row.md) to the row of its lost original, so those two cases hold only while the cleared hold is remembered. And a 0200 that arrives during
 the run, within three minutes of its time, is missed if the idempotency table forgets it before its row is sent.
 
 Nor can the ledger know of rows that it had forgotten, or never noted, under the third rules.

@@ -13,4 +13,4 @@ A 0200 does the same. An 0220 that finds no hold leaves a note that declines an 
 **Test.** The last five in `purchase_tests/cases.rs`, and `test_a_purchase_that_a_0220_has_completed_by_its_retrieval_number_is_not_posted_again`.
 
 **Cost.** One more request for each final 0220 and each approved 0200 with field 37, which was not timed, and `68` if that fails. An 0220 with no hold takes two IDs' memory.
-A merchant that gives two purchases of one card the same retrieval number can have the wrong hold ended, and its row taken for posted, or the second purchase declined with `94`.
+A merchant that gives two purchases of one card the same retrieval number can have [the wrong hold ended](iso-retrieval-number-used-again.md), and its row taken for posted, or the second purchase declined with `94`.

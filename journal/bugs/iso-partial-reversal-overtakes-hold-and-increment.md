@@ -10,4 +10,4 @@ Severity: wrong money. Status: fixed.
 
 **Test.** `a_partial_reversal_that_overtakes_a_hold_and_the_increment_that_it_counts`.
 
-**Cost.** Such a reversal takes one more request, and one more record in the feed. A hold that arrives between the two requests awaits nothing. An 0100 must still have exactly the missing amount, so two overtaken 0100s are held in full until the completion.
+**Cost.** Such a reversal takes one more request, and one more record in the feed. A hold that arrives between the two requests awaits nothing. An 0100 must still have exactly the missing amount, so [two overtaken 0100s](iso-partial-reversal-overtakes-two-increments.md) are held in full until the completion.

@@ -232,6 +232,39 @@ def test_a_0220_that_quotes_an_increment_which_never_arrived_is_not_posted_after
     assert curl.balance(card) == 8_000
 
 
+def test_the_archive_knows_a_forgotten_row_that_exceeded_its_hold_by_a_lost_increment(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        curl, line = Curl(cluster.http), Line(cluster.iso8583)
+        account = curl.open(10_000)
+        hotel, taxi = message("0100", account, 1_000), message("0100", account, 700)
+        assert [line.ask(each)["39"] for each in (hotel, taxi)] == ["00"] * 2
+        night, lost = about("0100", hotel), message("0100", account, 700)
+        rows = [{"account": account, "amount": amount} | quote(it) for it, amount in ((hotel, 2_000), (taxi, 700))]
+        clear(cluster, str(write(tmp_path / "a.csv", rows)))
+        clear(cluster, str(write(tmp_path / "b.csv", [{"account": account, "amount": 1, "hold": new_key()} for _ in range(100)])))
+        late = [about("0220", night, 2_000), about("0220", lost)]
+        assert ([line.ask(each)["39"] for each in late], curl.balance(account)) == (["94", "00"], 6_500)
+
+
+@pytest.mark.parametrize("row_type, processing_code, sign", [("purchase", "000000", -1), ("refund", "200000", 1)])
+def test_a_repeat_with_a_new_time_is_not_posted_after_the_row_of_its_lost_original(cluster, curl, line, card, file, row_type, processing_code, sign):
+    lost = [message("0220", card, 1_000, -7_200, f3=processing_code) for _ in range(3)]
+    assert clear(cluster, str(write(file, [{"account": card, "amount": 1_000, "type": row_type} | quote(it) for it in lost])))[0] == 0
+    renewed = [it | {"7": message("0220", card, 1)["7"]} for it in lost]
+    # The last two are other payments with those trace numbers.
+    late = [renewed[0] | {"t": "0221"}, renewed[1], renewed[2] | {"t": "0221", "4": f"{500:012}"}]
+    assert ([line.ask(each)["39"] for each in late], curl.balance(card)) == (["94", "00", "00"], 10_000 + sign * 4_500)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/iso-retrieval-number-used-again.md")
+def test_a_row_is_posted_although_a_sale_has_used_its_retrieval_number_again(cluster, curl, line, card, file):
+    dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0200"))
+    for each in dinner, sale:
+        line.ask(each)
+    clear(cluster, str(write(file, [{"account": card, "amount": 1_000} | quote(it) for it in (dinner, sale)])))
+    assert curl.balance(card) == 8_000
+
+
 def test_a_refund_that_names_its_open_purchase_is_credited_once_whichever_comes_first(cluster, curl, line, card, file):
     shoes, hat = message("0100", card, 1_000), message("0100", card, 2_000)
     for each in shoes, hat, about("0220", shoes, 300, f3="200000"):

@@ -145,8 +145,24 @@ fn objection_to(completion: &Request, changes: &[Change]) -> Option<Outcome> {
     }
     let parts: i128 = rows.iter().map(|it| it.amount).sum();
     let repeats_parts = if completion.kind == Kind::POST { amount == parts } else { amount <= parts };
-    (repeats_parts || may_be_quoted_by_a_row(completion, changes, is_refund))
+    let may_be_lost = !is_refund && may_be_lost_increment(completion, changes);
+    (repeats_parts || may_be_lost || may_be_quoted_by_a_row(completion, changes, is_refund))
         .then_some(Outcome::POSTED_OTHERWISE)
+}
+
+/// Whether it quotes something unknown, from between a hold and a final row of its amount which exceeded that hold.
+fn may_be_lost_increment(completion: &Request, changes: &[Change]) -> bool {
+    let is_unknown = |name: &RequestId| name.has_whole_second() && changes.iter().all(|it| it.id != *name);
+    let Some(name) = completion.hold().filter(is_unknown) else { return false };
+    let mut rows = changes.iter().filter(|it| RowId::of(it.id).is_some() && it.kind != Kind::POST_PART);
+    rows.any(|row| {
+        let posted = -i128::from(row.posted_change);
+        let beyond_hold = i128::from(row.arrears_change) - i128::from(row.available_change);
+        let latest_millis = row.time.millis() + RequestId::MOST_MILLIS_AHEAD;
+        posted == completion.amount.into()
+            && (1..posted).contains(&beyond_hold)
+            && row.hold.is_some_and(|hold| (hold.millis()..=latest_millis).contains(&name.millis()))
+    })
 }
 
 /// The row of a message that quotes nothing names the 0100 that has its fields. Of those, history has only the time.

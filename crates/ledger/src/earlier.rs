@@ -18,6 +18,8 @@ pub struct Earlier {
     pub stands_for: Option<RequestId>,
     /// Whether an advice with another name has placed this hold, and its own reversal has ended it. An archive does not know it.
     pub is_vacated: bool,
+    /// Whether a repeat has been given this ID. An archive does not know it.
+    pub is_repeated: bool,
     reversals: Vec<Reversal>,
     archived_standing: Option<u64>,
 }
@@ -97,6 +99,7 @@ impl Earlier {
             follow_ups,
             stands_for: follow_ups.stands_for(),
             is_vacated: false,
+            is_repeated: false,
             reversals,
             archived_standing,
         }

@@ -481,6 +481,7 @@ impl State {
         let winner = self.idempotency_table.winner(&self.hash_key, &command.key, likeness, now_millis);
         let mut earlier = self.earlier(&command.key, &recalled);
         earlier.follow_ups.is_ended |= self.is_overtaken_by_reference(valid);
+        earlier.is_repeated = winner.is_some();
         let has_lost = recalled.is_new && winner.is_some_and(|winner| winner != command.request.id);
         if has_lost || self.redirect(&command.request, &earlier, now_millis).is_some() {
             return Err(Outcome::RENAMED);
@@ -877,7 +878,7 @@ impl State {
             self.rules >= Rules::Fourth && kind == Kind::OVERRULE_HOLD && earlier.is_unnamed_increase();
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
-        live.author = author;
+        (live.author, live.is_repeat) = (author, earlier.is_repeated);
         (live.pricing, live.reference) = (valid.pricing, reference);
         (live.checked, live.slot) = (valid.checked, valid.framed.slot);
         let (before, arrears) = (live.balances(), live.arrears());

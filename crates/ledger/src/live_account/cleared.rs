@@ -172,6 +172,7 @@ impl LiveAccount<'_> {
         let is_unknown_hold = !is_refund && hold.is_some() && self.annexes.hold(self.account, name).is_none();
         if self.find_parts(name, is_refund).is_some_and(repeats_parts)
             || (is_unknown_hold && self.may_be_lost_increment(name, amount))
+            || (hold.is_none() && self.may_repeat_a_row(id, amount, is_refund))
         {
             return Err(Outcome::POSTED_OTHERWISE);
         }
@@ -248,6 +249,19 @@ impl LiveAccount<'_> {
                 (it.remaining, it.captured, it.is_refund) == (amount, 0, false)
                     && it.provenance.granted > 0
                     && (id.millis()..=latest_millis).contains(&name.millis())
+            })
+    }
+
+    /// Whether the posting `id` is a repeat with a new time, and a row of this `amount` has named its lost original.
+    fn may_repeat_a_row(&self, id: RequestId, amount: u64, is_refund: bool) -> bool {
+        self.is_repeat
+            && self.rules >= Rules::Fourth
+            && self.cleared_holds().any(|(key, it)| {
+                let is_parts = it.captured > 0;
+                let sent_millis = if is_parts { key_of_parts(key, it.is_refund) } else { key }.millis();
+                (it.remaining, it.is_refund) == (amount, is_refund)
+                    && sent_millis < id.millis()
+                    && it.provenance.alias == Alias::of(RequestId::new(sent_millis, id.0))
             })
     }
 

@@ -42,6 +42,8 @@ pub struct LiveAccount<'a> {
     free_bytes: u64,
     /// Whether the request that is being decided was made with a blocked card.
     pub is_card_blocked: bool,
+    /// Whether it is a card network's repeat, whose time may not be its original's.
+    pub is_repeat: bool,
     /// Who has sent it.
     pub author: Author,
     /// How far its sender has searched history.
@@ -71,6 +73,7 @@ impl<'a> LiveAccount<'a> {
             rules,
             free_bytes,
             is_card_blocked: false,
+            is_repeat: false,
             author: Author::UNKNOWN,
             checked: None,
             pricing: None,

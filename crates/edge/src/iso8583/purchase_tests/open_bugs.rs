@@ -84,3 +84,27 @@ fn a_completion_that_quotes_nothing_is_known_after_its_row_is_forgotten() {
     bank.ask(&Wire::new(220, 2, 3_000).with(37, "700512345678").at(later));
     assert_eq!(bank.books().debited, 3_000, "the books are wrong");
 }
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn the_repeat_of_a_lost_sale_is_not_approved_as_an_earlier_one_with_its_trace_number() {
+    let (mut bank, sale) = (Bank::new(), Wire::new(200, 1, 1_000));
+    bank.ask(&sale);
+    let repeat = sale.again(201).at(bank.wait(3_600));
+    let approved = if bank.code(&repeat) == "00" { 2_000 } else { 1_000 };
+    assert_eq!(bank.books().debited, approved, "the books are wrong");
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_sale_leaves_the_hold_of_another_purchase_with_its_retrieval_number() {
+    let [stay, sale] = [stay(), Wire::new(200, 2, 3_000)].map(|it| it.with(37, "700512345678"));
+    ends_with(&[&stay, &sale], 3_000, 3_000);
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_partial_reversal_counts_two_increments_that_it_overtakes() {
+    let [first, second] = [2, 3].map(|trace| stay().quoted_by(100, trace).of(1_000));
+    ends_with(&[&stay(), &stay().quoted_by(420, 4).of(5_000).leaving(2_500), &first, &second], 0, 2_500);
+}
