@@ -445,6 +445,12 @@ pub enum Bug {
     BelievePlacedSpare,
     /// Rule 21: a doubt may be ended by processes that could not make up an epoch, and so need not know of an added one.
     TooFewEndADoubt,
+    /// Rule 21: a witness that has the newest configuration does not ask a replaced node to vouch.
+    WitnessAsksNoReplacedNode,
+    /// Rule 21: nor does it ask the witness of a spare that has a place, which is all that runs there after a lost disk.
+    WitnessAsksNoPlacedSpare,
+    /// Rule 21: an empty arbiter is caught up although those that have lost their disks could have answered alone.
+    EmptyArbiterBelievesTheRest,
     /// Rule 21: a short epoch does not say that it waits because too few know of a process that is ready.
     ShortEpochHidesNewcomer,
     /// Rule 21: no standby is announced while a member drains, even if that member cannot go without it.

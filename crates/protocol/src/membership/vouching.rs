@@ -45,6 +45,8 @@ pub struct Inquiry<'a> {
     pub heard: &'a BTreeMap<ReplicaId, Heard>,
     /// The machines of the arbiter.
     pub arbiters: &'a [u32],
+    /// Whether the arbiter has no configuration, and so is known to have forgotten.
+    pub is_arbiter_empty: bool,
 }
 
 impl Inquiry<'_> {
@@ -57,9 +59,11 @@ impl Inquiry<'_> {
         let is_new = self.newest.lineage.is_empty() && (self.replicas() & silent).is_empty();
         let may_be_later = self.could_have_answered(silent, vouching)
             || self.could_have_forgotten(silent, vouching)
+            || self.could_have_left_no_trace(self.blank(vouching))
             || self.could_have_found_newcomer(silent, vouching);
         let is_settled = is_new || self.is_still_open() || !may_be_later;
-        if is_settled || Bug::BelieveRestartedArbiter.is_planted() { Ok(()) } else { Err(silent) }
+        let awaited = if silent.is_empty() { self.blank(vouching) } else { silent };
+        if is_settled || Bug::BelieveRestartedArbiter.is_planted() { Ok(()) } else { Err(awaited) }
     }
 
     fn replicas(&self) -> ReplicaSet {
@@ -155,14 +159,19 @@ impl Inquiry<'_> {
         has_replica && self.machines(silent) + failures.min(may_be_old.len()) >= needed
     }
 
-    /// Whether a silent process may have answered together with those that are seen to have lost their disks.
-    fn could_have_forgotten(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
+    /// Those that are seen to have lost their disks.
+    fn blank(&self, vouching: ReplicaSet) -> ReplicaSet {
         let is_blank = |Heard { report, .. }: &Heard| {
             report.configuration.is_none()
                 && report.vouch.is_some_and(|it| !it.remembers)
                 && !Bug::BelieveRestartedSpare.is_planted()
         };
-        let blank = vouching.filter(|it| self.parts_of(it).all(is_blank));
+        vouching.filter(|it| self.parts_of(it).all(is_blank))
+    }
+
+    /// Whether a silent process may have answered together with those that are blank.
+    fn could_have_forgotten(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
+        let blank = self.blank(vouching);
         let has_place_or_is_spare = |it| (self.replicas() | self.spares()).contains(it);
         let silent =
             silent.filter(|it| has_place_or_is_spare(it) || !Bug::ReplacedNodeCannotKnow.is_planted());
@@ -170,6 +179,17 @@ impl Inquiry<'_> {
             && !((silent | blank) & self.replicas()).is_empty()
             && self.machines(silent | blank) >= self.min_copies()
             && !Bug::BelieveBlankProcess.is_planted()
+    }
+
+    /// Whether the `blank` processes may have answered alone, in an epoch that an empty arbiter has lost too. Only an operator may
+    /// take that risk.
+    fn could_have_left_no_trace(&self, blank: ReplicaSet) -> bool {
+        let machines: BTreeSet<_> =
+            blank.iter().flat_map(|it| self.parts_of(it)).map(|it| it.report.place.machine).collect();
+        self.is_arbiter_empty
+            && !(blank & self.replicas()).is_empty()
+            && machines.len() >= self.min_copies()
+            && !Bug::EmptyArbiterBelievesTheRest.is_planted()
     }
 
     /// Whether a silent replica may have gone on with a process that nobody here knows of. Such a one is

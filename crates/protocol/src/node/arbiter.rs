@@ -48,19 +48,33 @@ impl Node {
         let strangers = as_witnesses(announced - usual).filter(|_| !self.cx.is_witness());
         let has_lasted =
             self.cx.since(doubting.since) > self.cx.timing.hung && !Bug::DoubtAsksOnlyHolders.is_planted();
-        let further =
-            if has_lasted { self.asked_in_a_long_doubt(usual | announced) } else { ReplicaSet::EMPTY };
+        let further = if has_lasted {
+            self.asked_in_a_long_doubt(usual | announced, doubting)
+        } else {
+            ReplicaSet::EMPTY
+        };
         unadopted.map_or(ReplicaSet::EMPTY, named) | (strangers - self.peers.alive()) | further
     }
 
     /// A replica that has missed two replacements has no contact with those that have the places now. And the newest configuration
     /// may be a witness's alone, which standbys would never speak to. So in the end all `processes` are asked, and all answer.
-    fn asked_in_a_long_doubt(&self, processes: ReplicaSet) -> ReplicaSet {
-        // A frame for a home node's witness would start one there.
-        let others = (processes - self.cx.replicas()).filter(|it| !it.is_home());
+    fn asked_in_a_long_doubt(&self, processes: ReplicaSet, doubting: &Doubting) -> ReplicaSet {
+        // A spare that has a place but has lost its disk runs only its witness.
+        let placed = self.cx.replicas().filter(|_| Bug::WitnessAsksNoPlacedSpare.is_planted());
+        let others = (processes - placed).filter(|it| !it.is_home() || self.may_ask_witness_of(it, doubting));
         let standbys = as_witnesses(others).filter(|_| self.cx.is_witness());
         let unheard = (processes | standbys) - self.peers.alive();
         self.peers.awake() | unheard.filter(|_| !self.peers.is_resting)
+    }
+
+    /// A frame for a home node's witness would start one there. So it is sent only if the newest configuration gives that node
+    /// no place, and its replica has had time to say that it runs without a witness.
+    fn may_ask_witness_of(&self, home: ReplicaId, doubting: &Doubting) -> bool {
+        !self.cx.replicas().contains(home)
+            && self.peers.all_heard().all(|(_, it)| it.epoch <= self.epoch())
+            && self.cx.since(doubting.since) > self.cx.timing.hung * 2
+            && self.peers.heard(home).is_none_or(|it| it.report.has_witness)
+            && !Bug::WitnessAsksNoReplacedNode.is_planted()
     }
 
     fn catch_up_request(&mut self) -> Option<ArbiterRequest> {
@@ -81,6 +95,7 @@ impl Node {
             grid: self.cx.grid(),
             heard: &heard,
             arbiters: &walls.iter().map(|&(machine, _)| machine).collect::<Vec<_>>(),
+            is_arbiter_empty: doubting.stored.is_none(),
         };
         match inquiry.judge() {
             Err(silent) if !self.may_believe_disk(doubting, newest) => {

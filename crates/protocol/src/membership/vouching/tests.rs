@@ -59,7 +59,9 @@ impl Scene {
 
     fn is_enough(&self) -> bool {
         let Self { newest, grid, heard } = self;
-        Inquiry { newest, doubt: DOUBT, grid: *grid, heard, arbiters: &[] }.judge().is_ok()
+        Inquiry { newest, doubt: DOUBT, grid: *grid, heard, arbiters: &[], is_arbiter_empty: false }
+            .judge()
+            .is_ok()
     }
 }
 

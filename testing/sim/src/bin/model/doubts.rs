@@ -172,7 +172,9 @@ impl Doubts {
             words.flat_map(with).chain(views.iter().cloned()).collect()
         });
         let (newest, doubt, grid) = (&self.configuration(newest), Doubt([state.starts; 8]), self.grid());
-        views.iter().any(|heard| Inquiry { newest, doubt, grid, heard, arbiters: &[] }.judge().is_ok())
+        views.iter().any(|heard| {
+            Inquiry { newest, doubt, grid, heard, arbiters: &[], is_arbiter_empty: false }.judge().is_ok()
+        })
     }
 
     fn heard(&self, id: ReplicaId, node: &Node) -> Heard {
