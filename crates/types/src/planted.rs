@@ -343,6 +343,8 @@ pub enum Bug {
     FullWitnessIsIndispensable,
     /// A shard stays sealed if its first choice of replicas has too few copies, although another choice has enough.
     NoSecondChoice,
+    /// A member that only one other hears keeps out those that could serve without it.
+    MuteMemberCrowdsOut,
     /// A replica reports that it hears a resting witness, whose silence it would notice only much later.
     ClaimToHearResting,
     /// A spare is recruited without regard to the machines of replicas that are not members just now.

@@ -449,24 +449,57 @@ impl Reconfiguration {
 
     /// The plan prefers members to joiners, so a member that is heard but hears nobody can crowd out those that could serve.
     /// Any subset of the reports gives a safe plan. So while copies are too few, this forgets the reports of such members, the
-    /// one that hears the fewest first.
+    /// one that hears the fewest first. Failing that, it forgets one that others do not hear.
     fn plan_with_enough_copies(
         &self,
         cx: &Context,
         evidence: Evidence<'_>,
         heard: &mut BTreeMap<ReplicaId, Heard>,
     ) -> Result<Plan, Stuck> {
-        let mut planned = plan(self.view(cx, evidence, heard));
+        let planned = plan(self.view(cx, evidence, heard));
         let Err(why @ Stuck::TooFewCopies { .. }) = planned else { return planned };
         let members = evidence.configuration.member_set().filter(|_| !Bug::NoSecondChoice.is_planted());
+        let (plan, fewer) = (self.plan_without_the_deaf(cx, evidence, members, heard.clone()))
+            .or_else(|| members.iter().find_map(|it| self.plan_without(cx, evidence, it, heard.clone())))
+            .ok_or(why)?;
+        *heard = fewer;
+        Ok(plan)
+    }
+
+    /// Returns the plan, and the reports that it rests on.
+    fn plan_without_the_deaf(
+        &self,
+        cx: &Context,
+        evidence: Evidence<'_>,
+        members: ReplicaSet,
+        mut heard: BTreeMap<ReplicaId, Heard>,
+    ) -> Option<(Plan, BTreeMap<ReplicaId, Heard>)> {
         let awake = evidence.peers.awake().with(cx.me());
-        while !planned.as_ref().is_ok_and(|plan| !plan.cold) {
+        loop {
             let unheard = |(&it, word): (&ReplicaId, &Heard)| ((awake - word.report.hears).len(), it);
             let deaf = heard.iter().map(unheard).filter(|&(count, it)| count > 0 && members.contains(it));
-            heard.remove(&deaf.max().ok_or(why)?.1);
-            planned = plan(self.view(cx, evidence, heard));
+            heard.remove(&deaf.max()?.1);
+            if let Some(plan) = plan(self.view(cx, evidence, &heard)).ok().filter(|plan| !plan.cold) {
+                return Some((plan, heard));
+            }
         }
-        planned
+    }
+
+    /// The same without one `member`, if some node that is awake does not hear it, and the rest can answer.
+    fn plan_without(
+        &self,
+        cx: &Context,
+        evidence: Evidence<'_>,
+        member: ReplicaId,
+        mut heard: BTreeMap<ReplicaId, Heard>,
+    ) -> Option<(Plan, BTreeMap<ReplicaId, Heard>)> {
+        heard.remove(&member).filter(|_| !Bug::MuteMemberCrowdsOut.is_planted())?;
+        heard.values().find(|it| !it.report.is_resting && !it.report.hears.contains(member))?;
+        let plan = plan(self.view(cx, evidence, &heard)).ok()?;
+        let Configuration { members, settings, .. } = &plan.configuration;
+        let can_answer = members.len() >= settings.min_copies.into()
+            && members.keys().all(|it| heard[it].report.unhealthy.is_none());
+        (!plan.cold && can_answer).then_some((plan, heard))
     }
 
     /// How long to hope for a better plan than this one.
