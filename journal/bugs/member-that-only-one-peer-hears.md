@@ -6,7 +6,7 @@ Severity: stall. Status: fixed.
 
 **Cause.** The plan prefers members, so it kept the two that heard each other, and found no third that heard both. Its second choice left out members that hear too few, and this one heard everybody.
 
-**Fix.** It then also tries without each member that some node does not hear, and takes that plan if it has `min_copies` members that are all healthy.
+**Fix.** It then also tries without each other member that some node does not hear, and takes that plan if it has `min_copies` members.
 
 **Test.** The scenario `member-that-only-one-peer-hears`.
 

@@ -449,7 +449,7 @@ impl Reconfiguration {
 
     /// The plan prefers members to joiners, so a member that is heard but hears nobody can crowd out those that could serve.
     /// Any subset of the reports gives a safe plan. So while copies are too few, this forgets the reports of such members, the
-    /// one that hears the fewest first. Failing that, it forgets one that others do not hear.
+    /// one that hears the fewest first. Failing that, it forgets a peer that others do not hear.
     fn plan_with_enough_copies(
         &self,
         cx: &Context,
@@ -460,7 +460,12 @@ impl Reconfiguration {
         let Err(why @ Stuck::TooFewCopies { .. }) = planned else { return planned };
         let members = evidence.configuration.member_set().filter(|_| !Bug::NoSecondChoice.is_planted());
         let (plan, fewer) = (self.plan_without_the_deaf(cx, evidence, members, heard.clone()))
-            .or_else(|| members.iter().find_map(|it| self.plan_without(cx, evidence, it, heard.clone())))
+            .or_else(|| {
+                members
+                    .without(cx.me())
+                    .iter()
+                    .find_map(|it| self.plan_without(cx, evidence, it, heard.clone()))
+            })
             .ok_or(why)?;
         *heard = fewer;
         Ok(plan)
@@ -497,9 +502,7 @@ impl Reconfiguration {
         heard.values().find(|it| !it.report.is_resting && !it.report.hears.contains(member))?;
         let plan = plan(self.view(cx, evidence, &heard)).ok()?;
         let Configuration { members, settings, .. } = &plan.configuration;
-        let can_answer = members.len() >= settings.min_copies.into()
-            && members.keys().all(|it| heard[it].report.unhealthy.is_none());
-        (!plan.cold && can_answer).then_some((plan, heard))
+        (!plan.cold && members.len() >= settings.min_copies.into()).then_some((plan, heard))
     }
 
     /// How long to hope for a better plan than this one.
