@@ -291,23 +291,23 @@ impl<'a> View<'a> {
         let excused = if Bug::EvictWithoutWitness.is_planted() { old } else { has_failed | self.lost };
         let full =
             self.such_that(|report| report.unhealthy == Some(Unhealthy::Full)) & (old - members - excused);
-        let missing = ((old - members) & excused).len() + full.len().min(self.failed_retired_replicas());
+        let full = full.filter(|_| self.has_retired_node_failed());
+        let missing = ((old - members) & excused).len() + full.len();
         // Two sides of a partition would otherwise take an interim epoch from each other for ever.
         let passes_over =
             self.configuration.is_interim() && (anchors & old).is_empty() && !(old - excused).is_empty();
         if passes_over { self.min_copies() } else { self.min_copies().min(old.len()).saturating_sub(missing) }
     }
 
-    /// How many retired replicas are lost, or no longer have what they are listed with. A witness that is full of the log
-    /// for one of those may be unable to reach the cut, until an epoch has released that replica.
-    fn failed_retired_replicas(&self) -> usize {
+    /// Whether a retired node is lost, or no longer has what it is listed with. A witness that is full of the log for a retired
+    /// replica may then be unable to reach the cut, until an epoch has released that replica.
+    fn has_retired_node_failed(&self) -> bool {
         let has_failed =
-            |&(&it, last): &(&ReplicaId, &Point)| match self.disk_report(it).map(|report| report.standing) {
-                _ if it.is_witness() || Bug::FullWitnessIsIndispensable.is_planted() => false,
+            |(&it, last): (&ReplicaId, &Point)| match self.disk_report(it).map(|report| report.standing) {
                 Some(Standing::Joining { durable, .. }) if durable.slot < last.slot => true,
                 standing => standing == Some(Standing::Empty) || self.lost.contains(it),
             };
-        self.configuration.retired.iter().filter(has_failed).count()
+        self.configuration.retired.iter().any(has_failed) && !Bug::FullWitnessIsIndispensable.is_planted()
     }
 
     /// Adds to `replicas` until they are `min_copies`: first good `witnesses`, and failing those shunned ones or any of the `anchors`.

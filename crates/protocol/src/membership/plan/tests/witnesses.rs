@@ -110,3 +110,21 @@ fn what_an_epoch_commits_without_answering_releases_no_replica() {
     assert_eq!(failover.witness(), Some(SPARES[1]));
     assert_eq!(failover.next().unwrap().retired, [(ReplicaId(1), at(100))].into());
 }
+
+#[test]
+fn a_cold_start_does_without_every_full_witness_once_a_retired_node_has_failed() {
+    let mut failover = Failover::new();
+    let Configuration { settings, members, retired, bases, .. } = &mut failover.configuration;
+    settings.min_copies = 3;
+    *members = [ReplicaId(0), SPARES[0], SPARES[1]].map(|it| (it, RESTARTED)).into();
+    *retired = [(ReplicaId(1), at(90)), (SPARES[2], at(100))].into();
+    *bases = SPARES.map(|it| (it, Slot(90))).into();
+    failover.report(ReplicaId(0)).standing = restarted(120).unwrap();
+    for spare in SPARES {
+        let report = failover.report(spare);
+        (report.standing, report.unhealthy) = (restarted(110).unwrap(), Some(Unhealthy::Full));
+    }
+    assert!(matches!(failover.next(), Err(Stuck::TooFewCopies { .. })));
+    failover.report(SPARES[2]).standing = Standing::Empty;
+    assert_eq!(failover.next().unwrap().member_set(), ReplicaSet::only(ReplicaId(0)));
+}
