@@ -207,3 +207,68 @@ The other 123 scenarios of testing/audit, the other 63 scripts and the random po
 | P87 to P93 | Held. Of P87 only missing and foreign certificates were tried. |
 | P94 | Not checked here. CI runs it. |
 | P95 | Held for `dev` and the README's first payments. The guides' other examples were not checked. |
+
+## At cdebe001
+
+Somebody else who wrote none of the code ran the same checker once, unchanged, with fresh seeds and 200 s of faults in each random run. The runs shared 24 cores, on a host with a load of up to 552 on 32.
+The clusters' files were in memory, except for the `power` scripts. **All 17 runs held, and none lost, doubled or contradicted an answer.** There was no failure to trace, and no run was repeated.
+
+### Runs
+
+The eight runs of random faults had 1,558 faults and 1,746,617 decided answers in all.
+
+| Run | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- |
+| Random faults: 2x1, a spare | 807196295 | 224 | 266,041 | Held |
+| 2x2, a spare, two routers | 970808623 | 198 | 195,770 | Held |
+| 3x1, two spares, etcd | 271283828 | 178 | 195,662 | Held |
+| 2x1, a spare, replaced after 1.5 s | 570144456 | 175 | 258,364 | Held |
+| 3x1, two spares, replaced after 1.5 s | 835346823 | 178 | 215,448 | Held |
+| 2x2, two spares, two routers, replaced after 1.5 s | 796720391 | 210 | 265,013 | Held |
+| `old_arbiter`: 2x1, two spares | 117153254 | 231 | 208,350 | Held |
+| `old_arbiter`: 2x1, two spares, etcd | 972776595 | 164 | 141,969 | Held |
+| Single promises, in six runs | | | | 58 of 58 |
+| testing/audit: spares | 203512901 | Not counted | 2,218,491 | 6 of 6 |
+| testing/audit: purchases, APIs, upkeep, clocks and routers | 3628626326 | Not counted | 1,806,649 | 6 of 6 |
+| The `power` scripts, with the counts of the random power cuts | 888648 | 53 power cuts and 15 full disks | 474,539 | 7 of 7 |
+
+Twice a cluster took over 10 s to be whole after its faults had ended, which is within the limit of 60 s. In 3 of 43 trials with f machines kept down, the shard did not serve, and the checker excused that.
+It does so if `status` says that the shard waits for one of those machines, or that a log is full. Runs that hold keep no logs of their nodes, so these five cases were not traced.
+
+### The review of changes 7 and 8
+
+Both changes are sound. The replay of `deduct_hold` in change 7 agrees with docs/wire.md for the form with no amount, which is the only one that it models. None of the 20 planted breaches is aimed at that kind,
+so four more were planted in a record of this run. The checker noticed a doubled record, one that nobody sent and one that moved money. **It did not notice a missing one,** because it accepts the reversal that follows in its place.
+That record had moved no money. All five such records in that run said `unknown_hold`, so the plants did not try the case that ends an open hold.
+
+Change 8 only skips the deletion of a folder that does not exist, and weakens no check. With these changes the checker also began to save its record before checking it, so that a crash no longer loses the record.
+
+### Verdicts
+
+*Held* means that these runs tried the promise and saw no breach. No promise broke in them. They did not stage the README's known issues, which stay broken promises.
+
+| Promises | Verdict |
+| --- | --- |
+| P1 to P22 | Held. Of P21 power cuts, failed syncs and full disks were tried. |
+| P23 | No breach was reported, but it is **still broken** by the [known stall](bugs/restart-beside-the-arbiter-while-f-are-down.md) that the last check found. That stall was not staged again. |
+| P24 to P35 | Held. P27 held as it is worded, and P32 was tried only by random faults. The verdicts on P24 and P35 say nothing of single members of etcd. |
+| P36 | Not checked, since no flood was run. |
+| P37 to P78 | Held. Of P78 only the Rust client was tried, and the checker's own gateway was built at 4564f2a8. No archive or backup was in a bucket. |
+| P79 | Not checked, since no scenario for datagrams was run. |
+| P80 to P93 | Held. Of P87 only missing and foreign certificates were tried. The demo of P93 took 8 s on two busy cores, where the README says about five. |
+| P94 | Not checked here. |
+| P95 | Held for `dev` and the README's first payments. The guides' other examples were not checked. |
+
+The other 179 scenarios of testing/audit and the regression scripts outside `power` were not run.
+
+### The simulator
+
+Fresh seeds ran on two builds shortly before that commit. None lost an answer or gave a wrong one, and the three stalls have since been fixed.
+
+| Commit | Seeds | Profile | Failures |
+| --- | --- | --- | --- |
+| 2cc190a5 | 12,000 from 60000000 | As drawn | None |
+| 98560f57 | 18,000 from 64000000 | As drawn | [Two stalls](bugs/full-witnesses-block-a-cold-start.md) |
+| 98560f57 | 1,500 from 61000000 | `lasting-faults` | [One stall](bugs/member-that-only-one-peer-hears.md) |
+| 98560f57 | 2,000 from 62000000 | `old-arbiter` | None |
+| 98560f57 | 1,000 from 63000000 | `lost-feed` | None |

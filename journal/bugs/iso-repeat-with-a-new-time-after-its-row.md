@@ -6,8 +6,8 @@ Severity: wrong money. Status: fixed.
 
 **Cause.** The ledger had no original to match the repeat to, and knew the row only under the original's time.
 
-**Fix.** A repeat gets `94` if a remembered row has its amount, and its name with an earlier time.
+**Fix.** A repeat gets `94` if a remembered row has its amount, and its name with an earlier time. At first that missed an 0201 with a current time, which takes a shorter way.
 
-**Test.** `test_a_repeat_with_a_new_time_is_not_posted_after_the_row_of_its_lost_original`.
+**Test.** `test_a_repeat_with_a_new_time_is_not_posted_after_the_row_of_its_lost_original` and `test_the_fresh_repeat_of_a_lost_sale_is_not_debited_after_its_row`.
 
 **Cost.** The repeat of another purchase with that trace number and amount gets `94` too, and moves its money only with its own row. [A forgotten row](completion-after-its-clearing-row.md) is not matched so.

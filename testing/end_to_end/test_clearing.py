@@ -256,6 +256,13 @@ def test_a_repeat_with_a_new_time_is_not_posted_after_the_row_of_its_lost_origin
     assert ([line.ask(each)["39"] for each in late], curl.balance(card)) == (["94", "00", "00"], 10_000 + sign * 4_500)
 
 
+def test_the_fresh_repeat_of_a_lost_sale_is_not_debited_after_its_row(cluster, curl, line, card, file):
+    lost = message("0200", card, 1_000, -7_200)
+    assert clear(cluster, str(write(file, [{"account": card, "amount": 1_000} | quote(lost)])))[0] == 0
+    repeat = lost | {"t": "0201", "7": message("0200", card, 1)["7"]}
+    assert (line.ask(repeat)["39"], curl.balance(card)) == ("94", 9_000)
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/iso-retrieval-number-used-again.md")
 def test_a_row_is_posted_although_a_sale_has_used_its_retrieval_number_again(cluster, curl, line, card, file):
     dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0200"))

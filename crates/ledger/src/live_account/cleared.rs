@@ -232,7 +232,9 @@ impl LiveAccount<'_> {
             self.check_not_cleared(id, None, amount, Portion::Final)
         } else {
             // No payment at a till is to wait for an archive.
-            self.check_not_posted(id, amount, false).and_then(|()| self.check_reference_not_posted(id))
+            self.check_not_posted(id, amount, false)?;
+            self.check_reference_not_posted(id)?;
+            if self.may_repeat_a_row(id, amount, false) { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
         }
     }
 
