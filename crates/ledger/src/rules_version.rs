@@ -12,13 +12,15 @@ pub enum Rules {
     Second,
     /// Those of backups of format 5. They added follow-ups and cleared holds.
     Third,
-    /// Those of backups from format 6 on.
+    /// Those of backups of format 6. They matched repeats up to a day apart, and completions by their retrieval numbers.
     Fourth,
+    /// Those of backups from format 7 on.
+    Fifth,
 }
 
 impl Rules {
     /// Those of a running cluster.
-    pub const LATEST: Self = Self::Fourth;
+    pub const LATEST: Self = Self::Fifth;
 
     /// Earlier ones refuse it as invalid.
     pub(crate) fn first_with(follow_up: FollowUp) -> Self {

@@ -12,7 +12,9 @@ use crate::backup::{BackupError, Place};
 const FILE_NAME: &str = "manifest";
 const MAGIC: [u8; 8] = *b"CLKWBKUP";
 /// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
-pub(crate) const FORMAT: u32 = 6;
+pub(crate) const FORMAT: u32 = 7;
+/// The format whose logs go by [`Rules::Fourth`].
+const FORMAT_FOURTH_RULES: u32 = 6;
 /// The format whose logs go by [`Rules::Third`].
 const FORMAT_THIRD_RULES: u32 = 5;
 /// The format whose logs go by [`Rules::Second`].
@@ -85,7 +87,8 @@ impl Manifest {
             ..=FORMAT_FIRST_RULES => Rules::First,
             FORMAT_SECOND_RULES => Rules::Second,
             FORMAT_THIRD_RULES => Rules::Third,
-            _ => Rules::Fourth,
+            FORMAT_FOURTH_RULES => Rules::Fourth,
+            _ => Rules::Fifth,
         }
     }
 
