@@ -207,7 +207,7 @@ fn write_entry(out: &mut impl Write, entry: &Entry, shard: ShardId) -> io::Resul
                 out,
                 "{slot} {place} {} {} {} {:032x} {amount}",
                 entry.epoch,
-                kind.name().unwrap_or("invalid"),
+                kind.base().name().unwrap_or("invalid"),
                 account.0,
                 id.0
             )?;

@@ -234,6 +234,16 @@ fn inspect_lists_the_same_commands_at_the_same_positions_for_both_replicas() {
 }
 
 #[test]
+fn inspect_names_the_kind_of_a_command_that_records_its_author() {
+    let mut harness = Harness::serving();
+    let credited = harness.decide("credit --account 1 --amount 42").exits(0).json();
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.kill_everything();
+    let id = credited["id"].as_str().unwrap();
+    harness.run("inspect r0s0 --commands").exits(0).says(&format!(" credit 1 {id} 42 "));
+}
+
+#[test]
 fn going_on_without_a_lost_replica_takes_a_stuck_shard_and_explicit_consent() {
     let mut harness = Harness::serving();
     let consent = "recover accept-loss --shard 0 --lose-acknowledged-answers";
