@@ -114,6 +114,26 @@ fn a_move_has_a_spare_copy_first_and_the_place_can_be_handed_back() {
 }
 
 #[test]
+fn a_replica_set_whose_node_was_replaced_is_removed_by_the_steps_that_the_refusal_names() {
+    let grid = Grid { spares: 1, ..Grid::new(3, 1) };
+    let mut harness =
+        Harness::started(&Layout::small(grid).set("min_copies", 2).set("replace_after_millis", 600_000));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    let hand_over = |harness: &mut Harness, name: &str| {
+        succeeds(harness, "wait");
+        succeeds(harness, &format!("drain {name} --hand-over"));
+        harness.restart(name).unwrap();
+        succeeds(harness, "wait");
+    };
+    hand_over(&mut harness, "r2s0");
+    harness.run("replica remove").fails_with("run `clockwork drain spare0 --hand-over`");
+
+    hand_over(&mut harness, "spare0");
+    succeeds(&harness, "replica remove");
+    assert_eq!(harness.balance(), 1000);
+}
+
+#[test]
 fn a_move_that_no_spare_can_copy_for_is_refused() {
     let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("spares.spare0.witness_only", true);
     let harness = Harness::started(&layout);

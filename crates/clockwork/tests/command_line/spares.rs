@@ -125,6 +125,24 @@ fn a_configuration_is_not_rebuilt_behind_the_back_of_a_witness_that_is_down() {
 }
 
 #[test]
+fn the_option_that_a_refused_rebuild_names_is_enough_after_a_replacement() {
+    let mut harness = cluster(1_000);
+    replace(&mut harness, "r1s0", "spare0");
+    harness.kill_everything();
+    harness.wipe("spare0").unwrap();
+    harness.wipe(Process::Arbiter).unwrap();
+    harness.start(Process::Arbiter).unwrap();
+    harness.start("r0s0").unwrap();
+    harness.start("r1s0").unwrap();
+
+    let rebuild = "recover rebuild-configuration";
+    let refused = || Some(harness.run(rebuild)).filter(|ran| ran.stdout.contains("r0s0 has seen epoch"));
+    let refused = eventually("the word of r0s0", refused).exits(1);
+    let (_, option) = refused.stderr.trim().rsplit_once(" add ").unwrap();
+    harness.run(&format!("{rebuild} {option}")).exits(0);
+}
+
+#[test]
 fn a_witness_can_be_drained_if_another_spare_stands_by() {
     let layout = Layout::small(Grid { spares: 2, ..PAIR }).set("replace_after_millis", 600_000);
     let mut harness = Harness::started(&layout);

@@ -7,7 +7,7 @@ use std::fs::{File, TryLockError};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use config::{Cluster, Draft, NodeConfig, Override, Size};
 use serde_json::json;
 use server::admin::{self, Lineup};
@@ -302,14 +302,26 @@ fn expect_own_places(cluster: &Cluster, removed: NodeSet) -> anyhow::Result<()> 
     for configuration in read_configurations(cluster, removed)? {
         let (shard, roster) = (configuration.shard, Lineup::recorded(&configuration, cluster.grid).roster);
         let last = cluster.grid.replicas - 1;
-        let is_at_home =
-            configuration.holder_of(last) == ReplicaId(last) && !configuration.recruits.contains_key(&last);
         ensure!(
-            is_at_home && (roster & removed).len() == 1,
-            "nothing was changed, as replacements have moved the replicas of shard {} to {}; restore a backup into a new cluster",
-            shard.0,
-            names(cluster, roster)
+            !configuration.recruits.contains_key(&last),
+            "nothing was changed, as a replica of shard {} is being replaced; run `clockwork wait` first",
+            shard.0
         );
+        let [home, holder] =
+            [ReplicaId(last), configuration.holder_of(last)].map(|it| cluster.grid.node(it, shard));
+        // A node that has another place must leave that before it can take its own.
+        let in_the_way =
+            (roster & removed).without(holder).iter().next().or((holder != home).then_some(holder));
+        if let Some(in_the_way) = in_the_way {
+            bail!(
+                "nothing was changed, as replacements have moved the replicas of shard {} to {}; {} must have its own place back, \
+                 so see that it runs, run `clockwork drain {name} --hand-over`, start {name} again, and repeat this",
+                shard.0,
+                names(cluster, roster),
+                cluster.grid.name(home),
+                name = cluster.grid.name(in_the_way)
+            );
+        }
     }
     Ok(())
 }

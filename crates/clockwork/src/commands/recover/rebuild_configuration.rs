@@ -6,8 +6,9 @@ use arbiter::Report;
 use archive::Notice;
 use config::Cluster;
 use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration};
+use server::admin::AdminError;
 use tls::Role;
-use types::{ArbiterRequest, NodeSet, ReplicaSet, ShardId};
+use types::{ArbiterRequest, NodeId, ReplicaSet, ShardId};
 
 use super::{each_shard, gather_testimonies, involved};
 use crate::archive_notice::ArchiveNotice;
@@ -40,17 +41,18 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     // Only now that the arbiter is known to give out nothing can no node come by a later configuration than it testifies to.
     each_shard(&in_doubt.iter().collect::<Vec<_>>(), |shard| {
         let Report { configuration: stored, doubt, .. } = &reports[shard.index()];
-        let (grid, (testimonies, silent)) = (cluster.grid, ask_members(cluster, shard));
+        let (grid, (testimonies, silent)) = (cluster.grid, gather_testimonies(cluster, shard));
         // A spare that is not involved need not answer, but one that does may have seen the newest epoch.
         let vouching = testimonies.iter().filter(|(_, it)| it.vouched_configuration().is_ok());
         let vouching: ReplicaSet = vouching.map(|(&member, _)| member).collect();
         let mut asked = involved(cluster, &testimonies) | vouching;
         // Without the word of one that is involved, a later epoch may have had any other process as a member.
         let is_excused = |member| excused.contains(grid.node(member, shard));
-        if (asked - vouching).iter().any(is_excused) {
-            let silent = silent.iter().filter_map(|process| grid.replica_id(process, shard));
+        if !(asked - vouching).is_empty() {
+            let silent = silent.iter().filter_map(|&(process, _)| grid.replica_id(process, shard));
             asked = asked | silent.chain(testimonies.keys().copied()).collect();
         }
+        tell_testimonies(cluster, shard, asked, &testimonies, &silent);
         let excused = asked.filter(is_excused);
         let newest = rebuild_configuration(asked, excused, &testimonies)
             .map_err(|why| explain(cluster, shard, why))?;
@@ -67,21 +69,24 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     })
 }
 
-/// Returns the testimonies, and the processes that gave none.
-fn ask_members(cluster: &Cluster, shard: ShardId) -> (Testimonies, NodeSet) {
-    let (testimonies, silent) = gather_testimonies(cluster, shard);
-    let involved = involved(cluster, &testimonies);
-    for (member, testimony) in testimonies.iter().filter(|(member, _)| involved.contains(**member)) {
+/// Says what each of those that were `asked` has seen, or why it cannot tell.
+fn tell_testimonies(
+    cluster: &Cluster,
+    shard: ShardId,
+    asked: ReplicaSet,
+    testimonies: &Testimonies,
+    silent: &[(NodeId, AdminError)],
+) {
+    for (member, testimony) in testimonies.iter().filter(|(member, _)| asked.contains(**member)) {
         let name = member.process_name(shard);
         match testimony.vouched_configuration() {
             Ok(configuration) => say!("{name} has seen epoch {}.", configuration.epoch),
             Err(why) => say!("{name} cannot say what it has seen: {why}"),
         }
     }
-    for (process, error) in silent.iter().filter(|it| cluster.grid.nodes_of(shard, involved).contains(it.0)) {
+    for (process, error) in silent.iter().filter(|it| cluster.grid.nodes_of(shard, asked).contains(it.0)) {
         say!("{} cannot say what it has seen: {error}", cluster.grid.name(*process));
     }
-    (testimonies, silent.into_iter().map(|(process, _)| process).collect())
 }
 
 fn explain(cluster: &Cluster, shard: ShardId, refusal: RebuildRefusal) -> anyhow::Error {
@@ -104,7 +109,7 @@ fn explain(cluster: &Cluster, shard: ShardId, refusal: RebuildRefusal) -> anyhow
         }
         RebuildRefusal::Unheard { nodes, newest } => anyhow!(
             "nothing was changed for shard {number}, as {silent} may have answered in a later epoch than {newest}; start them with \
-             their data, or make sure that they stay stopped and add --risk-lost-answers-without {silent}",
+             their data, or make sure that nothing will run with that data and add --risk-lost-answers-without {silent}",
             silent = names(cluster, cluster.grid.nodes_of(shard, nodes))
         ),
     }
