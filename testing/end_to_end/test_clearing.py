@@ -263,13 +263,79 @@ def test_the_fresh_repeat_of_a_lost_sale_is_not_debited_after_its_row(cluster, c
     assert (line.ask(repeat)["39"], curl.balance(card)) == ("94", 9_000)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/iso-retrieval-number-used-again.md")
 def test_a_row_is_posted_although_a_sale_has_used_its_retrieval_number_again(cluster, curl, line, card, file):
     dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0200"))
     for each in dinner, sale:
         line.ask(each)
     clear(cluster, str(write(file, [{"account": card, "amount": 1_000} | quote(it) for it in (dinner, sale)])))
     assert curl.balance(card) == 8_000
+
+
+def row_of(sent, **more):
+    return {"account": sent["2"], "amount": int(sent["4"]), "retrieval_number": sent.get("37", "")} | quote(sent) | more
+
+
+def sent_in(seconds):
+    return {"7": message("0200", "", 0, seconds)["7"]}
+
+
+def results_of(file):
+    return [result for (result,) in query(f"{file}.report", "result")]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_sale_does_not_stand_for_the_rows_of_two_files(cluster, curl, line, card, file, order):
+    dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0200"))
+    for each in dinner, sale:
+        line.ask(each)
+    files = [write(file.with_stem(f"{it['t']}-{file.stem}"), [row_of(it)]) for it in (dinner, sale)[::order]]
+    assert [(clear(cluster, str(it))[0], *results_of(it)) for it in files] == [(0, "posted_before"), (1, "posted_otherwise")]
+    assert curl.balance(card) == 9_000
+
+
+def test_one_completion_does_not_stand_for_both_holds_that_it_has_ended(cluster, curl, line, card, file):
+    dinner, drinks, completion = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0100", "0220"))
+    for each in dinner, drinks, completion:
+        line.ask(each)
+    assert (clear(cluster, str(write(file, [row_of(dinner), row_of(drinks)])))[0], curl.standing(card)) == (0, (8_000, 8_000, 0))
+
+
+def test_one_credit_does_not_stand_for_two_refunds_of_its_purchase(cluster, curl, line, card, file):
+    shoes = message("0100", card, 1_000)
+    for each in shoes, about("0220", shoes, 300, f3="200000"), about("0220", shoes, 300, f3="200000"):
+        assert line.ask(each)["39"] == "00"
+    code, *_ = clear(cluster, str(write(file, [row_of(shoes, amount=300, type="refund")] * 3)))
+    assert (code, results_of(file)) == (1, ["posted_before", "posted_before", "posted_otherwise"])
+
+
+@pytest.mark.parametrize("numbers, rows", [(("700512345678", "700512345679"), [1]), ((), [0, 1]), ((), [1, 0])])
+def test_a_row_is_not_taken_for_an_earlier_sale_with_its_trace_number(cluster, curl, line, card, file, numbers, rows):
+    first = message("0200", card, 1_000, -30)
+    sales = [first, first | sent_in(-10)]
+    sales = [sale | {"37": number} for sale, number in zip(sales, numbers)] or sales
+    assert line.ask(sales[0])["39"] == "00"
+    assert (clear(cluster, str(write(file, [row_of(sales[it]) for it in rows])))[0], curl.balance(card)) == (0, 8_000)
+
+
+@pytest.mark.parametrize("history", ["", "--archive archive"])
+def test_a_row_is_not_posted_again_if_it_quotes_another_copy_of_its_message(tmp_path, history):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        curl, line = Curl(cluster.http), Line(cluster.iso8583)
+        cards = [curl.open(10_000) for _ in range(4)]
+        sent = [message("0221", card, 1_000, f37="000512345678") for card in cards]
+        assert [line.ask(each)["39"] for each in sent] == ["00"] * 4
+        rows = [row_of(it | sent_in(seconds), retrieval_number=number) for it, seconds, number in zip(sent, [120, -600, 600, -600], ["", "512345678", "", "7"])]
+        clear(cluster, f"{write(tmp_path / 'day.csv', rows)} {history}")
+        assert results_of(tmp_path / "day.csv") == ["posted_before", "posted_before", "posted_otherwise", "no_hold"]
+        assert [curl.balance(card) for card in cards] == [9_000, 9_000, 9_000, 8_000]
+
+
+def test_a_row_is_posted_although_earlier_ones_of_that_day_had_its_trace_number_and_amount(cluster, curl, line, card, file):
+    sale = message("0200", card, 1_000)
+    assert line.ask(sale)["39"] == "00"
+    rows = [row_of(it) for it in (sale, sale | sent_in(-3_600), sale | sent_in(-7_200))]
+    codes = [clear(cluster, str(write(file.with_stem(f"{day}-{file.stem}"), [row])))[0] for day, row in enumerate(rows)]
+    assert (codes, curl.balance(card)) == ([0] * 3, 7_000)
 
 
 def test_a_refund_that_names_its_open_purchase_is_credited_once_whichever_comes_first(cluster, curl, line, card, file):

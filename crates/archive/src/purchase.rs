@@ -5,9 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use client::Reply;
 use client::feed::Change;
-use types::{
-    Checked, FollowUp, Kind, Outcome, Request, RequestId, RowId, SECONDS_IN_A_DAY, UnixTime, are_one_message,
-};
+use types::{Checked, FollowUp, Kind, Outcome, Request, RequestId, RowId, SECONDS_IN_A_DAY, UnixTime};
 
 use crate::{Archive, Result};
 
@@ -32,9 +30,27 @@ pub struct Posted {
 pub struct Purchase(BTreeSet<RequestId>);
 
 impl Purchase {
-    /// The one with any of these `names`, by the `changes` of its account.
-    pub fn named(names: &[RequestId], changes: &[Change]) -> Self {
-        let mut purchase = Self(names.iter().flat_map(|&name| with_repeats(name, changes)).collect());
+    /// The one with any of these `names`, by the `changes` of its account. It has the repeats of those messages within
+    /// `span_millis`, unless another `retrieval_number` tells them apart, and the completions that have ended its holds.
+    pub fn named(names: &[RequestId], retrieval_number: &str, span_millis: u64, changes: &[Change]) -> Self {
+        let repeats = names.iter().flat_map(|&name| namesakes(name, span_millis, changes));
+        let is_alike = |&repeat: &RequestId| {
+            Self::quoting([repeat], changes).has_number(retrieval_number, changes) != Some(false)
+        };
+        let mut purchase = Self::quoting(repeats.filter(is_alike).chain(names.iter().copied()), changes);
+        loop {
+            let unquoting: Vec<_> =
+                changes.iter().filter_map(|end| purchase.completion_behind(end, changes)).collect();
+            if unquoting.iter().all(|completion| purchase.0.contains(completion)) {
+                return purchase;
+            }
+            purchase = Self::quoting(purchase.0.into_iter().chain(unquoting), changes);
+        }
+    }
+
+    /// Only the messages with these very `names`, and those that quote them or that they quote.
+    pub fn quoting(names: impl IntoIterator<Item = RequestId>, changes: &[Change]) -> Self {
+        let mut purchase = Self(names.into_iter().collect());
         loop {
             let known = purchase.0.len();
             for change in changes {
@@ -42,13 +58,17 @@ impl Purchase {
                     purchase.0.extend(change.hold.into_iter().chain([change.id]));
                 }
             }
-            let unquoting: Vec<_> =
-                changes.iter().filter_map(|end| purchase.completion_behind(end, changes)).collect();
-            purchase.0.extend(unquoting);
             if purchase.0.len() == known {
                 return purchase;
             }
         }
+    }
+
+    /// Whether one of its messages has this `retrieval_number`. `None` if that or all of theirs are empty or zeros.
+    pub fn has_number(&self, retrieval_number: &str, changes: &[Change]) -> Option<bool> {
+        let sought = significant(retrieval_number)?;
+        let own = changes.iter().filter(|change| self.has(change));
+        own.filter_map(|change| Some(significant(change.annotations().retrieval_number)? == sought)).max()
     }
 
     /// The completion that `end` has followed, if that has ended a hold of this purchase by its retrieval number.
@@ -91,13 +111,22 @@ fn postings<'a>(changes: impl Iterator<Item = &'a Change>, are_refunds: bool) ->
     postings.into_values().filter(|posted| posted.amount > 0).collect()
 }
 
-/// The names of a message that may have been repeated with a new time. Two that were both decided are two messages.
-fn with_repeats(name: RequestId, changes: &[Change]) -> impl Iterator<Item = RequestId> {
+/// A spreadsheet drops the zeros in front of a retrieval number, and some terminals send nothing else.
+fn significant(retrieval_number: &str) -> Option<&str> {
+    Some(retrieval_number.trim().trim_start_matches('0')).filter(|rest| !rest.is_empty())
+}
+
+/// The other names that a message may have had, if it was repeated with a new time. Two that were both decided are two messages.
+fn namesakes(name: RequestId, span_millis: u64, changes: &[Change]) -> BTreeSet<RequestId> {
     let was_decided =
         |name| changes.iter().any(|it| it.id == name && (it.kind.opens_hold() || it.posted_change != 0));
-    let is_repeat =
-        move |&other: &RequestId| are_one_message(name, other) && !(was_decided(name) && was_decided(other));
-    changes.iter().flat_map(|it| [Some(it.id), it.hold]).flatten().filter(is_repeat).chain([name])
+    let is_repeat = |&other: &RequestId| {
+        other != name
+            && RequestId::new(name.millis(), other.0) == name
+            && other.millis().abs_diff(name.millis()) <= span_millis
+            && !(was_decided(name) && was_decided(other))
+    };
+    changes.iter().flat_map(|it| [Some(it.id), it.hold]).flatten().filter(is_repeat).collect()
 }
 
 impl Archive {
@@ -135,7 +164,8 @@ impl Archive {
 fn objection_to(completion: &Request, changes: &[Change]) -> Option<Outcome> {
     let (amount, is_refund) =
         (i128::from(completion.amount), matches!(completion.kind, Kind::POST_REFUND | Kind::CREDIT));
-    let purchase = Purchase::named(&[completion.hold().unwrap_or(completion.id)], changes);
+    let name = completion.hold().unwrap_or(completion.id);
+    let purchase = Purchase::named(&[name], "", FollowUp::REPEAT_SECONDS * 1_000, changes);
     let mut rows = purchase.postings(changes, is_refund);
     rows.retain(|it| RowId::of(it.id).is_some());
     // A refund that names a purchase may be one of several.

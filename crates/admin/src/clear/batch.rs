@@ -151,7 +151,10 @@ impl Batch {
     /// `None` if another file has posted rows since this one was checked.
     pub fn post(&self, claim: &Claim, poster: &mut Poster) -> anyhow::Result<Option<Vec<Entry>>> {
         let mut has_turn = true;
-        let entries = self.decide(claim, |items| poster.post(items).map(|has_kept| has_turn = has_kept))?;
+        let entries =
+            self.decide(claim, |items| poster.post(self.digest, items).map(|has_kept| has_turn = has_kept))?;
+        let matched = (self.first_row..).zip(&entries).filter(|(_, entry)| entry.result == POSTED_BEFORE);
+        let has_turn = has_turn && poster.leave_receipts(matched.map(|(index, _)| index), self.checked)?;
         Ok(has_turn.then_some(entries))
     }
 

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use archive::{Posted, Purchase};
 use client::feed::Change;
-use types::{AccountId, CheckedRow, Kind, RequestId, RowId, Slot, Statement};
+use types::{AccountId, CheckedRow, FollowUp, Kind, RequestId, RowId, Slot, Statement};
 
+use super::matches::{Matches, first_receipt};
 use super::{Row, RowType};
 
 /// What stands in the way of a row, or makes its request differ.
@@ -46,53 +47,75 @@ impl Completion {
 pub type Completions = BTreeMap<u64, Completion>;
 
 /// A row whose authorization may have been completed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Suspect {
     /// How many rows come before it.
     pub index: u64,
+    pub row_id: RowId,
     pub account: AccountId,
     /// The ID of the hold that it names, and the ID that a 0200 with the same fields has.
     pub names: [RequestId; 2],
     row_type: RowType,
     amount: u64,
+    retrieval_number: Box<str>,
     /// Statements do not list pending refunds. If they add up to enough, its own may be among them.
     may_be_pending: bool,
 }
 
 impl Suspect {
     /// `None` unless the row names a hold that the account's `statement` does not show as open and untouched.
-    pub fn of(index: u64, row: &Row, account: AccountId, statement: &Statement) -> Option<Self> {
+    pub fn of(
+        digest: u128,
+        index: u64,
+        row: &Row,
+        account: AccountId,
+        statement: &Statement,
+    ) -> Option<Self> {
         let is_untouched = statement.holds.iter().any(|open| Some(open.id) == row.hold && open.captured == 0);
         // A refund that names its purchase leaves that hold untouched.
         let is_refund = row.row_type == RowType::Refund;
         let may_be_pending = is_refund && (is_untouched || statement.pending_refunds >= row.amount);
-        let suspect = Self::regardless(index, row, account).filter(|_| is_refund || !is_untouched)?;
+        let suspect = Self::regardless(digest, index, row, account).filter(|_| is_refund || !is_untouched)?;
         Some(Self { may_be_pending, ..suspect })
     }
 
-    /// `None` only if the row names no hold.
-    pub fn regardless(index: u64, row: &Row, account: AccountId) -> Option<Self> {
+    /// `None` only if the row names no hold. `digest` is that of its file.
+    pub fn regardless(digest: u128, index: u64, row: &Row, account: AccountId) -> Option<Self> {
         let (&Row { row_type, amount, .. }, hold) = (row, row.hold?);
         let names = [hold, row.financial_id.unwrap_or(hold)];
-        Some(Self { index, account, names, row_type, amount, may_be_pending: false })
+        let row_id = RowId::new(digest, index, row.tag());
+        let retrieval_number = row.annotations.get().retrieval_number.into();
+        Some(Self {
+            index,
+            row_id,
+            account,
+            names,
+            row_type,
+            amount,
+            retrieval_number,
+            may_be_pending: false,
+        })
+    }
+
+    /// Takes the posting that is surely its own, if there is one. Such rows come before those that are linked by less.
+    pub fn take_quoted(&self, changes: &[Change], matches: &mut Matches) {
+        self.take_one_of(
+            &self.postings_of(&Purchase::quoting(self.names, changes), changes),
+            changes,
+            matches,
+        );
     }
 
     /// What `changes` of its account say, in the feed's order. They are all since its authorization, if that `is_covered`.
-    pub fn judge(&self, changes: &[Change], is_covered: bool) -> Option<Completion> {
-        let purchase = Purchase::named(&self.names, changes);
-        let postings = purchase.postings(changes, self.row_type == RowType::Refund);
-        let (by_files, by_others): (Vec<_>, Vec<_>) =
-            postings.into_iter().partition(|it| RowId::of(it.id).is_some());
-        let is_same = |it: &Posted| it.amount == self.amount.into();
-        let is_same_and_final = |it: &Posted| is_same(it) && it.is_final && self.row_type != RowType::Partial;
-        let sum: i128 = by_others.iter().map(|it| it.amount).sum();
-        if by_others.iter().any(is_same_and_final) {
+    pub fn judge(&self, changes: &[Change], is_covered: bool, matches: &mut Matches) -> Option<Completion> {
+        let purchase = self.purchase(FollowUp::REPEAT_SECONDS * 1_000, changes);
+        let postings = self.candidates(&purchase, changes, matches);
+        if self.take_one_of(&postings, changes, matches) {
             Some(Completion::Same)
-        } else if by_files.iter().any(is_same_and_final)
-            || by_others.iter().any(|it| it.is_final || is_same(it))
-            || sum == self.amount.into()
-        {
+        } else if self.may_be_among(&postings) {
             Some(Completion::Disputed)
+        } else if let Some(found) = self.judge_far_repeats(changes, matches) {
+            Some(found)
         } else if is_covered || changes.iter().any(|it| self.names.contains(&it.id) && it.kind.opens_hold()) {
             let is_quotable = |it: &Change| {
                 matches!(it.kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD) && purchase.has(it)
@@ -101,6 +124,59 @@ impl Suspect {
         } else {
             Some(if self.may_be_pending { Completion::LeftToLedger } else { Completion::Unchecked })
         }
+    }
+
+    /// A repeat may be a day later than its original. But a terminal may use a trace number again within that time, so only
+    /// the retrieval number makes sure that such a posting is this row's.
+    fn judge_far_repeats(&self, changes: &[Change], matches: &mut Matches) -> Option<Completion> {
+        let mut postings =
+            self.candidates(&self.purchase(FollowUp::FAR_REPEAT_MILLIS, changes), changes, matches);
+        let has_its_number = |it: &Posted| {
+            Purchase::quoting([it.id], changes).has_number(&self.retrieval_number, changes) == Some(true)
+        };
+        // Many a card pays one price at one terminal every day, and the purchase of the day before has had its own row.
+        let lacks_a_row = |it: &Posted| RowId::of(it.id).is_none() && first_receipt(it.id, changes).is_none();
+        postings.retain(|it| (it.amount == self.amount.into() && lacks_a_row(it)) || has_its_number(it));
+        let sure: Vec<_> = postings.iter().copied().filter(has_its_number).collect();
+        if self.take_one_of(&sure, changes, matches) {
+            return Some(Completion::Same);
+        }
+        self.may_be_among(&postings).then_some(Completion::Disputed)
+    }
+
+    fn purchase(&self, span_millis: u64, changes: &[Change]) -> Purchase {
+        Purchase::named(&self.names, &self.retrieval_number, span_millis, changes)
+    }
+
+    fn postings_of(&self, purchase: &Purchase, changes: &[Change]) -> Vec<Posted> {
+        purchase.postings(changes, self.row_type == RowType::Refund)
+    }
+
+    /// The postings of `purchase`, but for those that only a number links to it, and that have a row of their own in this file.
+    fn candidates(&self, purchase: &Purchase, changes: &[Change], matches: &Matches) -> Vec<Posted> {
+        let quoted = self.postings_of(&Purchase::quoting(self.names, changes), changes);
+        let mut postings = self.postings_of(purchase, changes);
+        postings
+            .retain(|it| quoted.iter().any(|own| own.id == it.id) || !matches.is_of_another_row(self, it.id));
+        postings
+    }
+
+    /// Whether one of the `postings` is this very row, and no other's.
+    fn take_one_of(&self, postings: &[Posted], changes: &[Change], matches: &mut Matches) -> bool {
+        let same = postings.iter().filter(|it| RowId::of(it.id).is_none() && self.is_same_and_final(it));
+        matches.take(self, same.map(|it| it.id), changes)
+    }
+
+    fn is_same_and_final(&self, posting: &Posted) -> bool {
+        posting.amount == self.amount.into() && posting.is_final && self.row_type != RowType::Partial
+    }
+
+    fn may_be_among(&self, postings: &[Posted]) -> bool {
+        let (by_files, by_others): (Vec<&Posted>, Vec<_>) =
+            postings.iter().partition(|it| RowId::of(it.id).is_some());
+        by_files.iter().any(|it| self.is_same_and_final(it))
+            || by_others.iter().any(|it| it.is_final || it.amount == self.amount.into())
+            || by_others.iter().map(|it| it.amount).sum::<i128>() == self.amount.into()
     }
 }
 
@@ -169,14 +245,20 @@ mod tests {
             let names = [HOLD, FINANCIAL];
             let suspect = Suspect {
                 index: 0,
+                row_id: RowId::new(0, 0, 0),
+                retrieval_number: "".into(),
                 account: AccountId(1),
                 names,
                 row_type,
                 amount: 46,
                 may_be_pending: false,
             };
-            assert_eq!(suspect.judge(&changes, true), expected, "{row_type:?} after {changes:?}");
-            assert_eq!(suspect.judge(&[], false), Some(Completion::Unchecked));
+            assert_eq!(
+                suspect.judge(&changes, true, &mut Matches::default()),
+                expected,
+                "{row_type:?} after {changes:?}"
+            );
+            assert_eq!(suspect.judge(&[], false, &mut Matches::default()), Some(Completion::Unchecked));
         }
     }
 }

@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use archive::{Archive, Purchase};
 use client::feed::{Change, FeedError, FeedPosition, FeedReader, Sources};
-use types::{AccountId, RequestId, Slot, UnixTime};
+use types::{AccountId, FollowUp, RequestId, Slot, UnixTime};
 
 use super::completions::{Completions, Suspect};
+use super::matches::Matches;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// An archive writes a file every minute or so.
@@ -47,26 +48,37 @@ fn earliest(millis: u64) -> UnixTime {
 }
 
 /// Judges each of the `suspects`, once the archive has all that was decided up to `slot`.
-pub fn ask_archive(archive: &Archive, slot: Slot, suspects: &[Suspect]) -> anyhow::Result<Completions> {
+pub fn ask_archive(
+    archive: &Archive,
+    slot: Slot,
+    suspects: &[Suspect],
+    matches: &mut Matches,
+) -> anyhow::Result<Completions> {
     tracing::info!(
         "asking the archive about {} rows whose holds have ended, once it is up to date",
         suspects.len()
     );
     await_archive(archive, slot)?;
     let mut by_account = BTreeMap::<_, Vec<_>>::new();
-    suspects.iter().for_each(|suspect| by_account.entry(suspect.account).or_default().push(*suspect));
+    suspects.iter().for_each(|suspect| by_account.entry(suspect.account).or_default().push(suspect.clone()));
     let mut completions = Completions::new();
     for (account, suspects) in by_account {
-        let from = earliest(suspects.iter().map(|it| it.names[0].millis()).min().unwrap_or_default());
-        completions.extend(judge(&suspects, |take| read_account(archive, account, from, take))?);
+        let first = suspects.iter().map(|it| it.names[0].millis()).min().unwrap_or_default();
+        // A row may quote a repeat, whose original was decided under an earlier time.
+        let from = earliest(first.saturating_sub(FollowUp::FAR_REPEAT_MILLIS));
+        completions.extend(judge(&suspects, matches, |take| read_account(archive, account, from, take))?);
     }
     Ok(completions)
 }
 
 /// Judges each of the `suspects`, by reading all of the feed that the nodes still have.
-pub fn ask_feed(sources: &Sources, suspects: &[Suspect]) -> anyhow::Result<Completions> {
+pub fn ask_feed(
+    sources: &Sources,
+    suspects: &[Suspect],
+    matches: &mut Matches,
+) -> anyhow::Result<Completions> {
     tracing::info!("reading the feed for {} rows whose holds have ended", suspects.len());
-    judge(suspects, |take| Ok(search_feed(sources, take)?.1))
+    judge(suspects, matches, |take| Ok(search_feed(sources, take)?.1))
 }
 
 /// Whether the feed has nothing about the `suspects` from this slot on.
@@ -79,6 +91,7 @@ pub fn has_no_news(sources: &Sources, from: Slot, suspects: &[Suspect]) -> bool 
 /// `search` shows history to its argument, in any order.
 fn judge(
     suspects: &[Suspect],
+    matches: &mut Matches,
     mut search: impl FnMut(&mut dyn FnMut(&Change)) -> anyhow::Result<Since>,
 ) -> anyhow::Result<Completions> {
     let (mut sieve, mut since) = (Sieve::new(suspects), Since::EVER);
@@ -91,9 +104,11 @@ fn judge(
     }
     let changes: BTreeMap<_, Vec<_>> =
         sieve.kept.into_iter().map(|(account, kept)| (account, kept.into_values().collect())).collect();
+    let changes_of = |suspect: &Suspect| changes.get(&suspect.account).map_or(&[][..], Vec::as_slice);
+    suspects.iter().for_each(|suspect| suspect.take_quoted(changes_of(suspect), matches));
     let judge = |suspect: &Suspect| {
-        let changes = changes.get(&suspect.account).map_or(&[][..], Vec::as_slice);
-        Some((suspect.index, suspect.judge(changes, since.covers(suspect.names[0].millis()))?))
+        let is_covered = since.covers(suspect.names[0].millis());
+        Some((suspect.index, suspect.judge(changes_of(suspect), is_covered, matches)?))
     };
     Ok(suspects.iter().filter_map(judge).collect())
 }

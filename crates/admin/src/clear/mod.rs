@@ -22,6 +22,7 @@ mod fingerprints;
 mod history;
 mod layouts;
 mod marker;
+mod matches;
 mod passes;
 mod poster;
 mod repeats;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use archive::{Archive, Settlement};
 use client::feed::{FeedError, Sources};
-use client::{AccountId, Client, Outcome, Reply};
+use client::{AccountId, Client, Outcome, Reply, RequestId};
 use config::Cluster;
 use edge::Order;
 use types::{Annotations, Checked, CheckedRow, FollowUp, Slot};
@@ -16,6 +16,7 @@ use super::batch::Batch;
 use super::completions::{Completion, Completions, Suspect};
 use super::history::{self, Since};
 use super::layouts::Layouts;
+use super::matches::{Match, Matches};
 use super::repeats::Repeats;
 use super::report::{DISPUTED, Entry, POSTED_BEFORE, READY};
 use super::rows::{Holder, Row, RowType, Terms};
@@ -67,6 +68,7 @@ pub struct Poster {
     barrier: Barrier,
     archive: Option<Archive>,
     feed: Option<Sources>,
+    matches: Matches,
 }
 
 impl Poster {
@@ -80,6 +82,7 @@ impl Poster {
             barrier: Barrier::new(shards),
             archive,
             feed,
+            matches: Matches::default(),
         }
     }
 
@@ -108,9 +111,25 @@ impl Poster {
         Ok(self.sender.settle_once(&probes, take)?.iter().all(|reply| reply.outcome() == Outcome::OK))
     }
 
+    /// Tells later files which postings these `rows` have taken. False if another file may have taken one since the check.
+    pub(super) fn leave_receipts(
+        &mut self,
+        rows: impl Iterator<Item = u64>,
+        checked: CheckedRow,
+    ) -> anyhow::Result<bool> {
+        let matches: Vec<_> = rows.filter_map(|index| self.matches.of_row(index)).collect();
+        if matches.is_empty() {
+            return Ok(true);
+        }
+        let send =
+            |client: &Client, id: RequestId, it: &Match| client.send(it.receipt(id.millis()).request());
+        self.sender.settle(&matches, |_| 0, send)?;
+        self.take_turn(checked)
+    }
+
     /// Gives each entry its result. One that neither the ledger nor an archive can tell of stays in doubt. Returns false if
     /// another file has taken the turn.
-    pub(super) fn post(&mut self, mut items: Vec<Item>) -> anyhow::Result<bool> {
+    pub(super) fn post(&mut self, digest: u128, mut items: Vec<Item>) -> anyhow::Result<bool> {
         let mut looked_at = None;
         for _ in 0..MOST_LOOKUPS {
             let Some(ended) = self.send(items)? else { return Ok(false) };
@@ -118,7 +137,7 @@ impl Poster {
                 break;
             }
             let slot = self.present_slot()?;
-            items = self.look_up(ended, looked_at.replace(slot), slot)?;
+            items = self.look_up(digest, ended, looked_at.replace(slot), slot)?;
         }
         Ok(true)
     }
@@ -126,13 +145,14 @@ impl Poster {
     /// Returns those of the rows whose holds have `ended` that are to be sent again. A busy account has its next completion
     /// sooner than history can be searched, so if they were `looked_at` before, only the feed since then is read.
     fn look_up<'a>(
-        &self,
+        &mut self,
+        digest: u128,
         ended: Vec<Item<'a>>,
         looked_at: Option<Slot>,
         completions_before: Slot,
     ) -> anyhow::Result<Vec<Item<'a>>> {
         let suspects: Vec<_> =
-            ended.iter().filter_map(|it| Suspect::regardless(it.index, it.row, it.account)).collect();
+            ended.iter().filter_map(|it| Suspect::regardless(digest, it.index, it.row, it.account)).collect();
         let tail =
             self.feed.as_ref().zip(looked_at).filter(|_| !ended.iter().any(|it| it.checked.has_other_names));
         let has_no_news = tail.is_some_and(|(feed, from)| history::has_no_news(feed, from, &suspects));
@@ -235,21 +255,26 @@ impl Poster {
         let reads =
             self.sender.settle(&named, |_| 0, |client, _, &(.., account)| client.read_statement(account))?;
         let suspects = named.into_iter().zip(reads).filter_map(|((index, row, account), read)| {
-            Suspect::of(index, row, account, &read.decision.statement()?)
+            Suspect::of(batch.digest, index, row, account, &read.decision.statement()?)
         });
         Ok(suspects.collect())
     }
 
     /// What history has about the `suspects`.
-    pub(super) fn completions_among(&self, suspects: &[Suspect]) -> anyhow::Result<Completions> {
-        let unchecked = || suspects.iter().filter_map(|it| Some((it.index, it.judge(&[], false)?))).collect();
+    pub(super) fn completions_among(&mut self, suspects: &[Suspect]) -> anyhow::Result<Completions> {
+        let without_history = |it: &Suspect| Some((it.index, it.judge(&[], false, &mut Matches::default())?));
+        let unchecked = || suspects.iter().filter_map(without_history).collect();
         match (&self.archive, &self.feed) {
             _ if suspects.is_empty() => Ok(Completions::new()),
-            (Some(archive), _) => history::ask_archive(archive, self.sender.latest_slot(), suspects),
-            (None, Some(feed)) => Ok(history::ask_feed(feed, suspects).unwrap_or_else(|error| {
-                tracing::warn!("cannot read the feed: {error}");
-                unchecked()
-            })),
+            (Some(archive), _) => {
+                history::ask_archive(archive, self.sender.latest_slot(), suspects, &mut self.matches)
+            }
+            (None, Some(feed)) => {
+                Ok(history::ask_feed(feed, suspects, &mut self.matches).unwrap_or_else(|error| {
+                    tracing::warn!("cannot read the feed: {error}");
+                    unchecked()
+                }))
+            }
             (None, None) => Ok(unchecked()),
         }
     }

@@ -31,6 +31,9 @@ const OPTIONAL: [&str; 11] = [
     "note",
 ];
 
+/// Field 7 has no year, and gets the one that makes it nearest to this age. So it may be 360 days old, but only two ahead.
+const USUAL_AGE_NANOS: u64 = 180 * 86_400 * 1_000_000_000;
+
 /// What a row does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -172,7 +175,7 @@ pub struct Rows<'a, R> {
 }
 
 impl<'a, R: Read> Rows<'a, R> {
-    /// Reads the header, which names the columns in any order. An authorization gets the year nearest to `now`.
+    /// Reads the header, which names the columns in any order. An authorization is taken to be from the year before `now`.
     pub fn new(input: R, card_key: Option<&'a CardKey>, now: UnixTime) -> anyhow::Result<Self> {
         let records = Records::new(input)?;
         let has_cards = records.has_column("card");
@@ -256,8 +259,8 @@ impl<'a, R: Read> Rows<'a, R> {
             (None, Some(sent_at @ ..10_000_000_000), Some(trace @ ..1_000_000)) => {
                 let acquirer = self.optional("acquirer", Flaw::Number("acquirer"))?.unwrap_or_default();
                 let terminal = self.records.field("terminal");
-                let id =
-                    edge::iso8583::message_id(message_type, sent_at, trace, acquirer, terminal, self.now);
+                let about = UnixTime(self.now.0.saturating_sub(USUAL_AGE_NANOS));
+                let id = edge::iso8583::message_id(message_type, sent_at, trace, acquirer, terminal, about);
                 id.map(Some).ok_or(Flaw::Authorization)
             }
             _ => Err(Flaw::Authorization),
@@ -355,6 +358,15 @@ mod tests {
         );
         assert_eq!(hashes("7,100,Purchase,102030405,1,0,36"), first);
         assert_ne!(hashes("7,100,,0102030405,10,,036").loose, first.loose);
+    }
+
+    #[test]
+    fn an_authorization_of_over_half_a_year_ago_is_not_taken_for_one_that_is_yet_to_come() {
+        for (sent_at, days) in [("0601000000", -214), ("0110000000", -356), ("0102000000", 1)] {
+            let (rows, _) = read(&format!("account,amount,sent_at,trace\n7,100,{sent_at},1")).unwrap();
+            let expected = NEW_YEAR_2028.millis().strict_add_signed(days * 86_400_000);
+            assert_eq!(rows[0].as_ref().unwrap().hold.unwrap().millis(), expected);
+        }
     }
 
     #[test]

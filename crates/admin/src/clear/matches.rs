@@ -1,0 +1,79 @@
+//! Which row each posting of a 0200, a 0220 or a capture stands for.
+//!
+//! Several rows can seem to be one posting: two equal refunds of a purchase, or two purchases with one retrieval or trace
+//! number. But it has moved the money of only one. So the first row takes it, and says so in the ledger's history, where
+//! later files look. That *receipt* is a `close_hold` which names the posting, under an ID like the row's. A posting is no
+//! hold, so it is declined and changes nothing. A `marker` would do as well, but would take an account's memory for good.
+
+use std::collections::BTreeMap;
+
+use client::feed::Change;
+use edge::Order;
+use types::{AccountId, Instruction, Kind, RequestId, RowId};
+
+use super::completions::Suspect;
+
+/// The posting that a row has taken.
+#[derive(Clone, Copy, Debug)]
+pub struct Match {
+    account: AccountId,
+    posting: RequestId,
+    row_id: RowId,
+}
+
+impl Match {
+    /// It may be sent any number of times.
+    pub fn receipt(self, millis: u64) -> Order {
+        Order::instruct(self.account, self.row_id.at(millis), Instruction::CloseHold(self.posting))
+    }
+}
+
+/// Those of one file.
+#[derive(Debug, Default)]
+pub struct Matches {
+    /// By the rows' indexes.
+    by_row: BTreeMap<u64, Match>,
+    rows: BTreeMap<(AccountId, RequestId), u64>,
+}
+
+impl Matches {
+    pub fn of_row(&self, index: u64) -> Option<Match> {
+        self.by_row.get(&index).copied()
+    }
+
+    /// Whether another row of this file has taken the `posting`.
+    pub fn is_of_another_row(&self, row: &Suspect, posting: RequestId) -> bool {
+        self.rows.get(&(row.account, posting)).is_some_and(|&index| index != row.index)
+    }
+
+    /// Gives the `row` one of the `postings` that no other has, by this file or by the receipts among its account's `changes`.
+    /// False if there is none.
+    pub fn take(
+        &mut self,
+        row: &Suspect,
+        postings: impl Iterator<Item = RequestId>,
+        changes: &[Change],
+    ) -> bool {
+        let is_free = |&posting: &RequestId| {
+            !self.is_of_another_row(row, posting)
+                && first_receipt(posting, changes).is_none_or(|taker| taker == row.row_id)
+        };
+        let own = self.of_row(row.index).map(|it| it.posting);
+        let is_new = |&posting: &RequestId| (first_receipt(posting, changes).is_none(), Some(posting) != own);
+        let Some(posting) = postings.filter(is_free).min_by_key(is_new) else { return false };
+        let &Suspect { index, account, row_id, .. } = row;
+        if let Some(before) = self.by_row.insert(index, Match { account, posting, row_id }) {
+            self.rows.remove(&(before.account, before.posting));
+        }
+        self.rows.insert((account, posting), index);
+        true
+    }
+}
+
+/// The row that has taken the `posting`, by the `changes` of its account.
+///
+/// Two files that run at once may both leave a receipt. The first counts, and the other file sees it when it is checked again.
+pub fn first_receipt(posting: RequestId, changes: &[Change]) -> Option<RowId> {
+    let about_it = changes.iter().filter(|it| (it.kind, it.hold) == (Kind::CLOSE_HOLD, Some(posting)));
+    about_it.map(|it| it.id).find_map(RowId::of)
+}
