@@ -338,6 +338,22 @@ def test_a_row_is_posted_although_earlier_ones_of_that_day_had_its_trace_number_
     assert (codes, curl.balance(card)) == ([0] * 3, 7_000)
 
 
+def test_a_row_is_not_posted_again_if_a_0220_that_quotes_nothing_has_overtaken_its_hold(cluster, curl, line, card, file):
+    hotel, completion = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0220"))
+    assert [line.ask(each)["39"] for each in (completion, hotel)] == ["00", "05"]
+    code, *_ = clear(cluster, str(write(file, [row_of(hotel, retrieval_number="")])))
+    assert (code, curl.standing(card)) == (0, (9_000, 9_000, 0))
+
+
+@pytest.mark.parametrize("row_type, processing_code, sign", [("purchase", "000000", -1), ("refund", "200000", 1)])
+def test_a_row_whose_0100_was_lost_is_not_posted_beside_a_0220_with_its_retrieval_number(cluster, curl, line, card, file, row_type, processing_code, sign):
+    sent = [message(kind, card, 1_000, f3=processing_code, f37=number) for number in ("700512345678", "700512345679") for kind in ("0100", "0220")]
+    assert [line.ask(each)["39"] for each in sent[1::2]] == ["00", "00"]
+    # The last 0220 has a row of its own, and so is another payment than the 0100 with its number.
+    clear(cluster, str(write(file, [row_of(sent[it], type=row_type) for it in (0, 2, 3)])))
+    assert (results_of(file)[0], curl.balance(card)) == ("posted_otherwise", 10_000 + sign * 3_000)
+
+
 def test_a_refund_that_names_its_open_purchase_is_credited_once_whichever_comes_first(cluster, curl, line, card, file):
     shoes, hat = message("0100", card, 1_000), message("0100", card, 2_000)
     for each in shoes, hat, about("0220", shoes, 300, f3="200000"):

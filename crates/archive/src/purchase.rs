@@ -39,8 +39,8 @@ impl Purchase {
         };
         let mut purchase = Self::quoting(repeats.filter(is_alike).chain(names.iter().copied()), changes);
         loop {
-            let unquoting: Vec<_> =
-                changes.iter().filter_map(|end| purchase.completion_behind(end, changes)).collect();
+            let completion = |it| purchase.completion_behind(it, changes).or(purchase.overtaker(it, changes));
+            let unquoting: Vec<_> = changes.iter().filter_map(completion).collect();
             if unquoting.iter().all(|completion| purchase.0.contains(completion)) {
                 return purchase;
             }
@@ -66,22 +66,43 @@ impl Purchase {
 
     /// Whether one of its messages has this `retrieval_number`. `None` if that or all of theirs are empty or zeros.
     pub fn has_number(&self, retrieval_number: &str, changes: &[Change]) -> Option<bool> {
-        let sought = significant(retrieval_number)?;
+        let sought = Self::significant(retrieval_number)?;
         let own = changes.iter().filter(|change| self.has(change));
-        own.filter_map(|change| Some(significant(change.annotations().retrieval_number)? == sought)).max()
+        own.filter_map(|change| Some(Self::number_of(change)? == sought)).max()
     }
 
     /// The completion that `end` has followed, if that has ended a hold of this purchase by its retrieval number.
     fn completion_behind(&self, end: &Change, changes: &[Change]) -> Option<RequestId> {
         let completion = Self::completion_that_ended_holds(end)?;
         let was_ended = |hold: &Change| {
-            let [ours, theirs] = [hold, end].map(Change::annotations);
             hold.kind.opens_hold()
                 && hold.position < end.position
                 && self.has(hold)
-                && (ours.retrieval_number, ours.merchant) == (theirs.retrieval_number, theirs.merchant)
+                && have_one_reference(hold, end)
         };
         changes.iter().any(was_ended).then_some(completion)
+    }
+
+    /// The ID of `posting`, if it is a completion whose retrieval number has kept a hold of this purchase from being placed.
+    fn overtaker(&self, posting: &Change, changes: &[Change]) -> Option<RequestId> {
+        let was_overtaken = |hold: &Change| {
+            (hold.kind.opens_hold() && hold.outcome == Outcome::ALREADY_REVERSED && self.has(hold))
+                && (posting.position < hold.position && posting.id.millis() >= hold.id.millis())
+                && Self::number_of(hold).is_some()
+                && have_one_reference(hold, posting)
+        };
+        let is_completion = posting.kind == Kind::POST && posting.id.has_whole_second();
+        (is_completion && changes.iter().any(was_overtaken)).then_some(posting.id)
+    }
+
+    /// The retrieval number of a change, as it is to be compared.
+    pub fn number_of(change: &Change) -> Option<&str> {
+        Self::significant(change.annotations().retrieval_number)
+    }
+
+    /// A spreadsheet drops the zeros in front of a retrieval number, and some terminals send nothing else.
+    pub fn significant(retrieval_number: &str) -> Option<&str> {
+        Some(retrieval_number.trim().trim_start_matches('0')).filter(|rest| !rest.is_empty())
     }
 
     /// The completion that this change has followed, if it has ended holds which that did not quote.
@@ -111,9 +132,9 @@ fn postings<'a>(changes: impl Iterator<Item = &'a Change>, are_refunds: bool) ->
     postings.into_values().filter(|posted| posted.amount > 0).collect()
 }
 
-/// A spreadsheet drops the zeros in front of a retrieval number, and some terminals send nothing else.
-fn significant(retrieval_number: &str) -> Option<&str> {
-    Some(retrieval_number.trim().trim_start_matches('0')).filter(|rest| !rest.is_empty())
+fn have_one_reference(one: &Change, other: &Change) -> bool {
+    let [ours, theirs] = [one, other].map(Change::annotations);
+    (ours.retrieval_number, ours.merchant) == (theirs.retrieval_number, theirs.merchant)
 }
 
 /// The other names that a message may have had, if it was repeated with a new time. Two that were both decided are two messages.

@@ -10,7 +10,7 @@ use types::planted::Bug;
 use types::{
     AccountId, Advice, Annotations, Answer, Approval, Budgets, CardId, CardRequest, Checked, Class, Currency,
     FollowUp, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Pricing, Request,
-    RequestId, Settings, ShardId, Unwrapped, are_one_message,
+    RequestId, Settings, ShardId, Slot, Unwrapped, are_one_message,
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
@@ -136,6 +136,7 @@ struct Valid<'a> {
 pub struct State {
     pub shard: ShardId,
     pub hash_key: HashKey,
+    slot_micros: u64,
     /// Those of the settings, and those that are in force.
     first_budgets: Budgets,
     budgets: Value<Budgets>,
@@ -167,6 +168,7 @@ impl State {
         let mut state = Self {
             shard,
             hash_key,
+            slot_micros: settings.slot_micros.into(),
             first_budgets,
             budgets: Value::new(first_budgets),
             fence: Value::new(Fence::default()),
@@ -214,6 +216,7 @@ impl State {
             idempotency_table,
             shard: _,
             hash_key: _,
+            slot_micros: _,
             budgets,
             fence,
             first_budgets: _,
@@ -837,6 +840,17 @@ impl State {
         standing.is_some_and(|it| it.kind.is_debit() && !it.kind.is_forced() && it.amount > 0)
     }
 
+    /// Whether the 0200 with this `name` may have come since its row was looked up in the slot `looked`, and be forgotten again.
+    /// One that came when it was old has counted as a completion, so a row that is looked up again gets past this.
+    fn may_have_forgotten_debit(&self, name: RequestId, looked: Slot, valid: &Valid) -> bool {
+        let slots = valid.framed.slot.0.saturating_sub(looked.0);
+        let looked_millis =
+            valid.now_millis.saturating_sub(slots.saturating_mul(self.slot_micros).div_ceil(1_000));
+        self.rules >= Rules::Fifth
+            && name.millis() < self.idempotency_table.horizon_millis()
+            && !self.idempotency_table.is_old(name, looked_millis)
+    }
+
     /// The error is the refusal of a clearing row that another file or an 0200 may have posted.
     fn change_behind_fence(
         &mut self,
@@ -848,10 +862,11 @@ impl State {
             return Ok(self.change_account(row, valid, earlier));
         };
         self.fence.check(checked)?;
-        if checked
-            .debit
-            .is_some_and(|name| self.is_debited(valid.command.request.account, name, valid.now_millis))
-        {
+        let may_be_debited = |name| {
+            self.is_debited(valid.command.request.account, name, valid.now_millis)
+                || self.may_have_forgotten_debit(name, checked.completions_before, valid)
+        };
+        if checked.debit.is_some_and(may_be_debited) {
             return Err(Outcome::HOLD_ENDED);
         }
         let (decided, before) = self.change_account(row, valid, earlier);
@@ -876,6 +891,8 @@ impl State {
         let placement = self.placement(valid, earlier);
         let may_have_placed =
             self.rules >= Rules::Fourth && kind == Kind::OVERRULE_HOLD && earlier.is_unnamed_increase();
+        let is_hard_to_find = self.rules >= Rules::Fifth
+            && (earlier.is_repeated || self.idempotency_table.is_old(id, valid.now_millis));
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
         (live.author, live.is_repeat) = (author, earlier.is_repeated);
@@ -915,8 +932,9 @@ impl State {
             kind,
             Kind::POST | Kind::POST_PART | Kind::POST_REFUND | Kind::CAPTURE | Kind::OVERRULE_DEBIT
         );
-        // The idempotency table may forget such a debit before its row comes to ask.
-        let is_old_debit = kind.is_debit() && id.has_whole_second() && live.is_delayed(id);
+        // The idempotency table may forget such a debit before its row comes to ask, or have it under another time.
+        let is_old_debit =
+            kind.is_debit() && id.has_whole_second() && (live.is_delayed(id) || is_hard_to_find);
         if (completes || is_old_debit) && decided.is_ok() {
             live.note_completion();
         }

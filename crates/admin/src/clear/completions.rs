@@ -9,7 +9,7 @@ use archive::{Posted, Purchase};
 use client::feed::Change;
 use types::{AccountId, CheckedRow, FollowUp, Kind, RequestId, RowId, Slot, Statement};
 
-use super::matches::{Matches, first_receipt};
+use super::matches::{Matches, lacks_a_row};
 use super::{Row, RowType};
 
 /// What stands in the way of a row, or makes its request differ.
@@ -57,7 +57,7 @@ pub struct Suspect {
     pub names: [RequestId; 2],
     row_type: RowType,
     amount: u64,
-    retrieval_number: Box<str>,
+    pub retrieval_number: Box<str>,
     /// Statements do not list pending refunds. If they add up to enough, its own may be among them.
     may_be_pending: bool,
 }
@@ -116,6 +116,8 @@ impl Suspect {
             Some(Completion::Disputed)
         } else if let Some(found) = self.judge_far_repeats(changes, matches) {
             Some(found)
+        } else if self.has_unquoting_completion(&purchase, changes, matches) {
+            Some(Completion::Disputed)
         } else if is_covered || changes.iter().any(|it| self.names.contains(&it.id) && it.kind.opens_hold()) {
             let is_quotable = |it: &Change| {
                 matches!(it.kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD) && purchase.has(it)
@@ -135,13 +137,38 @@ impl Suspect {
             Purchase::quoting([it.id], changes).has_number(&self.retrieval_number, changes) == Some(true)
         };
         // Many a card pays one price at one terminal every day, and the purchase of the day before has had its own row.
-        let lacks_a_row = |it: &Posted| RowId::of(it.id).is_none() && first_receipt(it.id, changes).is_none();
-        postings.retain(|it| (it.amount == self.amount.into() && lacks_a_row(it)) || has_its_number(it));
+        postings.retain(|it| {
+            (it.amount == self.amount.into() && lacks_a_row(it.id, changes)) || has_its_number(it)
+        });
         let sure: Vec<_> = postings.iter().copied().filter(has_its_number).collect();
         if self.take_one_of(&sure, changes, matches) {
             return Some(Completion::Same);
         }
         self.may_be_among(&postings).then_some(Completion::Disputed)
+    }
+
+    /// Whether a later posting has its amount and its retrieval number, but neither a hold nor a row of its own. That may be its
+    /// completion, which found no hold to end, or another sale of a terminal that uses one number again.
+    fn has_unquoting_completion(&self, purchase: &Purchase, changes: &[Change], matches: &Matches) -> bool {
+        let is_like_it = |change: &&Change| {
+            let is_its_number = |number| {
+                Purchase::significant(&self.retrieval_number) == Some(number)
+                    || purchase.has_number(number, changes) == Some(true)
+            };
+            change.posted_change != 0
+                && change.id.millis() >= self.names[0].millis()
+                && Purchase::number_of(change).is_some_and(is_its_number)
+                && lacks_a_row(change.id, changes)
+                && !matches.is_of_another_row(self, change.id)
+        };
+        changes.iter().filter(is_like_it).any(|change| {
+            let theirs = Purchase::quoting([change.id], changes);
+            !changes.iter().any(|it| it.kind.opens_hold() && theirs.has(it))
+                && self
+                    .postings_of(&theirs, changes)
+                    .iter()
+                    .any(|it| it.id == change.id && self.is_same_and_final(it))
+        })
     }
 
     fn purchase(&self, span_millis: u64, changes: &[Change]) -> Purchase {

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use archive::{Archive, Purchase};
 use client::feed::{Change, FeedError, FeedPosition, FeedReader, Sources};
-use types::{AccountId, FollowUp, RequestId, Slot, UnixTime};
+use types::{AccountId, FollowUp, RequestId, RowId, Slot, UnixTime};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::completions::{Completions, Suspect};
 use super::matches::Matches;
@@ -20,8 +21,8 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(180);
 /// About more accounts than these it is quicker to read all of an archive than to ask about each.
 const MOST_ACCOUNTS_ASKED_ABOUT: usize = 4_096;
-/// A completion may quote the advice of an increment of a hold, and be reversed. Each pass follows one more such step.
-const MOST_PASSES: usize = 5;
+/// A completion may quote the advice of an increment of a hold, and be reversed or have a receipt. Each pass follows one more such step.
+const MOST_PASSES: usize = 6;
 
 /// From when on a search has seen every change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,9 +97,9 @@ fn judge(
 ) -> anyhow::Result<Completions> {
     let (mut sieve, mut since) = (Sieve::new(suspects), Since::EVER);
     for _ in 0..MOST_PASSES {
-        let known = sieve.names.len();
+        let known = sieve.known();
         since = since.max(search(&mut |change| sieve.see(change))?);
-        if sieve.names.len() == known {
+        if sieve.known() == known {
             break;
         }
     }
@@ -117,6 +118,8 @@ fn judge(
 struct Sieve {
     /// Without their times, which a repeat may change.
     names: HashSet<(AccountId, RequestId)>,
+    /// The hashes of the retrieval numbers of their rows and holds.
+    numbers: HashSet<(AccountId, u64)>,
     kept: BTreeMap<AccountId, BTreeMap<FeedPosition, Change>>,
 }
 
@@ -124,26 +127,42 @@ impl Sieve {
     fn new(suspects: &[Suspect]) -> Self {
         let names =
             suspects.iter().flat_map(|it| it.names.map(|name| (it.account, RequestId::new(0, name.0))));
+        let numbers =
+            suspects.iter().filter_map(|it| Some((it.account, hash_of_number(&it.retrieval_number)?)));
         Self {
             names: names.collect(),
+            numbers: numbers.collect(),
             kept: suspects.iter().map(|it| (it.account, BTreeMap::new())).collect(),
         }
     }
 
+    /// It grows whenever another pass may find more.
+    fn known(&self) -> usize {
+        self.names.len() + self.numbers.len()
+    }
+
     fn see(&mut self, change: &Change) {
-        if let Some(completion) = Purchase::completion_that_ended_holds(change)
-            && let Some(kept) = self.kept.get_mut(&change.account)
-        {
+        let Some(kept) = self.kept.get_mut(&change.account) else { return };
+        if let Some(completion) = Purchase::completion_that_ended_holds(change) {
             self.names.insert((change.account, RequestId::new(0, completion.0)));
             kept.insert(change.position, change.clone());
         }
         let names =
             [change.id, change.hold.unwrap_or(change.id)].map(|it| (change.account, RequestId::new(0, it.0)));
-        if names.iter().any(|name| self.names.contains(name)) {
+        let number = hash_of_number(change.annotations().retrieval_number).map(|hash| (change.account, hash));
+        let is_posting = change.posted_change != 0 && RowId::of(change.id).is_none();
+        if names.iter().any(|name| self.names.contains(name))
+            || (is_posting && number.is_some_and(|number| self.numbers.contains(&number)))
+        {
             self.names.extend(names);
-            self.kept.entry(change.account).or_default().insert(change.position, change.clone());
+            self.numbers.extend(number.filter(|_| change.kind.opens_hold()));
+            kept.insert(change.position, change.clone());
         }
     }
+}
+
+fn hash_of_number(retrieval_number: &str) -> Option<u64> {
+    Purchase::significant(retrieval_number).map(|number| xxh3_64(number.as_bytes()))
 }
 
 /// Shows `take` at least the changes of these `accounts`, once the archive has all that was decided up to `slot`.

@@ -70,10 +70,15 @@ impl Matches {
     }
 }
 
+/// Whether the `posting` is no row, and no earlier file has taken it for one, by the `changes` of its account.
+pub fn lacks_a_row(posting: RequestId, changes: &[Change]) -> bool {
+    RowId::of(posting).is_none() && first_receipt(posting, changes).is_none()
+}
+
 /// The row that has taken the `posting`, by the `changes` of its account.
 ///
 /// Two files that run at once may both leave a receipt. The first counts, and the other file sees it when it is checked again.
-pub fn first_receipt(posting: RequestId, changes: &[Change]) -> Option<RowId> {
+fn first_receipt(posting: RequestId, changes: &[Change]) -> Option<RowId> {
     let about_it = changes.iter().filter(|it| (it.kind, it.hold) == (Kind::CLOSE_HOLD, Some(posting)));
     about_it.map(|it| it.id).find_map(RowId::of)
 }

@@ -308,10 +308,22 @@ fn a_completion_of_a_hold_is_not_posted_after_a_row_that_names_one_of_its_increm
     }
 }
 
+/// Its slots are as long as the steps in which `forget` passes time.
+fn shard_that_forgets() -> Shard {
+    let mut shard = Shard::new(Settings { slot_micros: 5_000, ..tiny() });
+    shard.open(1, 1_000, 0, &[]);
+    shard
+}
+
+fn send_row_without_hold(shard: &mut Shard, hold: RequestId, checked: CheckedRow) -> Outcome {
+    let row = FollowUp::Clear(ClearedRow { needs_hold: false, ..row(hold) });
+    let row = row.request(AccountId(1), shard.new_id(), &mut Vec::new()).into();
+    send(shard, &row, Checked::Row(checked))
+}
+
 /// The outcome of a row that was looked up before its 0200 came, `delay_millis` after its time.
 fn row_after_its_debit(delay_millis: u64, is_forgotten: bool) -> Outcome {
-    let mut shard = Shard::new(tiny());
-    shard.open(1, 1_000, 0, &[]);
+    let mut shard = shard_that_forgets();
     let (hold, debit) = (shard.new_id(), shard.new_id());
     shard.now_millis += delay_millis;
     let checked = CheckedRow { debit: Some(debit), ..searched(&shard, 1) };
@@ -319,9 +331,7 @@ fn row_after_its_debit(delay_millis: u64, is_forgotten: bool) -> Outcome {
     if is_forgotten {
         forget(&mut shard, debit);
     }
-    let row = FollowUp::Clear(ClearedRow { needs_hold: false, ..row(hold) });
-    let row = row.request(AccountId(1), shard.new_id(), &mut Vec::new()).into();
-    send(&mut shard, &row, Checked::Row(checked))
+    send_row_without_hold(&mut shard, hold, checked)
 }
 
 #[test]
@@ -330,9 +340,36 @@ fn a_row_is_refused_if_its_0200_has_come_since_it_was_looked_up() {
     assert_eq!(row_after_its_debit(190_000, true), Outcome::HOLD_ENDED);
 }
 
-/// See `journal/bugs/completion-after-its-clearing-row.md`.
 #[test]
-#[should_panic(expected = "posted again")]
 fn a_row_is_refused_if_its_0200_has_come_and_been_forgotten_since_it_was_looked_up() {
-    assert_eq!(row_after_its_debit(0, true), Outcome::HOLD_ENDED, "posted again");
+    let window = tiny().retry_window_millis;
+    for delay_millis in [0, window - 1, window, window + 1, 170_000] {
+        assert_eq!(row_after_its_debit(delay_millis, true), Outcome::HOLD_ENDED, "{delay_millis}");
+    }
+}
+
+#[test]
+fn a_row_whose_0200_would_be_forgotten_is_posted_once_it_has_been_looked_up_again() {
+    let mut shard = shard_that_forgets();
+    let (hold, debit) = (shard.new_id(), shard.new_id());
+    let stale = CheckedRow { debit: Some(debit), ..searched(&shard, 1) };
+    forget(&mut shard, debit);
+    assert_eq!(send_row_without_hold(&mut shard, hold, stale), Outcome::HOLD_ENDED);
+    let fresh = CheckedRow { debit: Some(debit), ..searched(&shard, 1) };
+    assert_eq!(send_row_without_hold(&mut shard, hold, fresh), Outcome::OK);
+}
+
+#[test]
+fn a_row_is_refused_if_a_repeat_of_its_0200_with_a_much_later_time_has_come_since_it_was_looked_up() {
+    let mut shard = shard();
+    let (hold, debit) = (shard.new_id(), shard.new_id());
+    shard.now_millis += 600_000;
+    let checked = CheckedRow { debit: Some(debit), ..searched(&shard, 1) };
+    let repeat = RequestId::new(shard.now_millis, debit.0);
+    let find = FollowUp::FindOriginal.request(AccountId(1), repeat, &mut Vec::new()).into();
+    assert_eq!(
+        [find, Ask::new(Kind::AUTHORIZE, 1, repeat, 1)].map(|it| shard.ask(&it).outcome),
+        [Outcome::OK; 2]
+    );
+    assert_eq!(send_row_without_hold(&mut shard, hold, checked), Outcome::HOLD_ENDED);
 }

@@ -89,10 +89,7 @@ impl Model {
             };
             let first = self.first_answer(ask, is_late);
             if first.is_none() && ask.id.millis() + WINDOW_MILLIS < self.now_millis {
-                let stand_in = (self.now_millis, outcome.class() == Class::Decided);
-                // What can be a card network's message has one for its name too.
-                self.stand_ins
-                    .extend(std::iter::repeat_n(stand_in, 1 + usize::from(ask.id.has_whole_second())));
+                self.expect_stand_ins(ask.id, outcome, is_late);
             }
             match first {
                 _ if is_refused => return refusal(outcome),
@@ -125,6 +122,19 @@ impl Model {
             self.overruled.insert(key_of(ask), declined);
         }
         reply
+    }
+
+    /// For a new request with an old ID. Only one that has met a full table may have left some of its marks and not others.
+    fn expect_stand_ins(&mut self, id: RequestId, outcome: Outcome, is_late: bool) {
+        if outcome == Outcome::ARCHIVE_BEHIND {
+            return;
+        }
+        // A timely request is marked before it is decided, and a late one is filed only once it has been.
+        let for_its_id = usize::from(!is_late || outcome.class() == Class::Decided);
+        // What can be a card network's message has one for its name too.
+        let for_its_name = usize::from(id.has_whole_second());
+        let is_certain = ![Outcome::TOO_OLD, Outcome::OVERLOADED].contains(&outcome);
+        self.stand_ins.extend(std::iter::repeat_n((self.now_millis, is_certain), for_its_id + for_its_name));
     }
 
     fn first_answer(&self, ask: &Ask, is_late: bool) -> Option<Reply> {
