@@ -19,19 +19,18 @@ It is fixed wherever a name links the 0220 to its row. What is left is below.
 | The hold had ended, and the 0220 arrives during the run | The account keeps the slot of its latest completion, and each row says how far `clear` has looked. The ledger refuses the row, which is looked up again. |
 | The 0220 quotes nothing that is known, but has the hold's retrieval number and merchant | The cleared hold keeps those, and the 0220 gets `94`, unless a hold with them is open. |
 | The 0220 quotes an increment that never arrived, and the row exceeded its hold | The cleared hold notes that. A 0220 of the row's amount, which quotes something unknown from between the hold and the row, gets `94`. The archive does the same for a forgotten row. |
-| A 0200 arrives during the run | Its row names it, and the ledger refuses the row if the idempotency table has it as approved. One that is over three minutes old counts as a completion. |
+| A 0200 arrives during the run | Its row names it, and the ledger refuses the row if the idempotency table has it as approved. One that is over three minutes old counts as a completion. [A forgotten one](clear-misses-a-forgotten-0200.md) has a file of its own. |
 | A refund's row is cleared without history, and another refund is pending | The ledger takes it only if it finds the very hold that it names. It was credited again if an earlier file, or a 0220 under the third rules, had posted it. |
 
 **Still open, with no exact fix possible.** A 0220 without its hold's retrieval number quotes an increment that never reached the ledger, and the row names the first 0100 and is within that hold. Take a second account on which the same hold was cleared by the same
 row, and another purchase of that amount was made whose 0100 was lost. Both ledgers and both archives have had the same bytes, and get the same 0220. It must be posted on the second and not on the first. To refuse both would refuse
 the completion of a lost 0100 wherever a card pays one price again and again.
 
-**Still open, and not tried.** The archive does not match by the retrieval number, nor [a repeat with a new time](iso-repeat-with-a-new-time-after-its-row.md) to the row of its lost original, so those two cases hold only while the cleared hold is remembered. And a 0200 that arrives during
-the run, within three minutes of its time, is missed if the idempotency table forgets it before its row is sent.
+**Still open, and not tried.** The archive does not match by the retrieval number, nor [a repeat with a new time](iso-repeat-with-a-new-time-after-its-row.md) to the row of its lost original, so those two cases hold only while the cleared hold is remembered.
 
 Nor can the ledger know of rows that it had forgotten, or never noted, under the third rules.
 
-**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the increment that never arrived, of a hold that covered its row, is expected to fail, as is the forgotten 0200.
+**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the increment that never arrived, of a hold that covered its row, is expected to fail.
 
 **Cost.** Cleared holds fill what open ones leave of their quarter of `account_memory`, and checkpoints grow with them. Their accounts do not take the short way for authorizations.
 An account that has had a posting takes 8 more bytes in a checkpoint. It no longer keeps its next expiry, so its holds are searched while any in the shard is overdue. None of this was timed.

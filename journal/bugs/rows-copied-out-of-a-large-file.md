@@ -18,7 +18,10 @@ It is fixed wherever the feed or an archive has the earlier file, and for short 
 
 **Still open, with no fix possible.** A few rows without holds are copied into a file of over 16 rows, and neither the feed nor an archive that `clear` can read has the earlier file. Only the sample is then left.
 The ledger's memory is fixed and the rows are not bounded, so two different pasts come to the same ledger, of which only one has that row. The same file must be posted in one and refused in the other.
-To refuse both would refuse every daily file on a cluster without an archive. A run with `--archive` has no such limit.
+To refuse both would refuse every daily file on a cluster without an archive, so its operator would have to waive the check every day, and nothing would be gained. A filter of all rows in the ledger
+comes to the same, since it fills and then matches every row. A run with an archive that reaches back has no such limit.
+
+The proof once covered too much: a cluster may have an archive that the run was not told of. [That is fixed](clear-passes-over-the-clusters-archive.md).
 
 **Test.** `ledger/tests/ledger/cleared_holds.rs`, `command_line/clear.rs` and `testing/end_to_end/test_clearing.py`, where the long file without any history is expected to fail.
 

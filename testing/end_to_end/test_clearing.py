@@ -382,6 +382,13 @@ def test_a_row_that_is_copied_out_of_a_large_file_is_not_posted_again(tmp_path, 
         assert (clear_copies(cluster, account, file, column, copied, history), curl.balance(account)) == (1, 8_000)
 
 
+def test_a_long_file_is_compared_with_the_archive_that_the_cluster_file_names(tmp_path, file):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        cluster.request("open --account 1 --balance 10000")
+        code = clear_copies(cluster, 1, file, "retrieval_number", [*range(2_000, 2_100), 50], "--identity certificates/holders/issuer.pem")
+        assert (code, Curl(cluster.http).balance(1)) == (1, 8_000)
+
+
 def test_a_copied_row_is_not_posted_again_where_no_history_can_be_read(tmp_path, file):
     with Cluster(tmp_path, crash_after=5000) as cluster:
         curl = Curl(cluster.http)

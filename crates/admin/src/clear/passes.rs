@@ -241,18 +241,15 @@ impl<'a, O: Observer> Clearing<'a, O> {
         if repeats.is_empty() {
             return Ok(());
         }
-        let since = poster.search_history(&mut repeats)?;
-        let has_seen_long_files = repeats.first_long_file.is_some_and(|time| since.includes(time));
+        let has_seen_long_files = search_long_files(&mut repeats, is_begun || may_leave_doubts, poster)?;
         let repeated = repeats.repeated();
         self.completions.extend(repeated.keys().map(|&index| (index, Completion::Disputed)));
         if let Some(line) = repeated.into_values().next().filter(|_| !is_begun) {
             return refuse_repeat(Some(line), false);
         }
         // Rows are copied by hand into short files, and a sample all but surely misses so few.
-        let first_long_file =
-            poster.sender.read(Marker::of_first_long_file())?.filter(|_| !has_seen_long_files);
         ensure!(
-            !is_new_and_short || may_leave_doubts || first_long_file.is_none_or(|it| since.covers(it.value)),
+            !is_new_and_short || may_leave_doubts || has_seen_long_files,
             "nothing was posted, since these few rows may have been posted from a longer file, and neither the feed nor \
              an archive reaches back to the first of those; give an --archive or settlement's certificate. If the \
              earlier reports show that they were declined or are new, add --skip-errors"
@@ -464,6 +461,31 @@ impl<'a, O: Observer> Clearing<'a, O> {
         }
         self.source.check_unchanged()?;
         Ok((!batch.rows.is_empty()).then_some(batch))
+    }
+}
+
+/// Shows history to `repeats`, and says whether that had every file of which the ledger has only a sample. If not, and the
+/// cluster has an archive that cannot be read, it fails unless it `may_do_without`.
+fn search_long_files(
+    repeats: &mut Repeats,
+    may_do_without: bool,
+    poster: &mut Poster,
+) -> anyhow::Result<bool> {
+    let (feed_begins, since) = poster.search_history(repeats)?;
+    let Some(first) = poster.sender.read(Marker::of_first_long_file())? else { return Ok(true) };
+    if since.covers(first.value) || repeats.first_long_file.is_some_and(|time| since.includes(time)) {
+        return Ok(true);
+    }
+    match poster.search_named_archive(repeats, feed_begins) {
+        Ok(since) => Ok(since.covers(first.value)),
+        Err(error) if may_do_without => {
+            tracing::warn!("going on without the cluster's archive: {error:#}");
+            Ok(false)
+        }
+        Err(error) => Err(error.context(
+            "nothing was posted, since only the cluster's archive has the rows of earlier files; give an --archive that can \
+             be read here, or add --skip-errors if no row is a copy",
+        )),
     }
 }
 

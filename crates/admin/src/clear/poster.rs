@@ -4,12 +4,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use archive::{Archive, Settlement};
+use archive::{Archive, Place, Settlement};
 use client::feed::{FeedError, Sources};
 use client::{AccountId, Client, Outcome, Reply, RequestId};
 use config::Cluster;
 use edge::Order;
-use types::{Annotations, Checked, CheckedRow, FollowUp, Slot};
+use types::{Annotations, Checked, CheckedRow, ClusterId, FollowUp, Slot};
 
 use super::barrier::Barrier;
 use super::batch::Batch;
@@ -67,6 +67,8 @@ pub struct Poster {
     pub(super) layouts: Layouts,
     barrier: Barrier,
     archive: Option<Archive>,
+    /// Where the cluster file says its archive is, unless one was given.
+    named_archive: Option<(String, ClusterId)>,
     feed: Option<Sources>,
     matches: Matches,
 }
@@ -80,6 +82,7 @@ impl Poster {
             sender,
             layouts: Layouts::new(cluster.id, shards),
             barrier: Barrier::new(shards),
+            named_archive: cluster.archive.clone().filter(|_| archive.is_none()).zip(Some(cluster.id)),
             archive,
             feed,
             matches: Matches::default(),
@@ -280,11 +283,11 @@ impl Poster {
     }
 
     pub(super) fn has_history(&self) -> bool {
-        self.archive.is_some() || self.feed.is_some()
+        self.archive.is_some() || self.named_archive.is_some() || self.feed.is_some()
     }
 
-    /// Shows `repeats` what the feed has, and what the archive has of its accounts.
-    pub(super) fn search_history(&self, repeats: &mut Repeats) -> anyhow::Result<Since> {
+    /// Shows `repeats` what the feed has, and what the archive has of its accounts. Returns where the feed begins too.
+    pub(super) fn search_history(&self, repeats: &mut Repeats) -> anyhow::Result<(Slot, Since)> {
         let (accounts, mut take) = (repeats.accounts(), |change: &_| repeats.see(change));
         let (feed_begins, since) = match self.feed.as_ref().map(|feed| history::search_feed(feed, &mut take)) {
             None | Some(Err(FeedError::Off)) => (self.sender.latest_slot(), Since::NEVER),
@@ -293,8 +296,19 @@ impl Poster {
                  without it by giving an issuer's certificate with --identity",
             )?,
         };
-        let Some(archive) = &self.archive else { return Ok(since) };
-        Ok(since.min(history::search_archive(archive, feed_begins, &accounts, take)?))
+        let Some(archive) = &self.archive else { return Ok((feed_begins, since)) };
+        Ok((feed_begins, since.min(history::search_archive(archive, feed_begins, &accounts, take)?)))
+    }
+
+    /// Shows `repeats` what the archive that the cluster file names has of its accounts.
+    pub(super) fn search_named_archive(
+        &self,
+        repeats: &mut Repeats,
+        feed_begins: Slot,
+    ) -> anyhow::Result<Since> {
+        let Some((place, cluster)) = &self.named_archive else { return Ok(Since::NEVER) };
+        let (archive, accounts) = (Archive::at(Place::at(place)?).of_cluster(*cluster), repeats.accounts());
+        history::search_archive(&archive, feed_begins, &accounts, |change| repeats.see(change))
     }
 
     /// The account of each row, unless it is malformed or its card leads nowhere.
