@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
@@ -24,22 +25,31 @@ const SYNC_EVERY_BYTES: usize = 4 << 20;
 const WITHIN: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 
 #[derive(Clone, Debug)]
-pub struct Folder(pub PathBuf);
+pub struct Folder {
+    pub path: PathBuf,
+    /// The device and inode of the folder that was locked, if one was.
+    locked: Arc<OnceLock<(u64, u64)>>,
+}
 
 impl Folder {
+    pub fn at(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into(), locked: Arc::default() }
+    }
+
     pub fn is_empty(&self) -> io::Result<bool> {
-        Ok(if_found(fs::read_dir(&self.0))?.is_none_or(|mut entries| entries.next().is_none()))
+        Ok(if_found(fs::read_dir(&self.path))?.is_none_or(|mut entries| entries.next().is_none()))
     }
 
     /// `None` if another process has the lock. Whoever gets it clears away what a killed writer had begun.
     pub fn lock(&self) -> io::Result<Option<File>> {
-        create_durably(&self.0)?;
-        let lock = File::open(&self.0)?;
+        create_durably(&self.path)?;
+        let lock = File::open(&self.path)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => return Ok(None),
             locked => locked?,
         }
-        for entry in fs::read_dir(&self.0)? {
+        _ = self.locked.set(identity(&lock.metadata()?));
+        for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             if entry.file_name().to_string_lossy().starts_with(UNFINISHED) {
                 fs::remove_file(entry.path())?;
@@ -50,7 +60,8 @@ impl Folder {
 
     pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<Version> {
         let (folder, leaf) = self.make_way_to(name)?;
-        let mut file = Builder::new().prefix(UNFINISHED).tempfile_in(&self.0)?;
+        let mut file = Builder::new().prefix(UNFINISHED).tempfile_in(&self.path)?;
+        self.hand_to_owner(file.as_file())?;
         for piece in bytes.chunks(SYNC_EVERY_BYTES) {
             file.write_all(piece)?;
             file.as_file().sync_data()?;
@@ -61,15 +72,20 @@ impl Folder {
         Ok(version(&file.as_file().metadata()?))
     }
 
-    /// It gets the owner of the whole folder. One that root had made for itself would lock that owner's writer out.
     fn create_subfolder(&self, above: &File, name: &str) -> io::Result<File> {
         mkdirat(above, name, Mode::RWXU)
             .or_else(|error| if error == Errno::EXIST { Ok(()) } else { Err(error) })?;
-        let (created, owner) =
-            (File::from(openat(above, name, WITHIN | OFlags::DIRECTORY, Mode::empty())?), self.0.metadata()?);
-        // Only root may, and only root gets into another's private folder.
-        _ = fchown(&created, Some(owner.uid()), Some(owner.gid()));
+        let created = File::from(openat(above, name, WITHIN | OFlags::DIRECTORY, Mode::empty())?);
+        self.hand_to_owner(&created)?;
         above.sync_all().map(|()| created)
+    }
+
+    /// Gives it the owner of the whole folder. What root had made for itself would lock that owner's writer out.
+    fn hand_to_owner(&self, created: &File) -> io::Result<()> {
+        let owner = self.path.metadata()?;
+        // Only root may, and only root gets into another's private folder.
+        _ = fchown(created, Some(owner.uid()), Some(owner.gid()));
+        Ok(())
     }
 
     pub fn read_tail(&self, name: &str, length: Option<u64>) -> io::Result<Option<Tail>> {
@@ -99,7 +115,7 @@ impl Folder {
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         if_found(self.open(prefix))?;
-        for entry in if_found(fs::read_dir(self.0.join(prefix)))?.into_iter().flatten() {
+        for entry in if_found(fs::read_dir(self.path.join(prefix)))?.into_iter().flatten() {
             let entry = entry?;
             let name = format!("{prefix}/{}", entry.file_name().to_string_lossy());
             if entry.file_type()?.is_dir() { names.extend(self.list(&name)?) } else { names.push(name) }
@@ -134,7 +150,16 @@ impl Folder {
 
     /// The same, after making the folders that are missing.
     fn make_way_to<'a>(&self, name: &'a str) -> io::Result<(File, &'a str)> {
-        create_durably(&self.0)?;
+        match self.locked.get() {
+            None => create_durably(&self.path)?,
+            // What it wrote before is elsewhere by now, so neither part would be whole.
+            Some(&locked) if if_found(self.path.metadata())?.as_ref().map(identity) != Some(locked) => {
+                return Err(io::Error::other(
+                    "it was moved, removed or unmounted while it was being written",
+                ));
+            }
+            Some(_) => {}
+        }
         self.descend(name, |folder, part| {
             if_found(open_in(folder, part))?.map_or_else(|| self.create_subfolder(folder, part), Ok)
         })
@@ -150,7 +175,7 @@ impl Folder {
         }
         let mut parts = name.split('/');
         let leaf = parts.next_back().expect("a text has a last part");
-        Ok((parts.try_fold(File::open(&self.0)?, |folder, part| enter(&folder, part))?, leaf))
+        Ok((parts.try_fold(File::open(&self.path)?, |folder, part| enter(&folder, part))?, leaf))
     }
 }
 
@@ -193,6 +218,10 @@ fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
     Ok(bytes.into())
 }
 
+fn identity(file: &Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
+}
+
 fn version(file: &Metadata) -> Version {
     Version(format!("{}-{}-{}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec()))
 }
@@ -208,8 +237,20 @@ mod tests {
         let place = tempfile::tempdir().unwrap();
         // Without root it stays ours.
         _ = lchown(place.path(), Some(4_321), None);
-        Folder(place.path().into()).write("one/two/file", b"text").unwrap();
+        Folder::at(place.path()).write("one/two/file", b"text").unwrap();
         let owner_of = |name| place.path().join(name).metadata().unwrap().uid();
-        assert_eq!(["one", "one/two"].map(owner_of), [owner_of(""); 2]);
+        assert_eq!(["one", "one/two", "one/two/file"].map(owner_of), [owner_of(""); 3]);
+    }
+
+    #[test]
+    fn a_writer_does_not_go_on_in_another_folder_than_the_one_that_it_locked() {
+        let above = tempfile::tempdir().unwrap();
+        let folder = Folder::at(above.path().join("mounted"));
+        let _lock = folder.lock().unwrap();
+        folder.write("first", b"text").unwrap();
+        fs::rename(&folder.path, above.path().join("away")).unwrap();
+        assert!(folder.write("second", b"text").is_err() && !folder.path.exists());
+        fs::create_dir(&folder.path).unwrap();
+        assert!(folder.write("second", b"text").is_err() && folder.is_empty().unwrap());
     }
 }

@@ -73,7 +73,7 @@ impl Place {
     /// A folder's path, or `s3://BUCKET/PREFIX` with the endpoint and keys in the usual `AWS_` variables.
     pub fn at(name: &str) -> Result<Self> {
         let kind = match name.split_once("://") {
-            None => Kind::Folder(Folder(name.into())),
+            None => Kind::Folder(Folder::at(name)),
             Some(("s3", rest)) => Kind::Bucket(Arc::new(Bucket::at(rest).map_err(bucket::failed(name))?)),
             Some(_) => return Err(PlaceError::UnknownScheme(name.into())),
         };
@@ -84,7 +84,9 @@ impl Place {
     pub fn is_called(&self, name: &str) -> bool {
         let real = |path: &Path| path.canonicalize().ok();
         match &self.kind {
-            Kind::Folder(Folder(path)) => real(path).is_some_and(|path| Some(path) == real(name.as_ref())),
+            Kind::Folder(Folder { path, .. }) => {
+                real(path).is_some_and(|path| Some(path) == real(name.as_ref()))
+            }
             Kind::Bucket(_) => self.name.trim_end_matches('/') == name.trim_end_matches('/'),
         }
     }
@@ -181,7 +183,7 @@ impl Place {
     ) -> Result<T> {
         match &self.kind {
             Kind::Folder(folder) => {
-                in_folder(folder).map_err(|error| PlaceError::Folder(folder.0.clone(), error))
+                in_folder(folder).map_err(|error| PlaceError::Folder(folder.path.clone(), error))
             }
             Kind::Bucket(bucket) => {
                 bucket.block_on(in_bucket(bucket)).map_err(|error| bucket::failed(&self.name)(error.into()))
