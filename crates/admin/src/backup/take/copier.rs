@@ -135,7 +135,7 @@ impl Copier {
         let mut outage = self.backup_sources.outage_from_now();
         // Asking makes entries, so a log that moves is no sign that it will get there.
         let mut behind_since = None;
-        while let Some(LogRange { mut entries, is_level }) =
+        while let Some(LogRange { entries, is_level }) =
             self.backup_sources.entries_after(draft.files.end.slot, slot)?
         {
             let Some(last) = entries.last().map(|last| last.point.slot) else {
@@ -145,7 +145,8 @@ impl Copier {
                 continue;
             };
             outage = self.backup_sources.outage_from_now();
-            entries.retain(|entry| entry.point.slot <= slot);
+            let forked = BackupError::Forked(self.backup_sources.shard(), draft.files.end.slot);
+            let entries = through(slot, draft.files.end, entries).ok_or(forked)?;
             self.append(&mut draft, entries)?;
             if last >= slot {
                 self.draft = Some(draft);
@@ -168,11 +169,36 @@ impl Copier {
     }
 }
 
+/// Those of `entries` up to `slot`, unless they do not go on from `end`. A later one shows that no more are to come only if it is of
+/// the same history, which it need not be after an accepted loss.
+fn through(slot: Slot, end: Point, mut entries: Vec<Entry>) -> Option<Vec<Entry>> {
+    let goes_on = entries.first().is_none_or(|first| first.follows(end));
+    entries.retain(|entry| entry.point.slot <= slot);
+    goes_on.then_some(entries)
+}
+
 impl Draft {
     fn write_segment(&mut self, writer: &mut Writer) -> Result<(), BackupError> {
         self.files.segments.push(writer.write_segment(&self.unwritten)?);
         self.unwritten.clear();
         self.unwritten_bytes = 0;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn only_an_entry_that_follows_the_copy_shows_that_it_is_whole() {
+        let after =
+            |end: Point, slot| Entry::new(end.digest, Epoch(1), Slot(slot), UnixTime(0), [][..].into());
+        let kept = after(Point::default(), 5).point;
+        let lost = after(kept, 10).point;
+        assert_eq!(through(Slot(20), lost, vec![after(lost, 30)]).map(|it| it.len()), Some(0));
+        assert!(through(Slot(20), lost, vec![after(kept, 30)]).is_none());
     }
 }
