@@ -10,8 +10,8 @@ cluster. No money moved by them: edges [ask the shard](lookups-show-lost-changes
 **Cause.** They read only the archive's files, which only the archiver wrote.
 
 **Fix.** The cluster file may name the archive's place, as `archive`. Before `recover accept-loss` gives its consent, before `recover rebuild-configuration` goes on without a node, and before `restore` creates a configuration, the command leaves a notice in `changes/unconfirmed/`.
-Lookups then fail. So does a query over `changes/*/*.parquet`, as the notice has such a name and is only text. The archiver removes it when every shard has decided a barrier since, and has all that the archive has.
-If the cluster is backed up and restored before any archiver has seen the loss, `--after-restore` moves what the notice names to `lost/`, even if the loss never took effect. Without a notice those changes stay, before a gap, and settle no late request.
+Lookups then fail. So does a query over `changes/*/*.parquet`, as the notice has such a name and is only text. The archiver removes it when it has passed a barrier that every shard has decided since, and each has all that the archive has.
+If the cluster is backed up and restored before any archiver has seen the loss, `--after-restore` moves [what the backup lacks](restore-guesses-what-the-archive-has-lost.md) to `lost/`. Without any notice those changes stay, before a gap, and settle no late request.
 If the archive cannot be reached, the command changes nothing, unless it is given `--without-archive`.
 
 **What is left, and why it cannot be fixed.** An archive that the command is not told of, or may not write to, still shows lost changes until its archiver has run. So does a copy of an archive, and so does any archive if

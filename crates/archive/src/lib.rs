@@ -25,7 +25,7 @@ pub use client::feed::{Change, FeedPosition, Progress};
 pub use error::ArchiveError;
 pub use late::Settlement;
 pub use lookup::{Archive, Coverage, History, Query, Transactions};
-pub use notice::Notice;
+pub use notice::{BackupHistory, Notice};
 pub use place::Place;
 pub use purchase::{Posted, Purchase};
 pub use time::{format_time, parse_time};

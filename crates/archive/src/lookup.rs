@@ -3,11 +3,14 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use client::feed::{Change, FeedPosition, Progress, Sources};
+use client::feed::{Change, FeedError, FeedPosition, Progress, Sources};
 use place::Place;
 use rayon::prelude::*;
-use types::{AccountId, ClusterId, FollowUp, Kind, Outcome, RequestId, ShardId, Slot, UnixTime};
+use types::{
+    AccountId, Branch, ClusterId, FollowUp, Kind, Lineage, Outcome, RequestId, ShardId, Slot, UnixTime,
+};
 
 use crate::manifest::{self, Entry, Extent, Manifest};
 use crate::table::{Filter, Table};
@@ -21,6 +24,8 @@ const OPEN_TABLES: usize = 512;
 const RUNS_FOR_A_PAGE: usize = 256;
 /// How often a lookup begins again because the writer has replaced a file that it was about to read.
 const ATTEMPTS: usize = 3;
+/// How long a shard that answers may take to get as far as the archive.
+const TIME_TO_CATCH_UP: Duration = Duration::from_secs(2);
 
 /// An archive to look things up in, which a writer may be adding to. Its methods block, and may be called from several
 /// threads at once.
@@ -158,12 +163,13 @@ impl Archive {
             let is_ours = cluster == manifest.cluster;
             // A restored cluster may have fewer shards, and each of them names the backup.
             let Ok(theirs) = sources.lineage(if is_ours { shard } else { ShardId(0) }) else { continue };
-            if theirs.origin.is_some_and(|it| !is_ours && it.cluster == manifest.cluster && it.slot < end) {
+            if theirs
+                .origin
+                .is_some_and(|it| !is_ours && manifest.reach_in(it.cluster).is_some() && it.slot < end)
+            {
                 return Err(ArchiveError::OtherCluster(manifest.cluster));
             }
-            // A replica may lag behind the one that the writer reads.
-            let has_passed = theirs.newest().is_some_and(|newest| newest.through >= end);
-            if is_ours && has_passed && read.at(end).is_some_and(|branch| !theirs.has(branch)) {
+            if is_ours && read.at(end).is_some_and(|branch| lacks(sources, shard, &theirs, branch)) {
                 return Err(ArchiveError::Unconfirmed(shard));
             }
         }
@@ -367,5 +373,17 @@ impl Archive {
         }
         tables.insert(run.name.clone(), (run.extent, table.clone()));
         Ok(table)
+    }
+}
+
+/// Whether `shard`, one of whose replicas has this `lineage`, is seen not to have all that was `read`.
+fn lacks(sources: &Sources, shard: ShardId, lineage: &Lineage, read: Branch) -> bool {
+    if lineage.newest().is_some_and(|newest| newest.through >= read.through) {
+        return !lineage.has(read);
+    }
+    // That replica may lag behind the one that the writer reads, or the shard may have been idle since a loss. Its next entry tells.
+    match sources.clone().with_patience(TIME_TO_CATCH_UP).entry_from(shard, read.through) {
+        Ok(next) => next.branch_first != read.first,
+        Err(error) => matches!(error, FeedError::ClocksApart { .. }),
     }
 }

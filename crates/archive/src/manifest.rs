@@ -307,7 +307,7 @@ pub fn runs<'a>(
     })
 }
 
-fn parse<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+pub fn parse<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
     let (line, rest) = bytes.split_at(bytes.iter().position(|&byte| byte == b'\n').unwrap_or(0));
     if rest != checksum_line(line).as_bytes() {
         return Err(damaged(name)("its checksum is wrong"));
@@ -316,7 +316,7 @@ fn parse<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
 }
 
 /// One line of JSON, and its checksum on another.
-fn to_json(value: &impl Serialize) -> Bytes {
+pub fn to_json(value: &impl Serialize) -> Bytes {
     let line = serde_json::to_string(value).expect("all its keys are text");
     format!("{line}{}", checksum_line(line.as_bytes())).into()
 }

@@ -5,24 +5,28 @@
 //! only text, so a query over them all fails. The writer removes it once it has seen that the cluster has all that the archive has.
 //!
 //! Each notice has a name of its own, so a writer never removes one that came after it had looked.
+//!
+//! The cluster that a backup was taken of is gone when the writer crosses the restore. So that notice also says which history the backup has.
 
 use place::Place;
-use types::{ClusterId, ShardId, Slot};
+use serde::{Deserialize, Serialize};
+use types::{ClusterId, Lineage, Origin, ShardId, Slot};
 
-use crate::manifest::{Loss, Manifest, PUBLISHED};
+use crate::manifest::{self, Loss, Manifest, PUBLISHED};
 use crate::{ArchiveError, Result};
 
 /// It is no `date=DAY`, so no query passes it over as being of another day.
 const FOLDER: &str = "unconfirmed";
 
 const LOSS: &str = "loss-in-shard-";
+const RESTORE: &str = "restore-of-";
 
 const TEXT: &str = "The cluster may have given up changes that this archive has, so do not query it.\n\
                     Run `clockwork archive`, with --after-restore after a restore. It takes those changes out, and removes this file.\n\
                     If a restore was called off, and the old cluster goes on, remove its file by hand.\n";
 
 /// What is about to happen to the cluster.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Notice {
     /// A shard goes on without some of its answers.
     Loss {
@@ -34,29 +38,44 @@ pub enum Notice {
     /// A shard may go on without some of its answers, and nobody knows from which slot on.
     Risk,
     /// This cluster is made from a backup, and is to go on with the archive.
-    RestoreAs(ClusterId),
+    RestoreAs(ClusterId, Option<BackupHistory>),
+}
+
+/// Which history a backup has. Those of the earliest formats do not say.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupHistory {
+    /// The cluster that it was taken of.
+    pub cluster: ClusterId,
+    /// Its slot.
+    pub slot: Slot,
+    /// By shard.
+    pub lineages: Vec<Lineage>,
 }
 
 impl Notice {
     /// Leaves it in the archive at `place`, durably. It needs no lock, and disturbs no writer.
     pub fn post(self, place: &Place) -> Result<()> {
         let (manifest, _) = Manifest::read(place)?.ok_or_else(|| ArchiveError::Absent(place.to_string()))?;
-        let subject = match self {
+        let subject = match &self {
             Self::Loss { shard, kept } => format!("{LOSS}{}-{kept}", shard.0),
             Self::Risk => "risk".into(),
-            Self::RestoreAs(cluster) if cluster == manifest.cluster => return Ok(()),
-            Self::RestoreAs(_) => leaving(manifest.cluster),
+            Self::RestoreAs(cluster, _) if *cluster == manifest.cluster => return Ok(()),
+            Self::RestoreAs(..) => leaving(manifest.cluster),
         };
         let name = format!(
             "{PUBLISHED}/{FOLDER}/run-the-archiver-after-{subject}-{:016x}.parquet",
             rand::random::<u64>()
         );
-        Ok(place.write(&name, &TEXT.into())?)
+        let mut text = Vec::from(TEXT);
+        if let Self::RestoreAs(_, Some(history)) = &self {
+            text.extend(manifest::to_json(history));
+        }
+        Ok(place.write(&name, &text.into())?)
     }
 }
 
 fn leaving(cluster: ClusterId) -> String {
-    format!("restore-of-{cluster}")
+    format!("{RESTORE}{cluster}")
 }
 
 fn posted(place: &Place) -> Result<Vec<String>> {
@@ -75,6 +94,19 @@ pub(crate) fn losses(place: &Place) -> Result<Vec<Loss>> {
         Some(Loss { shard: Some(ShardId(shard)), kept: Slot(kept), is_read_again: false })
     };
     Ok(posted(place)?.iter().filter_map(parse).collect())
+}
+
+/// By shard, the history of the backup at `origin`, if its restore has left that.
+pub(crate) fn lineages_of(place: &Place, origin: Origin) -> Result<Option<Vec<Lineage>>> {
+    for name in posted(place)?.iter().filter(|name| name.contains(RESTORE)) {
+        let text = place.read(name)?.unwrap_or_default();
+        let Some(json) = text.strip_prefix(TEXT.as_bytes()).filter(|it| !it.is_empty()) else { continue };
+        let BackupHistory { cluster, slot, lineages } = manifest::parse(name, json)?;
+        if (cluster, slot) == (origin.cluster, origin.slot) {
+            return Ok(Some(lineages));
+        }
+    }
+    Ok(None)
 }
 
 /// Those that a writer of `cluster` can see to. A cluster that has been restored elsewhere still has all that it gave the archive.

@@ -20,6 +20,15 @@ pub struct ArchiveNotice {
 
 impl ArchiveNotice {
     pub fn post(&self, cluster: &Cluster, notice: Notice) -> anyhow::Result<()> {
+        self.post_with(cluster, || Ok(notice))
+    }
+
+    /// The same for a notice that takes work to make, and so is made only if there is an archive.
+    pub fn post_with(
+        &self,
+        cluster: &Cluster,
+        notice: impl FnOnce() -> anyhow::Result<Notice>,
+    ) -> anyhow::Result<()> {
         let Some(name) = self.archive.as_ref().or(cluster.archive.as_ref()).filter(|_| !self.without_archive)
         else {
             if cluster.archiver.is_some() || self.without_archive {
@@ -29,7 +38,7 @@ impl ArchiveNotice {
             }
             return Ok(());
         };
-        notice.post(&Place::at(name)?).context(
+        notice()?.post(&Place::at(name)?).context(
             "the archive must first be told that it may have lost changes; give --archive with its place as seen from this \
              host, or --without-archive",
         )?;

@@ -54,7 +54,7 @@ pub struct Image {
     pub parts: Vec<PartKey>,
     pub(crate) totals: Totals,
     /// It follows from the log alone, so `applied` covers it and the digest need not.
-    pub(crate) lineage: Box<Lineage>,
+    pub lineage: Box<Lineage>,
 }
 
 impl Image {

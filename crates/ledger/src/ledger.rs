@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{
-    AccountId, Branch, Budgets, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Requests, Settings,
+    AccountId, Budgets, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Requests, Settings,
     ShardId, Slot,
 };
 
@@ -57,9 +57,7 @@ struct Reached {
 
 impl Reached {
     fn lineage_with(mut self, next: &Entry) -> Lineage {
-        let continued = self.lineage.newest().filter(|_| next.epoch == self.epoch);
-        let first = continued.map_or(next.point, |branch| branch.first);
-        self.lineage.reach(Branch { first, through: next.point.slot });
+        self.lineage.append(next.point, next.epoch != self.epoch);
         self.lineage
     }
 }

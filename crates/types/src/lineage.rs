@@ -109,6 +109,12 @@ impl Lineage {
         self.branches[Self::BRANCHES - 1] = branch;
     }
 
+    /// Notes that the log has a further entry at `point`, which may be the first of its epoch.
+    pub fn append(&mut self, point: Point, begins_epoch: bool) {
+        let first = self.newest().filter(|_| !begins_epoch).map_or(point, |branch| branch.first);
+        self.reach(Branch { first, through: point.slot });
+    }
+
     /// How far the log goes in the branch that begins with `first`, if it has that one.
     pub fn end_of(&self, first: Point) -> Option<Slot> {
         self.branches().find(|branch| branch.first == first).map(|branch| branch.through)

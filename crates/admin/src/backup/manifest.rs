@@ -92,6 +92,11 @@ impl Manifest {
         }
     }
 
+    /// Whether its checkpoints say which history they have.
+    pub(crate) fn has_lineages(&self) -> bool {
+        self.format >= FORMAT_THIRD_RULES
+    }
+
     /// One replica set of the old cluster.
     pub(crate) fn grid(&self) -> Grid {
         Grid::new(1, self.settings.shards)

@@ -6,7 +6,7 @@ use config::Size;
 use ledger::{Ledger, LoadError, Loader, Memory, Stats};
 use serde::Serialize;
 use storage::Checkpoint;
-use types::{Digest, Malformed, ShardId};
+use types::{Digest, Entry, Lineage, Malformed, ShardId};
 
 use crate::backup::files::{decode_segment, read_all};
 use crate::backup::{BackupError, Manifest, Place, ShardFiles};
@@ -49,23 +49,50 @@ impl Backup {
         self.manifest.grid().shard_ids().map(rebuilt).collect()
     }
 
+    /// By shard, which history it has, unless its format does not say. This reads only the logs.
+    pub fn lineages(&self) -> Result<Option<Vec<Lineage>>, BackupError> {
+        let of_shard = |shard: ShardId| {
+            let image = &self.manifest.shards[shard.index()].checkpoint.image;
+            let (mut lineage, mut epoch) = (*image.lineage, image.applied_epoch);
+            self.for_each_entry(shard, |entry| {
+                lineage.append(entry.point, entry.epoch != std::mem::replace(&mut epoch, entry.epoch));
+                Ok(())
+            })?;
+            Ok(lineage)
+        };
+        self.manifest
+            .has_lineages()
+            .then(|| self.manifest.grid().shard_ids().map(of_shard).collect())
+            .transpose()
+    }
+
+    fn for_each_entry(
+        &self,
+        shard: ShardId,
+        mut take: impl FnMut(&Entry) -> Result<(), BackupError>,
+    ) -> Result<(), BackupError> {
+        read_all(&self.place, shard, &self.manifest.shards[shard.index()].segments).try_for_each(|segment| {
+            let entries = decode_segment(&segment?).map_err(|Malformed(what)| damaged(shard, what))?;
+            entries.iter().try_for_each(&mut take)
+        })
+    }
+
     /// The shard as it was at the backup's slot.
     pub(crate) fn replay(&self, shard: ShardId) -> Result<Ledger, BackupError> {
-        let ShardFiles { checkpoint, segments, end, witness, .. } = &self.manifest.shards[shard.index()];
+        let ShardFiles { checkpoint, end, witness, .. } = &self.manifest.shards[shard.index()];
         let mut ledger = self.load(shard, checkpoint)?;
         ledger.follow(self.manifest.rules());
         let mut witnessed: Option<Digest> = None;
-        for segment in read_all(&self.place, shard, segments) {
-            for entry in decode_segment(&segment?).map_err(|Malformed(what)| damaged(shard, what))? {
-                if !entry.follows(ledger.applied()) {
-                    return Err(damaged(shard, "the log has a gap"));
-                }
-                ledger.apply(&entry, |_, _| {});
-                if witness.is_some_and(|witness| witness.slot == entry.point.slot) {
-                    witnessed = Some(ledger.state_digest());
-                }
+        self.for_each_entry(shard, |entry| {
+            if !entry.follows(ledger.applied()) {
+                return Err(damaged(shard, "the log has a gap"));
             }
-        }
+            ledger.apply(entry, |_, _| {});
+            if witness.is_some_and(|witness| witness.slot == entry.point.slot) {
+                witnessed = Some(ledger.state_digest());
+            }
+            Ok(())
+        })?;
         if ledger.applied() != *end {
             Err(damaged(shard, "the log does not end where it did"))
         } else if witnessed != witness.map(|witness| witness.digest) {

@@ -13,7 +13,7 @@ use place::Place;
 use types::{ClusterId, Origin, ShardId, Slot};
 
 use super::batcher::Batch;
-use super::history::skipped_by_losses;
+use super::history::{Noticed, skipped_by_losses};
 use super::{Batcher, Limits, Staged, Writer, join, spawn, stage};
 use crate::{ArchiveError, Result};
 
@@ -44,7 +44,14 @@ pub fn follow(
 ) -> Result<()> {
     loop {
         let mended = match writer.follow_once(cluster, sources, options, &is_stopped) {
-            Ok(()) => return writer.close(),
+            Ok(()) => {
+                if options.until_now
+                    && let Some(noticed) = writer.find_notices(sources)?
+                {
+                    writer.clear_notices(noticed, sources)?;
+                }
+                return writer.close();
+            }
             Err(ArchiveError::Feed(error)) => writer.mend(error, sources, options.accept_gap),
             Err(error) => return Err(error),
         };
@@ -111,6 +118,16 @@ impl Writer {
         self.skip_to(oldest)
     }
 
+    /// Clears the notices once the archive has passed their barrier. Until then, changes that were read before a loss may still
+    /// be on their way into it.
+    fn see_to_notices(&self, noticed: &mut Option<Noticed>, sources: &Sources) -> Result<()> {
+        if noticed.is_none() {
+            *noticed = self.find_notices(sources)?;
+        }
+        let passed = noticed.take_if(|it| it.barrier <= self.manifest.complete_slot);
+        passed.map_or(Ok(()), |passed| self.clear_notices(passed, sources))
+    }
+
     /// Follows with one reader, until that fails.
     fn follow_once(
         &mut self,
@@ -136,14 +153,15 @@ impl Writer {
             let (report, reported) = unbounded();
             scope.spawn(move || confirm(sources, &reported));
             let committer = scope.spawn(move || {
+                let mut noticed = None;
                 queued.into_iter().try_for_each(|staged| {
                     self.add(join(staged)?)?;
                     if options.confirms {
                         _ = report.send(self.manifest.complete_slot);
                     }
-                    match self.clear_notices(sources) {
+                    match self.see_to_notices(&mut noticed, sources) {
                         // The reader meets the same trouble, and the next batch tries again.
-                        Err(ArchiveError::Feed(_)) if !options.until_now => Ok(()),
+                        Err(ArchiveError::Feed(_)) => Ok(()),
                         cleared => cleared,
                     }
                 })

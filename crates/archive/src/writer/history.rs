@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use client::feed::{FeedError, Followed, Sources};
 use types::feed::BlockHeader;
-use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
+use types::{ClusterId, Ended, Epoch, Lineage, Origin, ShardId, Slot, UnixTime};
 
 use super::Writer;
 use crate::manifest::{Loss, Span};
@@ -21,6 +21,14 @@ struct Parting {
     kept: Slot,
     /// The shard's own.
     lineage: Lineage,
+}
+
+/// Some [notices](crate::Notice), and a slot that every shard has reached after they were posted.
+///
+/// A shard waits while a notice of its loss is posted. So one that has decided a barrier since has accepted that loss, or never will.
+pub(super) struct Noticed {
+    names: Vec<String>,
+    pub barrier: Slot,
 }
 
 impl Writer {
@@ -75,18 +83,17 @@ impl Writer {
         }
     }
 
-    /// Removes the [notices](crate::Notice) that are there now, if the shards have all that the archive has.
-    ///
-    /// A shard waits while a notice of its loss is posted. So one that has decided a barrier since has accepted that loss, or never will.
-    pub(super) fn clear_notices(&self, sources: &Sources) -> Result<()> {
-        let notices = notice::posted_for(&self.place, self.manifest.cluster)?;
-        if notices.is_empty() {
-            return Ok(());
-        }
-        sources.answered()?;
+    /// The notices that are there now, if there are any.
+    pub(super) fn find_notices(&self, sources: &Sources) -> Result<Option<Noticed>> {
+        let names = notice::posted_for(&self.place, self.manifest.cluster)?;
+        Ok(if names.is_empty() { None } else { Some(Noticed { names, barrier: sources.answered()? }) })
+    }
+
+    /// Removes them, if the shards have all that the archive has. Nothing that was read before their barrier may be committed afterward.
+    pub(super) fn clear_notices(&self, Noticed { names, .. }: Noticed, sources: &Sources) -> Result<()> {
         let (partings, unknown) = self.find_partings(sources)?;
         if partings.is_empty() && unknown.is_none() {
-            notices.iter().try_for_each(|name| self.place.remove(name))?;
+            names.iter().try_for_each(|name| self.place.remove(name))?;
             tracing::info!("the archive has nothing that the cluster has given up, and may be read again");
         }
         Ok(())
@@ -101,18 +108,22 @@ impl Writer {
                 continue;
             }
             let lineage = sources.lineage(shard)?;
-            // Two logs that are both known from their start, and have no branch in common, part at that start.
-            let is_whole = |it: &Lineage| it.branches().count() < Lineage::BRANCHES;
-            let are_whole =
-                is_whole(read) && is_whole(&lineage) && self.manifest.gapless_since == Some(UnixTime(0));
-            let start = lineage.origin.map_or(Slot(0), |origin| origin.slot);
-            match read.last_common_slot(&lineage).or(are_whole.then_some(start)) {
+            match self.last_common_slot(read, &lineage) {
                 Some(kept) if kept >= complete => {}
                 Some(kept) => partings.push(Parting { shard, kept, lineage }),
                 None => unknown = Some(shard),
             }
         }
         Ok((partings, unknown))
+    }
+
+    /// The slot up to which `other` has what the archive has `read` of a shard, if that can be told.
+    fn last_common_slot(&self, read: &Lineage, other: &Lineage) -> Option<Slot> {
+        // Two logs that are both known from their start, and have no branch in common, part at that start.
+        let is_whole = |it: &Lineage| it.branches().count() < Lineage::BRANCHES;
+        let are_whole = is_whole(read) && is_whole(other) && self.manifest.gapless_since == Some(UnixTime(0));
+        let start = other.origin.map_or(Slot(0), |origin| origin.slot);
+        read.last_common_slot(other).or(are_whole.then_some(start))
     }
 
     fn resume_after(&mut self, slot: Slot, partings: &[Parting], sources: &Sources) -> Result<()> {
@@ -150,14 +161,14 @@ impl Writer {
             || (origin.cluster == manifest.cluster && may_part_before(&manifest.lineages, origin, reached));
         let has_gap = reached < origin.slot || is_given_up;
         let kept = reached.min(origin.slot);
+        let losses =
+            if origin.cluster == manifest.cluster { self.losses_before(origin)? } else { Vec::new() };
         if has_gap {
             tracing::warn!("the archive lacks changes that the backup has, up to slot {}", origin.slot);
             self.write(self.batcher()?.publish())?;
             self.manifest.gapless_since = None;
         }
-        if origin.cluster == self.manifest.cluster && origin.settled > reached {
-            self.give_up_noticed_losses()?;
-        }
+        losses.into_iter().try_for_each(|loss| self.give_up(loss))?;
         let manifest = &mut self.manifest;
         let forebears = manifest.origins.iter().take_while(|it| it.cluster != origin.cluster);
         manifest.origins = forebears.copied().chain([origin]).collect();
@@ -174,15 +185,23 @@ impl Writer {
         self.give_up(Loss { shard: None, kept, is_read_again: false })
     }
 
-    /// For a backup from after a loss that no writer has taken out. The old cluster is not there to be asked, so only the notice tells.
-    fn give_up_noticed_losses(&mut self) -> Result<()> {
-        for loss in notice::losses(&self.place)? {
-            // A writer may have seen to it, and have been killed before it removed the notice.
-            if !self.manifest.given_up.iter().any(|slots| slots.0 == loss.kept.next()) {
-                self.give_up(loss)?;
+    /// What the archive has from before the backup at `origin`, and that backup lacks. The old cluster is not there to be asked,
+    /// so only the notices tell: exactly by the backup's lineages, and otherwise by the losses that were announced.
+    fn losses_before(&self, origin: Origin) -> Result<Vec<Loss>> {
+        let (manifest, mut announced) = (&self.manifest, notice::losses(&self.place)?);
+        // A writer may have seen to one, and have been killed before it removed the notice.
+        let is_seen_to = |loss: &Loss| manifest.given_up.iter().any(|slots| slots.0 == loss.kept.next());
+        announced.retain(|loss| origin.settled > manifest.complete_slot && !is_seen_to(loss));
+        let (backup, mut found) = (notice::lineages_of(&self.place, origin)?.unwrap_or_default(), Vec::new());
+        for ((read, backup), shard) in manifest.lineages.iter().zip(&backup).zip((0..).map(ShardId)) {
+            let Some(kept) = read.newest().and(self.last_common_slot(read, backup)) else { continue };
+            announced.retain(|loss| loss.shard != Some(shard));
+            let end = manifest.complete_slot.min(origin.slot);
+            if kept < end && read.branches().any(|it| kept < it.through && it.first.slot <= end) {
+                found.push(Loss { shard: Some(shard), kept, is_read_again: false });
             }
         }
-        Ok(())
+        Ok([announced, found].concat())
     }
 }
 
@@ -211,14 +230,20 @@ pub(super) fn skipped_by_losses(
     followed: &Followed,
     slots: &Range<Slot>,
 ) -> Vec<Span<Slot>> {
-    let was_ordinary = |shard, kept| {
-        let mut ended = sources.ended(shard).unwrap_or_default();
-        ended.retain(|it| it.cut.slot == kept);
-        !ended.is_empty() && ended.iter().all(|it| it.loss.is_none())
-    };
     let changes = followed.changes_of_branch(slots).into_iter();
-    let losses = changes.filter(|&(shard, kept, _)| !was_ordinary(shard, kept));
+    let losses =
+        changes.filter(|&(shard, kept, _)| !was_ordinary(&sources.ended(shard).unwrap_or_default(), kept));
     losses.map(|(_, kept, resumed)| Span(kept.next(), Slot(resumed.0 - 1))).collect()
+}
+
+/// Whether the epochs that have `ended` show that no loss came between the entry in slot `kept` and the next.
+///
+/// An idle shard ends many epochs with one cut. So the list must also have the one before those, or the loss may just have dropped out of it.
+fn was_ordinary(ended: &[Ended], kept: Slot) -> bool {
+    let mut at_cut = ended.iter().filter(|it| it.cut.slot == kept).peekable();
+    let is_after_listed = |first: &Ended| ended.iter().any(|it| it.epoch.next() == first.epoch);
+    at_cut.peek().is_some_and(|first| first.epoch == Epoch(0) || is_after_listed(first))
+        && at_cut.all(|it| it.loss.is_none())
 }
 
 /// The shard's first entry from `slot` on. `None` if the feed no longer reaches back to `slot`.
@@ -226,5 +251,29 @@ fn head_from(sources: &Sources, shard: ShardId, slot: Slot) -> Result<Option<Blo
     match sources.entry_from(shard, slot) {
         Err(FeedError::Behind { .. }) => Ok(None),
         head => Ok(Some(head?)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{Digest, Point};
+
+    use super::*;
+
+    #[test]
+    fn a_loss_that_has_dropped_out_of_the_list_is_not_taken_for_the_idle_epochs_after_it() {
+        let loss = Some(types::Loss::MembersStopped);
+        let epochs =
+            [(0, 0, None), (1, 10, loss), (2, 20, None), (3, 30, loss), (4, 30, None), (5, 40, None)];
+        let [genesis, first_loss, ordinary, second_loss, idle, last] = epochs.map(|(epoch, slot, loss)| {
+            Ended { epoch: Epoch(epoch), cut: Point { slot: Slot(slot), digest: Digest(1) }, loss }
+        });
+        let verdicts = |ended: &[Ended]| [10, 20, 30, 40].map(|slot| was_ordinary(ended, Slot(slot)));
+        let aged = [first_loss.clone(), idle.clone(), last.clone()];
+        assert_eq!(
+            verdicts(&[genesis, first_loss, ordinary, second_loss, idle, last]),
+            [false, true, false, true]
+        );
+        assert_eq!(verdicts(&aged), [false, false, false, true]);
     }
 }

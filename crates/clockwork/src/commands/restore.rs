@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{env, fs};
 
-use admin::backup::{Backup, Rebuilt};
+use admin::backup::{Backup, Manifest, Rebuilt};
 use anyhow::{Context, ensure};
-use archive::Notice;
+use archive::{BackupHistory, Notice};
 use config::{Cluster, Override};
 use harness::{ArbiterKind, Layout, LocalCluster};
 use place::Place;
@@ -112,10 +112,16 @@ impl Args {
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         let rebuilt = backup.restore(cluster, grid.nodes())?;
-        self.notice.post(cluster, Notice::RestoreAs(cluster.id))?;
+        self.notice.post_with(cluster, || notice_of(backup, cluster))?;
         arbiter::initialize_with(cluster, &backup.manifest().configurations_for(cluster)?)?;
         Ok(rebuilt)
     }
+}
+
+fn notice_of(backup: &Backup, restored: &Cluster) -> anyhow::Result<Notice> {
+    let &Manifest { cluster, slot, .. } = backup.manifest();
+    let history = backup.lineages()?.map(|lineages| BackupHistory { cluster, slot, lineages });
+    Ok(Notice::RestoreAs(restored.id, history))
 }
 
 /// A first configuration, given to a shard that has moved on, would let an epoch be decided twice.
@@ -133,7 +139,7 @@ fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNoti
     );
     let lacking = grid.nodes().filter(|node| existing[grid.shard_of(node).index()].is_none());
     super::init::ensure_no_node_is_past(cluster, lacking, epoch)?;
-    notice.post(cluster, Notice::RestoreAs(cluster.id))?;
+    notice.post_with(cluster, || notice_of(backup, cluster))?;
     configurations.retain(|configuration| existing[configuration.shard.index()].is_none());
     for configuration in &configurations {
         // An offer whose reply was lost may have been stored, and the shard may have moved on since. The next reply says.

@@ -14,17 +14,17 @@ use crate::support::{
     Background, CommandLine, PAIR, R0S0, R1S0, clockwork, command, decide, eventually, status_when,
 };
 
-const SIZES: &str =
+pub const SIZES: &str =
     "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB --set feed_bytes=4MiB";
 
-fn serving_with_a_feed() -> Harness {
+pub fn serving_with_a_feed() -> Harness {
     let harness = Harness::started(&Layout::small(PAIR).with_feed());
     harness.decide("open --account 1 --balance 1000").exits(0);
     harness
 }
 
 /// Waits until account 1 has changes of just these amounts, newest first.
-fn wait_for_amounts(folder: &Path, expected: &[i64]) {
+pub fn wait_for_amounts(folder: &Path, expected: &[i64]) {
     eventually("the archive", || {
         let ran = clockwork(folder, "lookup --archive out --account 1 --json");
         let page = (ran.code == Some(0)).then(|| ran.json())?;
@@ -32,7 +32,7 @@ fn wait_for_amounts(folder: &Path, expected: &[i64]) {
     });
 }
 
-fn count_lost_files(folder: &Path) -> usize {
+pub fn count_lost_files(folder: &Path) -> usize {
     folder.join("out/lost").read_dir().map_or(0, Iterator::count)
 }
 
@@ -259,7 +259,7 @@ fn expect_gap_after_restore(old: &Harness) {
 }
 
 /// Has shard 0 go on without what `work` did, by a way that leaves no record of a loss in its configuration.
-fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
+pub fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
     let (nodes, emptied) = (harness.cluster().grid.nodes(), harness.named(&["r1s0"]));
     harness.wait_until_in_service(nodes).unwrap();
     harness.kill(R0S0);
@@ -433,8 +433,23 @@ fn a_position_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
     expect_right_verdicts(&harness);
     harness.wipe("r1s0").unwrap();
     harness.start("r1s0").unwrap();
+
+    // A configuration keeps only the first loss for good.
+    harness.wait_until_in_service(harness.cluster().grid.nodes()).unwrap();
+    let mut lost_again = String::new();
+    harness.lose_what(|harness| {
+        open_in(harness, 0);
+        open_in(harness, 1);
+        lost_again = last_position(harness);
+    });
+    harness.wipe("r1s0").unwrap();
+    harness.start("r1s0").unwrap();
     outlive_the_listed_epochs(&mut harness);
     expect_right_verdicts(&harness);
+    let (alone, _) = lost_again.split_once('@').unwrap();
+    for (position, refusal) in [(alone, "give the record's bookmark"), (&lost_again, "has given up")] {
+        harness.run(&format!("feed --after {position} --until-now")).fails_with(refusal);
+    }
 }
 
 /// `journal/bugs/feed-position-alone-passes-without-a-record.md`

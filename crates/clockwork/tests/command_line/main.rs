@@ -2,6 +2,7 @@
 
 mod arbiters;
 mod archive;
+mod archive_notices;
 mod backup;
 mod backup_to_s3;
 mod bad_input;

@@ -1,0 +1,119 @@
+//! What an archive's readers see when a loss or a restore comes at an awkward moment.
+
+use std::cell::Cell;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use archive::{Limits, Notice, Options, Place, Writer};
+use client::feed::Sources;
+use harness::Layout;
+use harness::rig::Harness;
+use tls::Role;
+use types::{ShardId, Slot};
+
+use crate::archive::{SIZES, count_lost_files, lose_without_a_record, serving_with_a_feed, wait_for_amounts};
+use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, status_when};
+
+fn serving_with_a_named_archive() -> Harness {
+    let harness = Harness::started(&Layout::small(PAIR).with_feed().set("archive", "out"));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness
+}
+
+fn place_of(harness: &Harness) -> Place {
+    Place::at(harness.path().join("out").to_str().unwrap()).unwrap()
+}
+
+/// Starts an archiver that fetches the feed, and then stalls. The result lets it commit that, a slot at a time, and end.
+fn stalled_archiver(harness: &Harness) -> impl FnOnce() + use<> {
+    let cluster = harness.cluster();
+    let credentials = cluster.credentials_for(Role::Settlement).unwrap().watch().unwrap();
+    let (id, sources) = (cluster.id, Sources::follow(credentials, cluster.follow_feed()).unwrap());
+    let writer = Writer::open(place_of(harness), id, Limits { records: 1, ..Limits::default() }).unwrap();
+    let ((stall, stalled), (wake, woken)) = (mpsc::channel(), mpsc::channel());
+    let archiver = thread::spawn(move || {
+        let has_stalled = Cell::new(false);
+        let is_stopped = || {
+            if !has_stalled.get() {
+                // Nothing shows when the reader's threads have fetched. If they are slower, there is less to commit.
+                thread::sleep(Duration::from_secs(1));
+                stall.send(()).unwrap();
+                woken.recv().unwrap()
+            }
+            has_stalled.replace(true)
+        };
+        archive::follow(writer, id, &sources, Options::default(), is_stopped)
+    });
+    stalled.recv().unwrap();
+    move || {
+        wake.send(()).unwrap();
+        archiver.join().unwrap().unwrap();
+    }
+}
+
+#[test]
+fn an_archiver_that_stalls_through_a_loss_keeps_the_notice_while_it_commits_what_it_had_fetched() {
+    let (mut harness, mut go_on) = (serving_with_a_named_archive(), None);
+    harness.lose_what(|harness| {
+        harness.decide("authorize --account 1 --amount 2").exits(0);
+        go_on = Some(stalled_archiver(harness));
+    });
+    go_on.unwrap()();
+    harness
+        .run("lookup --archive out --account 1 --cluster absent.toml")
+        .fails_with("may have given up changes");
+    harness.run("archive --to out --until-now").exits(0);
+    wait_for_amounts(harness.path(), &[1000]);
+}
+
+/// Backs the cluster up, restores it, and has the new one go on with the archive.
+fn restore_and_archive(old: &Harness) {
+    old.run("backup --to saved").exits(0);
+    old.run(&format!("restore --from saved --dir new {SIZES} --archive out")).exits(0);
+    let new = &old.path().join("new");
+    let _restored = Harness::restored(new);
+    clockwork(new, "archive --to ../out --until-now --after-restore").exits(0);
+}
+
+#[test]
+fn a_restore_takes_nothing_out_for_a_loss_that_was_announced_and_never_came() {
+    let mut old = serving_with_a_named_archive();
+    let kept = Slot(old.decide("authorize --account 1 --amount 1").exits(0).json()["slot"].as_u64().unwrap());
+    old.kill(R0S0);
+    old.decide("authorize --account 1 --amount 2").exits(0);
+    old.run("archive --to out --until-now").exits(0);
+    old.kill(R1S0);
+    old.start(R0S0).unwrap();
+    status_when(old.path(), "the cold start to wait", |it| it.to_string().contains("waits for r1s0"));
+    // As `accept-loss` leaves things if it fails before it has told a node.
+    Notice::Loss { shard: ShardId(0), kept }.post(&place_of(&old)).unwrap();
+    old.start(R1S0).unwrap();
+    old.wait_until_in_service(PAIR.nodes()).unwrap();
+
+    restore_and_archive(&old);
+    assert_eq!(count_lost_files(old.path()), 0);
+    wait_for_amounts(old.path(), &[2, 1, 1000]);
+}
+
+#[test]
+fn a_restore_takes_out_what_was_lost_at_a_risk_although_no_archiver_saw_that() {
+    let mut old = serving_with_a_named_archive();
+    lose_without_a_record(&mut old, |old| {
+        old.decide("authorize --account 1 --amount 2").exits(0);
+        old.run("archive --to out --until-now").exits(0);
+    });
+    restore_and_archive(&old);
+    assert_eq!(count_lost_files(old.path()), 1);
+    wait_for_amounts(old.path(), &[1000]);
+}
+
+#[test]
+fn a_lookup_that_reaches_the_cluster_shows_no_lost_change_although_the_shard_is_idle_since() {
+    let mut harness = serving_with_a_feed();
+    harness.lose_what(|harness| {
+        harness.decide("authorize --account 1 --amount 2").exits(0);
+        harness.run("archive --to out --until-now").exits(0);
+    });
+    harness.run("lookup --archive out --account 1").fails_with("see that the archiver runs");
+}
