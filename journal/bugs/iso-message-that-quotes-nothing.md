@@ -7,7 +7,9 @@ Severity: wrong money. Status: open.
 **Proof that no fix is possible without field 37.** A terminal holds 30.00, and then sends an 0220 for 30.00 that quotes nothing. In one history it completes the hold. In the other it is a second, offline sale, and
 the hold's completion is yet to come. The bytes are the same, and the hold must end only in the first.
 
-**With field 37.** [It is fixed](iso-completion-with-its-holds-retrieval-number.md) where the 0200 or 0220 has the hold's retrieval number. Two orders still post the row as well: the 0220 overtakes its hold, or comes after the ledger
-has forgotten the row. Both need history to be searched by field 37, which was not built.
+**With field 37.** [It is fixed](iso-completion-with-its-holds-retrieval-number.md) for an 0220 that has the hold's retrieval number, and either its amount or field 38 or `06` in field 25. Any other, and any 0200, has the bytes of
+a second sale from [a terminal that uses one number for all](iso-constant-retrieval-number.md), so the proof holds for those too. To link them was tried, and broke that terminal's purchases.
 
-**Test.** `a_completion_that_quotes_nothing_ends_its_hold` and `a_completion_that_quotes_nothing_is_known_after_its_row_is_forgotten`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, are expected to fail.
+[After the row is forgotten](iso-completion-after-its-forgotten-row.md) it is fixed with an archive, or with field 38 or `06`. Without any of those, the ledger is the same as one whose row had another retrieval number, and there the 0220 is an offline sale.
+
+**Test.** `a_completion_that_quotes_nothing_ends_its_hold` and `a_completion_that_quotes_nothing_is_known_without_an_archive_after_its_row_is_forgotten`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, are expected to fail.

@@ -16,4 +16,4 @@ marks the name of whatever it decides under an old ID, and so knows whether the 
 second, which is one in 1,000 of a gateway's too, goes into two trees, also when a checkpoint is loaded. That was not timed.
 
 **Rejected.** Field 12 is local time in an unknown zone, so it does not show how old a repeat is. A search of every second of a day would stop a shard for milliseconds.
-[Beyond a day](iso-repeat-over-a-day-late.md) a forgotten original is still missed.
+[Beyond a day](iso-repeat-over-a-day-late.md) it is refused.

@@ -1,13 +1,16 @@
-# A repeat whose field 7 is over a day after its forgotten original's is a new payment
+# A repeat whose field 7 was over a day after its forgotten original's was a new payment
 
-Severity: wrong money. Status: open.
+Severity: wrong money. Status: fixed.
 
-**How it shows.** A 0200 is debited and forgotten. Over a day later its 0201 comes with a new field 7, and is debited again.
+**How it showed.** A 0200 was debited and forgotten. Over a day later its 0201 came with a new field 7, and was debited again. So was an original that came after such a repeat.
 
-**What was tried.** [Within a day](iso-repeat-far-from-its-original.md) it is matched or refused, and beyond that it is refused while the original is remembered.
+**Cause.** The ledger and the archive looked back only a day.
 
-**Why the ledger cannot know.** In one history a terminal's sale of Monday is approved, and its repeat comes on Wednesday. In the other, Wednesday's sale has the same amount and trace number, and only its
-repeat arrives. A ledger that has forgotten Monday has the same state and gets the same bytes. The first must not be debited, and the second must. Only refusing both is safe, and with no limit on the gap that would refuse
-every repeat whose original was lost, for ever. An archive could tell the two apart by field 37, if it were searched from its start for each such repeat. That was not built.
+**Fix.** They look half a year either way, which is as far as field 7 can name a time, and the later copy to arrive is refused. It is not matched, since a terminal may use a trace number again on another day.
+Without an archive, the [names of forgotten messages](iso-repeat-held-up-with-its-name-forgotten.md) say whether there may be an original. Where those no longer reach half a year, a fresh repeat gets `91`.
+What is left has no record anywhere, and [a file of its own](iso-repeat-held-up-without-an-archive.md).
 
-**Test.** `a_repeat_is_known_over_a_day_after_its_original_is_forgotten`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, is expected to fail.
+**Test.** `a_repeat_is_refused_over_a_day_after_its_original_is_forgotten`, `an_original_is_refused_if_its_repeat_of_over_a_day_later_has_overtaken_it`, and `test_a_repeat_is_refused_if_the_archive_has_its_like_from_over_a_day_before`.
+
+**Cost.** A repeat whose first copy was lost reads up to half a year of the archive's runs, and gets `91` while that takes over 3 s. That was not timed. Without an archive it waits up to 10 s on any shard that has dropped a name in that time, however quiet.
+A new sale that is like one of the last half year in card, terminal, trace number, amount and field 37 is refused if only its repeat arrives.

@@ -10,4 +10,4 @@ Severity: wrong money. Status: fixed.
 
 **Test.** `test_a_repeat_with_a_new_time_is_not_posted_after_the_row_of_its_lost_original` and `test_the_fresh_repeat_of_a_lost_sale_is_not_debited_after_its_row`.
 
-**Cost.** The repeat of another purchase with that trace number and amount gets `94` too, and moves its money only with its own row. [A forgotten row](completion-after-its-clearing-row.md) is not matched so.
+**Cost.** The repeat of another purchase with that trace number and amount gets `94` too, and moves its money only with its own row. [Four more cases](iso-repeat-after-its-row-in-part-or-late.md) were fixed later.

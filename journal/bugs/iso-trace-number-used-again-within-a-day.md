@@ -10,4 +10,4 @@ Severity: wrong money. Status: fixed.
 
 **Test.** `a_repeat_that_keeps_its_time_is_not_approved_as_an_earlier_purchase_with_its_trace_number`.
 
-**Cost.** A true repeat with a new time that is held up gets `94`, and not its original's answer. A fresh one, an 0121, and one that an archive matches are [still taken for the earlier message](iso-fresh-repeat-with-a-reused-trace-number.md). They have the bytes of its repeat, from a terminal whose trace numbers are not unique within a day.
+**Cost.** A true repeat with a new time that is held up gets `94`, and not its original's answer. A fresh one, an 0121, and one that an archive matches [are now refused too](iso-trace-number-used-again-after-three-minutes.md).

@@ -176,6 +176,19 @@ def test_a_0220_that_has_only_its_retrieval_number_in_common_with_its_row_is_not
     assert ([line.ask(each)["39"] for each in others], curl.balance(card)) == (["00"] * 4, 6_000)
 
 
+def test_the_archive_knows_a_forgotten_row_by_its_holds_retrieval_number_or_as_that_of_a_repeats_lost_original(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        curl, line = Curl(cluster.http), Line(cluster.iso8583)
+        account = curl.open(10_000)
+        hotel, lost = message("0100", account, 1_000, f37="700512345678"), message("0200", account, 700, -7_200)
+        line.ask(hotel)
+        clear(cluster, str(write(tmp_path / "a.csv", [{"account": account, "amount": int(it["4"])} | quote(it) for it in (hotel, lost)])))
+        clear(cluster, str(write(tmp_path / "b.csv", [{"account": account, "amount": 1, "hold": new_key()} for _ in range(100)])))
+        completion, other = (message("0220", account, amount, 30, f37=hotel["37"]) for amount in (1_100, 300))
+        late = [completion | {"38": "123456"}, lost | {"t": "0201", "7": other["7"]}, other, message("0201", account, 500, 30)]
+        assert ([line.ask(each)["39"] for each in late], curl.balance(account)) == (["94", "94", "00", "00"], 7_400)
+
+
 def test_a_refund_is_not_credited_again_for_the_sake_of_another_that_is_pending(tmp_path):
     with Cluster(tmp_path, crash_after=5000) as cluster:
         curl, shoes, hat = Curl(cluster.http), new_key(), new_key()
@@ -263,8 +276,9 @@ def test_the_fresh_repeat_of_a_lost_sale_is_not_debited_after_its_row(cluster, c
     assert (line.ask(repeat)["39"], curl.balance(card)) == ("94", 9_000)
 
 
-def test_a_row_is_posted_although_a_sale_has_used_its_retrieval_number_again(cluster, curl, line, card, file):
-    dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0200"))
+@pytest.mark.parametrize("kind", ["0200", "0220"])
+def test_a_row_is_posted_although_a_sale_has_used_its_retrieval_number_again(cluster, curl, line, card, file, kind):
+    dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", kind))
     for each in dinner, sale:
         line.ask(each)
     clear(cluster, str(write(file, [{"account": card, "amount": 1_000} | quote(it) for it in (dinner, sale)])))
@@ -285,7 +299,7 @@ def results_of(file):
 
 @pytest.mark.parametrize("order", [1, -1])
 def test_a_sale_does_not_stand_for_the_rows_of_two_files(cluster, curl, line, card, file, order):
-    dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0200"))
+    dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0220"))
     for each in dinner, sale:
         line.ask(each)
     files = [write(file.with_stem(f"{it['t']}-{file.stem}"), [row_of(it)]) for it in (dinner, sale)[::order]]
@@ -294,8 +308,8 @@ def test_a_sale_does_not_stand_for_the_rows_of_two_files(cluster, curl, line, ca
 
 
 def test_one_completion_does_not_stand_for_both_holds_that_it_has_ended(cluster, curl, line, card, file):
-    dinner, drinks, completion = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0100", "0220"))
-    for each in dinner, drinks, completion:
+    dinner, drinks, completion = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0120", "0220"))
+    for each in dinner, drinks, completion | {"38": "123456"}:
         line.ask(each)
     assert (clear(cluster, str(write(file, [row_of(dinner), row_of(drinks)])))[0], curl.standing(card)) == (0, (8_000, 8_000, 0))
 
@@ -339,7 +353,7 @@ def test_a_row_is_posted_although_earlier_ones_of_that_day_had_its_trace_number_
 
 
 def test_a_row_is_not_posted_again_if_a_0220_that_quotes_nothing_has_overtaken_its_hold(cluster, curl, line, card, file):
-    hotel, completion = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0220"))
+    hotel, completion = (message(it, card, 1_000, seconds, f37="700512345678") for it, seconds in (("0100", -5), ("0220", 0)))
     assert [line.ask(each)["39"] for each in (completion, hotel)] == ["00", "05"]
     code, *_ = clear(cluster, str(write(file, [row_of(hotel, retrieval_number="")])))
     assert (code, curl.standing(card)) == (0, (9_000, 9_000, 0))
@@ -481,11 +495,10 @@ def test_a_run_that_is_resumed_after_its_ids_are_forgotten_needs_the_archive_and
         assert postings(cluster) == expected
 
 
-@pytest.mark.parametrize("kind", ["0220", "0200"])
-def test_a_purchase_that_a_0220_has_completed_by_its_retrieval_number_is_not_posted_again(cluster, curl, line, file, kind):
+def test_a_purchase_that_a_0220_has_completed_by_its_retrieval_number_is_not_posted_again(cluster, curl, line, file):
     account = curl.open(10_000, currency=978)
     completed, other = (message("0100", account, 3_000, f37=number) for number in ("700512345678", "700512345679"))
-    for sent in (completed, other, about("0420", other), message(kind, account, 3_000, f37=completed["37"])):
+    for sent in (completed, other, about("0420", other), message("0220", account, 3_000, f37=completed["37"])):
         assert line.ask(sent)["39"] == "00"
     assert curl.standing(account) == (7_000, 7_000, 0)
     write(file, [{"account": account, "amount": 3_000, **quote(hold)} for hold in (completed, other)])

@@ -109,11 +109,23 @@ def test_a_repeat_with_a_new_time_is_matched_by_the_archive_or_refused(cluster):
     forget_everything(cluster)
     sole_copy = message("0201", card, 50)
     repeat = purchase | {"t": "0201", "7": sole_copy["7"]}
-    for copy in (repeat, sole_copy):
+    for copy, code in (repeat, "91"), (sole_copy, "00"):
         without_archive.send(copy)
-        assert without_archive.receive()["39"] == "91"
+        assert without_archive.receive()["39"] == code
     assert line.ask(repeat)["63"] == response["63"]
     assert (line.ask(sole_copy)["39"], curl.balance(card)) == ("00", 9_250)
+
+
+def test_a_repeat_is_refused_if_the_archive_has_its_like_from_over_a_day_before(cluster):
+    curl, line = Curl(cluster.http), Line(cluster.edges[0].iso8583)
+    cluster.start(ARCHIVE)
+    card = curl.open(10_000)
+    purchase = message("0200", card, 700, -30 * 86_400, f37="700512345678")
+    assert line.ask(purchase)["39"] == "00"
+    forget_everything(cluster)
+    repeat = purchase | {"t": "0201", "7": message("0201", card, 1)["7"]}
+    assert [line.ask(each)["39"] for each in (repeat, repeat | {"37": "700512345679"})] == ["94", "00"]
+    assert curl.balance(card) == 8_600
 
 
 def test_an_archive_that_begins_after_a_request_says_nothing_about_it(tmp_path):

@@ -56,11 +56,16 @@ impl Archive {
         if !own.changes.is_empty() {
             return Ok(late.with_namesakes(request, &own.changes));
         }
-        let late = late.with_namesakes(request, &self.namesakes_in(manifest, request.account, request.id)?);
-        let earliest = RequestId::new(request.id.millis().saturating_sub(FollowUp::FAR_REPEAT_MILLIS), 0);
-        let may_lack_original = request.kind.base() == Kind::FIND_ORIGINAL
+        let is_search = request.kind.base() == Kind::FIND_ORIGINAL;
+        let [day_before, half_a_year_before] = [FollowUp::FAR_REPEAT_MILLIS, FollowUp::REACH_MILLIS]
+            .map(|millis| request.id.millis().saturating_sub(millis));
+        let earliest_millis = if is_search { half_a_year_before } else { day_before };
+        let namesakes = self.namesakes_in(manifest, request.account, request.id, earliest_millis)?;
+        let late = late.with_namesakes(request, &namesakes);
+        // To ask for half a year would have a new archive refuse, for as long, every repeat whose first copy was lost.
+        let may_lack_original = is_search
             && late.approval.is_none()
-            && own.coverage.begins_too_late_for(earliest);
+            && own.coverage.begins_too_late_for(RequestId::new(day_before, 0));
         Ok(Late { is_ambiguous: late.is_ambiguous || may_lack_original, ..late })
     }
 

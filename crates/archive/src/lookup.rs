@@ -192,16 +192,18 @@ impl Archive {
         Ok(History { changes, coverage: Coverage::of(manifest)? })
     }
 
-    /// The changes whose IDs have the name of `id`, and a time within a day of it. There may be others with that name too.
+    /// The changes whose IDs have the name of `id`, and a time from `earliest_millis` until half a year after it. There may be others with that name too.
     pub(crate) fn namesakes_in(
         &self,
         manifest: &Manifest,
         account: AccountId,
         id: RequestId,
+        earliest_millis: u64,
     ) -> Result<Vec<Change>> {
-        let (own, day) = (id.millis(), FollowUp::FAR_REPEAT_MILLIS);
-        let may_have =
-            |extent: &Extent| extent.id_millis.is_some_and(|span| span.0 <= own + day && own <= span.1 + day);
+        let latest_millis = id.millis() + FollowUp::REACH_MILLIS;
+        let may_have = |extent: &Extent| {
+            extent.id_millis.is_some_and(|span| span.0 <= latest_millis && earliest_millis <= span.1)
+        };
         self.find_by_id(manifest, account, &Filter::Name(id), may_have)
     }
 

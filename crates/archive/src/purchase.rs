@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use client::Reply;
 use client::feed::Change;
-use types::{Checked, FollowUp, Kind, Outcome, Request, RequestId, RowId, SECONDS_IN_A_DAY, UnixTime};
+use types::{
+    Annotations, Checked, FollowUp, Kind, Outcome, Request, RequestId, RowId, SECONDS_IN_A_DAY, UnixTime,
+    Unwrapped,
+};
 
 use crate::{Archive, Result};
 
@@ -158,23 +161,41 @@ impl Archive {
         lineage: &Reply,
     ) -> Result<Result<Checked, Outcome>> {
         let Reply::Decided(lineage) = lineage else { return Ok(Err(Outcome::ARCHIVE_BEHIND)) };
-        let Some(completion) = completion.unwrapped().map(|it| it.request) else {
+        let Some(Unwrapped { request: completion, annotations, .. }) = completion.unwrapped() else {
             return Ok(Err(Outcome::INVALID));
         };
         self.expect_history(lineage)?;
         let name = completion.hold().unwrap_or(completion.id);
-        let from = UnixTime(name.millis().saturating_sub(HOLD_MILLIS).saturating_mul(1_000_000));
+        let has_number = completion.kind == Kind::POST
+            && completion.id.has_whole_second()
+            && annotations.names_a_purchase();
+        let reach = if (has_number || annotations.is_repeat) && completion.hold().is_none() {
+            FollowUp::REACH_MILLIS
+        } else {
+            HOLD_MILLIS
+        };
+        let from = UnixTime(name.millis().saturating_sub(reach).saturating_mul(1_000_000));
+        let may_matter = |change: &Change| reach > HOLD_MILLIS || is_hold_of(&annotations, change);
         let mut changes = Vec::new();
         let coverage = self.for_each_transaction(completion.account, from, |change| {
             // Most are plain payments, which no row can be.
             changes.extend(
-                (change.hold.is_some() || change.id == name || RowId::of(change.id).is_some())
-                    .then(|| change.clone()),
+                (change.hold.is_some()
+                    || change.id == name
+                    || RowId::of(change.id).is_some()
+                    || (change.kind.opens_hold() && may_matter(change)))
+                .then(|| change.clone()),
             );
         })?;
         changes.reverse();
         Ok(match objection_to(&completion, &changes) {
             Some(decline) => Err(decline),
+            None if has_number && has_row_by_number(&completion, &annotations, &changes) => {
+                Err(Outcome::POSTED_OTHERWISE)
+            }
+            None if annotations.is_repeat && may_repeat_a_row(&completion, &changes) => {
+                Err(Outcome::POSTED_OTHERWISE)
+            }
             None if coverage.begins_too_late_for(name) => Err(Outcome::HISTORY_NEEDED),
             None => Ok(Checked::Completion { before_millis: coverage.through.time.millis() }),
         })
@@ -225,4 +246,41 @@ fn may_be_quoted_by_a_row(completion: &Request, changes: &[Change], is_refund: b
     };
     let rows = changes.iter().filter(|it| RowId::of(it.id).is_some());
     completion.hold().is_none() && postings(rows, is_refund).iter().any(may_quote)
+}
+
+/// Whether `change` asks for a card network's hold with the retrieval number and the merchant of these `annotations`.
+fn is_hold_of(annotations: &Annotations, change: &Change) -> bool {
+    let theirs = change.annotations();
+    change.kind.opens_hold()
+        && change.id.has_whole_second()
+        && (theirs.retrieval_number, theirs.merchant) == (annotations.retrieval_number, annotations.merchant)
+}
+
+/// Whether it names nothing that is known, and a final row has posted an earlier hold with its retrieval number.
+fn has_row_by_number(completion: &Request, annotations: &Annotations, changes: &[Change]) -> bool {
+    if completion
+        .hold()
+        .is_some_and(|name| changes.iter().any(|it| it.id == name && it.outcome == Outcome::OK))
+    {
+        return false;
+    }
+    let is_its_hold = |it: &&Change| is_hold_of(annotations, it) && it.id.millis() <= completion.id.millis();
+    let holds = changes.iter().filter(is_its_hold).map(|hold| hold.id);
+    Purchase::quoting(holds, changes).postings(changes, false).iter().any(|it| {
+        let fits = annotations.is_preauthorized || it.amount == completion.amount.into();
+        RowId::of(it.id).is_some() && it.is_final && fits
+    })
+}
+
+/// Whether a row of its amount has named an earlier message that never came. History does not have that one's trace number.
+fn may_repeat_a_row(repeat: &Request, changes: &[Change]) -> bool {
+    let least = if repeat.kind == Kind::AUTHORIZE_UP_TO { 1 } else { repeat.amount };
+    let is_lost = |name: RequestId| {
+        name.has_whole_second()
+            && name.millis() < repeat.id.millis()
+            && changes.iter().all(|it| it.id != name)
+    };
+    let rows = changes.iter().filter(|it| RowId::of(it.id).is_some() && it.hold.is_some_and(is_lost));
+    let has_its_amount = |row: &Posted| (least.into()..=repeat.amount.into()).contains(&row.amount);
+    repeat.hold().is_none() && postings(rows, repeat.kind == Kind::CREDIT).iter().any(has_its_amount)
 }

@@ -148,6 +148,12 @@ impl Reference {
         Self((xxh3_64_with_seed(retrieval_number.as_bytes(), xxh3_64(merchant.as_bytes())) as u32).max(1))
     }
 
+    /// Stands for those of its holds that have this amount.
+    pub fn with_amount(self, amount: u64) -> Self {
+        let hash = xxh3_64_with_seed(&amount.to_le_bytes(), self.0.into());
+        if self == Self::NONE { self } else { Self((hash as u32).max(1)) }
+    }
+
     /// The ID under which a completion of this time is noted for its holds, which may be yet to come.
     pub fn id_at(self, millis: u64) -> Option<RequestId> {
         (self != Self::NONE).then(|| RequestId::new(millis, self.0.into()))
@@ -158,7 +164,7 @@ impl Reference {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Overtaken {
     pub amount: u64,
-    /// How much of that the reversal has given back.
+    /// How much the reversal has given back of that, and of those that have come since and are held in full.
     pub given_back: u64,
     /// The Unix time in the reversal's ID.
     pub second: u64,

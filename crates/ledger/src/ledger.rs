@@ -12,7 +12,7 @@ use types::{
 
 use crate::fence::Fence;
 use crate::idempotency::{Framed, IdempotencyTable};
-use crate::image::{Sums, Totals, budgets_part, digest_with};
+use crate::image::{Part, Sums, Totals, budgets_part, digest_with, digest_with_names};
 use crate::region::{BATCH, prefetch_batch};
 use crate::rules::{Command, State};
 use crate::trail::{Notes, Trail};
@@ -91,6 +91,8 @@ pub struct Ledger {
     snapshot_budgets: Option<Budgets>,
     /// Likewise.
     snapshot_fence: Fence,
+    /// Likewise.
+    snapshot_names: Option<Part>,
     /// Stored parts that the next snapshot must do without.
     corrupt: BTreeSet<PartKey>,
     /// Of the frame that is being applied.
@@ -134,6 +136,7 @@ impl Ledger {
             snapshot: None,
             snapshot_budgets: None,
             snapshot_fence: Fence::default(),
+            snapshot_names: None,
             corrupt: BTreeSet::new(),
             results: Vec::new(),
             trails: VecDeque::new(),
@@ -434,7 +437,7 @@ impl Ledger {
         let State { accounts, profiles, idempotency_table, .. } = &mut self.state;
         for key in std::mem::take(&mut self.corrupt) {
             match key {
-                PartKey::Accounts(_) | PartKey::Budgets | PartKey::Fence => {}
+                PartKey::Accounts(_) | PartKey::Budgets | PartKey::Fence | PartKey::ForgottenNames => {}
                 PartKey::Profiles(part) => profiles.give_up_part(part),
                 PartKey::IdempotencyTable(page) => idempotency_table.pages.give_up_part(page),
             }
@@ -445,6 +448,7 @@ impl Ledger {
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot_budgets = self.state.raised_budgets();
         self.snapshot_fence = *self.state.fence;
+        self.snapshot_names = self.state.idempotency_table.names_part();
         let (totals, lineage) = (self.totals(), Box::new(self.applied.lineage));
         self.snapshot = Some(Image { applied, applied_epoch, totals, lineage, ..Image::empty() });
     }
@@ -452,8 +456,12 @@ impl Ledger {
     /// Does some tens of microseconds of the running snapshot's work.
     pub fn poll_snapshot(&mut self) -> SnapshotStep {
         let image = self.snapshot.as_mut().expect("a snapshot is begun before it is polled");
-        if let Some(part) = Some(self.snapshot_fence).filter(|_| image.parts.is_empty()).and_then(Fence::part)
-        {
+        if let Some(part) = self.snapshot_names.as_ref().filter(|_| image.parts.is_empty()) {
+            image.parts.push(part.key);
+            return SnapshotStep::Part(part.clone());
+        }
+        let fence = Some(self.snapshot_fence).filter(|_| !image.parts.contains(&PartKey::Fence));
+        if let Some(part) = fence.and_then(Fence::part) {
             image.parts.push(part.key);
             return SnapshotStep::Part(part);
         }
@@ -481,6 +489,7 @@ impl Ledger {
             pages: pages.finish_snapshot(&mut image.parts),
         });
         image.digest = self.snapshot_fence.digest_with(digest_with(image.digest, self.snapshot_budgets));
+        image.digest = digest_with_names(image.digest, self.snapshot_names.take());
         SnapshotStep::Done(image)
     }
 
@@ -520,7 +529,13 @@ impl Ledger {
         let State { accounts, profiles, idempotency_table, .. } = &self.state;
         let sums =
             Sums { accounts: accounts.sum(), profiles: profiles.sum(), pages: idempotency_table.pages.sum() };
-        self.state.fence.digest_with(digest_with(self.totals().digest(sums), self.state.raised_budgets()))
+        self.digest_of(sums)
+    }
+
+    /// That of the whole state, if its parts have these `sums`.
+    pub(crate) fn digest_of(&self, sums: Sums) -> Digest {
+        let digest = digest_with(self.totals().digest(sums), self.state.raised_budgets());
+        digest_with_names(self.state.fence.digest_with(digest), self.state.idempotency_table.names_part())
     }
 
     /// Every account by number: its available balance, its limit, and a digest of all of it, holds and profile included.

@@ -4,7 +4,7 @@ use types::{AccountId, Budgets, Digest, HashKey, Malformed, Reader, Settings, Sh
 
 use crate::accounts::AccountKey;
 use crate::fence::Fence;
-use crate::image::{Sums, digest_with};
+use crate::image::Sums;
 use crate::region::{BATCH, prefetch_batch};
 use crate::rules::State;
 use crate::{Image, Ledger, Memory, OutOfMemory, PartKey};
@@ -60,6 +60,7 @@ impl Loader {
         let state = &mut self.ledger.state;
         match key {
             PartKey::Budgets => load_budgets(state, bytes)?,
+            PartKey::ForgottenNames => state.idempotency_table.load_names(bytes)?,
             PartKey::Fence => *state.fence = Fence::load(bytes)?,
             PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(&state.hash_key, bytes)?,
             PartKey::Profiles(part) => load_profiles(state, part, bytes)?,
@@ -76,8 +77,7 @@ impl Loader {
             return Err(Malformed("a part of the checkpoint is missing").into());
         }
         let sums = Sums { profiles: self.ledger.state.profiles.sum(), ..self.sums };
-        let digest = digest_with(self.ledger.totals().digest(sums), self.ledger.state.raised_budgets());
-        if self.ledger.state.fence.digest_with(digest) != self.digest {
+        if self.ledger.digest_of(sums) != self.digest {
             return Err(Malformed("the checkpoint's parts do not have its digest").into());
         }
         Ok(self.ledger)

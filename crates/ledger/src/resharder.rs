@@ -83,6 +83,7 @@ impl Resharder {
             add_account(new, account, &annex).ok_or(Misfit::Accounts)?;
         }
 
+        new.idempotency_table.adopt_names(&old.idempotency_table, &wanted);
         new.idempotency_table.forget_before(old.idempotency_table.horizon_millis());
         for stored_response in old
             .idempotency_table

@@ -124,6 +124,9 @@ struct Valid<'a> {
     checked: Option<Checked>,
     is_retry_only: bool,
     pricing: Option<Pricing>,
+    is_preauthorized: bool,
+    has_archive: bool,
+    is_repeat: bool,
     /// The name in its sender's certificate, if it records one.
     author: &'a str,
     retrieval_number: &'a str,
@@ -436,6 +439,9 @@ impl State {
             is_card_blocked,
             checked,
             pricing,
+            is_preauthorized,
+            has_archive,
+            is_repeat,
             is_retry_only,
             author,
             retrieval_number,
@@ -451,6 +457,9 @@ impl State {
             checked,
             is_retry_only,
             pricing,
+            is_preauthorized,
+            has_archive,
+            is_repeat,
             author,
             retrieval_number,
             merchant,
@@ -485,6 +494,11 @@ impl State {
         let mut earlier = self.earlier(&command.key, &recalled);
         earlier.follow_ups.is_ended |= self.is_overtaken_by_reference(valid);
         earlier.is_repeated = winner.is_some();
+        if recalled.is_new
+            && self.idempotency_table.has_doubtful_repeat(&self.hash_key, &command.key, likeness)
+        {
+            return Err(Outcome::TOO_OLD);
+        }
         let has_lost = recalled.is_new && winner.is_some_and(|winner| winner != command.request.id);
         if has_lost || self.redirect(&command.request, &earlier, now_millis).is_some() {
             return Err(Outcome::RENAMED);
@@ -575,6 +589,7 @@ impl State {
         let reservation = self.idempotency_table.reserve_late(&self.hash_key, &command.key, now_millis)?;
         let stored_response = self.decide(valid, &earlier)?;
         self.idempotency_table.remember_late(reservation, &stored_response, now_millis);
+        self.idempotency_table.note_late_name(&stored_response);
         Ok(stored_response)
     }
 
@@ -666,7 +681,11 @@ impl State {
 
     /// By which a card network knows the purchase, if the request is a network's.
     fn reference(&self, valid: &Valid) -> Reference {
-        let has_reference = self.rules >= Rules::Fourth && valid.command.request.id.has_whole_second();
+        let Request { kind, id, .. } = valid.command.request;
+        // An 0200 that completes a hold must quote it, and so must its advice.
+        let is_sale = matches!(kind, Kind::AUTHORIZE | Kind::AUTHORIZE_UP_TO | Kind::OVERRULE_DEBIT);
+        let has_reference =
+            self.rules >= Rules::Fourth && id.has_whole_second() && !(is_sale && self.rules >= Rules::Fifth);
         Reference::of(if has_reference { valid.retrieval_number } else { "" }, valid.merchant)
     }
 
@@ -676,17 +695,31 @@ impl State {
             && !matches!(valid.checked, Some(Checked::Row(_)))
             && posted.outcome == Outcome::OK
             && posted.detail.unwrap_or_default().from_hold == 0;
-        is_alone.then(|| self.reference(valid).id_at(posted.id.millis())).flatten()
+        let (reference, request) = (self.reference(valid), valid.command.request);
+        if !is_alone || self.rules < Rules::Fifth {
+            return reference.id_at(posted.id.millis()).filter(|_| is_alone);
+        }
+        // A new purchase may follow it within its own second, and have the same number.
+        let second_before = posted.id.millis().saturating_sub(1_000);
+        if valid.is_preauthorized {
+            reference.id_at(second_before)
+        } else {
+            reference.with_amount(request.amount).id_at(second_before).filter(|_| request.hold().is_none())
+        }
     }
 
     /// Whether the request would place a hold that such a completion, which is no older, has ended.
     fn is_overtaken_by_reference(&self, valid: &Valid) -> bool {
-        let Request { kind, id, account, .. } = valid.command.request;
-        let is_noted =
-            |id| self.idempotency_table.has_name_since(&RequestKey::new(&self.hash_key, account, id));
+        let (Request { kind, id, account, amount, .. }, reference) =
+            (valid.command.request, self.reference(valid));
+        let is_noted = |reference: Reference| {
+            let key = reference.id_at(id.millis()).map(|id| RequestKey::new(&self.hash_key, account, id));
+            key.is_some_and(|key| self.idempotency_table.has_name_since(&key))
+        };
         kind.opens_hold()
             && kind != Kind::AUTHORIZE_REFUND
-            && self.reference(valid).id_at(id.millis()).is_some_and(is_noted)
+            && (is_noted(reference)
+                || (self.rules >= Rules::Fifth && is_noted(reference.with_amount(amount))))
     }
 
     /// Tells later requests under another `id` of a `decision`. If there is no space, they are decided without the note.
@@ -895,8 +928,9 @@ impl State {
             && (earlier.is_repeated || self.idempotency_table.is_old(id, valid.now_millis));
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
-        (live.author, live.is_repeat) = (author, earlier.is_repeated);
+        (live.author, live.is_repeat) = (author, earlier.is_repeated || valid.is_repeat);
         (live.pricing, live.reference) = (valid.pricing, reference);
+        (live.is_preauthorized, live.has_archive) = (valid.is_preauthorized, valid.has_archive);
         (live.checked, live.slot) = (valid.checked, valid.framed.slot);
         let (before, arrears) = (live.balances(), live.arrears());
         // A reversal in full names no amount. It is decided once, so a decline would leave the money where it is for good.
@@ -910,7 +944,7 @@ impl State {
                 None => Err(Outcome::NOTHING_TO_REVERSE),
             },
             (Change::Authorize(amount), _) => {
-                live.check_debit_not_cleared(id, amount).and_then(|()| live.authorize(amount))
+                live.check_debit_not_cleared(id, amount, amount).and_then(|()| live.authorize(amount))
             }
             (Change::Credit(amount), _) => live.credit_once(id, amount),
             (Change::Instruction(instruction), _) => live.follow(id, instruction),

@@ -25,6 +25,7 @@ impl Rules {
     /// Earlier ones refuse it as invalid.
     pub(crate) fn first_with(follow_up: FollowUp) -> Self {
         match follow_up {
+            FollowUp::EndPurchase { paid: Some(_), .. } => Self::Fifth,
             FollowUp::NameIncrease(_) | FollowUp::FindCompletion | FollowUp::EndPurchase { .. } => {
                 Self::Fourth
             }

@@ -192,6 +192,9 @@ impl Trail {
             annotations: EncodedAnnotations::new(&Annotations {
                 checked: None,
                 pricing: None,
+                is_preauthorized: false,
+                has_archive: false,
+                is_repeat: false,
                 ..annotations
             }),
             ..self.authorization(&request, answer)

@@ -3,7 +3,8 @@
 //! A request that says any of this has [`Kind::ANNOTATED`] added to its kind, and its payload begins with
 //! `present u8 | [currency u16] | [category u16] | [retrieval number] | [merchant] | [on behalf of] | [author]`.
 //! `present` has a bit for each of those, from the lowest, then one for a blocked card, and one for a retry only. A text is its length in one byte
-//! and its ASCII. A currency with its top bit set is followed by a [`Checked`], and one with the next bit set by a [`Pricing`]. It may then be 0 for none.
+//! and its ASCII. A currency with its top bit set is followed by a [`Checked`], and one with the next bit set by a [`Pricing`]. The three bits below those
+//! are flags of a card network's posting. With any of the five, the currency may be 0 for none.
 //! A request that says none of it is as short as ever.
 
 use std::fmt;
@@ -60,6 +61,12 @@ pub struct Annotations<'a> {
     pub is_retry_only: bool,
     /// What a card network's message about a hold says of its amount. It is not in the feed.
     pub pricing: Option<Pricing>,
+    /// Whether a card network's posting says that it was authorized before, and so is no offline sale. It is not in the feed.
+    pub is_preauthorized: bool,
+    /// Whether the sender of such a posting has an archive, in which to look for its row. It is not in the feed.
+    pub has_archive: bool,
+    /// Whether such a posting is marked as a repeat, and so may have another time than its row gives. It is not in the feed.
+    pub is_repeat: bool,
 }
 
 /// `fee u64 | replaced u64`.
@@ -85,6 +92,10 @@ const NUMBERS: usize = 2;
 /// Set in the currency, since `present` has no bit to spare.
 const IS_CHECKED: u16 = 1 << 15;
 const IS_PRICED: u16 = 1 << 14;
+const IS_PREAUTHORIZED: u16 = 1 << 13;
+const HAS_ARCHIVE: u16 = 1 << 12;
+const IS_REPEAT: u16 = 1 << 11;
+const FLAGS: u16 = IS_REPEAT | IS_CHECKED | IS_PRICED | IS_PREAUTHORIZED | HAS_ARCHIVE;
 const CARD_IS_BLOCKED: u8 = 1 << (NUMBERS + MOST_TEXT_BYTES.len());
 const RETRY_ONLY: u8 = CARD_IS_BLOCKED << 1;
 /// A currency of zero.
@@ -121,6 +132,11 @@ impl<'a> Annotations<'a> {
         *self == Self::default()
     }
 
+    /// Whether they have a retrieval number that can name a purchase. Some terminals fill it with zeros.
+    pub fn names_a_purchase(&self) -> bool {
+        self.retrieval_number.bytes().any(|digit| digit != b'0')
+    }
+
     /// Whether every text is printable ASCII, and short enough.
     pub fn is_valid(&self) -> bool {
         let fits = |(text, most): (&str, usize)| {
@@ -140,7 +156,10 @@ impl<'a> Annotations<'a> {
         );
         let currency = self.currency.map_or(0, Currency::code)
             | self.checked.map_or(0, |_| IS_CHECKED)
-            | self.pricing.map_or(0, |_| IS_PRICED);
+            | self.pricing.map_or(0, |_| IS_PRICED)
+            | (IS_PREAUTHORIZED * u16::from(self.is_preauthorized))
+            | (HAS_ARCHIVE * u16::from(self.has_archive))
+            | (IS_REPEAT * u16::from(self.is_repeat));
         if currency != 0 {
             out[start] |= 1;
             out.extend(currency.to_le_bytes());
@@ -167,8 +186,8 @@ impl<'a> Annotations<'a> {
             code.filter(|code| code & IS_CHECKED != 0).map(|_| Checked::decode(reader)).transpose()?;
         let pricing =
             code.filter(|code| code & IS_PRICED != 0).map(|_| Pricing::decode(reader)).transpose()?;
-        let has_flags = checked.is_some() || pricing.is_some();
-        let code = code.map(|code| code & !(IS_CHECKED | IS_PRICED)).filter(|&code| code != 0 || !has_flags);
+        let flags = code.unwrap_or(0) & FLAGS;
+        let code = code.map(|code| code & !FLAGS).filter(|&code| code != 0 || flags == 0);
         let currency = code.map(|code| Currency::new(code).ok_or(WRONG)).transpose()?;
         let category = (present >> 1 & 1 == 1).then(|| reader.u16()).transpose()?;
         let mut texts = [""; MOST_TEXT_BYTES.len()];
@@ -189,6 +208,9 @@ impl<'a> Annotations<'a> {
             checked,
             is_retry_only,
             pricing,
+            is_preauthorized: flags & IS_PREAUTHORIZED != 0,
+            is_repeat: flags & IS_REPEAT != 0,
+            has_archive: flags & HAS_ARCHIVE != 0,
         };
         if annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
     }
@@ -321,6 +343,9 @@ mod tests {
     fn the_longest_annotations_come_back_and_one_byte_more_makes_the_request_invalid() {
         let name = "n".repeat(Annotations::MAX_NAME_BYTES);
         let longest = Annotations {
+            is_preauthorized: false,
+            has_archive: false,
+            is_repeat: false,
             currency: Currency::new(978),
             category: Some(5812),
             retrieval_number: "123456789012",

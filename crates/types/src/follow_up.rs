@@ -60,6 +60,8 @@ pub enum FollowUp {
     EndPurchase {
         /// Whether it ends only those that an advice has placed.
         only_forced: bool,
+        /// What its completion has paid beyond any hold that it found. Before the fifth rules it is not given.
+        paid: Option<Paid>,
     },
     /// Says that this advice stands for the increase that it has quoted, so that whatever undoes or completes it goes there.
     NameIncrease(RequestId),
@@ -70,6 +72,15 @@ pub enum FollowUp {
     FindOriginal,
     /// A `post` or `post_refund` that is the network's last word on an authorization. It has an ID of its own.
     Clear(ClearedRow),
+}
+
+/// What a completion has paid for holds that it has not quoted. A merchant may use a retrieval number again, so those must fit it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Paid {
+    /// How much.
+    pub amount: u64,
+    /// Whether it has quoted something. That can be of the same purchase only as an increment, which it has paid for too.
+    pub has_quote: bool,
 }
 
 /// A final row of a clearing file. The ledger remembers it for a while, and declines a completion that it has overtaken.
@@ -134,6 +145,8 @@ impl FollowUp {
     pub const REPEAT_SECONDS: u64 = 180;
     /// How much later it may be. A terminal's trace numbers are unique only within a day.
     pub const FAR_REPEAT_MILLIS: u64 = crate::SECONDS_IN_A_DAY as u64 * 1_000;
+    /// How far a message's other copies and its clearing row are looked for. Field 7 has no year, so it reaches half of one.
+    pub const REACH_MILLIS: u64 = 183 * Self::FAR_REPEAT_MILLIS;
 
     /// The ID of the `end_purchase` that follows this completion, or the other way round.
     pub fn paired_with(id: RequestId) -> RequestId {
@@ -162,7 +175,10 @@ impl FollowUp {
             Self::EndHold => (Kind::DEDUCT_HOLD, 0, Vec::new()),
             Self::NameIncrease(increase) => (Kind::NAME_INCREASE, 0, name(Some(increase))),
             Self::FindCompletion => (Kind::FIND_COMPLETION, 0, Vec::new()),
-            Self::EndPurchase { only_forced } => (Kind::END_PURCHASE, only_forced.into(), Vec::new()),
+            Self::EndPurchase { only_forced, paid } => {
+                let encode = |it: Paid| [&it.amount.to_le_bytes()[..], &[it.has_quote.into()]].concat();
+                (Kind::END_PURCHASE, only_forced.into(), paid.map(encode).unwrap_or_default())
+            }
             Self::DeclineHold(amount) => (Kind::DECLINE_HOLD, amount, Vec::new()),
             Self::FindOriginal => (Kind::FIND_ORIGINAL, 0, Vec::new()),
             Self::Clear(ClearedRow { amount, hold, alias, is_refund, needs_hold }) => (
@@ -215,7 +231,14 @@ impl FollowUp {
             }
             (Kind::FIND_COMPLETION, _) if request.amount == 0 => Self::FindCompletion,
             (Kind::END_PURCHASE, _) if request.amount <= 1 => {
-                Self::EndPurchase { only_forced: request.amount == 1 }
+                let paid = match reader.rest() {
+                    [] => None,
+                    _ => Some(Paid {
+                        amount: money(reader.u64().ok()?)?,
+                        has_quote: *[false, true].get(usize::from(reader.u8().ok()?))?,
+                    }),
+                };
+                Self::EndPurchase { only_forced: request.amount == 1, paid }
             }
             (Kind::DECLINE_HOLD, Some(amount)) => Self::DeclineHold(amount),
             (Kind::REVERSE_REFUND, _) if request.amount == 0 => Self::ReverseRefund,

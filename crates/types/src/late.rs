@@ -191,7 +191,8 @@ impl<'a> LateStep<'a> {
 
 impl Late {
     /// Adds what the archive knows of other copies of `request`. `changes` are those under its ID, or if there are none, all
-    /// that [have its name](RequestId::has_name_of) within [a day](FollowUp::FAR_REPEAT_MILLIS) of it.
+    /// that [have its name](RequestId::has_name_of) within [half a year](FollowUp::REACH_MILLIS) of it.
+    /// Only a `find_original` needs those from over a day before it.
     #[must_use]
     pub fn with_namesakes(self, request: &Request, changes: &[Change]) -> Self {
         let Some(Unwrapped { request, annotations, .. }) = request.unwrapped() else { return self };

@@ -44,7 +44,7 @@ pub use checked::{Checked, CheckedRow};
 pub use codec::{Malformed, Reader};
 pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Doubt, Ended, Fingerprint, Loss};
 pub use entry::{Digest, Entry, Point};
-pub use follow_up::{Advice, Alias, ClearedRow, FollowUp, FollowUps, are_one_message};
+pub use follow_up::{Advice, Alias, ClearedRow, FollowUp, FollowUps, Paid, are_one_message};
 pub use grid::{ClusterId, Grid, Incarnation, MemberId, NodeId, Place, ReplicaId, ShardId};
 pub use hash_key::{HashKey, HashUse};
 pub use id_room::IdRoom;

@@ -40,7 +40,15 @@ pub(crate) fn original_of(
         // It may quote a repeat by the type of its original.
         Some(_) if request.kind.is_reversal() => None,
         Some(_) if request.kind != Kind::FIND_ORIGINAL => Some(own),
-        Some(latest) => (own.millis() - latest.millis() <= FollowUp::FAR_REPEAT_MILLIS).then_some(latest),
+        Some(latest) => {
+            // A reversal does not have the retrieval number of the repeat that it quotes.
+            let is_numbered = |it: &Change| it.id == latest && !it.annotations().retrieval_number.is_empty();
+            let has_number = !retrieval_number.is_empty()
+                || (sought.kind == Kind::FIND_ORIGINAL && changes.iter().any(is_numbered));
+            let most =
+                if has_number { FollowUp::FAR_REPEAT_MILLIS } else { FollowUp::REPEAT_SECONDS * 1_000 };
+            (own.millis() - latest.millis() <= most).then_some(latest)
+        }
     }
 }
 

@@ -242,7 +242,7 @@ fn add_increments(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
         (73, FollowUp::NameIncrease(id(15))),
         (74, FollowUp::EndHold),
         (74, FollowUp::FindCompletion),
-        (75, FollowUp::EndPurchase { only_forced: true }),
+        (75, FollowUp::EndPurchase { only_forced: true, paid: None }),
     ] {
         follow_up
             .request(account, id(number), &mut Vec::new())

@@ -78,6 +78,11 @@ impl Action {
         )
     }
 
+    /// Whether a clearing row may have moved its money, and may know it by its own name.
+    pub(super) fn is_posting(self) -> bool {
+        matches!(self, Self::Debit { .. } | Self::Credit { .. } | Self::Post { .. })
+    }
+
     /// Whether a repeat may be carried out although its original may have been.
     pub(super) fn is_harmless_twice(self) -> bool {
         matches!(self, Self::CloseHold { .. } | Self::Instruct(_, Instruction::Verify))

@@ -13,7 +13,7 @@ pub(super) const PARTIAL: &[u8] = b"PARTIAL";
 /// The condition code of a message that only asks whether the card is good.
 pub(super) const VERIFICATION: &[u8] = b"51";
 /// The condition code with which some switches mark a hold and its completion.
-const PREAUTHORIZATION: &[u8] = b"06";
+pub(super) const PREAUTHORIZATION: &[u8] = b"06";
 
 /// What a message about a card is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use types::{Advice, Annotations, EncodedAnnotations, Instruction, Pricing, RequestId, UnixTime};
 
 use super::action::{Action, Part};
-use super::allowed::{PARTIAL, Purpose, Stage, Transaction, VERIFICATION};
+use super::allowed::{PARTIAL, PREAUTHORIZATION, Purpose, Stage, Transaction, VERIFICATION};
 use super::field::Field;
 use super::message::{Flaw, Message, MessageType, number};
 use super::origin::Origin;
@@ -41,9 +41,9 @@ pub struct Task {
     pub has_own_id: bool,
     /// The ID that a posting with that name may have in a ledger that was restored from an earlier release's backup.
     pub former_id: Option<RequestId>,
-    /// Whether it is a final completion or a debit with a retrieval number, which may name holds that it does not quote.
+    /// Whether it is a final completion with a retrieval number, which may name holds that it does not quote.
     pub ends_purchase: bool,
-    /// Whether the edge has an archive, in which to look for the original of a repeat.
+    /// Whether the edge has an archive, in which to look for the original of a repeat, or the row of a completion.
     pub has_archive: bool,
     /// The currency and the reference, for each request that the action makes.
     pub annotations: EncodedAnnotations,
@@ -75,7 +75,13 @@ impl Meaning {
         // A full reversal often leaves the billing fields out, and must not be declined for that.
         let currency = if action.names_an_amount() { billing_currency(message)? } else { None };
         let pricing = pricing(message, action)?;
-        let annotations = EncodedAnnotations::new(&Annotations { currency, pricing, ..reference(message) });
+        let reference = reference(message);
+        let names_holds = matches!(action, Action::Post { .. }) && reference.names_a_purchase();
+        let is_preauthorized = names_holds
+            && (message.get(Field::APPROVAL_CODE).is_some()
+                || message.get(Field::CONDITION) == Some(PREAUTHORIZATION));
+        let annotations =
+            EncodedAnnotations::new(&Annotations { currency, pricing, is_preauthorized, ..reference });
         let has_own_id = purpose.stage != Stage::Reversal
             || !matches!(action, Action::Reverse { .. } | Action::ReverseRefund { .. });
         let named = || if has_own_id { Origin::own(message, now) } else { Origin::quoted(message, now) };
@@ -84,9 +90,7 @@ impl Meaning {
             Action::Post { .. } | Action::Reverse { .. } => named()?.former_id(),
             _ => None,
         };
-        let ends_purchase = matches!(action, Action::Post { .. } | Action::Debit { .. })
-            && message.get(Field::OPTIONS) != Some(PARTIAL)
-            && message.get(Field::RETRIEVAL_NUMBER).is_some();
+        let ends_purchase = names_holds && message.get(Field::OPTIONS) != Some(PARTIAL);
         Ok(Self::Task(Task {
             card,
             action,

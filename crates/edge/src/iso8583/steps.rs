@@ -9,7 +9,7 @@
 
 use client::{Decision, Outcome, Reply};
 use types::{
-    AccountId, Advice, Alias, Annotations, FollowUp, Instruction, Kind, LinkedCard, Pricing, RequestId,
+    AccountId, Advice, Alias, Annotations, FollowUp, Instruction, Kind, LinkedCard, Paid, Pricing, RequestId,
 };
 
 use super::action::{Action, Part};
@@ -29,10 +29,7 @@ const GIVEN_ONLY_BEFORE_A_BLOCK: [Outcome; 6] = [
 impl Task {
     /// Its request, if that is usually all and the card's number is the account's.
     pub(super) fn only_order(&self) -> Option<Order> {
-        let order = self
-            .action
-            .only_order(AccountId(self.card))
-            .filter(|_| !self.is_repeat && !self.ends_purchase)?;
+        let order = self.action.only_order(AccountId(self.card)).filter(|_| !self.is_repeat)?;
         Some(order.annotated(&self.annotations.get()))
     }
 
@@ -52,9 +49,11 @@ impl Task {
         card: LinkedCard,
         send: impl Fn(Order) -> F,
     ) -> Ending {
-        let annotations = Annotations { is_card_blocked: card.is_blocked, ..self.annotations.get() };
+        let (is_card_blocked, is_repeat) = (card.is_blocked, self.is_repeat && self.action.is_posting());
+        let has_archive = self.has_archive && (self.ends_purchase || is_repeat);
+        let annotations = Annotations { is_card_blocked, has_archive, is_repeat, ..self.annotations.get() };
         let (account, former_id, mut action) = (card.account, self.former_id, self.action);
-        let steps = Steps { account, former_id, annotations, send };
+        let steps = Steps { account, former_id, ends_purchase: self.ends_purchase, annotations, send };
         if let Some(id) = action.id_mut().filter(|_| self.is_repeat) {
             match steps.original_of(self.search(account, *id)).await {
                 Ok(original) => *id = original,
@@ -67,9 +66,6 @@ impl Task {
             // The ledger never declines a read.
             Reply::Decided(read) if action == Action::Inquiry && card.is_blocked => {
                 Reply::Decided(Decision { outcome: Outcome::CARD_BLOCKED, ..read })
-            }
-            Reply::Decided(posted) if self.ends_purchase && posted.is_ok() => {
-                steps.end_purchase(action, posted).await
             }
             reply => reply,
         };
@@ -94,6 +90,8 @@ struct Steps<'a, Send> {
     account: AccountId,
     /// See [`Task::former_id`].
     former_id: Option<RequestId>,
+    /// See [`Task::ends_purchase`].
+    ends_purchase: bool,
     annotations: Annotations<'a>,
     send: Send,
 }
@@ -142,6 +140,17 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             },
             posted => (posted, false),
         };
+        if let Reply::Decided(decision) = &posted
+            && decision.is_ok()
+            && self.ends_purchase
+            && !is_overruling
+            && self
+                .end_purchase(id, amount, hold.is_some(), decision)
+                .await
+                .is_some_and(|it| is_unfinished(&it))
+        {
+            return Reply::Unknown;
+        }
         let (Reply::Decided(decision), Some(hold)) = (&posted, hold) else { return posted };
         let is_reversed = decision.outcome == Outcome::ALREADY_REVERSED;
         if !(decision.is_ok() || is_reversed) || hold.millis() + u64::from(HOLD_MILLIS) < id.millis() {
@@ -164,14 +173,22 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         unless_unfinished(posted, &rest)
     }
 
-    /// A completion that has found its hold leaves others that we approved, should a terminal give them all one retrieval number.
-    async fn end_purchase(&self, completion: Action, posted: Decision) -> Reply {
-        let (Action::Post { id, .. } | Action::Debit { id, .. }) = completion else {
-            return Reply::Decided(posted);
-        };
-        let only_forced = posted.posting().is_some_and(|it| it.from_hold > 0);
-        let ended = self.follow_up(FollowUp::paired_with(id), FollowUp::EndPurchase { only_forced }).await;
-        unless_unfinished(Reply::Decided(posted), &ended)
+    /// Ends the holds that the completion `id` has paid for without quoting them, if it has paid for more than it found.
+    ///
+    /// A terminal may give all its purchases one retrieval number. So one that we approved ends only if the completion
+    /// can be for no other: it has quoted nothing, or else has found nothing although it was authorized.
+    async fn end_purchase(
+        &self,
+        id: RequestId,
+        amount: u64,
+        has_quote: bool,
+        posted: &Decision,
+    ) -> Option<Reply> {
+        let from_hold = posted.posting().unwrap_or_default().from_hold;
+        let paid = Paid { amount: amount.checked_sub(from_hold).filter(|&it| it > 0)?, has_quote };
+        let only_forced = from_hold > 0 || (has_quote && !self.annotations.is_preauthorized);
+        let end = FollowUp::EndPurchase { only_forced, paid: Some(paid) };
+        Some(self.follow_up(FollowUp::paired_with(id), end).await)
     }
 
     /// A completion may quote an increment or its advice. To `give_back` what it quotes would then leave the rest of the hold.

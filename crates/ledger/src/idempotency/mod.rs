@@ -11,6 +11,7 @@
 //! others like it, and opens no table by itself, so it does not take the space of the timely ones.
 
 mod buckets;
+mod forgotten_names;
 mod late;
 mod namesakes;
 mod pages;
@@ -20,11 +21,11 @@ mod stored_response;
 
 use types::cache::Address;
 use types::planted::Bug;
-use types::{HashKey, Kind, Malformed, Outcome, Settings};
+use types::{AccountId, HashKey, Kind, Malformed, Outcome, Settings};
 
 use buckets::Buckets;
 pub use buckets::RequestKey;
-use namesakes::Namesakes;
+use namesakes::{Namesakes, second_of};
 use pages::{Pages, Stream};
 pub use repeats::{Likeness, Search};
 use room::Gauge;
@@ -35,7 +36,7 @@ use crate::image::Sum;
 use crate::index::Vacancy;
 use crate::region::BATCH;
 use crate::undo::{UndoStep, Value};
-use crate::{Memory, OutOfMemory, Rules};
+use crate::{Memory, OutOfMemory, Part, Rules};
 
 /// How `id_memory` is divided. A payment takes 26 to 29 bytes in its page and 14 in its bucket.
 /// A budget under 4 KiB is taken to be about that.
@@ -241,7 +242,7 @@ impl IdempotencyTable {
             *self.horizon_millis = horizon;
         }
         self.buckets.forget_before(horizon);
-        self.namesakes.forget_before(horizon);
+        self.namesakes.forget_before(horizon, self.keeps_names());
         self.pages.forget_before(horizon);
     }
 
@@ -254,7 +255,7 @@ impl IdempotencyTable {
     ) {
         self.gauge.count_id();
         let offset = self.pages.append(stream, stored_response);
-        self.namesakes.note(stored_response, *self.horizon_millis);
+        self.namesakes.note(stored_response, *self.horizon_millis, self.keeps_names());
         match vacancy {
             Some(vacancy) => self.buckets.fill(vacancy, key, offset),
             None => self.buckets.insert(key, offset),
@@ -279,10 +280,39 @@ impl IdempotencyTable {
         let key = RequestKey::new(hash_key, stored_response.account, stored_response.id);
         match self.recall(&key).and_then(|recalled| self.reserve(&key, &recalled, now_millis)) {
             Ok(reservation) => self.remember(reservation, &key, stored_response),
-            Err(Outcome::TOO_OLD) => {}
+            Err(Outcome::TOO_OLD) => self.namesakes.note_forgotten(stored_response),
             Err(refusal) => return Err(refusal),
         }
         Ok(())
+    }
+
+    #[inline]
+    fn keeps_names(&self) -> bool {
+        self.rules >= Rules::Fifth
+    }
+
+    /// Notes the name of a late request, whose decision is only under a stand-in.
+    pub fn note_late_name(&mut self, stored_response: &StoredResponse) {
+        if self.keeps_names() {
+            self.namesakes.note_forgotten(stored_response);
+        }
+    }
+
+    /// Takes over the names that another shard has forgotten, of the accounts that are `wanted`.
+    pub fn adopt_names(&mut self, old: &Self, wanted: impl Fn(AccountId) -> bool) {
+        self.namesakes.forgotten.take_from(&old.namesakes.forgotten, wanted);
+        if !old.keeps_names() && old.horizon_millis() > 0 {
+            self.namesakes.forgotten.note_gap_before(second_of(old.horizon_millis()).saturating_add(1));
+        }
+    }
+
+    /// The part of a checkpoint that has the forgotten names.
+    pub fn names_part(&self) -> Option<Part> {
+        self.namesakes.forgotten.part()
+    }
+
+    pub fn load_names(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
+        self.namesakes.forgotten.load(bytes)
     }
 
     /// Prepares to load this many pages, taken at this horizon.
@@ -296,7 +326,8 @@ impl IdempotencyTable {
     pub fn load(&mut self, hash_key: &HashKey, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
         let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
         let digest = self.pages.load(number, bytes, |stored_response, offset| {
-            self.namesakes.note(stored_response, *self.horizon_millis);
+            // The checkpoint has the forgotten names already.
+            self.namesakes.note(stored_response, *self.horizon_millis, false);
             if stored_response.id.millis() >= *self.horizon_millis {
                 batch.push((RequestKey::new(hash_key, stored_response.account, stored_response.id), offset));
             }

@@ -2,13 +2,14 @@
 //!
 //! The table is laid out by time, so it can be searched only one second after another. This index has the IDs with a whole
 //! second by name. It is in no checkpoint: it has the latest so many of the table's, in whichever order they came, and so
-//! a loader builds the same.
+//! a loader builds the same. Those that it lets go become [forgotten names](super::forgotten_names).
 
 use std::ops::RangeInclusive;
 
 use types::{AccountId, Kind, RequestId};
 
 use super::StoredResponse;
+use super::forgotten_names::ForgottenNames;
 use crate::undo::{Map, UndoStep};
 
 /// One ID takes up to 64 bytes in two trees, so they add at most a quarter to `id_memory`.
@@ -16,59 +17,76 @@ const BUDGET_BYTES_FOR_ONE: u64 = 256;
 const LEAST_CAPACITY: u64 = 256;
 
 /// The low bits of an ID. Whatever is found by them is then looked up in the table.
-type Name = u32;
+pub type Name = u32;
 /// Unix time.
-type Second = u32;
+pub type Second = u32;
 
 pub struct Namesakes {
     by_name: Map<(AccountId, Name, Second), ()>,
     by_time: Map<(Second, Name, AccountId), ()>,
     capacity: usize,
+    pub forgotten: ForgottenNames,
 }
 
 impl Namesakes {
     pub fn new(id_memory: u64) -> Self {
         let capacity = (id_memory / BUDGET_BYTES_FOR_ONE).max(LEAST_CAPACITY) as usize;
-        Self { by_name: Map::new(), by_time: Map::new(), capacity }
+        Self { by_name: Map::new(), by_time: Map::new(), capacity, forgotten: ForgottenNames::new() }
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { by_name, by_time, capacity: _ } = self;
+        let Self { by_name, by_time, capacity: _, forgotten } = self;
+        forgotten.undo_step(undo_step);
         by_name.undo_step(undo_step);
         by_time.undo_step(undo_step);
     }
 
-    /// Takes in one of the table's stored responses. A repeat's pointer counts under the repeat's time.
+    /// Takes in one of the table's stored responses. If it `keeps_names`, it keeps that of whichever it lets go for this.
     #[inline]
-    pub fn note(&mut self, stored: &StoredResponse, horizon_millis: u64) {
-        let is_pointer = stored.kind == Kind::FIND_ORIGINAL;
-        let id = if is_pointer { RequestId::new(stored.terms, stored.id.0) } else { stored.id };
+    pub fn note(&mut self, stored: &StoredResponse, horizon_millis: u64, keeps_names: bool) {
+        let id = message_of(stored);
         if id.has_whole_second() && !stored.kind.is_late() && id.millis() >= horizon_millis {
-            self.insert(stored.account, id);
+            self.insert(stored.account, id, keeps_names);
+        }
+    }
+
+    /// Takes in a decision that the table does not have under its own ID.
+    pub fn note_forgotten(&mut self, stored: &StoredResponse) {
+        let id = message_of(stored);
+        if id.has_whole_second() && !stored.kind.is_late() {
+            self.forgotten.insert(stored.account, id.0 as Name, second_of(id.millis()));
         }
     }
 
     #[cold]
-    fn insert(&mut self, account: AccountId, id: RequestId) {
+    fn insert(&mut self, account: AccountId, id: RequestId, keeps_names: bool) {
         let (name, second) = (id.0 as Name, second_of(id.millis()));
         self.by_name.insert((account, name, second), ());
         self.by_time.insert((second, name, account), ());
         if self.by_time.len() > self.capacity {
-            self.forget_oldest();
+            self.forget_oldest(keeps_names);
         }
     }
 
-    fn forget_oldest(&mut self) {
+    fn forget_oldest(&mut self, keeps_names: bool) {
         if let Some(&oldest @ (second, name, account)) = self.by_time.keys().next() {
             self.by_time.remove(oldest);
             self.by_name.remove((account, name, second));
+            if keeps_names {
+                self.forgotten.insert(account, name, second);
+            }
         }
     }
 
-    pub fn forget_before(&mut self, horizon_millis: u64) {
+    pub fn forget_before(&mut self, horizon_millis: u64, keeps_names: bool) {
         while self.oldest_millis().is_some_and(|oldest| oldest < horizon_millis) {
-            self.forget_oldest();
+            self.forget_oldest(keeps_names);
         }
+    }
+
+    /// Whether it has let go the name of `id` with a time from `millis` on. `None` if that is no longer known.
+    pub fn has_forgotten(&self, account: AccountId, id: RequestId, millis: u64) -> Option<bool> {
+        self.forgotten.has_since(account, id.0 as Name, second_of(millis))
     }
 
     fn oldest_millis(&self) -> Option<u64> {
@@ -93,6 +111,12 @@ impl Namesakes {
     }
 }
 
-fn second_of(millis: u64) -> Second {
+/// A repeat's pointer counts under the repeat's time.
+#[inline]
+fn message_of(stored: &StoredResponse) -> RequestId {
+    if stored.kind == Kind::FIND_ORIGINAL { RequestId::new(stored.terms, stored.id.0) } else { stored.id }
+}
+
+pub fn second_of(millis: u64) -> Second {
     Second::try_from(millis / 1_000).unwrap_or(Second::MAX)
 }

@@ -9,11 +9,14 @@
 //!
 //! A terminal may use a trace number again, so a repeat passes over any request that it is [not like](Likeness).
 //!
-//! Copies that are further apart meet through the index of [namesakes](super::namesakes), or an archive. A repeat becomes a
-//! payment of its own only if those two have everything of the day before it. Otherwise it is refused.
+//! Copies that are further apart meet through the index of [namesakes](super::namesakes), or an archive. They are one payment
+//! if they are within a day and have a retrieval number, and otherwise the later to arrive is refused. A repeat becomes a payment
+//! of its own only if none like it came in the half year before, by those two and the [forgotten names](super::forgotten_names).
 //!
-//! A busy shard never has a whole day, so without an archive that would lose every advice whose first copy was lost. There
+//! A busy shard cannot keep so many names, so without an archive that would lose every advice whose first copy was lost. There
 //! a repeat is carried out once it [seems to have its original's time](Search::seems_to_keep_its_time).
+
+use std::ops::RangeInclusive;
 
 use types::{FollowUp, HashKey, Kind, Late, Outcome, RequestId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -82,8 +85,12 @@ impl Likeness {
 impl IdempotencyTable {
     /// Whether the request that has the name of `key`, but this time, belongs to another payment.
     fn is_another(&self, hash_key: &HashKey, key: &RequestKey, millis: u64, likeness: Likeness) -> bool {
+        self.original_at(hash_key, key, millis).is_some_and(|original| likeness.rules_out(original))
+    }
+
+    fn original_at(&self, hash_key: &HashKey, key: &RequestKey, millis: u64) -> Option<StoredResponse> {
         let recalled = self.recall(&RequestKey::new(hash_key, key.account, RequestId::new(millis, key.id.0)));
-        recalled.ok().and_then(|it| it.original).is_some_and(|offset| likeness.rules_out(self.read(offset)))
+        Some(self.read(recalled.ok()?.original?))
     }
 
     /// The time of each repeat of `key` from the period of `from` to that of `to`, and of its winner.
@@ -104,16 +111,35 @@ impl IdempotencyTable {
         self.rules >= Rules::Fourth && key.id.has_whole_second()
     }
 
-    /// The later times within a day at which the name of `key` may have been used, from `gap_millis` on.
-    fn later_times(&self, key: &RequestKey, gap_millis: u64) -> impl Iterator<Item = u64> {
+    /// How far apart two copies of a message are looked for.
+    fn reach_millis(&self) -> u64 {
+        if self.rules >= Rules::Fifth { FollowUp::REACH_MILLIS } else { FAR_MILLIS }
+    }
+
+    /// The times at which the name of `key` may have been used, if they are later than its own by one of these `gaps`.
+    fn later_times(&self, key: &RequestKey, gaps: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
         let own = key.id.millis();
         let most = if self.matches_far_repeats(key) { MOST_NAMESAKES } else { 0 };
-        self.namesakes.times(key.account, key.id, own + gap_millis..=own + FAR_MILLIS).take(most)
+        self.namesakes.times(key.account, key.id, own + gaps.start()..=own + gaps.end()).take(most)
     }
 
     /// Whether the name of `key` has been used at its time, or within the day after.
     pub fn has_name_since(&self, key: &RequestKey) -> bool {
-        self.later_times(key, 0).next().is_some()
+        self.later_times(key, 0..=FAR_MILLIS).next().is_some()
+    }
+
+    /// Whether a repeat that is like this request has overtaken it, and may as well be another payment's.
+    pub fn has_doubtful_repeat(&self, hash_key: &HashKey, key: &RequestKey, likeness: Likeness) -> bool {
+        if self.rules < Rules::Fifth || likeness.request.is_none() {
+            return false;
+        }
+        let (own, sure_millis) =
+            (key.id.millis(), if likeness.reference == 0 { SPAN_MILLIS } else { FAR_MILLIS });
+        let is_doubtful = |(_, winner): (u64, u64)| {
+            winner > own + sure_millis && !self.is_another(hash_key, key, winner, likeness)
+        };
+        self.later_times(key, sure_millis..=self.reach_millis())
+            .any(|time| self.pointers(hash_key, key, time, time).any(is_doubtful))
     }
 
     /// The ID that has won, if `key` is that of a repeat or has had one.
@@ -130,8 +156,9 @@ impl IdempotencyTable {
             // A repeat keeps the ID that it was given, so that its time has only one pointer.
             repeat == own || (repeat > own && !self.is_another(hash_key, key, winner, likeness))
         };
-        let far =
-            self.later_times(key, SPAN_MILLIS).flat_map(|time| self.pointers(hash_key, key, time, time));
+        let far = self
+            .later_times(key, SPAN_MILLIS..=FAR_MILLIS)
+            .flat_map(|time| self.pointers(hash_key, key, time, time));
         let (_, winner) =
             self.pointers(hash_key, key, own, last).chain(far).filter(may_be_its_repeat).min()?;
         Some(RequestId::new(winner, key.id.0))
@@ -158,7 +185,10 @@ impl IdempotencyTable {
             return Err(Outcome::TOO_OLD);
         }
         let end = late.complete_before_millis;
-        if self.later_times(key, SECOND).any(|time| !self.is_old(RequestId::new(time, 0), end)) {
+        if self
+            .later_times(key, SECOND..=self.reach_millis())
+            .any(|time| !self.is_old(RequestId::new(time, 0), end))
+        {
             return Err(Outcome::ARCHIVE_BEHIND);
         }
         self.check_name_is_archived(hash_key, key, end, now_millis)
@@ -212,19 +242,46 @@ impl IdempotencyTable {
     /// The time of an original beyond the usual span. `None` if the repeat is to be a payment of its own.
     fn far_original(&self, search: &Search) -> Result<Option<u64>, Outcome> {
         let (key, own) = (search.key, search.key.id.millis());
-        let first = own.saturating_sub(FAR_MILLIS);
+        let first = own.saturating_sub(self.reach_millis());
         let mut times = self.namesakes.times(key.account, key.id, 0..=own.saturating_sub(SPAN_MILLIS)).rev();
         let alike = |time| Some((time, self.latest_alike(search, time, time + SECOND)?));
         let found = times.by_ref().take(MOST_NAMESAKES).find_map(alike);
         match found {
-            Some((time, winner)) if time >= first && !search.may_reuse_trace_number() => Ok(Some(winner)),
+            Some((time, winner)) if time + FAR_MILLIS >= own && self.is_its_own(search, winner) => {
+                Ok(Some(winner))
+            }
             // It may as well be another payment with the same trace number.
             Some(_) => Err(Outcome::ID_CONFLICT),
             None if times.next().is_some_and(|time| time >= first) => Err(Outcome::ID_CONFLICT),
-            None if self.namesakes.complete_since(*self.horizon_millis) <= first => Ok(None),
+            None => self.forgotten_original(search, first),
+        }
+    }
+
+    /// Whether the message with this time, which is beyond the usual span, can be taken for the repeat's original.
+    fn is_its_own(&self, search: &Search, millis: u64) -> bool {
+        let Search { hash_key, key, likeness, .. } = *search;
+        if self.rules < Rules::Fifth {
+            return !search.may_reuse_trace_number();
+        }
+        // A reversal does not have the retrieval number of the repeat that it quotes.
+        let original = self.original_at(hash_key, key, millis).and_then(|it| it.detail).unwrap_or_default();
+        likeness.reference != 0 || (likeness.request.is_none() && original.reference != 0)
+    }
+
+    /// The time of an original from `first` on that the index has let go. `None` if there can be none.
+    fn forgotten_original(&self, search: &Search, first: u64) -> Result<Option<u64>, Outcome> {
+        let is_fifth = self.rules >= Rules::Fifth;
+        let is_forgotten = if is_fifth {
+            self.namesakes.has_forgotten(search.key.account, search.key.id, first)
+        } else {
+            (self.namesakes.complete_since(*self.horizon_millis) <= first).then_some(false)
+        };
+        match is_forgotten {
+            Some(false) => Ok(None),
             None if search.has_no_archive && search.seems_to_keep_its_time() => Ok(None),
+            _ if is_fifth && search.late.is_some_and(|late| late.is_ambiguous) => Err(Outcome::ID_CONFLICT),
             // Its own ID is not too old.
-            None => Ok(self.ask_archive(search).or(Err(Outcome::ARCHIVE_BEHIND))?.map(RequestId::millis)),
+            _ => Ok(self.ask_archive(search).or(Err(Outcome::ARCHIVE_BEHIND))?.map(RequestId::millis)),
         }
     }
 

@@ -4,6 +4,8 @@
 //! space that nothing else needs, and so the oldest is forgotten early where that runs out. The account then keeps only how
 //! recent a row it has forgotten, and a completion that may belong to such a row needs [an archive's word](Checked).
 
+use std::ops::RangeInclusive;
+
 use types::{
     Alias, Checked, CheckedRow, ClearedRow, FollowUp, Outcome, RequestId, SECONDS_IN_A_DAY, Slot, Statement,
 };
@@ -163,7 +165,7 @@ impl LiveAccount<'_> {
             return Ok(());
         }
         if portion != Portion::Refund && self.annexes.hold(self.account, name).is_none() {
-            self.check_reference_not_posted(id)?;
+            self.check_reference_not_posted(id, amount)?;
         }
         let repeats_parts = |parts: Hold| match portion {
             Portion::Final => amount == parts.remaining,
@@ -172,12 +174,15 @@ impl LiveAccount<'_> {
         let is_unknown_hold = !is_refund && hold.is_some() && self.annexes.hold(self.account, name).is_none();
         if self.find_parts(name, is_refund).is_some_and(repeats_parts)
             || (is_unknown_hold && self.may_be_lost_increment(name, amount))
-            || (hold.is_none() && self.may_repeat_a_row(id, amount, is_refund))
+            || (hold.is_none() && self.may_repeat_a_row(id, amount..=amount, is_refund))
         {
             return Err(Outcome::POSTED_OTHERWISE);
         }
         // No row comes long before the time in a name of its purchase.
         let mut known_millis = name.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD);
+        if hold.is_none() && self.may_have_an_earlier_row(amount, is_refund) {
+            known_millis = name.millis().saturating_sub(FollowUp::REACH_MILLIS);
+        }
         if let Some(Checked::Completion { before_millis }) = self.checked {
             known_millis = known_millis.max(before_millis);
         }
@@ -204,15 +209,32 @@ impl LiveAccount<'_> {
 
     /// Declines the posting `id` if a final row has posted a hold with its reference. A merchant may have used that again, so
     /// the posting is never said to be done.
-    fn check_reference_not_posted(&self, id: RequestId) -> Result<(), Outcome> {
-        let has_it = |hold: &Hold| hold.provenance.reference == self.reference && !hold.is_refund;
+    fn check_reference_not_posted(&self, id: RequestId, amount: u64) -> Result<(), Outcome> {
+        let has_it = |hold: &Hold| self.may_complete(hold, amount);
         let is_posted = |(key, hold): (RequestId, Hold)| {
             has_it(&hold) && hold.captured == 0 && key.millis() <= id.millis()
         };
-        let is_declined = self.reference != Reference::NONE
-            && self.cleared_holds().any(is_posted)
-            && !self.annexes.holds(self.account).any(|(_, hold)| has_it(&hold));
+        let is_declined = self.cleared_holds().any(is_posted) && !self.may_complete_an_open_hold(amount);
         if is_declined { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
+    }
+
+    /// Whether a posting of this `amount` may be for the `hold`, by its reference.
+    fn may_complete(&self, hold: &Hold, amount: u64) -> bool {
+        self.reference != Reference::NONE
+            && (hold.provenance.reference, hold.is_refund) == (self.reference, false)
+            && (self.rules < Rules::Fifth || self.is_preauthorized || hold.remaining == amount)
+    }
+
+    fn may_complete_an_open_hold(&self, amount: u64) -> bool {
+        self.annexes.holds(self.account).any(|(_, hold)| self.may_complete(&hold, amount))
+    }
+
+    /// Whether a posting that quotes nothing must be looked for among rows that are older than it: as a repeat, or by its
+    /// reference. Without an archive that refuses it, which an ordinary sale is spared.
+    fn may_have_an_earlier_row(&self, amount: u64, is_refund: bool) -> bool {
+        let may_complete =
+            !is_refund && self.reference != Reference::NONE && !self.may_complete_an_open_hold(amount);
+        (self.is_repeat && self.has_archive) || (may_complete && (self.has_archive || self.is_preauthorized))
     }
 
     /// Credits `amount`, unless it is an ISO 8583 refund that quotes nothing, and its row has come first.
@@ -224,18 +246,19 @@ impl LiveAccount<'_> {
         self.credit(amount).inspect(|_| self.note_completion())
     }
 
-    /// Declines the debit `id` if it is an 0200 that its row has overtaken.
-    pub fn check_debit_not_cleared(&self, id: RequestId, amount: u64) -> Result<(), Outcome> {
+    /// Declines the debit `id`, which may take from `least` to all of its `amount`, if it is an 0200 that its row has overtaken.
+    pub fn check_debit_not_cleared(&self, id: RequestId, least: u64, amount: u64) -> Result<(), Outcome> {
         if self.rules < Rules::Fourth || !id.has_whole_second() {
-            Ok(())
-        } else if self.is_delayed(id) {
-            self.check_not_cleared(id, None, amount, Portion::Final)
+            return Ok(());
+        } else if self.is_delayed(id) || self.may_have_an_earlier_row(amount, false) {
+            self.check_not_cleared(id, None, amount, Portion::Final)?;
         } else {
-            // No payment at a till is to wait for an archive.
+            // No first copy of a payment at a till is to wait for an archive.
             self.check_not_posted(id, amount, false)?;
-            self.check_reference_not_posted(id)?;
-            if self.may_repeat_a_row(id, amount, false) { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
+            self.check_reference_not_posted(id, amount)?;
         }
+        let least = if self.rules >= Rules::Fifth { least } else { amount };
+        if self.may_repeat_a_row(id, least..=amount, false) { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
     }
 
     /// Whether nobody waits at a till for the request with this ID any longer.
@@ -254,14 +277,15 @@ impl LiveAccount<'_> {
             })
     }
 
-    /// Whether the posting `id` is a repeat with a new time, and a row of this `amount` has named its lost original.
-    fn may_repeat_a_row(&self, id: RequestId, amount: u64, is_refund: bool) -> bool {
+    /// Whether the posting `id` is a repeat with a new time, and a row of one of these `amounts` has named its lost original.
+    fn may_repeat_a_row(&self, id: RequestId, amounts: RangeInclusive<u64>, is_refund: bool) -> bool {
         self.is_repeat
             && self.rules >= Rules::Fourth
             && self.cleared_holds().any(|(key, it)| {
                 let is_parts = it.captured > 0;
                 let sent_millis = if is_parts { key_of_parts(key, it.is_refund) } else { key }.millis();
-                (it.remaining, it.is_refund) == (amount, is_refund)
+                amounts.contains(&it.remaining)
+                    && it.is_refund == is_refund
                     && sent_millis < id.millis()
                     && it.provenance.alias == Alias::of(RequestId::new(sent_millis, id.0))
             })

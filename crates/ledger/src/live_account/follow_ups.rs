@@ -126,7 +126,7 @@ impl LiveAccount<'_> {
                 earlier,
             ),
             FollowUp::EndHold => self.end_hold(id, earlier),
-            FollowUp::EndPurchase { only_forced } => self.end_purchase(id, only_forced),
+            FollowUp::EndPurchase { only_forced, paid } => self.end_purchase(id, only_forced, paid),
             FollowUp::FindCompletion => {
                 earlier.follow_ups.is_ended.then(Detail::default).ok_or(Outcome::ID_CONFLICT)
             }
@@ -343,7 +343,9 @@ impl LiveAccount<'_> {
         let mut hold = self.with_increment(hold, increment);
         let to =
             if to > from { from + hold.provenance.overtaken.meet_advice(increment, to - from) } else { to };
-        self.resize(id, hold, from, to)
+        self.resize(id, hold, from, to)?;
+        self.finish_reduction(id);
+        Ok(())
     }
 
     /// Makes `amount` what the hold's first authorization adds to it.

@@ -1,6 +1,6 @@
 //! What ties a card network's increment to its hold, when other messages quote the increment or overtake it.
 
-use types::{Alias, FollowUps, Outcome, RequestId, SECONDS_IN_A_DAY};
+use types::{Alias, FollowUps, Outcome, Paid, RequestId, SECONDS_IN_A_DAY};
 
 use super::{Decided, LiveAccount};
 use crate::Rules;
@@ -46,7 +46,12 @@ impl LiveAccount<'_> {
     }
 
     /// Ends the holds that a completion has not quoted, but that have its reference. Only an advice can be later than that.
-    pub(super) fn end_purchase(&mut self, completion: RequestId, only_forced: bool) -> Decided {
+    pub(super) fn end_purchase(
+        &mut self,
+        completion: RequestId,
+        only_forced: bool,
+        paid: Option<Paid>,
+    ) -> Decided {
         let is_of_it = |(id, hold): &(RequestId, Hold)| {
             let Provenance { reference, is_forced, .. } = hold.provenance;
             reference == self.reference
@@ -54,9 +59,24 @@ impl LiveAccount<'_> {
                 && !hold.is_refund
                 && (is_forced || (!only_forced && id.millis() <= completion.millis()))
         };
-        let holds: Vec<_> = self.annexes.holds(self.account).filter(is_of_it).collect();
+        let mut holds: Vec<_> = self.annexes.holds(self.account).filter(is_of_it).collect();
+        if paid.is_some_and(|paid| !self.has_paid_for(&holds, paid)) {
+            holds.clear();
+        }
         holds.iter().for_each(|&(id, _)| _ = self.close_hold(id));
         if holds.is_empty() { Err(Outcome::ID_CONFLICT) } else { Ok(Detail::default()) }
+    }
+
+    /// Whether more than their reference says that these `holds` are the completion's.
+    fn has_paid_for(&self, holds: &[(RequestId, Hold)], Paid { amount, has_quote }: Paid) -> bool {
+        let total: u128 = holds.iter().map(|(_, hold)| u128::from(hold.remaining)).sum();
+        let mut approved = holds.iter().map(|(_, hold)| hold).filter(|hold| !hold.provenance.is_forced);
+        // One purchase has only one first authorization.
+        let has_one_first = match (approved.next(), approved.next()) {
+            (first, None) => !has_quote || first.is_none_or(|first| first.remaining < amount),
+            _ => false,
+        };
+        has_one_first && (self.is_preauthorized || total == amount.into())
     }
 
     /// Takes off a hold what the partial completions that have overtaken its increment have used.

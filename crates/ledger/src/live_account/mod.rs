@@ -52,6 +52,10 @@ pub struct LiveAccount<'a> {
     pub pricing: Option<Pricing>,
     /// By which that network knows its purchase.
     pub reference: Reference,
+    /// Whether it says that it was authorized before.
+    pub is_preauthorized: bool,
+    /// Whether its sender can look for its row in an archive.
+    pub has_archive: bool,
     /// The slot in which it is decided.
     pub slot: Slot,
 }
@@ -78,6 +82,8 @@ impl<'a> LiveAccount<'a> {
             checked: None,
             pricing: None,
             reference: Reference::NONE,
+            is_preauthorized: false,
+            has_archive: false,
             slot: Slot(0),
         };
         let controls = live.controls();
@@ -164,7 +170,7 @@ impl<'a> LiveAccount<'a> {
         let (controls, after) = (self.controls(), |lifetime_millis| id.millis() + u64::from(lifetime_millis));
         match instruction {
             Instruction::AuthorizeUpTo(most) => {
-                self.check_debit_not_cleared(id, most)?;
+                self.check_debit_not_cleared(id, 1, most)?;
                 let amount = self.approvable(1, most, 0)?;
                 Ok(Detail { day: self.spend(amount), ..Detail::moved(amount) })
             }
@@ -348,9 +354,11 @@ impl<'a> LiveAccount<'a> {
         hold = self.with_increment(hold, increment);
         // The increment that a partial reversal had overtaken needs no advice after all.
         hold.provenance.ceiling = 0;
-        let growth = hold.provenance.overtaken.meet_request(increment, amount);
+        let growth = self.meet_request(&mut hold, increment, amount);
         self.approvable(growth, growth, hold.remaining + hold.captured)?;
-        Ok(Detail { day: self.set_aside(id, hold, growth), hold: id, ..Detail::moved(amount) })
+        let day = self.set_aside(id, hold, growth);
+        self.finish_reduction(id);
+        Ok(Detail { day, hold: id, ..Detail::moved(amount) })
     }
 
     fn set_aside(&mut self, id: RequestId, hold: Hold, amount: u64) -> Day {

@@ -21,6 +21,28 @@ impl LiveAccount<'_> {
         Ok(self.give_back(id, hold.reduced_to(total), hold.remaining.saturating_sub(stays), hold.day))
     }
 
+    /// What an `increment` of `amount` adds to the hold.
+    ///
+    /// A reversal's field 4 may be wrong. So increments are held in full until they come to the very amount that it misses.
+    pub(super) fn meet_request(&self, hold: &mut Hold, increment: RequestId, amount: u64) -> u64 {
+        let overtaken = &mut hold.provenance.overtaken;
+        if amount == overtaken.amount {
+            return overtaken.meet_advice(increment, amount);
+        } else if self.rules >= Rules::Fifth && overtaken.may_count(increment, amount) {
+            overtaken.amount -= amount;
+        }
+        amount
+    }
+
+    /// Gives back what a partial reversal had left to give of the increments before the last, once that has come.
+    pub(super) fn finish_reduction(&mut self, id: RequestId) {
+        let Ok(mut hold) = self.hold_with(id, 0) else { return };
+        if let Overtaken { amount: 0, given_back: given_back @ 1.., .. } = hold.provenance.overtaken {
+            hold.provenance.overtaken = Overtaken::default();
+            self.give_back(id, hold, given_back.min(hold.remaining), hold.day);
+        }
+    }
+
     /// A new hold, which awaits the increments that the partial reversals before it have counted.
     pub(super) fn awaiting_increments(&self, id: RequestId, mut hold: Hold, earlier: &Earlier) -> Hold {
         let is_of_a_network = self.rules >= Rules::Fourth && id.has_whole_second();
@@ -39,7 +61,10 @@ fn overtaken_by(millis: u64, hold: Hold, replaced: u64, total: u64) -> Overtaken
     let has = hold.remaining + hold.captured;
     let room = total.saturating_sub(has);
     if before.amount > 0 {
-        return Overtaken { given_back: before.given_back.max(before.amount.saturating_sub(room)), ..before };
+        // What is over the new total goes now, and so is no longer to go when the last increment comes.
+        let gone = has.saturating_sub(total).min(before.given_back.saturating_sub(before.amount));
+        let given_back = (before.given_back - gone).max(before.amount.saturating_sub(room));
+        return Overtaken { given_back, ..before };
     }
     // A reversal may name what was asked for, although less was approved or is left.
     let amount = replaced.saturating_sub(has.saturating_add(asked.saturating_sub(granted)));
@@ -50,19 +75,19 @@ fn overtaken_by(millis: u64, hold: Hold, replaced: u64, total: u64) -> Overtaken
 }
 
 impl Overtaken {
-    /// What an increment of `amount` adds to the hold. A reversal's field 4 may be wrong, so only that very amount meets it.
-    pub(super) fn meet_request(&mut self, increment: RequestId, amount: u64) -> u64 {
-        if amount == self.amount { self.meet_advice(increment, amount) } else { amount }
+    /// An increment that was sent after the reversal cannot have been counted.
+    fn may_count(&self, increment: RequestId, amount: u64) -> bool {
+        amount <= self.amount && increment.millis() / 1_000 <= self.second
     }
 
-    /// What an advice that approves `amount` more adds to it. One that was sent after the reversal cannot have been counted.
+    /// What an advice that approves `amount` more adds to the hold.
     pub(super) fn meet_advice(&mut self, advice: RequestId, amount: u64) -> u64 {
-        if amount > self.amount || advice.millis() / 1_000 > self.second {
+        if !self.may_count(advice, amount) {
             return amount;
         }
         let given_back = self.given_back.min(amount);
         let rest = Self { amount: self.amount - amount, given_back: self.given_back - given_back, ..*self };
-        *self = if rest.amount == 0 { Self::default() } else { rest };
+        *self = if (rest.amount, rest.given_back) == (0, 0) { Self::default() } else { rest };
         amount - given_back
     }
 }

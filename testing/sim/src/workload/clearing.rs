@@ -91,6 +91,9 @@ impl Ask {
         }
         let annotations = Annotations {
             pricing: None,
+            is_preauthorized: false,
+            has_archive: false,
+            is_repeat: false,
             checked: None,
             currency: Currency::new([0, 978, 978, 978, 840][dice as usize % 5]),
             category: Some(dice as u16),

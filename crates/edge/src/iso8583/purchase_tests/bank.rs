@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::Order;
 use crate::iso8583::{Field, Message, MessageType, Step, Task, receive, sent_at};
 use client::{Decision, Reply};
-use ledger::{Ledger, Loader, Memory, Rules, SnapshotStep};
+use ledger::{Ledger, Loader, Memory, Places, Resharder, Rules, SnapshotStep};
 use types::feed::{Block, Change};
 use types::{
     AccountId, Annotations, Class, Currency, Entry, Epoch, HashKey, Kind, LateStep, LinkedCard, NodeId,
@@ -180,7 +180,16 @@ impl Bank {
     /// Posts a final clearing row for this 0100.
     pub fn clear(&mut self, hold: &Wire, amount: u64) {
         let (hold, alias) = (self.id_as(100, hold), types::Alias::NONE);
-        let row = types::ClearedRow { amount, hold, alias, is_refund: false, needs_hold: true };
+        self.post_row(types::ClearedRow { amount, hold, alias, is_refund: false, needs_hold: true });
+    }
+
+    /// Posts the row of an 0200 or 0220 that quotes nothing.
+    pub fn clear_sale(&mut self, sale: &Wire, amount: u64) {
+        let (hold, alias) = (self.id_as(100, sale), types::Alias::of(self.id_as(200, sale)));
+        self.post_row(types::ClearedRow { amount, hold, alias, is_refund: false, needs_hold: false });
+    }
+
+    fn post_row(&mut self, row: types::ClearedRow) {
         let order = Order::follow_up(self.card.account, self.new_id(), types::FollowUp::Clear(row));
         assert_eq!(self.apply(order.request()).outcome(), Outcome::OK);
     }
@@ -222,6 +231,30 @@ impl Bank {
             self.apply_frame(&commands);
         }
         self.wait_for_the_retry_window()
+    }
+
+    /// Has other cards send more messages than the ledger keeps names of, and forgets them. Returns the card's age in seconds.
+    pub fn forget_names(&mut self) -> u64 {
+        for round in 0..180 {
+            self.wait_for_the_retry_window();
+            let mut commands = Vec::new();
+            for number in 0..100 {
+                let id = RequestId::new(self.now.millis(), round * 100 + number);
+                Order::authorize(AccountId(0), id, 1, false).request().encode(&mut commands);
+            }
+            self.apply_frame(&commands);
+        }
+        self.forget()
+    }
+
+    /// Replaces the ledger as a restore does.
+    pub fn restore(&mut self) {
+        let (memory, start) = (Memory::default(), self.ledger.applied());
+        let blank = Ledger::new(ShardId(0), &self.settings, HASH_KEY, &memory).unwrap();
+        let mut new = Resharder::new(ShardId(0), &self.settings, HASH_KEY, &memory, start, self.now).unwrap();
+        new.take_from(std::mem::replace(&mut self.ledger, blank), Places::ShardFirst, |_| true).unwrap();
+        self.ledger = new.finish();
+        self.ledger.leave_trails();
     }
 
     /// Replaces the ledger with one that is loaded from its checkpoint.

@@ -4,12 +4,13 @@ use ledger::Rules;
 use types::Instruction;
 
 use super::bank::{Bank, Books, Wire, text};
+use super::every_order::sequences;
 
-fn codes<const N: usize>(bank: &mut Bank, messages: [&Wire; N]) -> [String; N] {
+pub fn codes<const N: usize>(bank: &mut Bank, messages: [&Wire; N]) -> [String; N] {
     messages.map(|wire| bank.code(wire))
 }
 
-fn books(debited: i64, held: u64) -> Books {
+pub fn books(debited: i64, held: u64) -> Books {
     Books { debited, held, pending: 0 }
 }
 
@@ -337,70 +338,35 @@ fn a_partial_reversal_does_not_count_an_increment_that_was_sent_after_it() {
 }
 
 #[test]
-fn a_completion_ends_the_holds_that_have_its_retrieval_number() {
-    let numbered = |wire: Wire| wire.with(37, "700512345678").with(42, "HOTEL          ");
-    let (stay, advice) = (numbered(Wire::new(100, 1, 3_000)), numbered(Wire::new(120, 2, 2_000)));
-    let others = [
-        numbered(Wire::new(120, 5, 10)).with(37, "700512345679"),
-        numbered(Wire::new(120, 6, 1)).with(42, "SHOP           "),
-    ];
-    for completion in
-        [Wire::new(220, 3, 5_000), stay.quoted_by(220, 3), stay.quoted_by(100, 4).quoted_by(220, 3)]
+fn a_partial_reversal_counts_all_the_increments_that_it_overtakes() {
+    let stay = Wire::new(100, 1, 3_000);
+    for (total, types) in [2_500, 3_500, 4_800]
+        .into_iter()
+        .flat_map(|it| [[100, 100, 100], [100, 120, 100]].map(|types| (it, types)))
     {
-        let (bank, completion) = (&mut Bank::new(), numbered(completion.of(5_000)));
-        assert_eq!(codes(bank, [&stay, &advice, &others[0], &others[1]]), ["00"; 4]);
-        assert_eq!(bank.code(&numbered(Wire::new(220, 7, 100)).with(60, "PARTIAL")), "00");
-        assert_eq!(bank.books(), books(100, 5_011));
-        bank.restart();
-        assert_eq!(codes(bank, [&completion, &completion.again(221)]), ["00"; 2]);
-        assert_eq!(bank.books(), books(5_100, 11));
+        let increments = [(0, 500), (1, 700), (2, 800)]
+            .map(|(it, amount)| stay.quoted_by(types[it], 2 + it as u32).of(amount));
+        let reversals = [(5, total), (6, total - 200)]
+            .map(|(trace, it)| stay.quoted_by(420, trace).of(5_000).leaving(it));
+        let (bank, all) = (&mut Bank::new(), [&increments[..], &reversals].concat());
+        for order in sequences(all.len(), 1).into_iter().filter(|it| it.len() == all.len()) {
+            bank.open_next_card();
+            bank.ask(&stay);
+            order.iter().for_each(|&it| assert_eq!(bank.code(&all[it]), "00"));
+            assert_eq!(bank.books(), books(0, total - 200), "{types:?} {order:?}");
+        }
     }
 }
 
 #[test]
-fn the_repeat_of_a_completion_leaves_a_later_hold_that_has_its_retrieval_number() {
-    let (bank, sale) = (&mut Bank::new(), Wire::new(220, 1, 500).with(37, "700512345678"));
-    bank.ask(&sale);
-    let stay = Wire::new(100, 2, 3_000).with(37, "700512345678").at(bank.wait(20));
-    assert_eq!(codes(bank, [&stay, &sale.again(221)]), ["00"; 2]);
-    assert_eq!(bank.books(), books(500, 3_000));
-}
-
-#[test]
-fn a_debit_ends_the_hold_that_has_its_retrieval_number() {
-    let [stay, debit] =
-        [(100, 1), (200, 2)].map(|(it, trace)| Wire::new(it, trace, 3_000).with(37, "700512345678"));
-    let bank = &mut Bank::new();
-    assert_eq!(codes(bank, [&stay, &debit.clone().of(9_000).at(1)]), ["00", "51"]);
-    assert_eq!(bank.books(), books(0, 3_000));
-    assert_eq!(codes(bank, [&debit, &debit]), ["00"; 2]);
-    assert_eq!(bank.books(), books(3_000, 0));
-}
-
-#[test]
-fn a_hold_is_not_placed_after_a_completion_that_has_its_retrieval_number() {
-    for (message_type, code) in [(100, "05"), (120, "00")] {
-        let (bank, stay) = (&mut Bank::new(), Wire::new(message_type, 1, 3_000).with(37, "700512345678"));
-        let completion = Wire::new(220, 2, 2_000).with(37, "700512345678").at(bank.wait(30));
-        bank.ask(&completion);
-        bank.restart();
-        assert_eq!(codes(bank, [&stay, &Wire::new(100, 3, 10).with(37, "700512345679")]), [code, "00"]);
-        assert_eq!(bank.books(), books(2_000, 10));
-    }
-}
-
-#[test]
-fn a_completion_that_quotes_nothing_is_declined_after_the_row_of_the_hold_with_its_retrieval_number() {
-    for message_type in [200, 220] {
-        let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000).with(37, "700512345678"));
-        bank.ask(&stay);
-        bank.clear(&stay, 3_000);
-        bank.restart();
-        let completion = Wire::new(message_type, 2, 3_000).with(37, "700512345678");
-        assert_eq!(
-            codes(bank, [&completion, &Wire::new(message_type, 3, 10).with(37, "700512345679")]),
-            ["94", "00"]
-        );
-        assert_eq!(bank.books(), books(3_010, 0));
-    }
+fn increments_are_held_in_full_unless_they_come_to_what_a_partial_reversal_has_counted() {
+    let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000));
+    let [first, second, last] =
+        [(2, 500), (3, 700), (4, 800)].map(|(trace, it)| stay.quoted_by(100, trace).of(it));
+    let (reversal, later) =
+        (stay.quoted_by(420, 5).of(5_000).leaving(2_500), stay.quoted_by(100, 6).of(100).at(1));
+    assert_eq!(codes(bank, [&stay, &reversal, &first, &second, &later]), ["00"; 5]);
+    bank.restart();
+    assert_eq!(bank.books(), books(0, 3_800));
+    assert_eq!((bank.code(&last), bank.books()), ("00".into(), books(0, 2_600)));
 }

@@ -44,7 +44,7 @@ impl Delivery {
 }
 
 /// Every sequence in which each of `count` messages comes up to `most` times.
-fn sequences(count: usize, most: usize) -> Vec<Vec<usize>> {
+pub fn sequences(count: usize, most: usize) -> Vec<Vec<usize>> {
     let (mut all, mut next) = (vec![Vec::new()], 0);
     while let Some(shorter) = all.get(next).cloned() {
         let may_come = |message: &usize| shorter.iter().filter(|&it| it == message).count() < most;

@@ -1,12 +1,15 @@
 //! Repeats whose new time is far from their original's, or whose original the ledger has forgotten.
 
+use ledger::Rules;
+
 use super::bank::{Bank, Books, Wire, text};
 
 const DAY: u64 = 86_400;
 
 /// A message of each type that moves money, and what one of it comes to.
 fn payments() -> [(Wire, Books); 5] {
-    let (of, none) = (|message_type| Wire::new(message_type, 1, 1_000), Books::default());
+    let (of, none) =
+        (|message_type| Wire::new(message_type, 1, 1_000).with(37, "700512345678"), Books::default());
     [
         (of(100), Books { held: 1_000, ..none }),
         (of(120), Books { held: 1_000, ..none }),
@@ -160,5 +163,135 @@ fn copies_are_refused_once_the_index_of_names_has_passed_them() {
         assert_eq!(bank.code(&second), code);
         bank.restart();
         assert_eq!(bank.code(&second), code);
+    }
+}
+
+#[test]
+fn a_repeat_is_refused_over_a_day_after_its_original_is_forgotten() {
+    for ((original, once), days) in payments().iter().flat_map(|it| [(it, 1), (it, 180)]) {
+        let bank = &mut Bank::new();
+        bank.ask(original);
+        bank.forget();
+        bank.restart();
+        let repeat = repeat_at(original, bank.wait(days * DAY));
+        assert_eq!(bank.code(&repeat), "91");
+        bank.forget_names();
+        let repeat = repeat_at(original, bank.wait(DAY));
+        assert_eq!(bank.code(&repeat), "91");
+        bank.has_archive = true;
+        let held = if days == 1 { once.held } else { 0 };
+        assert_eq!((bank.code(&repeat), bank.books()), ("94".into(), Books { held, ..*once }));
+    }
+}
+
+#[test]
+fn an_original_is_refused_if_its_repeat_of_over_a_day_later_has_overtaken_it() {
+    for ((original, once), is_forgotten) in payments().iter().flat_map(|it| [(it, false), (it, true)]) {
+        let bank = &mut Bank::new();
+        bank.has_archive = true;
+        let repeat = repeat_at(original, bank.wait(2 * DAY));
+        assert_eq!(bank.code(&repeat), "00");
+        if is_forgotten {
+            bank.forget();
+        }
+        let code = bank.code(original);
+        assert!(["12", "91"].contains(&&*code), "{original:?} got {code}");
+        assert_eq!(bank.books(), *once);
+    }
+}
+
+#[test]
+fn a_repeat_with_a_new_time_that_is_held_up_is_refused_without_an_archive() {
+    for ((original, once), is_late) in payments().iter().flat_map(|it| [(it, false), (it, true)]) {
+        let bank = &mut Bank::new();
+        if is_late {
+            bank.forget();
+        }
+        bank.has_archive = is_late;
+        assert_eq!(bank.code(original), "00");
+        bank.has_archive = false;
+        let repeat = repeat_at(original, bank.forget());
+        bank.wait(15);
+        for replace_ledger in [Bank::restart, Bank::restore] {
+            replace_ledger(bank);
+            assert_eq!((bank.code(&repeat), bank.books()), ("91".into(), *once));
+        }
+    }
+}
+
+#[test]
+fn a_repeat_whose_name_is_not_among_the_forgotten_waits_for_nothing() {
+    for (original, once) in payments() {
+        let bank = &mut Bank::new();
+        bank.ask(&Wire::new(200, 2, 20_000));
+        let repeat = repeat_at(&original, bank.forget());
+        bank.restore();
+        assert_eq!((bank.code(&repeat), bank.books()), ("00".into(), once));
+    }
+}
+
+#[test]
+fn a_repeat_that_keeps_its_time_needs_no_archive_where_names_are_lost_too() {
+    for is_upgraded in [false, true] {
+        let bank = &mut Bank::new();
+        bank.follow(if is_upgraded { Rules::Fourth } else { Rules::LATEST });
+        let later = if is_upgraded { bank.forget() } else { bank.forget_names() };
+        bank.restore();
+        bank.restart();
+        let repeat = Wire::new(221, 1, 1_000).at(later);
+        assert_eq!(bank.code(&repeat), "91");
+        bank.wait(15);
+        assert_eq!((bank.code(&repeat), bank.books().debited), ("00".into(), 1_000));
+    }
+}
+
+#[test]
+fn copies_without_a_retrieval_number_are_not_taken_for_one_payment_beyond_the_usual_span() {
+    for (message_type, order) in
+        [100, 120, 200, 220].into_iter().flat_map(|it| (0..3).map(move |order| (it, order)))
+    {
+        let (bank, earlier) = (&mut Bank::new(), Wire::new(message_type, 1, 1_000));
+        let repeat = repeat_at(&earlier, 3_600);
+        let [first, second] = if order == 0 { [&repeat, &earlier] } else { [&earlier, &repeat] };
+        bank.wait(3_000);
+        if order == 2 {
+            bank.ask(first);
+            bank.has_archive = true;
+            bank.forget();
+        } else {
+            bank.wait(600);
+            bank.ask(first);
+        }
+        let (once, code) = (bank.books(), bank.code(second));
+        assert!(["94", "12"].contains(&&*code), "{message_type} got {code} in order {order}");
+        assert_eq!(bank.books(), once);
+        if order > 0 {
+            bank.ask(&repeat.quoted_by(420, 2));
+            assert_eq!(bank.books(), once, "its reversal is not the earlier payment's");
+        }
+    }
+}
+
+#[test]
+fn the_repeat_of_a_sale_that_was_approved_in_part_is_declined_after_its_row() {
+    let (bank, lost) = (&mut Bank::new(), Wire::new(200, 1, 4_000).with(60, "PARTIAL"));
+    let repeat = repeat_at(&lost, bank.wait(7_200));
+    bank.clear_sale(&lost, 2_500);
+    assert_eq!((bank.code(&repeat), bank.books().debited), ("94".into(), 2_500));
+}
+
+#[test]
+fn a_repeat_is_declined_after_its_row_if_it_is_late_or_a_partial_reversal_has_overtaken_it() {
+    for (message_type, is_late) in [(200, false), (200, true), (220, false), (220, true)] {
+        let (bank, lost) = (&mut Bank::new(), Wire::new(message_type, 1, 4_000));
+        let repeat = repeat_at(&lost, bank.wait(7_200));
+        bank.clear_sale(&lost, 4_000);
+        if is_late {
+            bank.has_archive = true;
+            bank.forget();
+        } else {
+            bank.ask(&repeat.again(message_type).quoted_by(420, 2).leaving(3_000));
+        }
+        assert_eq!((bank.code(&repeat), bank.books().debited), ("94".into(), 4_000));
     }
 }

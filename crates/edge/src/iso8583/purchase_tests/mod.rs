@@ -6,3 +6,4 @@ mod every_order;
 mod far_repeats;
 mod network;
 mod open_bugs;
+mod retrieval_numbers;

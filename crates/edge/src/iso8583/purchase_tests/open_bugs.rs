@@ -42,21 +42,10 @@ fn an_account_without_a_currency_does_not_add_yen_to_euros() {
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_repeat_is_known_over_a_day_after_its_original_is_forgotten() {
+fn a_repeat_with_a_new_time_that_is_held_up_is_known_where_neither_its_name_nor_an_archive_is_kept() {
     let (mut bank, payment) = (Bank::new(), Wire::new(200, 1, 1_000));
     bank.ask(&payment);
-    bank.forget();
-    let later = bank.wait(86_400);
-    bank.ask(&payment.again(201).at(later));
-    assert_eq!(bank.books().debited, 1_000, "the books are wrong");
-}
-
-#[test]
-#[should_panic = "the books are wrong"]
-fn a_repeat_with_a_new_time_that_is_held_up_is_known_without_an_archive() {
-    let (mut bank, payment) = (Bank::new(), Wire::new(200, 1, 1_000));
-    bank.ask(&payment);
-    let repeat = payment.again(201).at(bank.forget());
+    let repeat = payment.again(201).at(bank.forget_names());
     bank.wait(15);
     bank.ask(&repeat);
     assert_eq!(bank.books().debited, 1_000, "the books are wrong");
@@ -76,7 +65,7 @@ fn an_advice_of_a_hold_may_have_another_amount_and_a_name_of_its_own() {
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_completion_that_quotes_nothing_is_known_after_its_row_is_forgotten() {
+fn a_completion_that_quotes_nothing_is_known_without_an_archive_after_its_row_is_forgotten() {
     let (mut bank, stay) = (Bank::new(), stay().with(37, "700512345678"));
     bank.ask(&stay);
     bank.clear(&stay, 3_000);
@@ -90,21 +79,24 @@ fn a_completion_that_quotes_nothing_is_known_after_its_row_is_forgotten() {
 fn the_repeat_of_a_lost_sale_is_not_approved_as_an_earlier_one_with_its_trace_number() {
     let (mut bank, sale) = (Bank::new(), Wire::new(200, 1, 1_000));
     bank.ask(&sale);
-    let repeat = sale.again(201).at(bank.wait(3_600));
+    let repeat = sale.again(201).at(bank.wait(60));
     let approved = if bank.code(&repeat) == "00" { 2_000 } else { 1_000 };
     assert_eq!(bank.books().debited, approved, "the books are wrong");
 }
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_sale_leaves_the_hold_of_another_purchase_with_its_retrieval_number() {
-    let [stay, sale] = [stay(), Wire::new(200, 2, 3_000)].map(|it| it.with(37, "700512345678"));
+fn an_offline_sale_leaves_the_hold_of_another_purchase_with_its_retrieval_number() {
+    let [stay, sale] = [stay(), Wire::new(220, 2, 3_000)].map(|it| it.with(37, "700512345678"));
     ends_with(&[&stay, &sale], 3_000, 3_000);
 }
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_partial_reversal_counts_two_increments_that_it_overtakes() {
-    let [first, second] = [2, 3].map(|trace| stay().quoted_by(100, trace).of(1_000));
-    ends_with(&[&stay(), &stay().quoted_by(420, 4).of(5_000).leaving(2_500), &first, &second], 0, 2_500);
+fn a_repeat_with_a_new_time_is_known_without_an_archive_after_its_row_is_forgotten() {
+    let (mut bank, lost) = (Bank::new(), Wire::new(220, 1, 1_000));
+    bank.clear_sale(&lost, 1_000);
+    let later = bank.wait(8 * 86_400);
+    bank.ask(&lost.again(221).at(later));
+    assert_eq!(bank.books().debited, 1_000, "the books are wrong");
 }

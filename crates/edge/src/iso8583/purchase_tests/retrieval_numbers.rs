@@ -1,0 +1,121 @@
+//! Completions that name their holds only by field 37, and purchases that have one field 37 and nothing else in common.
+
+use super::bank::{Bank, Wire};
+use super::cases::{books, codes};
+use super::every_order::sequences;
+
+#[test]
+fn a_completion_ends_the_holds_that_have_its_retrieval_number() {
+    let numbered = |wire: Wire| wire.with(37, "700512345678").with(42, "HOTEL          ");
+    let (stay, advice) = (numbered(Wire::new(100, 1, 3_000)), numbered(Wire::new(120, 2, 2_000)));
+    let others = [
+        numbered(Wire::new(120, 5, 10)).with(37, "700512345679"),
+        numbered(Wire::new(120, 6, 1)).with(42, "SHOP           "),
+    ];
+    for completion in [
+        Wire::new(220, 3, 5_000),
+        stay.quoted_by(220, 3),
+        stay.quoted_by(100, 4).quoted_by(220, 3).with(38, "123456"),
+    ] {
+        let (bank, completion) = (&mut Bank::new(), numbered(completion.of(5_000)));
+        assert_eq!(codes(bank, [&stay, &advice, &others[0], &others[1]]), ["00"; 4]);
+        assert_eq!(bank.code(&numbered(Wire::new(220, 7, 100)).with(60, "PARTIAL")), "00");
+        assert_eq!(bank.books(), books(100, 5_011));
+        bank.restart();
+        assert_eq!(codes(bank, [&completion, &completion.again(221)]), ["00"; 2]);
+        assert_eq!(bank.books(), books(5_100, 11));
+    }
+}
+
+#[test]
+fn the_repeat_of_a_completion_leaves_a_later_hold_that_has_its_retrieval_number() {
+    let (bank, sale) = (&mut Bank::new(), Wire::new(220, 1, 500).with(37, "700512345678"));
+    bank.ask(&sale);
+    let stay = Wire::new(100, 2, 3_000).with(37, "700512345678").at(bank.wait(20));
+    assert_eq!(codes(bank, [&stay, &sale.again(221)]), ["00"; 2]);
+    assert_eq!(bank.books(), books(500, 3_000));
+}
+
+#[test]
+fn a_hold_is_not_placed_after_a_completion_that_has_its_retrieval_number() {
+    let completions = [Wire::new(220, 2, 2_000).with(38, "123456"), Wire::new(220, 2, 3_000)];
+    for ((message_type, code), completion) in [(100, "05"), (120, "00")]
+        .into_iter()
+        .flat_map(|it| completions.clone().map(|completion| (it, completion)))
+    {
+        let (bank, stay) = (&mut Bank::new(), Wire::new(message_type, 1, 3_000).with(37, "700512345678"));
+        let completion = completion.with(37, "700512345678").at(bank.wait(30));
+        bank.ask(&completion);
+        let debited = bank.books().debited;
+        bank.restart();
+        assert_eq!(codes(bank, [&stay, &Wire::new(100, 3, 10).with(37, "700512345679")]), [code, "00"]);
+        assert_eq!(bank.books(), books(debited, 10));
+    }
+}
+
+#[test]
+fn a_completion_that_quotes_nothing_is_declined_after_the_row_of_the_hold_with_its_retrieval_number() {
+    for completion in [Wire::new(220, 2, 3_000), Wire::new(220, 2, 3_300).with(25, "06")] {
+        let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000).with(37, "700512345678"));
+        bank.ask(&stay);
+        bank.clear(&stay, 3_000);
+        bank.restart();
+        let completion = completion.with(37, "700512345678");
+        assert_eq!(codes(bank, [&completion, &Wire::new(220, 3, 10).with(37, "700512345679")]), ["94", "00"]);
+        assert_eq!(bank.books(), books(3_010, 0));
+    }
+}
+
+fn numbered(wire: Wire) -> Wire {
+    wire.with(37, "700512345678")
+}
+
+#[test]
+fn a_completion_that_was_authorized_ends_its_hold_whatever_its_amount() {
+    for (amount, (field, value)) in [(1_200, (38, "123456")), (3_300, (25, "06"))] {
+        let (bank, completion) = (&mut Bank::new(), numbered(Wire::new(220, 2, amount).with(field, value)));
+        assert_eq!(codes(bank, [&numbered(Wire::new(100, 1, 3_000)), &completion]), ["00"; 2]);
+        assert_eq!(bank.books(), books(amount as i64, 0));
+    }
+}
+
+#[test]
+fn purchases_with_one_retrieval_number_leave_each_other_alone_in_any_order() {
+    let [open, completed] = [(100, 1), (120, 2)].map(|(it, trace)| Wire::new(it, trace, 1_000));
+    let (sale, offline_sale) = (Wire::new(200, 3, 1_000), Wire::new(220, 4, 700));
+    for completion in [completed.quoted_by(220, 5), completed.quoted_by(220, 5).with(38, "123456")] {
+        let all =
+            [open.clone(), completed.clone(), sale.clone(), offline_sale.clone(), completion].map(numbered);
+        let bank = &mut Bank::new();
+        for order in sequences(all.len(), 1).into_iter().filter(|it| it.len() == all.len()) {
+            bank.open_next_card();
+            order.iter().for_each(|&it| assert_eq!(bank.code(&all[it]), "00", "{order:?}"));
+            assert_eq!(bank.books(), books(2_700, 1_000), "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_sale_and_its_advice_leave_the_hold_and_the_row_of_another_purchase_with_their_retrieval_number() {
+    let [cleared, open, sale] =
+        [(100, 1), (100, 2), (200, 3)].map(|(it, trace)| numbered(Wire::new(it, trace, 2_000)));
+    let bank = &mut Bank::new();
+    bank.ask(&cleared);
+    bank.clear(&cleared, 2_000);
+    let later = numbered(Wire::new(200, 4, 2_000));
+    assert_eq!(codes(bank, [&sale, &open, &later, &later.again(220).with(38, "123456")]), ["00"; 4]);
+    assert_eq!(bank.books(), books(6_000, 2_000));
+}
+
+#[test]
+fn a_completion_whose_row_may_be_forgotten_is_left_to_an_archive() {
+    let (stay, sale) = (numbered(Wire::new(100, 1, 3_000)), numbered(Wire::new(220, 2, 3_000)));
+    for (has_archive, completion) in [(true, sale.clone()), (false, sale.with(38, "123456"))] {
+        let bank = &mut Bank::new();
+        bank.has_archive = has_archive;
+        bank.ask(&stay);
+        bank.clear(&stay, 3_000);
+        let later = bank.wait(8 * 86_400);
+        assert_eq!((bank.code(&completion.at(later)), bank.books()), ("94".into(), books(3_000, 0)));
+    }
+}
