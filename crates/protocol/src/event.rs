@@ -55,6 +55,12 @@ pub enum Unhealthy {
     /// It is a witness whose ring is nearly full of entries that a retired replica lacks.
     #[error("its log is full; raise witness_bytes or lower replace_after_millis")]
     Full,
+    /// It is a witness that cannot reuse its log, as it has no room to save the entries that the feed may need.
+    #[error(
+        "it has no room to save entries whose changes are in fewer than min_copies feeds; bring the shard's replicas back, or \
+         free some of its disk, or raise witness_bytes"
+    )]
+    Unsaved,
 }
 
 /// Why an epoch is sealed.
@@ -312,11 +318,6 @@ pub enum Event {
     #[error("this witness's log is corrupt, so retired replicas cannot catch up from it")]
     StretchCorrupt,
     #[error(
-        "this witness has no room to save its entries from slot {after} to {through}, whose changes are in fewer than \
-         min_copies feeds; bring the shard's replicas back, and free some disk or raise witness_bytes"
-    )]
-    StretchNotSaved { after: Slot, through: Slot },
-    #[error(
         "this witness's log is not the shard's any more, and may have answers that were given up; it is kept as \
          log.given-up-{end}, which `clockwork inspect` reads, until you remove it"
     )]
@@ -395,8 +396,7 @@ impl Event {
                 | Self::Released(_)
                 | Self::NoRecruit(_)
                 | Self::StretchCorrupt
-                | Self::StretchNotSaved { .. }
-                | Self::Unhealthy(Unhealthy::Full)
+                | Self::Unhealthy(Unhealthy::Full | Unhealthy::Unsaved)
         )
     }
 }

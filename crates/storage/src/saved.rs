@@ -30,8 +30,8 @@ pub struct Saved {
 pub enum Saving {
     /// They are durable in this file, up to this entry.
     Done(Saved, Point),
-    /// The disk is full, or the file would be longer than was allowed.
-    NoRoom,
+    /// The disk is full, or the file of the entries after this slot would be longer than was allowed.
+    NoRoom(Slot),
     /// The log's entries after this slot were overwritten or are corrupt.
     Unreadable(Slot),
 }
@@ -67,11 +67,11 @@ impl Saved {
         let bytes = checked::encode(&bytes);
         let saved = Self { run: Run { after: read.after, through: last.slot }, bytes: bytes.len() as u64 };
         if saved.bytes > room.min(folder.free_bytes().saturating_sub(SPARE_BYTES)) {
-            return Ok(Saving::NoRoom);
+            return Ok(Saving::NoRoom(read.after));
         }
         match folder.replace(&saved.name(), &bytes, Access::Buffered) {
             Err(StoreError::Full { .. }) => {
-                folder.remove(&format!("{SCRATCH}/{}", saved.name())).map(|()| Saving::NoRoom)
+                folder.remove(&format!("{SCRATCH}/{}", saved.name())).map(|()| Saving::NoRoom(read.after))
             }
             written => written.map(|()| Saving::Done(saved, last)),
         }

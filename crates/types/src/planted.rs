@@ -307,6 +307,8 @@ pub enum Bug {
     WitnessDropsWhatTheFeedNeeds,
     /// A witness that is called, or short of space, gives up entries that the feed may need, and saves none of them.
     WitnessSavesNothing,
+    /// A witness that has no room to save such entries gives them up once its log is needed.
+    WitnessGivesUpWithoutRoom,
     /// A retired witness rests, until no log reaches back to the end of its stretch.
     RetiredWitnessRests,
     /// A shard whose only spare is a retired witness that cannot catch up waits for `replace_after` before it recruits.

@@ -3,7 +3,7 @@
 //! The changes that a witness has logged are in fewer than `min_copies` feeds. Their other copy is a former replica's state
 //! together with the witness's entries. That replica may be down when a feed is lost, and the shard may need the witness for
 //! new entries meanwhile. So before the log lets go of an entry, either enough replicas have its changes, or the witness
-//! saves it in a file. The file goes once they have.
+//! saves it in a file. The file goes once they have. With no room for it the log stays as it is, even if that stops the shard.
 
 use storage::{Job, Log, Saved, Saving};
 use types::feed::Run;
@@ -11,7 +11,6 @@ use types::planted::Bug;
 use types::{Point, Slot};
 
 use super::BETWEEN_SEARCHES;
-use crate::Event;
 use crate::context::{Context, Pace};
 
 /// About the most that goes in one file.
@@ -40,7 +39,7 @@ pub struct Saver {
     /// The log is not needed up to this entry, which is its base or a later one.
     safe: Point,
     is_on_disk: bool,
-    /// Whether the last attempt found no room.
+    /// Whether the last attempt found no room, and nothing has been let go since.
     lacks_room: bool,
     pace: Pace,
 }
@@ -58,8 +57,13 @@ impl Saver {
         self.is_on_disk
     }
 
+    pub fn lacks_room(&self) -> bool {
+        self.lacks_room
+    }
+
     /// The log has given up everything up to `base`, or is about to.
     pub fn pass(&mut self, base: Point) {
+        self.lacks_room &= base <= self.safe;
         self.safe = self.safe.max(base);
     }
 
@@ -83,20 +87,17 @@ impl Saver {
         }
     }
 
-    /// Works toward letting `log` go up to the durable, committed entry `end`. If there is no room for that and the shard
-    /// `is_waiting`, the entries are given up: the replicas most likely have their changes.
+    /// Works toward letting `log` go up to the durable, committed entry `end`. It hurries if the shard `is_waiting`.
     pub fn save(&mut self, cx: &mut Context, log: &Log, end: Point, is_waiting: bool) {
         let run = Run { after: self.safe.slot, through: end.slot };
         if run.after >= run.through || self.is_on_disk {
             return;
         }
         let saves_nothing = Bug::WitnessSavesNothing.is_planted();
-        if is_waiting && (self.lacks_room || saves_nothing) {
-            if std::mem::take(&mut self.lacks_room) {
-                cx.tell(Event::StretchNotSaved { after: run.after, through: run.through });
-            }
+        let gives_up = saves_nothing || self.lacks_room && Bug::WitnessGivesUpWithoutRoom.is_planted();
+        if is_waiting && gives_up {
             self.pass(end);
-        } else if (is_waiting || self.pace.allows(cx.awake)) && !saves_nothing {
+        } else if (is_waiting && !self.lacks_room || self.pace.allows(cx.awake)) && !saves_nothing {
             let read = log.plan_read(run.after, FILE_BYTES).and_then(|it| it.up_to(run.through));
             let read = read.expect("a log has its durable entries from its base on");
             let taken = self.files.iter().map(|it| it.bytes).sum();
@@ -107,14 +108,15 @@ impl Saver {
     }
 
     pub fn handle_saved(&mut self, cx: &Context, saving: Saving) {
-        (self.is_on_disk, self.lacks_room) = (false, matches!(saving, Saving::NoRoom));
+        self.is_on_disk = false;
+        self.lacks_room = matches!(saving, Saving::NoRoom(after) if after == self.safe.slot);
         match saving {
             Saving::Done(file, last) => {
                 self.files.retain(|it| *it != file);
                 self.files.push(file);
                 self.pass(last);
             }
-            Saving::NoRoom | Saving::Unreadable(_) => self.pace.rest_until(cx.awake + BETWEEN_SEARCHES),
+            Saving::NoRoom(_) | Saving::Unreadable(_) => self.pace.rest_until(cx.awake + BETWEEN_SEARCHES),
         }
     }
 

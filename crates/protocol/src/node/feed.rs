@@ -171,6 +171,16 @@ impl Node {
         }
     }
 
+    /// Whether it is a witness that cannot save its entries, and needs their space or would have to skip to stand in.
+    pub(super) fn is_held_by_unsaved_entries(&self) -> bool {
+        let witness = self.shard_state.copy().and_then(LocalCopy::witness);
+        witness.filter(|it| it.cannot_save()).is_some_and(|witness| {
+            let reaches_back = |it: &Report| it.standing.is_member() && it.log_from <= witness.log.end().slot;
+            let can_follow = !self.peers.such_that(self.cx.known(), self.epoch(), reaches_back).is_empty();
+            witness.is_half_full() || !(self.is_member() || can_follow)
+        })
+    }
+
     fn coverage(&self, configuration: &Configuration) -> Coverage {
         let listed = configuration.listed().replicas();
         let own = self.shard_state.copy().map(|copy| copy.log().committed()).unwrap_or_default();

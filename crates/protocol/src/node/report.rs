@@ -133,6 +133,8 @@ impl Node {
         };
         if disk_is_hung {
             Some(Unhealthy::Disk)
+        } else if self.is_held_by_unsaved_entries() {
+            Some(Unhealthy::Unsaved)
         } else if self.shard_state.copy().and_then(LocalCopy::witness).is_some_and(Witness::is_full) {
             Some(Unhealthy::Full)
         } else if 2 * self.peers.awake().filter(is_out_of_reach).len() > self.peers.awake().len() {

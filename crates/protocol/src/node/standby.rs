@@ -79,7 +79,7 @@ impl Node {
     /// A retired witness may not skip what a silent replica needs. It can stand in again only if its stretch keeps up.
     fn follows_while_retired(&self) -> bool {
         self.configuration.as_ref().is_some_and(|it| it.retired.contains_key(&self.cx.me()))
-            && self.report.unhealthy != Some(Unhealthy::Full)
+            && !matches!(self.report.unhealthy, Some(Unhealthy::Full | Unhealthy::Unsaved))
             && !Bug::RetiredWitnessRests.is_planted()
     }
 

@@ -106,6 +106,11 @@ impl Witness {
         self.is_full
     }
 
+    /// Whether its log has entries that the feed may need, and that it has found no room to save.
+    pub fn cannot_save(&self) -> bool {
+        self.saver.lacks_room()
+    }
+
     /// Whether its log is about to be given up, and so may take no entry.
     pub fn is_skipping(&self) -> bool {
         self.moving.as_ref().is_some_and(|it| it.skips.is_some())
@@ -170,6 +175,9 @@ impl Witness {
                 self.start_after(if self.is_corrupt { Some(self.log.settled().point) } else { latest })
         {
             self.publish(cx, configuration, Move { to, skips: None });
+        }
+        if self.cannot_save() {
+            self.save_all(cx, configuration, false);
         }
         self.scrub(cx, configuration);
         let is_short_of_space = self.log.file.fullness() > FULL || self.log.is_out_of_space();

@@ -72,7 +72,7 @@ fn saved_entries_are_whole_or_absent_after_a_power_cut() {
         let [first, second, _] = [(); 3].map(|()| append(&store, &mut stretch));
         let read = stretch.log.plan_read(Slot(0), 1 << 20).unwrap().up_to(second.slot).unwrap();
         let save = |room| store.run(Job::SaveEntries { read: read.clone(), room });
-        assert!(matches!(save(8), Ok(Done::EntriesSaved(Saving::NoRoom))));
+        assert!(matches!(save(8), Ok(Done::EntriesSaved(Saving::NoRoom(_)))));
         disk.fail_after(Some(steps));
         let is_done = matches!(save(LOG_BYTES), Ok(Done::EntriesSaved(Saving::Done(..))));
         disk.crash();

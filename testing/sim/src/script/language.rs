@@ -194,7 +194,9 @@ pub enum DiskEvent {
     HangDisk { node: String },
     /// Each job of the disk takes this much longer.
     SlowDisk { node: String, span: Duration },
-    /// Ends both.
+    /// Another program takes all but this much of the disk, for each folder.
+    LimitDisk { node: String, free: ByteSize },
+    /// Ends all three.
     RepairDisk { node: String },
     /// Remembers these disks as they are.
     SaveDisk { nodes: Vec<String> },

@@ -230,7 +230,7 @@ impl<'a> Player<'a> {
     fn act_on_disks(&mut self, event: &DiskEvent) {
         use DiskEvent::*;
         let nodes = match event {
-            HangDisk { node } | SlowDisk { node, .. } | RepairDisk { node } => self.named(node),
+            HangDisk { node } | SlowDisk { node, .. } | LimitDisk { node, .. } | RepairDisk { node } => self.named(node),
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
             DeleteLog { nodes }
             | CorruptLog { nodes }
@@ -244,7 +244,7 @@ impl<'a> Player<'a> {
             let replica = world.as_replica(node);
             // Without spares nothing counts a shard's lost machines.
             if world.grid().spares > 0
-                && !matches!(event, HangDisk { .. } | SlowDisk { .. } | RepairDisk { .. } | SaveDisk { .. })
+                && !matches!(event, HangDisk { .. } | SlowDisk { .. } | LimitDisk { .. } | RepairDisk { .. } | SaveDisk { .. })
             {
                 world.count_as_bad(node, &world.disk(node).members().collect::<Vec<_>>());
             }
@@ -252,7 +252,13 @@ impl<'a> Player<'a> {
             match event {
                 HangDisk { .. } => world.disk_trouble(node).is_hung_once_read = true,
                 SlowDisk { span, .. } => world.disk_trouble(node).delay = **span,
-                RepairDisk { .. } => *world.disk_trouble(node) = Default::default(),
+                LimitDisk { free, .. } => {
+                    world.disk(node).all().for_each(|it| it.set_capacity(Some(it.bytes_used() + free.0)))
+                }
+                RepairDisk { .. } => {
+                    *world.disk_trouble(node) = Default::default();
+                    world.disk(node).all().for_each(|it| it.set_capacity(None));
+                }
                 SaveDisk { .. } => drop(self.saved_disks.insert(node, world.disk(node).snapshot())),
                 RollBackDisk { .. } => world.disk(node).restore(&self.saved_disks[&node]),
                 WipeDisk { .. } => world.disk(node).wipe(),
