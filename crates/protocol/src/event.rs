@@ -309,6 +309,11 @@ pub enum Event {
          for a witness to return instead"
     )]
     NoRoomToCopy { needed: u64, room: u64 },
+    #[error(
+        "the disk or disk_budget has no room for the old state and the entries from which a lost part of the feed can be made \
+         again; free some disk or raise disk_budget, and restart this node"
+    )]
+    NoRoomForOldState,
     #[error("making the witness's log afresh, as witness_bytes has changed")]
     WitnessResized,
     #[error("caught up with {from} at slot {slot}")]
@@ -396,6 +401,7 @@ impl Event {
                 | Self::Released(_)
                 | Self::NoRecruit(_)
                 | Self::StretchCorrupt
+                | Self::NoRoomForOldState
                 | Self::Unhealthy(Unhealthy::Full | Unhealthy::Unsaved)
         )
     }

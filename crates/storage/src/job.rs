@@ -8,8 +8,8 @@ use types::feed::{Ranges, Scrubbed};
 use types::{Configuration, Ended, Entry, Epoch, Point, Slot};
 
 use crate::{
-    BacklogFile, Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Remake,
-    Saved, Saving, Synced,
+    Allowance, BacklogFile, Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery,
+    Remake, Saved, Saving, Synced,
 };
 
 /// Work for [`Store::run`](crate::Store::run).
@@ -172,9 +172,16 @@ pub enum Job {
         committed: Slot,
         /// The last entry of the other checkpoint.
         through: Slot,
+        /// What the entries may take.
+        allowance: Allowance,
     },
     /// Add committed entries to what was kept, or without any, fill what it can of the gap.
-    Remake(Vec<Entry>),
+    Remake {
+        /// Those that follow what some state has.
+        entries: Vec<Entry>,
+        /// What they may take.
+        allowance: Allowance,
+    },
     /// Let the feed drop its entries up to this slot, which the archiver has confirmed. One runs at a time.
     NoteArchived(Slot),
     /// Say which entries the feed has. It needs no recovered folder.
@@ -292,9 +299,17 @@ pub enum Done {
         end: Slot,
     },
     /// Of `KeepForRemake`.
-    KeptForRemake,
-    /// Of `Remake`: what is left to do, for each state that is kept.
-    Remade(Vec<Remake>),
+    KeptForRemake {
+        /// If not, nothing is kept.
+        had_room: bool,
+    },
+    /// Of `Remake`.
+    Remade {
+        /// What is left to do, for each state that is kept.
+        left: Vec<Remake>,
+        /// If not, the entries were not added.
+        had_room: bool,
+    },
     /// Of `NoteArchived`.
     ArchivedNoted {
         /// The size of the files that the feed must still keep.

@@ -33,7 +33,7 @@ pub use disk::{Access, Activity, Device, Disk, DiskFault, DiskFaults, DiskFile, 
 #[cfg(feature = "simulated")]
 pub use disk::{DiskSnapshot, FileKind, MemoryDisk};
 pub use error::StoreError;
-pub use feed::{FeedRepair, Remake};
+pub use feed::{Allowance, FeedRepair, Remake};
 pub use identity::Identity;
 pub use job::{Done, Job, Queue};
 pub use log::{Batch, Log, LogPosition, LogRead, LogScrub, Synced};

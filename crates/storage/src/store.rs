@@ -22,8 +22,8 @@ use crate::manifest::{Manifest, Published};
 use crate::parts::Parts;
 use crate::recovery::{self, LedgerTerms, Replayed};
 use crate::{
-    Access, BacklogFile, Checkpoint, Disk, Done, Identity, Job, LogPosition, LogScrub, PartId, Recovered,
-    Recovery, Saved, StoreError, Stretch,
+    Access, Allowance, BacklogFile, Checkpoint, Disk, Done, Identity, Job, LogPosition, LogScrub, PartId,
+    Recovered, Recovery, Saved, StoreError, Stretch,
 };
 
 /// Recovery adds to the feed whenever the trails of what it has replayed take this much.
@@ -206,14 +206,19 @@ impl<D: Disk> Store<D> {
                 let read = self.feed.as_ref().map(|feed| feed.read_piece(folder, after, offset));
                 Done::FeedRead { reader, blocks: read.transpose()?.flatten() }
             }
-            Job::KeepForRemake { committed, through } => {
+            Job::KeepForRemake { committed, through, allowance } => {
                 // What is damaged cannot be kept.
-                survive(self.keep_for_remake(committed, through)).map(|_| Done::KeptForRemake)?
+                let had_room =
+                    survive(self.keep_for_remake((committed, through), allowance))?.unwrap_or(true);
+                Done::KeptForRemake { had_room }
             }
             Job::NoteArchived(slot) => {
                 Done::ArchivedNoted { unconfirmed_bytes: self.feed().note_archived(folder, slot)? }
             }
-            Job::Remake(entries) => Done::Remade(self.feed().remake(folder, &self.terms, &entries)?),
+            Job::Remake { entries, allowance } => {
+                let (left, had_room) = self.feed().remake(folder, &self.terms, &entries, allowance)?;
+                Done::Remade { left, had_room }
+            }
             Job::ListFeed { reader, ended } => {
                 let listed = self.feed.as_ref().map(|feed| feed.list(folder, &ended)).transpose()?;
                 Done::FeedListed { reader, ranges: listed.unwrap_or_else(Ranges::without_space) }
@@ -264,11 +269,11 @@ impl<D: Disk> Store<D> {
         self.feed.as_ref().expect("this job needs a folder with a feed")
     }
 
-    fn keep_for_remake(&self, committed: Slot, through: Slot) -> Result<(), ReadError> {
+    fn keep_for_remake(&self, slots: (Slot, Slot), allowance: Allowance) -> Result<bool, ReadError> {
         let Some(published) = Manifest::read(&self.folder)?.and_then(|it| it.published) else {
-            return Ok(());
+            return Ok(true);
         };
-        self.feed().keep_for_remake(&self.folder, (&published, &self.log()), (committed, through))
+        self.feed().keep_for_remake(&self.folder, (&published, &self.log()), slots, allowance)
     }
 
     fn publish(&self, published: Published) -> Result<(), StoreError> {
@@ -286,6 +291,8 @@ impl<D: Disk> Store<D> {
     }
 
     fn clear(&self, keep: &[PartId]) -> Result<Vec<PartId>, StoreError> {
+        // Only the log could make the newest blocks again.
+        self.feed.iter().try_for_each(|feed| feed.sync(&self.folder))?;
         self.mark_blank()?;
         self.folder.remove(LOG)?;
         let mut present = Vec::new();

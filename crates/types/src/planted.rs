@@ -203,6 +203,10 @@ pub enum Bug {
     UnpinBesideWitness,
     /// A member keeps the checkpoint of a joiner that is left to a witness, however much of its disk that takes.
     PinBeyondBudget,
+    /// Members keep no entries for a retired witness that is away and has no room for a replica.
+    NoBacklogForRetiredWitness,
+    /// A replica that begins to copy beside its own files leaves its backlog's files where they are.
+    BacklogOutlivesItsLog,
     /// The wait for a joiner's last sync does not grow when it is missed.
     FixedWaitForJoiner,
     /// A joiner discards at each new epoch whatever it has fetched or asked for.
@@ -323,6 +327,12 @@ pub enum Bug {
     UnlistedClearsOldState,
     /// A replica that keeps an old state for a gap in its feed gives that up when it has to keep another.
     SecondCopyDropsOldState,
+    /// A replica that is not listed gives up the state that could fill a gap, if a copy does not fit beside it.
+    UnlistedClearsStateForRoom,
+    /// Such states count neither toward the disk's budget nor against its free space.
+    OldStatesTakeNoRoom,
+    /// It does so when it has to keep a fifth.
+    FifthCopyDropsOldState,
     /// A displaced replica erases its feed without a look at what the members have.
     EraseLastFeed,
     /// The successor of a replica that is moved is ready before it has the older feed.

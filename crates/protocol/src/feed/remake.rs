@@ -1,12 +1,12 @@
 //! Fetching from witnesses the entries from which a gap in the feed can be made again. `storage` says why, and does that.
 
-use storage::{Job, Remake};
-use types::ReplicaSet;
+use storage::{Allowance, Job, Remake};
+use types::{Moment, ReplicaSet};
 
 use super::BETWEEN_SEARCHES;
 use super::past_entries::{PastEntries, Witnesses};
 use crate::context::{Context, Pace};
-use crate::{CallId, TransferReply};
+use crate::{CallId, Event, TransferReply};
 
 #[derive(Default)]
 pub struct Remaking {
@@ -15,13 +15,25 @@ pub struct Remaking {
     is_on_disk: bool,
     /// When to make blocks next.
     pace: Pace,
+    /// Whether the last entries that it fetched did not fit. The witnesses keep those meanwhile.
+    lacks_room: bool,
+    next_fetch: Moment,
 }
 
 impl Remaking {
     pub fn new(left: Vec<Remake>) -> Self {
         let mut remaking = Self::default();
-        remaking.handle_remade(left);
+        remaking.take_note(left);
         remaking
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.left.is_empty()
+    }
+
+    /// What the old states take on the disk.
+    pub fn bytes(&self) -> u64 {
+        self.left.iter().map(|(left, _)| left.bytes).sum()
     }
 
     /// Whether it has entries that it has yet to make blocks of.
@@ -38,11 +50,12 @@ impl Remaking {
     }
 
     /// Once a slot.
-    pub fn advance(&mut self, cx: &mut Context, witnesses: Witnesses) {
-        if self.is_on_disk || self.left.is_empty() {
+    pub fn advance(&mut self, cx: &mut Context, witnesses: Witnesses, allowance: Allowance) {
+        if self.is_on_disk || self.is_idle() {
             return;
         }
-        let unfinished = self.left.iter_mut().filter(|(left, _)| left.has.slot < left.needs);
+        let may_fetch = cx.awake >= self.next_fetch;
+        let unfinished = self.left.iter_mut().filter(|(left, _)| may_fetch && left.has.slot < left.needs);
         let mut fetched = unfinished.map(|(left, past)| past.advance(cx, witnesses, left.has, left.needs));
         let entries = fetched.find(|entries| !entries.is_empty());
         // With no entries the job makes blocks, and finds out whether another replica has filled the gap.
@@ -52,7 +65,7 @@ impl Remaking {
             self.pace = Pace::default();
             self.pace.rest_until(if has_all { cx.awake } else { cx.awake + BETWEEN_SEARCHES });
             self.is_on_disk = true;
-            cx.run(Job::Remake(entries.unwrap_or_default()));
+            cx.run(Job::Remake { entries: entries.unwrap_or_default(), allowance });
         }
     }
 
@@ -60,7 +73,20 @@ impl Remaking {
         self.left.iter_mut().for_each(|(_, past)| past.handle_reply(call, reply));
     }
 
-    pub fn handle_remade(&mut self, left: Vec<Remake>) {
+    pub fn handle_remade(&mut self, cx: &mut Context, left: Vec<Remake>, had_room: bool) {
+        let bytes = self.bytes();
+        self.take_note(left);
+        self.lacks_room &= self.bytes() == bytes;
+        if !had_room {
+            // Longer than between searches, so that it makes the blocks of what it has in between.
+            self.next_fetch = cx.awake + BETWEEN_SEARCHES * 2;
+            if !std::mem::replace(&mut self.lacks_room, true) {
+                cx.tell(Event::NoRoomForOldState);
+            }
+        }
+    }
+
+    fn take_note(&mut self, left: Vec<Remake>) {
         let mut earlier = std::mem::take(&mut self.left).into_iter().map(|(_, past)| past);
         self.left = left.into_iter().map(|it| (it, earlier.next().unwrap_or_default())).collect();
         self.is_on_disk = false;

@@ -115,7 +115,8 @@ impl View<'_> {
     /// A spare with room or a replica that has lost its place, on another machine than the replicas in `taken`, and if
     /// possible the home node of `set`, or else one in another zone.
     fn best_recruit(&self, set: u8, taken: ReplicaSet) -> Option<ReplicaId> {
-        let is_fit = |report: &Report| matches!(report.unhealthy, None | Some(Unhealthy::Full | Unhealthy::Unsaved));
+        let is_fit =
+            |report: &Report| matches!(report.unhealthy, None | Some(Unhealthy::Full | Unhealthy::Unsaved));
         let spares = self.such_that(|report| report.can_replace && is_fit(report)).witnesses();
         let has_log = |report: &Report| matches!(report.standing, Standing::Joining { .. });
         let former = self.such_that(|it| has_log(it) && is_fit(it) && !it.is_draining).replicas();

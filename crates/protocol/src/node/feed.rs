@@ -112,12 +112,18 @@ impl Node {
 
     /// Makes lost blocks again, from an old state and the witnesses' entries.
     fn remake_feed(&mut self) {
+        let Some(feed) = self.feed() else { return };
         let (nodes, needs) = (self.witnesses_to_ask(), self.slot_to_replay_to());
+        if feed.remaking.is_idle() && needs.is_none() {
+            return;
+        }
+        let allowance = |it: &Replica| it.allowance(&self.cx, self.source.kept_bytes(&it.checkpoints));
+        let Some(allowance) = self.shard_state.replica().map(allowance) else { return };
         if let (Some(Replica { feed: Some(feed), log, .. }), Some(configuration)) =
             (self.shard_state.replica_mut(), &self.configuration)
         {
             let witnesses = Witnesses { nodes, configuration };
-            feed.remaking.advance(&mut self.cx, witnesses);
+            feed.remaking.advance(&mut self.cx, witnesses, allowance);
             needs.into_iter().for_each(|needs| feed.replay.advance(&mut self.cx, witnesses, log, needs));
         }
     }

@@ -41,7 +41,7 @@ use crate::ordering::sequencer::Sequencer;
 use crate::ordering::witness::Witness;
 use crate::recovery::backup_source::BackupSource;
 use crate::recovery::checkpoints::SCRUB_READER;
-use crate::recovery::join::{CatchUp, CatchUpFailure, Rebuild, Source};
+use crate::recovery::join::{CatchUp, CatchUpFailure, Rebuild, Shortage, Source};
 use crate::transport::MIN_DATAGRAM_BYTES;
 use crate::transport::datagram::{Report, Standing};
 use crate::transport::paths::Paths;
@@ -158,8 +158,8 @@ pub struct Node {
     wanted_replicas: u8,
     /// Where a retired replica's log ends, and since when no source has reached back to there.
     stranded: Option<(Slot, Moment)>,
-    /// Where a retired replica's log ended when it found no room for a copy beside its own files.
-    lacked_room_at: Option<Slot>,
+    /// What it found no room for, when it last began a copy beside its own files.
+    shortage: Option<Shortage>,
     /// When a witness was last called, or a member.
     needed_at: Option<Moment>,
     /// Whether a witness has yet to skip ahead, since it was woken.
@@ -230,7 +230,7 @@ impl Node {
             successor_asked_at: None,
             wanted_replicas: cx.grid().replicas,
             stranded: None,
-            lacked_room_at: None,
+            shortage: None,
             needed_at: None,
             may_skip: true,
             can_replace: false,
@@ -314,6 +314,11 @@ impl Node {
     /// Whether the disk has a job of this node's.
     pub fn waits_for_disk(&self) -> bool {
         self.cx.jobs_in_flight > 0
+    }
+
+    /// The most files of a backlog that it knows to be on its disk.
+    pub fn backlog_files(&self) -> usize {
+        self.source.backlog_files()
     }
 
     /// Takes the driver's word that the disk is getting on with its jobs. Loading a large ledger is one job of minutes.
@@ -487,7 +492,7 @@ impl Node {
                     && !Bug::RebuildBeforeConfiguration.is_planted() => {}
             ShardState::Empty(rebuild) => {
                 rebuild.advance(cx, configuration, sources.nodes);
-                self.lacked_room_at = rebuild.lacked_room_at();
+                self.shortage = rebuild.shortage();
             }
             ShardState::Loaded(LocalCopy::Witness(witness), _) if witness.is_skipping() => {}
             ShardState::Loaded(_, Role::Joiner(_)) if !self.reconfiguration.may_fetch() => {}

@@ -1,11 +1,11 @@
 //! Calls for checkpoints, entries and the feed: who serves those that come in, and whom this node may ask.
 
 use types::planted::Bug;
-use types::{NodeId, ReplicaId, ReplicaSet};
+use types::{NodeId, ReplicaId, ReplicaSet, Slot};
 
 use super::{LocalCopy, Node, Role, ShardState};
 use crate::membership::keep;
-use crate::recovery::join::{Rebuild, Sources};
+use crate::recovery::join::{Rebuild, Shortage, Sources};
 use crate::transport::datagram::{Report, Standing};
 use crate::{
     Action, BackupReadRequest, CallId, Event, Now, PeerRequest, TransferReply, TransferRequest, Unhealthy,
@@ -84,16 +84,17 @@ impl Node {
         if let ShardState::Loaded(_, Role::Joiner(catch_up)) = &self.shard_state {
             rebuild.follow(catch_up);
         }
+        let since = self.stranded.filter(|&(at, _)| at == end).map_or(cx.awake, |(_, since)| since);
+        let shortage = self.shortage.filter(|it| it.end == end);
         if !keep::may_clear_disk(configuration, cx.me()) && !is_reckless {
-            let since = self.stranded.filter(|&(at, _)| at == end).map_or(cx.awake, |(_, since)| since);
             self.stranded = Some((end, since));
             let is_due = cx.since(since) >= cx.timing.hung && !Bug::RetiredNeverCopies.is_planted();
             if !is_due || !configuration.retired.contains_key(&cx.me()) || replica.checkpoints.is_under_way()
             {
                 return;
             }
-            rebuild.keep_files_of(replica);
-            if self.lacked_room_at == Some(end) {
+            rebuild.keep_files_of(cx, replica);
+            if shortage.is_some() {
                 // The witness may be gone for good. If the shard has stopped for that, the disk may yet have more than its budget.
                 let is_needed = self.peers.report(source, self.epoch()).is_some_and(|it| it.needs_copies);
                 if !is_needed || cx.since(since) < cx.timing.replace_after {
@@ -101,15 +102,14 @@ impl Node {
                 }
                 rebuild.disregard_budget();
             }
-        } else if !self.is_listed()
-            && self.may_state_fill_a_gap(end)
-            && self.lacked_room_at != Some(end)
-            && !Bug::UnlistedClearsOldState.is_planted()
-        {
-            if replica.checkpoints.is_under_way() {
+        } else if !self.is_listed() && self.keeps_state_for_feed(end, shortage) {
+            self.stranded = shortage.and(Some((end, since)));
+            let waits_for_room = shortage.is_some() && cx.since(since) < cx.timing.replace_after;
+            if replica.checkpoints.is_under_way() || waits_for_room {
                 return;
             }
-            rebuild.keep_files_of(replica);
+            rebuild.keep_files_of(cx, replica);
+            if shortage.is_some() { rebuild.disregard_budget() } else { rebuild.allow_clearing() }
         }
         self.stranded = None;
         let empty = ShardState::Empty(rebuild);
@@ -120,10 +120,21 @@ impl Node {
         };
         self.cx.tell(Event::TooFarBehind { from: self.cx.name(source), after: replica.log.end().slot });
         self.cx.act(Action::Discard(Box::new(replica.ledger)));
-        self.source.unpin_all();
+        self.source.unpin_all(&mut self.cx);
         // An epoch might yet name it on the strength of the log that it has just given up.
         self.cx.reincarnate();
         self.refresh_report();
+    }
+
+    /// Whether a replica that is not listed, and whose log has this `end`, copies beside its files. With no room for that, it
+    /// clears them only if its source has had all the feed that it lacks, or no witness can have the entries of the rest.
+    fn keeps_state_for_feed(&self, end: Slot, shortage: Option<Shortage>) -> bool {
+        let is_needed = |it: Shortage| {
+            it.is_for_gap && self.cx.grid().spares > 0 && !Bug::UnlistedClearsStateForRoom.is_planted()
+        };
+        self.may_state_fill_a_gap(end)
+            && shortage.is_none_or(is_needed)
+            && !Bug::UnlistedClearsOldState.is_planted()
     }
 
     /// The members of this node's shard that it can talk with.

@@ -6,7 +6,8 @@
 //! when it is committed, and undoes those that a cut drops. Until then they count as applied for nothing else.
 
 use ledger::Ledger;
-use storage::{Done, LogPosition, Recovered};
+use storage::{Allowance, Done, LogPosition, Recovered};
+use types::planted::Bug;
 use types::{Configuration, Entry, ReplicaId, Slot};
 
 use crate::context::Context;
@@ -52,6 +53,25 @@ impl Replica {
     /// The slot after which its feed has no gap that it has space for, once it has looked.
     pub fn feed_whole_after(&self) -> Option<Slot> {
         self.feed.as_ref().map_or(Some(Slot(0)), |feed| feed.gaps.whole_after())
+    }
+
+    /// What the old states take that it keeps for gaps in its feed.
+    pub fn old_states_bytes(&self) -> u64 {
+        let feed = self.feed.as_ref().filter(|_| !Bug::OldStatesTakeNoRoom.is_planted());
+        feed.map_or(0, |feed| feed.remaking.bytes())
+    }
+
+    /// What the disk's budget leaves for checkpoints and a backlog.
+    pub fn checkpoint_room(&self, cx: &Context) -> u64 {
+        cx.config.tuning.checkpoint_room.saturating_sub(self.old_states_bytes())
+    }
+
+    /// What its old states may grow by, while it keeps `kept_bytes` for joiners.
+    pub fn allowance(&self, cx: &Context, kept_bytes: u64) -> Allowance {
+        let log_bytes = cx.config.tuning.log_bytes;
+        let next = self.checkpoints.next_bytes(log_bytes);
+        let taken = self.checkpoints.published().bytes() + next + kept_bytes;
+        Allowance { room: self.checkpoint_room(cx).saturating_sub(taken), spare_bytes: next + log_bytes }
     }
 
     pub fn has_more_to_apply(&self) -> bool {
@@ -155,7 +175,7 @@ impl Replica {
         match (done, &mut self.feed) {
             (Done::FeedAppended, Some(feed)) => feed.handle_appended(),
             (Done::FeedRepaired(repair), Some(feed)) => feed.gaps.handle_repaired(cx, repair),
-            (Done::Remade(left), Some(feed)) => feed.remaking.handle_remade(left),
+            (Done::Remade { left, had_room }, Some(feed)) => feed.remaking.handle_remade(cx, left, had_room),
             (Done::ArchivedNoted { unconfirmed_bytes }, Some(feed)) => {
                 feed.retention.handle_noted(cx, unconfirmed_bytes)
             }

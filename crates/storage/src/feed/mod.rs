@@ -23,7 +23,7 @@ use ledger::Trail;
 use types::feed::Block;
 use types::{Ended, Epoch, Slot, Tuning};
 
-pub use self::remake::Remake;
+pub use self::remake::{Allowance, Remake};
 pub use self::repair::FeedRepair;
 use self::segment::{Mark, Segment, read_sound_pages, sound_runs};
 use self::segment_set::SegmentSet;

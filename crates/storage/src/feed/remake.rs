@@ -4,7 +4,8 @@
 //! only the replica's old state and the witnesses' logs can still yield it. But a witness may stay away for ever, and the shard
 //! cannot wait. So the replica changes over all the same, and keeps its old checkpoint and entries here. It adds the witnesses'
 //! entries whenever they turn up, and applies them all to a second ledger.
-//! It may have to copy again before that gap is filled, and then keeps a state for each gap.
+//! It may have to copy again before that gap is filled, and then keeps a state for each gap. None gives way to another: where
+//! there is no room, the copy or the entries wait.
 //!
 //! A second ledger takes memory. A small one is made at once, and a large one by the next recovery, before it loads its own.
 
@@ -31,8 +32,6 @@ use crate::{Access, Checkpoint, Disk, PartId, StoreError, checked};
 /// With a checkpoint's slot, the name of the file that lists it. Those of its parts and of its entries begin with that name.
 const BASE: &str = "remake-";
 const ENTRIES: &str = "-entries-";
-/// Each takes the disk of a checkpoint, and stands for another loss of the source's feed. The oldest gives way.
-const MOST_STATES: usize = 4;
 const FILE_BYTES: usize = 8 << 20;
 /// The most that the files may take, for a second ledger to be made beside a running one.
 const MOST_BYTES_WHILE_RUNNING: u64 = 64 << 20;
@@ -46,6 +45,49 @@ pub struct Remake {
     pub needs: Slot,
     /// Whether it could fill some of the gap with the entries that it has.
     pub can_fill: bool,
+    /// What its checkpoint and entries take on the disk.
+    pub bytes: u64,
+}
+
+/// How much of the disk more files for an old state may take.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// The most in all.
+    pub room: u64,
+    /// How much must stay free.
+    pub spare_bytes: u64,
+}
+
+impl Allowance {
+    /// Writes a file, if there is room for it.
+    fn write<D: Disk>(
+        &mut self,
+        folder: &Folder<D>,
+        name: &str,
+        contents: &impl Serialize,
+    ) -> Result<bool, StoreError> {
+        let contents = checked::encode(contents);
+        let (bytes, is_careless) = (contents.len() as u64, Bug::OldStatesTakeNoRoom.is_planted());
+        if bytes > self.room.min(folder.free_bytes().saturating_sub(self.spare_bytes)) && !is_careless {
+            return Ok(false);
+        }
+        self.room = self.room.saturating_sub(bytes);
+        match put(folder, name, &contents) {
+            Err(StoreError::Full { .. }) if !is_careless => folder.remove(&temporary_name()).map(|()| false),
+            written => written.and_then(|()| folder.sync_directory(FEED)).map(|()| true),
+        }
+    }
+
+    /// The files of entries are named for their last.
+    fn write_entries<D: Disk>(
+        &mut self,
+        folder: &Folder<D>,
+        base: &Base,
+        entries: &[Entry],
+    ) -> Result<bool, StoreError> {
+        let Some(Point { slot, digest }) = entries.last().map(|last| last.point) else { return Ok(true) };
+        self.write(folder, &format!("{}{:020}-{}", base.entries_prefix(), slot.0, digest.0), &entries)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,21 +114,24 @@ impl Base {
 
 impl<D: Disk> Feed<D> {
     /// Keeps the `published` checkpoint and the log behind it up to the entry of slot `committed`, as another checkpoint, whose
-    /// last entry is in slot `through`, is about to take their place.
+    /// last entry is in slot `through`, is about to take their place. Returns whether there was room.
     pub fn keep_for_remake(
         &self,
         folder: &Folder<D>,
         (published, log): (&Published, &LogFile<D::File>),
         (committed, through): (Slot, Slot),
-    ) -> Result<(), ReadError> {
+        mut allowance: Allowance,
+    ) -> Result<bool, ReadError> {
         let (checkpoint, hash_key) = (published.checkpoint.clone(), published.configuration.hash_key);
         let base = Base { checkpoint, hash_key, through };
         remove_all(folder, &base.name())?;
-        states(folder)?.iter().rev().skip(MOST_STATES - 1).try_for_each(|name| remove_all(folder, name))?;
+        if Bug::FifthCopyDropsOldState.is_planted() {
+            states(folder)?.iter().rev().skip(3).try_for_each(|name| remove_all(folder, name))?;
+        }
         if Bug::SecondCopyDropsOldState.is_planted() {
             remove_all(folder, BASE)?;
         }
-        let (mut entries, mut bytes, mut written) = (Vec::new(), 0, Ok(()));
+        let (mut entries, mut bytes, mut written) = (Vec::new(), 0, Ok(true));
         let replayed = recovery::replay(
             log,
             published,
@@ -95,15 +140,22 @@ impl<D: Disk> Feed<D> {
             |entry| {
                 bytes += entry.body.len() + size_of::<Entry>();
                 entries.push(entry);
-                if bytes > FILE_BYTES && written.is_ok() {
-                    (written, bytes) = (write_entries(folder, &base, &std::mem::take(&mut entries)), 0);
+                if bytes > FILE_BYTES {
+                    if matches!(written, Ok(true)) {
+                        written = allowance.write_entries(folder, &base, &entries);
+                    }
+                    (entries, bytes) = (Vec::new(), 0);
                 }
             },
         )?;
-        written?;
         entries.extend(replayed.tail.into_iter().filter(|entry| entry.point.slot <= committed));
-        write_entries(folder, &base, &entries)?;
-        Ok(write(folder, &base.name(), &base)?)
+        let had_room = written?
+            && allowance.write_entries(folder, &base, &entries)?
+            && allowance.write(folder, &base.name(), &base)?;
+        if !had_room {
+            remove_all(folder, &base.name())?;
+        }
+        Ok(had_room)
     }
 
     /// At a recovery: takes over the old checkpoint's parts before the folder lets go of all but the `live` ones, and makes
@@ -121,17 +173,24 @@ impl<D: Disk> Feed<D> {
     }
 
     /// Adds committed `entries` that follow those it has. Without any, it makes what blocks it can, unless that takes much memory.
+    /// Returns what is left to do, and whether there was room.
     pub fn remake(
         &self,
         folder: &Folder<D>,
         terms: &LedgerTerms,
         entries: &[Entry],
-    ) -> Result<Vec<Remake>, StoreError> {
-        self.with_each_base(folder, |base, left| match entries.first() {
-            Some(first) if first.follows(left.has) => Ok(write_entries(folder, base, entries)?),
-            None if is_small(folder, base)? => self.fill(folder, terms, base),
+        mut allowance: Allowance,
+    ) -> Result<(Vec<Remake>, bool), StoreError> {
+        let mut had_room = true;
+        let left = self.with_each_base(folder, |base, left| match entries.first() {
+            Some(first) if first.follows(left.has) => {
+                had_room &= allowance.write_entries(folder, base, entries)?;
+                Ok(())
+            }
+            None if left.bytes <= MOST_BYTES_WHILE_RUNNING => self.fill(folder, terms, base),
             _ => Ok(()),
-        })
+        })?;
+        Ok((left, had_room))
     }
 
     /// Takes one `step` with each state, and says what is left to do. A state's files go once its gap has, or if they turn
@@ -139,7 +198,7 @@ impl<D: Disk> Feed<D> {
     fn with_each_base(
         &self,
         folder: &Folder<D>,
-        step: impl Fn(&Base, Remake) -> Result<(), ReadError>,
+        mut step: impl FnMut(&Base, Remake) -> Result<(), ReadError>,
     ) -> Result<Vec<Remake>, StoreError> {
         let mut all = Vec::new();
         for name in states(folder)? {
@@ -163,9 +222,11 @@ impl<D: Disk> Feed<D> {
     fn progress(&self, folder: &Folder<D>, base: &Base) -> Result<Option<Remake>, ReadError> {
         let gaps = self.gaps_after(base);
         let Some((first, last)) = gaps.first().zip(gaps.last()) else { return Ok(None) };
-        let has = names(folder, &base.entries_prefix())?.last().and_then(|name| point_in(name));
-        let has = has.unwrap_or(base.checkpoint.image.applied);
-        Ok(Some(Remake { has, needs: last.through, can_fill: first.after < has.slot }))
+        let files = names(folder, &base.entries_prefix())?;
+        let has = files.last().and_then(|name| point_in(name)).unwrap_or(base.checkpoint.image.applied);
+        let length = |name| folder.open(&format!("{FEED}/{name}"), Access::Buffered)?.bytes();
+        let bytes = base.checkpoint.bytes() + files.iter().map(length).sum::<Result<u64, _>>()?;
+        Ok(Some(Remake { has, needs: last.through, can_fill: first.after < has.slot, bytes }))
     }
 
     /// Applies the entries to the old checkpoint, and stores the blocks of those that the feed lacks.
@@ -232,11 +293,6 @@ fn states<D: Disk>(folder: &Folder<D>) -> Result<BTreeSet<String>, StoreError> {
     Ok(names(folder, BASE)?.iter().map(state_of).collect())
 }
 
-fn is_small<D: Disk>(folder: &Folder<D>, base: &Base) -> Result<bool, ReadError> {
-    let bytes = |name| folder.open(&format!("{FEED}/{name}"), Access::Buffered)?.bytes();
-    Ok(names(folder, &base.name())?.iter().map(bytes).sum::<Result<u64, _>>()? <= MOST_BYTES_WHILE_RUNNING)
-}
-
 /// The file that lists the checkpoint sorts first, so a crash leaves nothing that counts.
 fn remove_all<D: Disk>(folder: &Folder<D>, state: &str) -> Result<(), StoreError> {
     let names = names(folder, state)?;
@@ -244,24 +300,17 @@ fn remove_all<D: Disk>(folder: &Folder<D>, state: &str) -> Result<(), StoreError
     if names.is_empty() { Ok(()) } else { folder.sync_directory(FEED) }
 }
 
-/// The files of entries are named for their last.
-fn write_entries<D: Disk>(folder: &Folder<D>, base: &Base, entries: &[Entry]) -> Result<(), StoreError> {
-    let Some(Point { slot, digest }) = entries.last().map(|last| last.point) else { return Ok(()) };
-    write(folder, &format!("{}{:020}-{}", base.entries_prefix(), slot.0, digest.0), &entries)
-}
-
 fn point_in(name: &str) -> Option<Point> {
     let (slot, digest) = name.split_once(ENTRIES)?.1.split_once('-')?;
     Some(Point { slot: Slot(slot.parse().ok()?), digest: Digest(digest.parse().ok()?) })
 }
 
-fn write<D: Disk>(folder: &Folder<D>, name: &str, contents: &impl Serialize) -> Result<(), StoreError> {
-    put(folder, name, &checked::encode(contents))?;
-    folder.sync_directory(FEED)
+fn temporary_name() -> String {
+    format!("{SCRATCH}/{BASE}file")
 }
 
 fn put<D: Disk>(folder: &Folder<D>, name: &str, bytes: &[u8]) -> Result<(), StoreError> {
-    let temporary = format!("{SCRATCH}/{BASE}file");
+    let temporary = temporary_name();
     folder.remove(&temporary)?;
     folder.create(&temporary, bytes.len() as u64, Access::Buffered)?.write_whole(bytes)?;
     folder.rename(&temporary, &format!("{FEED}/{name}"))

@@ -19,6 +19,7 @@ pub fn recover(world: &mut World) -> Step {
     world.set_traffic(false);
     world.demand("every request has its answer", |world| world.unfinished_errands() == 0)?;
     demand_every_shard_decides(world)?;
+    world.demand("no replica keeps a backlog", |world| !world.has_backlog())?;
     demand_sound_disks(world)?;
     for read in world.workload.audit() {
         world.submit(Duration::ZERO, read, Purpose::Settlement);

@@ -58,6 +58,8 @@ pub enum Command {
     FillArbiter,
     /// Changes `witness_bytes` for the processes that start from now on.
     SetWitnessBytes { size: ByteSize },
+    /// The same for what a disk's budget has for checkpoints.
+    SetCheckpointRoom { size: ByteSize },
     /// Remembers the arbiter's disk as it is.
     SaveArbiter,
     /// The arbiter restarts, and finds this disk.
@@ -300,6 +302,8 @@ pub enum Forbidden {
     },
     /// One of these nodes copies a checkpoint.
     Copying { nodes: Vec<String> },
+    /// The old states that the process keeps for gaps in its feed take more than this.
+    OldStates { node: String, over: ByteSize },
     /// A node asks the others to slow down.
     Throttling,
     /// A request is refused as invalid. Ordinary traffic has such requests, so it must be off.

@@ -87,6 +87,7 @@ impl<'a> Player<'a> {
             }
             Command::GiveUp { node } => self.named(node).iter().for_each(|node| self.world.give_up(node)),
             Command::SetWitnessBytes { size } => self.world.parameters.tuning.witness_bytes = size.0,
+            Command::SetCheckpointRoom { size } => self.world.parameters.tuning.checkpoint_room = size.0,
             Command::Run { span } => self.run(**span)?,
             Command::Await { condition, within } => self.wait_for(condition, **within)?,
 
@@ -230,7 +231,9 @@ impl<'a> Player<'a> {
     fn act_on_disks(&mut self, event: &DiskEvent) {
         use DiskEvent::*;
         let nodes = match event {
-            HangDisk { node } | SlowDisk { node, .. } | LimitDisk { node, .. } | RepairDisk { node } => self.named(node),
+            HangDisk { node } | SlowDisk { node, .. } | LimitDisk { node, .. } | RepairDisk { node } => {
+                self.named(node)
+            }
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
             DeleteLog { nodes }
             | CorruptLog { nodes }
@@ -244,7 +247,14 @@ impl<'a> Player<'a> {
             let replica = world.as_replica(node);
             // Without spares nothing counts a shard's lost machines.
             if world.grid().spares > 0
-                && !matches!(event, HangDisk { .. } | SlowDisk { .. } | LimitDisk { .. } | RepairDisk { .. } | SaveDisk { .. })
+                && !matches!(
+                    event,
+                    HangDisk { .. }
+                        | SlowDisk { .. }
+                        | LimitDisk { .. }
+                        | RepairDisk { .. }
+                        | SaveDisk { .. }
+                )
             {
                 world.count_as_bad(node, &world.disk(node).members().collect::<Vec<_>>());
             }
@@ -317,9 +327,7 @@ impl<'a> Player<'a> {
                 .iter()
                 .any(|(witness, base)| self.bases.get(witness).is_some_and(|was| was < base)),
             Condition::Erased { node } => self.named(node).iter().all(|node| self.is_erased(node)),
-            Condition::PartsUnder { node, size } => self.named(node).iter().all(|node| {
-                self.world.disk(node).all().map(|folder| folder.bytes_used_by("parts/")).sum::<u64>() < size.0
-            }),
+            Condition::PartsUnder { node, size } => self.bytes_used(node, "parts/") < size.0,
             Condition::Payment => world.unfinished(Purpose::Proof) == 0,
             Condition::WholeFeed => world.members().iter().all(|node| world.has_whole_feed(node)),
             Condition::Answers => world.unfinished_errands() == 0,
@@ -347,6 +355,12 @@ impl<'a> Player<'a> {
                 self.named(node).iter().all(|node| it.slot >= world.configuration_of(node).first_slot)
             }),
         }
+    }
+
+    /// What the files whose names begin so take on the process's disk.
+    fn bytes_used(&self, node: &str, prefix: &str) -> u64 {
+        let folders = self.named(node).iter().flat_map(|node| self.world.disk(node).all());
+        folders.map(|folder| folder.bytes_used_by(prefix)).sum()
     }
 
     fn is_erased(&self, node: NodeId) -> bool {
@@ -437,6 +451,10 @@ impl<'a> Player<'a> {
                 let mut bad =
                     recent.filter(|it| (it.answered.is_some() && it.is_miss()) || waited(it) > **or_over);
                 bad.next().map_or(Ok(()), |bad| fail!(Forbidden, "after {:?}: {bad}", waited(bad)))?;
+            }
+            Forbidden::OldStates { node, over } => {
+                let bytes = self.bytes_used(node, "feed/remake-");
+                demand!(bytes <= over.0, Forbidden, "the old states of {node} take {bytes} bytes");
             }
             Forbidden::Throttling => {
                 let bad = grid.nodes().filter(|node| world.status(node).is_some_and(|it| it.throttle > 0));

@@ -43,6 +43,9 @@ impl World {
             return Ok(());
         }
         self.say_of_member(Trace::Jobs, member, format_args!("runs {}", Brief(&job)));
+        if matches!(*job, Job::Publish { .. } | Job::StorePart { .. }) {
+            self.check_backlog(member)?;
+        }
         if let Job::Publish { checkpoint, .. } = &*job
             && !member.replica.is_witness()
         {
@@ -96,6 +99,20 @@ impl World {
         }
     }
 
+    /// A backlog's size is excused from the check of disk use, so each of its files must be one that the node will remove.
+    fn check_backlog(&mut self, member: MemberId) -> Step {
+        let found = backlog_files(self.folder(member));
+        let known = self.member_mut(member).map_or(0, |node| node.backlog_files());
+        demand!(found <= known, DiskUse, "{member:?} has {found} files of a backlog, and knows of {known}");
+        Ok(())
+    }
+
+    /// Whether any folder of a running process has a file of a backlog.
+    pub fn has_backlog(&self) -> bool {
+        let running = self.hosts.iter().filter(|host| host.process.is_some());
+        running.flat_map(|host| host.disk.all()).any(|folder| backlog_files(folder) > 0)
+    }
+
     fn disk_use(&self, member: MemberId) -> DiskUse {
         let disk = self.folder(member);
         let parts = disk.list("parts").map_or(0, |names| names.len() as u64);
@@ -109,6 +126,10 @@ impl World {
         let most = (self.parameters.machines.disk_job + self.hosts[node].trouble.slowness) / 2;
         self.rng.span(most / 8, most)
     }
+}
+
+fn backlog_files(folder: &MemoryDisk) -> usize {
+    folder.list("scratch").map_or(0, |names| names.iter().filter(|it| it.starts_with("backlog-")).count())
 }
 
 /// A job without its bytes.

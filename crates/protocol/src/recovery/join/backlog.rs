@@ -41,11 +41,12 @@ enum Write {
 #[derive(Default)]
 pub struct Backlog {
     pieces: VecDeque<Piece>,
+    write: Write,
+    /// The files that are being removed, and in how many jobs.
+    removing: Vec<BacklogFile>,
+    removals: usize,
     /// Of its files, those that are being removed included.
     bytes: u64,
-    write: Write,
-    /// The bytes of the files that are being removed, if any are.
-    removing: Option<u64>,
     next_write: Moment,
 }
 
@@ -58,6 +59,11 @@ impl Backlog {
     /// What its files take.
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// The most files that it has on the disk.
+    pub fn files(&self) -> usize {
+        self.pieces.len() + self.removing.len() + usize::from(!matches!(self.write, Write::Idle))
     }
 
     /// The pieces with the entries that follow `slot`. There are none if it lacks the first of those.
@@ -77,10 +83,23 @@ impl Backlog {
         log.position_after(self.reach(slot))
     }
 
-    /// Forgets its files, which go with the rest of the folder.
-    pub fn forget(&mut self) {
-        let write = if matches!(self.write, Write::Idle) { Write::Idle } else { Write::Obsolete };
-        *self = Self { write, removing: self.removing.map(|_| 0), ..Self::default() };
+    /// Removes all its files, as its log is given up. A copy beside that log needs their space.
+    pub fn clear(&mut self, cx: &mut Context) {
+        if !matches!(self.write, Write::Idle) {
+            self.write = Write::Obsolete;
+        }
+        let files = self.pieces.drain(..).map(|piece| piece.file).collect();
+        if !Bug::BacklogOutlivesItsLog.is_planted() {
+            self.remove(cx, files);
+        }
+    }
+
+    fn remove(&mut self, cx: &mut Context, files: Vec<BacklogFile>) {
+        if !files.is_empty() {
+            self.removing.extend(&files);
+            self.removals += 1;
+            cx.run(Job::RemoveBacklog(files));
+        }
     }
 
     /// Once a slot. The joiners need the entries after `needed`, and `spared_bytes` of older checkpoints.
@@ -88,10 +107,9 @@ impl Backlog {
     /// A write never waits for a removal, or the ring would fill while a joiner works through the files.
     pub fn tick(&mut self, cx: &mut Context, replica: &Replica, needed: Option<Slot>, spared_bytes: u64) {
         let unneeded = self.pieces.partition_point(|it| needed.is_none_or(|slot| it.file.through <= slot));
-        if unneeded > 0 && self.removing.is_none() {
-            let files: Vec<_> = self.pieces.drain(..unneeded).map(|piece| piece.file).collect();
-            self.removing = Some(files.iter().map(|file| file.bytes).sum());
-            cx.run(Job::RemoveBacklog(files));
+        if self.removals == 0 {
+            let files = self.pieces.drain(..unneeded).map(|piece| piece.file).collect();
+            self.remove(cx, files);
         }
         let may_write = matches!(self.write, Write::Idle) && cx.awake >= self.next_write;
         if let Some(needed) = needed.filter(|_| may_write) {
@@ -110,7 +128,7 @@ impl Backlog {
         };
         let checkpoint_bytes = replica.checkpoints.published().bytes();
         let taken = checkpoint_bytes + replica.checkpoints.next_bytes(tuning.log_bytes) + spared_bytes;
-        let room = tuning.checkpoint_room.saturating_sub(taken).min(tuning.backlog_bytes);
+        let room = replica.checkpoint_room(cx).saturating_sub(taken).min(tuning.backlog_bytes);
         if self.bytes + cx.log_range_bytes() as u64 > room || Bug::NoBacklogForJoiners.is_planted() {
             return;
         }
@@ -120,20 +138,23 @@ impl Backlog {
         cx.run(Job::WriteBacklog { read, spare_bytes });
     }
 
-    pub fn handle_disk(&mut self, cx: &Context, done: Done) {
+    pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
         let Done::BacklogWritten(file) = done else {
-            self.bytes -= self.removing.take().expect("files were being removed");
+            self.removals -= 1;
+            if self.removals == 0 {
+                self.bytes -= self.removing.drain(..).map(|file| file.bytes).sum::<u64>();
+            }
             return;
         };
+        self.bytes += file.map_or(0, |file| file.bytes);
         match (std::mem::take(&mut self.write), file) {
             (Write::InFlight { position, ring_bytes }, Some(file)) => {
                 let end = self.pieces.back().map(|piece| piece.file.through);
                 assert!(end.is_none_or(|end| end == file.after), "a backlog has no gap");
-                self.bytes += file.bytes;
                 self.pieces.push_back(Piece { file, position, ring_bytes });
             }
             (Write::InFlight { .. }, None) => self.next_write = cx.awake + cx.timing.settle,
-            (Write::Idle | Write::Obsolete, _) => {}
+            (Write::Idle | Write::Obsolete, file) => self.remove(cx, file.into_iter().collect()),
         }
     }
 }

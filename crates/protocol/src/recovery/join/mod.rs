@@ -10,6 +10,7 @@
 mod backlog;
 mod catch_up;
 mod feed_copy;
+mod followers;
 mod pipeline;
 mod rebuild;
 mod source;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use types::{ReplicaId, ReplicaSet};
 
 pub use catch_up::{CatchUp, CatchUpFailure};
-pub use rebuild::Rebuild;
+pub use rebuild::{Rebuild, Shortage};
 pub use source::Source;
 
 /// The nodes that a joiner may fetch entries from.

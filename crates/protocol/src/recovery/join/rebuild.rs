@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use storage::{Checkpoint, Done, Job, LogPosition, PartId};
+use storage::{Allowance, Checkpoint, Done, Job, LogPosition, PartId};
 use types::planted::Bug;
 use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
@@ -61,9 +61,20 @@ struct Kept {
     copied: BTreeSet<PartId>,
     /// When it last heard a member that it could copy from.
     had_source_at: Option<Moment>,
-    /// Whether it was offered a checkpoint that does not fit beside its own.
-    lacks_room: bool,
-    heeds_budget: bool,
+    /// What the disk's budget leaves for checkpoints, unless it disregards that.
+    room: Option<u64>,
+    /// Whether it will clear its disk if there is no room. It then fetches the feed before it looks.
+    may_clear: bool,
+    shortage: Option<Shortage>,
+}
+
+/// Why a replica has gone back to its own files.
+#[derive(Clone, Copy)]
+pub struct Shortage {
+    /// Where its log ends.
+    pub end: Slot,
+    /// Whether it had to keep its state for a gap in the feed, and not only until the copy was done.
+    pub is_for_gap: bool,
 }
 
 pub struct Rebuild {
@@ -81,11 +92,21 @@ impl Kept {
     /// Notes whether the disk's budget has room for its own checkpoint and `offered` together.
     fn look_for_room(&mut self, cx: &mut Context, offered: &Checkpoint) {
         let parts: BTreeSet<_> = self.checkpoint.parts.iter().chain(&offered.parts).collect();
-        let (needed, room) = (parts.iter().map(|id| id.bytes()).sum(), cx.config.tuning.checkpoint_room);
-        if needed > room && !self.lacks_room && self.heeds_budget {
-            self.lacks_room = true;
+        let (needed, room) = (parts.iter().map(|id| id.bytes()).sum(), self.room.unwrap_or(u64::MAX));
+        if needed > room && self.shortage.is_none() {
+            self.shortage = Some(Shortage { end: self.end.0, is_for_gap: false });
             cx.tell(Event::NoRoomToCopy { needed, room });
         }
+    }
+
+    /// The job that keeps its state for a gap. That state will share no file with `offered`, and outlast the next checkpoint.
+    fn keep_for_remake(&self, cx: &Context, offered: &Checkpoint) -> Job {
+        let (own, new) = (self.checkpoint.bytes(), offered.bytes());
+        let next = new.min(cx.config.tuning.log_bytes);
+        let room = self.room.map_or(u64::MAX, |room| room.saturating_sub(own + new + next));
+        // Should it go back to its own files, it makes a second copy of their parts instead.
+        let allowance = Allowance { room, spare_bytes: new + next.max(own) };
+        Job::KeepForRemake { committed: self.committed, through: offered.image.applied.slot, allowance }
     }
 
     /// The job that removes what earlier attempts have copied, unless `checkpoint` or its own has it too.
@@ -121,7 +142,7 @@ impl Rebuild {
     }
 
     /// Has it copy beside the files of `replica`, which is taking no checkpoint and will write nothing more.
-    pub fn keep_files_of(&mut self, replica: &Replica) {
+    pub fn keep_files_of(&mut self, cx: &Context, replica: &Replica) {
         let feed = replica.feed.as_ref().filter(|_| !Bug::CopierSkipsFeed.is_planted());
         self.kept = Some(Kept {
             checkpoint: replica.checkpoints.published().clone(),
@@ -130,8 +151,9 @@ impl Rebuild {
             feed_ends: feed.map(|feed| (feed.written(), feed.written())),
             copied: BTreeSet::new(),
             had_source_at: None,
-            lacks_room: false,
-            heeds_budget: !Bug::CopyBeyondBudget.is_planted(),
+            room: Some(replica.checkpoint_room(cx)).filter(|_| !Bug::CopyBeyondBudget.is_planted()),
+            may_clear: false,
+            shortage: None,
         });
     }
 
@@ -164,18 +186,29 @@ impl Rebuild {
 
     /// Has it copy beside its files even if the disk's budget has no room for that.
     pub fn disregard_budget(&mut self) {
-        self.kept.iter_mut().for_each(|kept| kept.heeds_budget = false);
+        self.kept.iter_mut().for_each(|kept| kept.room = None);
     }
 
-    /// Where a retired replica's log ends, if it goes back to that for lack of room.
-    pub fn lacked_room_at(&self) -> Option<Slot> {
-        self.kept.as_ref().filter(|kept| kept.lacks_room).map(|kept| kept.end.0)
+    /// Says that its files are kept only for the sake of the feed.
+    pub fn allow_clearing(&mut self) {
+        self.kept.iter_mut().for_each(|kept| kept.may_clear = true);
+    }
+
+    /// What it lacks room for, if it goes back to its own files for that reason.
+    pub fn shortage(&self) -> Option<Shortage> {
+        self.kept.as_ref()?.shortage
     }
 
     /// `sources` are the replicas among the members of this node's shard.
     pub fn advance(&mut self, cx: &mut Context, configuration: &Configuration, sources: ReplicaSet) {
-        if let (Step::Offered(offered), Some(kept)) = (&self.step, &mut self.kept) {
-            kept.look_for_room(cx, offered);
+        match (&self.step, &mut self.kept) {
+            (Step::Offered(offered), Some(kept)) if !kept.may_clear || kept.feed_ends.is_none() => {
+                kept.look_for_room(cx, offered)
+            }
+            (Step::Feeding(offered, feed), Some(kept)) if feed.is_done() && !feed.leaves_gap() => {
+                kept.look_for_room(cx, offered)
+            }
+            _ => {}
         }
         if self.is_better_off_with_own_files(cx, sources) {
             if cx.jobs_in_flight == 0 {
@@ -224,9 +257,8 @@ impl Rebuild {
                 }
             }
             Step::Feeding(checkpoint, feed) if feed.leaves_gap() => {
-                let committed =
-                    self.kept.as_ref().expect("only a retired replica fetches the feed first").committed;
-                cx.run(Job::KeepForRemake { committed, through: checkpoint.image.applied.slot });
+                let kept = self.kept.as_ref().expect("only a retired replica fetches the feed first");
+                cx.run(kept.keep_for_remake(cx, checkpoint));
                 self.step = Step::Keeping(checkpoint.clone());
             }
             Step::Feeding(checkpoint, feed) if feed.is_done() => {
@@ -294,7 +326,7 @@ impl Rebuild {
             *kept.had_source_at.insert(kept.had_source_at.filter(|_| sources.is_empty()).unwrap_or(cx.awake));
         match &self.step {
             Step::Loading => false,
-            _ if kept.lacks_room => true,
+            _ if kept.shortage.is_some() => true,
             Step::Offered(checkpoint) if checkpoint.image.applied.slot <= kept.end.0 => true,
             _ => cx.since(had_source_at) > cx.timing.stall,
         }
@@ -345,12 +377,16 @@ impl Rebuild {
                 kept.feed_ends = kept.feed_ends.map(|(made, _)| (made, end));
                 done
             }
+            (Done::KeptForRemake { had_room: false }, Some(kept)) => {
+                kept.shortage = Some(Shortage { end: kept.end.0, is_for_gap: true });
+                return cx.tell(Event::NoRoomForOldState);
+            }
             (done, _) => done,
         };
         match (done, &mut self.step) {
             (Done::Published, Step::Loading) => cx.run(Job::Recover),
             (Done::FeedExtended { end }, Step::Feeding(_, feed)) => feed.handle_extended(end),
-            (Done::KeptForRemake, Step::Keeping(checkpoint)) => {
+            (Done::KeptForRemake { .. }, Step::Keeping(checkpoint)) => {
                 let checkpoint = checkpoint.clone();
                 self.clear_for(cx, checkpoint)
             }

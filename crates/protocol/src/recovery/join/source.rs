@@ -9,6 +9,7 @@ use types::planted::Bug;
 use types::{Configuration, Entry, Moment, ReplicaId, ReplicaSet, Slot};
 
 use super::backlog::Backlog;
+use super::followers::Followers;
 use crate::context::Context;
 use crate::membership::peers::Peers;
 use crate::ordering::local_copy::LocalCopy;
@@ -66,6 +67,9 @@ impl Witnessed {
 pub struct Source {
     backlog: Backlog,
     pins: BTreeMap<ReplicaId, Pin>,
+    followers: Followers,
+    /// The slot after which it keeps the entries for those.
+    followers_need: Option<Slot>,
     /// The slot of the checkpoint after which the disk's free space was last asked for.
     measured_after: Option<Slot>,
     /// What that was, from the answer until the next tick.
@@ -77,7 +81,8 @@ pub struct Source {
 impl Source {
     /// The slots after which its joiners need the entries from this node.
     fn needs(&self) -> impl Iterator<Item = Slot> {
-        self.pins.values().filter(|pin| !pin.is_left_to_witness).map(|pin| pin.after)
+        let pins = self.pins.values().filter(|pin| !pin.is_left_to_witness);
+        pins.map(|pin| pin.after).chain(self.followers_need)
     }
 
     pub fn pinned_position(&self, log: &Log) -> Option<LogPosition> {
@@ -94,9 +99,20 @@ impl Source {
         self.pins.values().filter_map(|pin| pin.checkpoint.as_ref())
     }
 
-    pub fn unpin_all(&mut self) {
+    /// The most files that its backlog has on the disk.
+    pub fn backlog_files(&self) -> usize {
+        self.backlog.files()
+    }
+
+    /// What it keeps for others on the disk, beside the log and the published checkpoint.
+    pub fn kept_bytes(&self, checkpoints: &Checkpoints) -> u64 {
+        self.older_bytes(checkpoints).min(checkpoints.garbage_bytes()) + self.backlog.bytes()
+    }
+
+    pub fn unpin_all(&mut self, cx: &mut Context) {
         self.pins.clear();
-        self.backlog.forget();
+        self.followers_need = None;
+        self.backlog.clear(cx);
     }
 
     /// Once a slot: lets go of what no working joiner needs, and moves the rest out of the ring's way.
@@ -109,7 +125,12 @@ impl Source {
     ) {
         self.unpin_absent(cx, peers);
         self.unpin_for_space(cx, replica, Witnessed::by_members(configuration, peers));
-        self.unpin_for_disk(cx, &replica.checkpoints);
+        self.unpin_for_disk(cx, replica);
+        self.followers.listen(configuration, peers);
+        // A joiner has the first claim to the room, and ends the need for a witness.
+        let may_keep = self.pins.is_empty() && !replica.log.is_out_of_space();
+        self.followers_need =
+            self.followers.need(cx, configuration, (&replica.log.file, &self.backlog)).filter(|_| may_keep);
         self.backlog.tick(cx, replica, self.needs().min(), self.older_bytes(&replica.checkpoints));
     }
 
@@ -165,16 +186,16 @@ impl Source {
 
     /// No lap of the log ends a pin that is left to a witness, and its checkpoint shares ever less with the published one. So it is
     /// let go before the next checkpoint would exceed the budget, or fill the disk.
-    fn unpin_for_disk(&mut self, cx: &mut Context, checkpoints: &Checkpoints) {
+    fn unpin_for_disk(&mut self, cx: &mut Context, replica: &Replica) {
         let free_bytes = self.free_bytes.take();
         if !self.pins.values().any(|pin| pin.is_left_to_witness) {
             return;
         }
+        let checkpoints = &replica.checkpoints;
         let (tuning, published) = (cx.config.tuning, checkpoints.published());
         let next = checkpoints.next_bytes(tuning.log_bytes);
-        let spared = self.older_bytes(checkpoints).min(checkpoints.garbage_bytes());
         let exceeds_budget =
-            published.bytes() + spared + next + self.backlog.bytes() > tuning.checkpoint_room;
+            published.bytes() + next + self.kept_bytes(checkpoints) > replica.checkpoint_room(cx);
         // A checkpoint may have begun since the disk was asked, and nothing is removed until its end.
         let fills_disk = free_bytes.is_some_and(|free| free < 2 * next + tuning.log_bytes);
         if (exceeds_budget || fills_disk) && !Bug::PinBeyondBudget.is_planted() {
@@ -189,7 +210,7 @@ impl Source {
     }
 
     /// Takes the result of a job that it or its backlog has begun.
-    pub fn handle_disk(&mut self, cx: &Context, done: Done) {
+    pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
         match done {
             Done::SpaceMeasured { free_bytes } => self.free_bytes = Some(free_bytes),
             done => self.backlog.handle_disk(cx, done),
