@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed.
 
-**How it showed.** By reading. A witness [saves the entries](witness-is-called-while-the-copier-is-down.md) from which a lost part of the feed can be made again, and gives them up if it has no room.
+**How it showed.** By reading. A witness [saves the entries](witness-is-called-while-the-copier-is-down.md) from which a lost part of the feed can be made again, and [used to give them up](witness-without-room-gives-up-its-entries.md) if it had no room.
 
 **Cause.** `init` shared out the disk as if there were no such files, and a spare's check of its room did not count them. `init` also ignored an operator's own `witness_bytes` when it shared out the rest.
 And a file could take the last of the disk, so that the witness then stopped, as it could not write its manifest.

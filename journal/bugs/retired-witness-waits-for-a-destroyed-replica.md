@@ -11,10 +11,17 @@ Of three replicas one was destroyed, and another was paused and returned. The lo
 If the retired witness has a part of the log that no member witness has, it must keep that, since the silent replica may only be paused. So it now goes on following the log, and can stand in at once. If it
 was away until no log continues its stretch, the stopped shard recruits it after a second instead of `replace_after_millis`, and serves again when it has copied the shard.
 
-**Tests.** The scenarios `retired-witness-waits-for-a-destroyed-replica`, `covered-witness-is-released`, `retired-witness-has-the-only-stretch` and `retired-witness-misses-its-successor`.
+A spare without room for a replica cannot be recruited. So while it is retired, the members keep the entries that it lacks in their backlogs, up to as much as its log could take. It fetches them when it returns.
+No list and no promise rests on those files, and they never slow the shard.
 
-**Cost.** A member serves its log to each retired witness, whose ring goes on filling. In the last case a replica that was only paused may lose its place early.
+**Tests.** The scenarios `retired-witness-waits-for-a-destroyed-replica`, `covered-witness-is-released`, `retired-witness-has-the-only-stretch`, `retired-witness-misses-its-successor` and `witness-without-room-misses-its-successor`.
 
-**What is left.** If such a witness has no room for a replica, the shard waits for the absent replica, the other witness or another spare. A witness can now save its stretch in files, but the configuration lists one stretch
-for each witness, and the chains of Rule 18 would have to count a second. That was designed and not built: a proposer may list a stretch from a stale report, so the files would have to cover every report that the witness ever
-made, and a mistake there loses answers. The scenario `witness-without-room-misses-its-successor` is expected to fail.
+**Cost.** A member serves its log to each retired witness, whose ring goes on filling. A replica that was only paused may lose its place early. Members write their logs twice while a retired witness without room is away.
+
+**What is left.** No member may have such a backlog: it had no disk to spare, has restarted or served a joiner since, or the witness was away for more than its log could take. The shard then waits for the absent replica, the other witness or another spare.
+The scenario `witness-without-room-misses-every-log` is expected to fail.
+
+The witness cannot simply start afresh. Say that the silent replica R and the silent witness are only paused. The entries of the first witness's stretch are on the f member replicas and on that witness, and nowhere else.
+If it drops them and those f machines are destroyed, R cannot get past its end, and answers are lost. Neither can it continue its stretch, as no log that it hears has the next entry.
+So it needs a second stretch. The configuration lists one for each witness, and the chains of Rule 18 would have to count two. That was designed and not built: a proposer may list a stretch from a stale report, so the files
+would have to cover every report that the witness ever made, and a mistake there loses answers.

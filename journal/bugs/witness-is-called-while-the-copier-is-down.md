@@ -20,6 +20,6 @@ there on, or the witness saves the entry in a file (`feed/saver.rs`). Replicas a
 **Cost.** Up to `witness_bytes` more disk for a witness, which [`init` sets aside](no-disk-for-saved-entries.md). A witness that is called with such entries, and that no log reaches back to, copies them before it stands in. While a member
 has a gap after its end, a displaced replica keeps its folder for as long as any process that may have stood in is silent. The formats of folders, calls and frames have changed.
 
-**Limits.** A witness with no room for the files gives the entries up once its shard needs its log, and raises an alarm. A replica keeps four old states at most. Saved files are not scrubbed, as nothing could repair them.
+**Limits.** Saved files are not scrubbed, as nothing could repair them.
 
 **What failed.** Keeping the old stretch in the ring needs no more disk, but the ring could then never come round. It was not built. The model has no feed, and does not check this rule.

@@ -52,7 +52,7 @@ impl Saved {
         Ok(folder.list(ROOT)?.iter().filter_map(|name| Self::from_name(name)).collect())
     }
 
-    /// Copies what `read` finds in the log to a file of at most `room` bytes.
+    /// Copies what `read` finds in the log to a file of at most `room` bytes, unless a file has the first of them already.
     pub(crate) fn write<D: Disk>(
         folder: &Folder<D>,
         log: &LogFile<D::File>,
@@ -61,6 +61,9 @@ impl Saved {
     ) -> Result<Saving, StoreError> {
         let entries = survive(log.read_entries(read))?.unwrap_or_default();
         let Some(last) = entries.last().map(|it| it.point) else { return Ok(Saving::Unreadable(read.after)) };
+        if let Some(done) = Self::find(folder, read.after, &entries)? {
+            return Ok(done);
+        }
         let mut bytes = Vec::new();
         Contents { entries, committed: last.slot, ..Contents::default() }
             .encode(|it| bytes.extend_from_slice(it));
@@ -75,6 +78,25 @@ impl Saved {
             }
             written => written.map(|()| Saving::Done(saved, last)),
         }
+    }
+
+    /// A file with the first of these `entries`, which follow the slot `after`. A witness that restarts has forgotten how far it had
+    /// got, and may have no room to save them twice. The points are compared, as a file may be of a history that was given up.
+    fn find<D: Disk>(
+        folder: &Folder<D>,
+        after: Slot,
+        entries: &[Entry],
+    ) -> Result<Option<Saving>, StoreError> {
+        for file in
+            Self::list(folder)?.into_iter().filter(|it| (it.run.after..it.run.through).contains(&after))
+        {
+            let found = survive(file.read(folder, after, usize::MAX))?.unwrap_or_default();
+            if let Some((last, _)) = found.iter().zip(entries).take_while(|(a, b)| a.point == b.point).last()
+            {
+                return Ok(Some(Saving::Done(file, last.point)));
+            }
+        }
+        Ok(None)
     }
 
     /// Its entries after the slot `after`: at least one if there is any, and then up to about `max_bytes`.

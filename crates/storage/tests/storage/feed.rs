@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledger::Memory;
-use storage::{Checkpoint, Disk, Done, FeedRepair, Job, MemoryDisk, Store, StoreError};
+use storage::{Allowance, Checkpoint, Disk, Done, FeedRepair, Job, MemoryDisk, Store, StoreError};
 use types::feed::{Block, Call, Frontier, Reach, Reply};
 use types::{Slot, Tuning};
 
@@ -79,6 +79,40 @@ fn a_power_cut_at_any_step_leaves_the_feed_whole_and_its_budget_in_force() {
         log_entries(&mut rig, 100);
         feed_and_checkpoint(&mut rig).unwrap();
         assert!(read_whole(&rig) > Slot(1) && disk.list("feed").unwrap().len() <= 16, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_old_state_that_does_not_fit_is_not_kept_and_stops_nothing() {
+    let (disk, mut rig) = copy_with_feed(0);
+    log_entries(&mut rig, 4);
+    let committed = rig.state.ledger.applied().slot;
+    let is_kept = |room, spare_bytes| {
+        let allowance = Allowance { room, spare_bytes };
+        let done = rig.store.run(Job::KeepForRemake { committed, through: Slot::NEVER, allowance });
+        let Ok(Done::KeptForRemake { had_room }) = done else { panic!("it ended in {done:?}") };
+        assert_eq!(disk.bytes_used_by("feed/remake") > 0, had_room);
+        had_room
+    };
+    assert!(!is_kept(100, 0));
+    disk.set_capacity(Some(disk.bytes_used() + 100));
+    assert!(!is_kept(u64::MAX, 0));
+    disk.set_capacity(Some(disk.bytes_used() + (1 << 20)));
+    assert!(!is_kept(u64::MAX, 1 << 20));
+    assert!(is_kept(1 << 19, 1 << 19));
+}
+
+#[test]
+fn the_newest_blocks_outlast_a_power_cut_once_the_log_has_been_cleared() {
+    for seed in 0..20 {
+        let (disk, mut rig) = copy_with_feed(seed);
+        log_entries(&mut rig, 1);
+        rig.store.run(Job::AppendFeed(rig.state.ledger.take_trails(usize::MAX))).unwrap();
+        rig.store.run(Job::Clear { keep: Vec::new() }).unwrap();
+        disk.crash();
+        let listed = open(&disk).run(Job::ListFeed { reader: 0, ended: Vec::new() });
+        let Ok(Done::FeedListed { ranges, .. }) = listed else { panic!("it ended in {listed:?}") };
+        assert_eq!(ranges.runs.last().unwrap().through, rig.state.ledger.applied().slot, "seed {seed}");
     }
 }
 

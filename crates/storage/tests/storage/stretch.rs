@@ -91,6 +91,24 @@ fn saved_entries_are_whole_or_absent_after_a_power_cut() {
 }
 
 #[test]
+fn entries_that_were_saved_before_a_restart_need_no_room_again() {
+    let disk = MemoryDisk::new(0);
+    let store = open_as_witness(&disk).unwrap();
+    let install = Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) };
+    let mut stretch = run(&store, install);
+    let [first, second, _] = [(); 3].map(|()| append(&store, &mut stretch));
+    let read = stretch.log.plan_read(Slot(0), 1 << 20).unwrap().up_to(second.slot).unwrap();
+    store.run(Job::SaveEntries { read, room: LOG_BYTES }).unwrap();
+    disk.crash();
+
+    let store = open_as_witness(&disk).unwrap();
+    let log = run(&store, Job::Recover).log;
+    let save = |after| store.run(Job::SaveEntries { read: log.plan_read(after, 1 << 20).unwrap(), room: 0 });
+    assert!(matches!(save(first.slot), Ok(Done::EntriesSaved(Saving::Done(_, last))) if last == second));
+    assert!(matches!(save(second.slot), Ok(Done::EntriesSaved(Saving::NoRoom(_)))));
+}
+
+#[test]
 fn saved_entries_leave_room_for_the_next_manifest() {
     let disk = MemoryDisk::new(0);
     let store = open_as_witness(&disk).unwrap();
