@@ -9,7 +9,7 @@ The cluster file did not say that they share a machine. The paused replica and t
 
 **Fix.** It also doubts one with a place while a replica is silent, or a standby that some replica has heard since its start.
 
-**What failed.** To doubt it always would stop the shard after any power cut once the replaced node is gone for good. So two disks that go back together can [still go unseen](two-disks-go-back-and-a-replica-restarts.md) if the other replica has restarted too, and the file
+**What failed.** To doubt it always would stop the shard after any power cut once the replaced node is gone for good. So two disks that go back together can [still go unseen](replaced-node-returns-unseen-and-two-disks-go-back.md) if the other replica has never heard the witness, and the file
 gives them different machines. By that file they are two failures, which is beyond f.
 
 **Test.** The scenarios `rule-21-spare-with-a-place-goes-back-with-the-arbiter` and `rule-21-replaced-node-that-never-returned-is-not-awaited`.

@@ -1,12 +1,16 @@
-# The arbiter and a spare with a place go back together, unseen by a replica that has restarted
+# The arbiter and a spare with a place went back together, unseen by a replica that had restarted
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
-**How it shows.** As in [the case that was fixed](spare-with-a-place-goes-back-with-the-arbiter.md), the spare has answered with the replaced node as its witness. Its disk and the arbiter's go back while that witness is out of reach.
-But the other replica has restarted too, and so has not heard the witness. It and the spare catch the arbiter up to the old epoch. It was staged in the simulator.
+**How it showed.** As in [an earlier case](spare-with-a-place-goes-back-with-the-arbiter.md), the spare had answered with the replaced node as its witness. Its disk and the arbiter's went back while that witness was out of reach.
+But the other replica had restarted too. It and the spare caught the arbiter up to the old epoch. It was staged in the simulator, with a cluster file that gives the spare and the arbiter different machines.
 
-It takes a cluster file that gives the spare and the arbiter different machines. If that is true, these are two failures, and beyond f. If they share one, give them the same host or `machine`, and the shard waits.
+**Cause.** A replica knew only in memory which standbys it had heard.
 
-**What failed.** To doubt such a spare always stops the shard [after any power cut](power-cut-waits-for-an-absent-node.md) once the replaced node is gone for good. A replica could keep on its disk which standbys it has heard. That was not built.
+**Fix.** While a spare has a place, the configuration lists the shard's standbys, so every replica has them on its disk. A restarted spare is doubted while one of them is silent (Rule 21). A standby leaves the list once it has been away for `replace_after`.
 
-**Test.** The scenario `rule-21-two-disks-go-back-and-a-replica-restarts`, which is expected to fail.
+**Tests.** The scenarios `rule-21-two-disks-go-back-and-a-replica-restarts`, `rule-21-standby-that-stays-away-is-not-awaited-after-a-power-cut` and `rule-21-standby-that-one-replica-does-not-hear`.
+
+**Cost.** Such a shard changes its epoch when a standby comes, and when one has stayed away. If a standby does not come back from a power cut, it waits for that standby or for `recover rebuild-configuration`. The configuration has a new field.
+
+**What is left.** A standby that [the other replica never heard](replaced-node-returns-unseen-and-two-disks-go-back.md) is in no list.

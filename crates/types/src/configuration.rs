@@ -39,6 +39,8 @@ pub struct Configuration {
     pub announced: ReplicaSet,
     /// Those of them that are so widely known that they may be members.
     pub eligible: ReplicaSet,
+    /// While a spare has a place, the witnesses that have been heard and are not overdue. It may have answered with any of them.
+    pub standbys: ReplicaSet,
     /// The epoch uses no slot before this one, which comes after every cut.
     pub first_slot: Slot,
     /// The number of the slot that begins in 1970. It is the same for all shards, and zero unless the cluster was restored.
@@ -102,6 +104,7 @@ impl Configuration {
             places: BTreeMap::new(),
             announced: ReplicaSet::EMPTY,
             eligible: ReplicaSet::EMPTY,
+            standbys: ReplicaSet::EMPTY,
             first_slot: Slot(0),
             slot_offset: 0,
             ended: Vec::new(),

@@ -457,6 +457,12 @@ pub enum Bug {
     AnyoneIsEligible,
     /// Rule 21: a spare that has restarted with the arbiter is believed if it has a replica's place.
     BelievePlacedSpare,
+    /// Rule 21: a replica that restarts forgets which standbys there are.
+    StandbysOnlyInMemory,
+    /// Rule 21: a standby that is gone for good is still awaited after a power cut.
+    StandbyIsListedForEver,
+    /// Rule 21: processes that have all stood still end a doubt, although they may have been given up meanwhile.
+    SleepersEndADoubt,
     /// Rule 21: a doubt may be ended by processes that could not make up an epoch, and so need not know of an added one.
     TooFewEndADoubt,
     /// Rule 21: a witness that has the newest configuration does not ask a replaced node to vouch.

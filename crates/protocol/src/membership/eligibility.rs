@@ -78,6 +78,28 @@ impl View<'_> {
         !new.is_empty() && is_wanted && is_calm
     }
 
+    /// The list of [standbys](Configuration::standbys) for an epoch with the members and the places of `next`.
+    ///
+    /// One is added only if it hears all member replicas, so that those agree on it. Another shard's nodes are left out, as their
+    /// troubles must not disturb this one.
+    pub(super) fn standbys(&self, next: &Configuration) -> ReplicaSet {
+        let (roster, replicas) = (next.roster(self.sets), next.member_set().replicas());
+        let in_touch = self.heard.iter().filter(|(_, word)| (replicas - word.report.hears).is_empty());
+        let in_touch: ReplicaSet = in_touch.map(|(&it, _)| it).collect();
+        let in_files = in_any_file(self.configuration, self.heard);
+        let has_placed_spare =
+            next.replacements.values().any(|&it| (roster & in_files).contains(it) && !it.is_home());
+        let gone = self.overdue.filter(|_| !Bug::StandbyIsListedForEver.is_planted());
+        ((self.configuration.standbys - gone) | in_touch.witnesses())
+            .filter(|it| has_placed_spare && (in_files - roster).contains(it.as_replica()))
+    }
+
+    /// Whether the epoch should end to list other standbys. A spare that is not listed gets its list from the epoch that admits it.
+    pub(super) fn have_standbys_changed(&self) -> bool {
+        let old = self.configuration;
+        old.replacements.values().any(|&it| old.listed().contains(it)) && self.standbys(old) != old.standbys
+    }
+
     /// Whether the standbys that are eligible already would make up for these members.
     fn can_stand_in_for(&self, leavers: ReplicaSet) -> bool {
         let eligible = self.eligibility().eligible;

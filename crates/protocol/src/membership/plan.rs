@@ -153,6 +153,7 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
         || (needs_space && lists.floor() != old.floor())
         || (&places.recruits, &places.replacements) != (&old.recruits, &old.replacements)
         || view.with_min_copies_for(members.replicas()).settings != old.settings
+        || view.have_standbys_changed()
         || view.has_newcomer();
     let names = |nodes: ReplicaSet| {
         Some(nodes - members).filter(|it| !it.is_empty()).map(|it| Names::all(old.shard, it))
@@ -518,7 +519,7 @@ impl<'a> View<'a> {
             reason: String::new(),
             ..old.clone()
         };
-        Configuration { places: self.places(&next), ..next }
+        Configuration { places: self.places(&next), standbys: self.standbys(&next), ..next }
     }
 }
 

@@ -30,6 +30,8 @@ pub struct Vouch {
     pub remembers: bool,
     /// Whether it is a replica that has heard a standby, and has not heard it vouch.
     pub misses_standby: bool,
+    /// Whether it has stood still for long since it last read an arbiter that was sure.
+    pub has_slept: bool,
 }
 
 /// What a node knows when it asks whether a doubt may end.
@@ -60,7 +62,8 @@ impl Inquiry<'_> {
         let may_be_later = self.could_have_answered(silent, vouching)
             || self.could_have_forgotten(silent, vouching)
             || self.could_have_left_no_trace(self.blank(vouching))
-            || self.could_have_found_newcomer(silent, vouching);
+            || self.could_have_found_newcomer(silent, vouching)
+            || self.could_have_been_given_up(silent, vouching);
         let is_settled = is_new || self.is_still_open() || !may_be_later;
         let awaited = if silent.is_empty() { self.blank(vouching) } else { silent };
         if is_settled || Bug::BelieveRestartedArbiter.is_planted() { Ok(()) } else { Err(awaited) }
@@ -146,17 +149,23 @@ impl Inquiry<'_> {
         // The arbiter's machine is one of the f that may fail. A spare often shares it, and no cluster file need say so.
         let (other_failures, is_replica_silent) = (needed.saturating_sub(2), !(silent & replicas).is_empty());
         // A replaced node that is gone for good is silent too, so a spare with a place is doubted only beside a standby that was there.
-        let misses_standby =
-            self.heard.values().any(|it| it.report.vouch.is_some_and(|it| it.misses_standby));
         let fails_with_arbiter = beside_arbiter
             | (restarted - replicas).filter(|_| is_replica_silent)
-            | (restarted & self.spares() & replicas)
-                .filter(|_| (misses_standby || is_replica_silent) && !Bug::BelievePlacedSpare.is_planted());
+            | (restarted & self.spares() & replicas).filter(|_| {
+                (self.misses_standby(silent) || is_replica_silent) && !Bug::BelievePlacedSpare.is_planted()
+            });
         let failures = (other_failures + usize::from(!fails_with_arbiter.is_empty())).min(needed - 1);
         let may_be_old = if other_failures > 0 { restarted } else { fails_with_arbiter };
 
         let has_replica = is_replica_silent || (failures > 0 && !(may_be_old & replicas).is_empty());
         has_replica && self.machines(silent) + failures.min(may_be_old.len()) >= needed
+    }
+
+    /// Whether a standby that was there is silent. The configuration knows of those that a replica heard before it restarted.
+    fn misses_standby(&self, silent: ReplicaSet) -> bool {
+        let listed = self.newest.standbys.processes().filter(|_| !Bug::StandbysOnlyInMemory.is_planted());
+        !(listed & silent).is_empty()
+            || self.heard.values().any(|it| it.report.vouch.is_some_and(|it| it.misses_standby))
     }
 
     /// Those that are seen to have lost their disks.
@@ -200,6 +209,17 @@ impl Inquiry<'_> {
         !(silent & self.replicas()).is_empty()
             && (lacks_replica || self.machines(vouching) < self.min_copies())
             && !Bug::TooFewEndADoubt.is_planted()
+    }
+
+    /// Whether all that vouch have been frozen or off, so that an operator may have taken them for dead. A silent replica can then
+    /// have gone on with processes that none of them knows of.
+    fn could_have_been_given_up(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
+        let vouches = || vouching.iter().flat_map(|it| self.parts_of(it)).filter_map(|it| it.report.vouch);
+        !(silent & self.replicas()).is_empty()
+            && vouches().all(|it| it.has_slept || !it.remembers)
+            // Those that have only restarted are counted among the failures already.
+            && vouches().any(|it| it.has_slept)
+            && !Bug::SleepersEndADoubt.is_planted()
     }
 
     fn machines(&self, processes: ReplicaSet) -> usize {

@@ -18,7 +18,8 @@ impl Node {
         let remembers = self.arbiter_client.has_seen_configuration();
         let has_read_disk = !matches!(self.shard_state, ShardState::Recovering);
         let misses_standby = !self.cx.is_witness() && self.peers.awaits_a_standby(doubting.doubt);
-        has_read_disk.then_some(Vouch { doubt: doubting.doubt, remembers, misses_standby })
+        let has_slept = self.arbiter_client.has_slept_since_sure();
+        has_read_disk.then_some(Vouch { doubt: doubting.doubt, remembers, misses_standby, has_slept })
     }
 
     /// Once a slot. An open epoch does not need the arbiter, but the arbiter can best be caught up while the epoch is open.

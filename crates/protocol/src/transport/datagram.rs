@@ -20,7 +20,7 @@ use crate::transport::link::LinkState;
 use crate::transport::session::SessionHeader;
 use crate::{Cause, Unhealthy};
 
-const VERSION: u8 = 16;
+const VERSION: u8 = 17;
 
 /// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 72;
@@ -276,7 +276,12 @@ mod tests {
             checkpoint: Some(point),
             place: Place { machine: u32::MAX, host: u32::MAX, zone: u16::MAX, is_with_arbiter: true },
             configuration: Some(configuration.fingerprint()),
-            vouch: Some(Vouch { doubt: Doubt([u8::MAX; 8]), remembers: true, misses_standby: false }),
+            vouch: Some(Vouch {
+                doubt: Doubt([u8::MAX; 8]),
+                remembers: true,
+                misses_standby: false,
+                has_slept: false,
+            }),
             heard_committed: point.slot,
             has_place: true,
             has_witness: true,

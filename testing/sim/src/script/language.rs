@@ -188,6 +188,10 @@ pub enum NetworkEvent {
     ReleaseCalls,
     /// These nodes cannot reach the arbiter.
     CutArbiter { nodes: Vec<String> },
+    /// They can again.
+    RepairArbiter { nodes: Vec<String> },
+    /// These nodes reach each other, but neither any other process nor the arbiter.
+    Partition { nodes: Vec<String> },
 }
 
 #[derive(Clone, Debug, Subcommand)]

@@ -219,6 +219,20 @@ impl<'a> Player<'a> {
             CutArbiter { nodes } => {
                 self.nodes(nodes).iter().for_each(|node| self.world.set_reaches_arbiter(node, false))
             }
+            RepairArbiter { nodes } => {
+                self.nodes(nodes).iter().for_each(|node| self.world.set_reaches_arbiter(node, true))
+            }
+            Partition { nodes } => self.partition(self.nodes(nodes)),
+        }
+    }
+
+    fn partition(&mut self, side: NodeSet) {
+        for inside in side.iter() {
+            self.world.set_reaches_arbiter(inside, false);
+            for outside in (self.world.grid().processes() - side).iter() {
+                self.world.link_faults(inside, outside).is_cut = true;
+                self.world.link_faults(outside, inside).is_cut = true;
+            }
         }
     }
 

@@ -33,7 +33,7 @@ impl Scene {
     fn hearing(mut self, nodes: &[u8], remembers: bool) -> Self {
         for &node in nodes {
             let report = Report {
-                vouch: Some(Vouch { doubt: DOUBT, remembers, misses_standby: false }),
+                vouch: Some(Vouch { doubt: DOUBT, remembers, misses_standby: false, has_slept: false }),
                 configuration: Some(self.newest.fingerprint()),
                 place: Place::of_its_own(NodeId(node.into())),
                 ..Report::default()
@@ -98,7 +98,8 @@ fn members_that_are_all_still_open_need_nobody_else() {
 #[test]
 fn a_word_counts_only_for_this_doubt_and_this_history() {
     let earlier = |report: &mut Report| {
-        report.vouch = Some(Vouch { doubt: Doubt([0; 8]), remembers: true, misses_standby: false })
+        report.vouch =
+            Some(Vouch { doubt: Doubt([0; 8]), remembers: true, misses_standby: false, has_slept: false })
     };
     assert!(!Scene::new(2, 1).running(&[0, SPARE]).with(SPARE, earlier).is_enough());
     let other = Scene::new(3, 0).newest.fingerprint();

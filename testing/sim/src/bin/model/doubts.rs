@@ -191,6 +191,7 @@ impl Doubts {
                 doubt: Doubt([start; 8]),
                 remembers: node.remembers,
                 misses_standby: false,
+                has_slept: false,
             }),
             place: Place {
                 is_with_arbiter: self.witnesses().next() == Some(id),
