@@ -15,6 +15,13 @@ In each case the position's own shard must have been under way in that slot. For
 **What was tried.** Every position alone was refused in a restored cluster, and the JSON's `position` was the bookmark there. It was undone: every upgrade is a restore, so it changed a documented field for good
 and stopped every reader that builds `SLOT.PLACE` from an answer. Refusing the whole last epoch before a loss was undone too, as it stopped every reader after an `accept-loss` that had lost nothing.
 
+Two narrower rules were thought through, and not built:
+
+- Refuse a position while *any* shard was between two epochs, or only those epochs that began without the word of an empty member. Both also happen within f failures, with nothing lost, and would stop sound readers there.
+- Have `--after` demand a change at the very place. The position of a read has none, and reading on from a balance is a sound use.
+
+`--risk-lost-answers-without` could leave a record, as `accept-loss` does. But a rebuilt configuration must be the very one that the nodes have, so that needs a new step of the protocol, and would mend only one of the cases.
+
 **What to do.** Go on from the `bookmark` field.
 
 **Test.** Two are expected to fail, in `crates/clockwork/tests/command_line`: `a_position_alone_is_refused_although_the_cluster_has_no_record_of_the_loss` and

@@ -10,9 +10,10 @@ Severity: lost data. Status: fixed.
 **Cause.** The old cluster is not there to be asked. The archiver went by the name of a notice, which says only what a command was about to do.
 
 **Fix.** The notice of a restore has each shard's lineage in the backup. The archiver compares that with what it has read, and takes out exactly what the backup lacks.
+If a loss was announced and the restore was not told of the archive, it refuses until it is given the backup with `--backup`. If a shard has had 16 epochs with entries since the archiver last ran, even that cannot tell. It then
+goes on only with `--accept-gap`, and keeps the changes, which settle no late request.
 
-**Limit.** It still goes by the announced losses, and reports a gap, if the restore was not told of the archive, if the backup has format 4 or older, or if a shard has had 16 epochs with entries since the archiver last ran.
+**Test.** `a_restore_takes_nothing_out_for_a_loss_that_was_announced_and_never_came`, `a_restore_takes_out_what_was_lost_at_a_risk_although_no_archiver_saw_that` and
+`an_archiver_that_is_not_told_what_the_backup_has_does_not_guess`.
 
-**Test.** `a_restore_takes_nothing_out_for_a_loss_that_was_announced_and_never_came` and `a_restore_takes_out_what_was_lost_at_a_risk_although_no_archiver_saw_that`.
-
-**Cost.** A restore that names an archive reads the backup's logs once more.
+**Cost.** A restore that names an archive reads the backup's logs once more. One that does not may need the new option.

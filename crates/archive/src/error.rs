@@ -68,6 +68,13 @@ pub enum ArchiveError {
          --after-restore once after a restore; if that restore was called off, remove the file"
     )]
     Noticed(String),
+    /// A loss was announced, and no writer has asked the old cluster what became of that.
+    #[error(
+        "the old cluster may have given up changes that the archive has, and nothing says whether its backup has them; add \
+         --backup with that backup's place; if even that cannot tell, --accept-gap keeps them, and late requests from before now \
+         are refused"
+    )]
+    UnknownLoss,
     /// The nodes keep the feed for the archive, and yet a new one cannot have its start.
     #[error(
         "this archive is new, but the feed reaches back only to slot {0}; if an earlier archive has what came before, put that \

@@ -19,6 +19,7 @@ use crate::{ArchiveError, Result};
 const FOLDER: &str = "unconfirmed";
 
 const LOSS: &str = "loss-in-shard-";
+const RISK: &str = "risk";
 const RESTORE: &str = "restore-of-";
 
 const TEXT: &str = "The cluster may have given up changes that this archive has, so do not query it.\n\
@@ -58,7 +59,7 @@ impl Notice {
         let (manifest, _) = Manifest::read(place)?.ok_or_else(|| ArchiveError::Absent(place.to_string()))?;
         let subject = match &self {
             Self::Loss { shard, kept } => format!("{LOSS}{}-{kept}", shard.0),
-            Self::Risk => "risk".into(),
+            Self::Risk => RISK.into(),
             Self::RestoreAs(cluster, _) if *cluster == manifest.cluster => return Ok(()),
             Self::RestoreAs(..) => leaving(manifest.cluster),
         };
@@ -86,9 +87,12 @@ pub(crate) fn expect_none(place: &Place) -> Result<()> {
     posted(place)?.pop().map_or(Ok(()), |name| Err(ArchiveError::Noticed(name)))
 }
 
-/// The most that each posted [`Notice::Loss`] can have given up.
+/// The most that each posted [`Notice::Loss`] or [`Notice::Risk`] can have given up.
 pub(crate) fn losses(place: &Place) -> Result<Vec<Loss>> {
     let parse = |name: &String| {
+        if name.contains(RISK) {
+            return Some(Loss { shard: None, kept: Slot(0), is_read_again: false });
+        }
         let mut numbers = name.split_once(LOSS)?.1.split('-');
         let (shard, kept) = (numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?);
         Some(Loss { shard: Some(ShardId(shard)), kept: Slot(kept), is_read_again: false })

@@ -139,7 +139,11 @@ impl Writer {
         if self.manifest.is_blank() {
             self.begin(cluster, sources, options)?;
         } else if self.manifest.cluster != cluster {
-            self.cross_restore(cluster, origin_of(sources)?)?;
+            let origin = origin_of(sources)?;
+            if !options.accept_gap {
+                self.expect_losses_known(origin)?;
+            }
+            self.cross_restore(cluster, origin)?;
         }
         let end = options.until_now.then(|| sources.answered()).transpose()?;
         let from = FeedPosition::start_of(self.manifest.complete_slot.next());

@@ -185,23 +185,45 @@ impl Writer {
         self.give_up(Loss { shard: None, kept, is_read_again: false })
     }
 
-    /// What the archive has from before the backup at `origin`, and that backup lacks. The old cluster is not there to be asked,
-    /// so only the notices tell: exactly by the backup's lineages, and otherwise by the losses that were announced.
+    /// By shard, the slot up to which the backup at `origin` has what the archive has read. The old cluster is not there to be asked,
+    /// so only the restore's notice can tell.
+    fn common_slots(&self, origin: Origin) -> Result<Vec<Option<Slot>>> {
+        let backup = notice::lineages_of(&self.place, origin)?.unwrap_or_default();
+        let of_shard = |(shard, read): (usize, &Lineage)| {
+            read.newest().and(self.last_common_slot(read, backup.get(shard)?))
+        };
+        Ok(self.manifest.lineages.iter().enumerate().map(of_shard).collect())
+    }
+
+    /// What the archive has from before the backup at `origin`, and that backup is known to lack.
     fn losses_before(&self, origin: Origin) -> Result<Vec<Loss>> {
-        let (manifest, mut announced) = (&self.manifest, notice::losses(&self.place)?);
-        // A writer may have seen to one, and have been killed before it removed the notice.
-        let is_seen_to = |loss: &Loss| manifest.given_up.iter().any(|slots| slots.0 == loss.kept.next());
-        announced.retain(|loss| origin.settled > manifest.complete_slot && !is_seen_to(loss));
-        let (backup, mut found) = (notice::lineages_of(&self.place, origin)?.unwrap_or_default(), Vec::new());
-        for ((read, backup), shard) in manifest.lineages.iter().zip(&backup).zip((0..).map(ShardId)) {
-            let Some(kept) = read.newest().and(self.last_common_slot(read, backup)) else { continue };
-            announced.retain(|loss| loss.shard != Some(shard));
-            let end = manifest.complete_slot.min(origin.slot);
-            if kept < end && read.branches().any(|it| kept < it.through && it.first.slot <= end) {
-                found.push(Loss { shard: Some(shard), kept, is_read_again: false });
-            }
+        let (end, mut losses) = (self.manifest.complete_slot.min(origin.slot), Vec::new());
+        let shards = self.manifest.lineages.iter().zip((0..).map(ShardId));
+        for ((read, shard), kept) in shards.zip(self.common_slots(origin)?) {
+            let has_more = |&kept: &Slot| read.branches().any(|it| kept < it.through && it.first.slot <= end);
+            let kept = kept.filter(|&kept| kept < end).filter(has_more);
+            losses.extend(kept.map(|kept| Loss { shard: Some(shard), kept, is_read_again: false }));
         }
-        Ok([announced, found].concat())
+        Ok(losses)
+    }
+
+    /// Fails if a loss was announced, and nothing tells whether the backup at `origin` has the changes in question. The loss may
+    /// never have come, or only after the backup.
+    pub(super) fn expect_losses_known(&self, origin: Origin) -> Result<()> {
+        let complete = self.manifest.complete_slot;
+        if origin.cluster != self.manifest.cluster || origin.settled <= complete {
+            return Ok(());
+        }
+        let common = self.common_slots(origin)?;
+        let is_known = |loss: &Loss| match loss.shard {
+            Some(shard) => complete <= loss.kept || common.get(shard.index()).is_some_and(Option::is_some),
+            None => !common.contains(&None),
+        };
+        if notice::losses(&self.place)?.iter().all(is_known) {
+            Ok(())
+        } else {
+            Err(ArchiveError::UnknownLoss)
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
+use admin::backup::Backup;
 use anyhow::Context;
 use archive::{Archive, Limits, Options, Place, Writer};
 use client::feed::Sources;
@@ -13,6 +14,7 @@ use net::host::Priority;
 use net::http::{self, Response};
 use net::metrics::Exposition;
 
+use super::restore::notice_of;
 use crate::cluster_file::ClusterFile;
 use crate::output::say;
 use crate::stop::Stop;
@@ -49,6 +51,9 @@ pub struct Args {
     /// the backup is moved to lost/
     #[arg(long)]
     after_restore: bool,
+    /// With --after-restore: that backup, if the restore was not told of the archive. Whatever it lacks is moved to lost/
+    #[arg(long, value_name = "PLACE", requires = "after_restore")]
+    backup: Option<String>,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
@@ -65,6 +70,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     } else {
         Writer::open(place.clone(), cluster.id, limits)?
     };
+    if let Some(backup) = &args.backup {
+        notice_of(&Backup::open(Place::at(backup)?)?, &cluster)?.post(&place)?;
+    }
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);

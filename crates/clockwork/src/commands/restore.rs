@@ -118,7 +118,7 @@ impl Args {
     }
 }
 
-fn notice_of(backup: &Backup, restored: &Cluster) -> anyhow::Result<Notice> {
+pub fn notice_of(backup: &Backup, restored: &Cluster) -> anyhow::Result<Notice> {
     let &Manifest { cluster, slot, .. } = backup.manifest();
     let history = backup.lineages()?.map(|lineages| BackupHistory { cluster, slot, lineages });
     Ok(Notice::RestoreAs(restored.id, history))

@@ -76,9 +76,8 @@ fn restore_and_archive(old: &Harness) {
     clockwork(new, "archive --to ../out --until-now --after-restore").exits(0);
 }
 
-#[test]
-fn a_restore_takes_nothing_out_for_a_loss_that_was_announced_and_never_came() {
-    let mut old = serving_with_a_named_archive();
+/// Leaves payments of 1 and 2 in the ledger and the archive, and a notice that the second may be lost.
+fn announce_a_loss_that_never_comes(old: &mut Harness) {
     let kept = Slot(old.decide("authorize --account 1 --amount 1").exits(0).json()["slot"].as_u64().unwrap());
     old.kill(R0S0);
     old.decide("authorize --account 1 --amount 2").exits(0);
@@ -87,10 +86,15 @@ fn a_restore_takes_nothing_out_for_a_loss_that_was_announced_and_never_came() {
     old.start(R0S0).unwrap();
     status_when(old.path(), "the cold start to wait", |it| it.to_string().contains("waits for r1s0"));
     // As `accept-loss` leaves things if it fails before it has told a node.
-    Notice::Loss { shard: ShardId(0), kept }.post(&place_of(&old)).unwrap();
+    Notice::Loss { shard: ShardId(0), kept }.post(&place_of(old)).unwrap();
     old.start(R1S0).unwrap();
     old.wait_until_in_service(PAIR.nodes()).unwrap();
+}
 
+#[test]
+fn a_restore_takes_nothing_out_for_a_loss_that_was_announced_and_never_came() {
+    let mut old = serving_with_a_named_archive();
+    announce_a_loss_that_never_comes(&mut old);
     restore_and_archive(&old);
     assert_eq!(count_lost_files(old.path()), 0);
     wait_for_amounts(old.path(), &[2, 1, 1000]);
@@ -106,6 +110,21 @@ fn a_restore_takes_out_what_was_lost_at_a_risk_although_no_archiver_saw_that() {
     restore_and_archive(&old);
     assert_eq!(count_lost_files(old.path()), 1);
     wait_for_amounts(old.path(), &[1000]);
+}
+
+#[test]
+fn an_archiver_that_is_not_told_what_the_backup_has_does_not_guess() {
+    let mut old = serving_with_a_named_archive();
+    announce_a_loss_that_never_comes(&mut old);
+    old.run("backup --to saved").exits(0);
+    old.run(&format!("restore --from saved --dir new {SIZES}")).exits(0);
+    let new = &old.path().join("new");
+    let _restored = Harness::restored(new);
+    let archive = "archive --to ../out --until-now --after-restore";
+    clockwork(new, archive).fails_with("add --backup");
+    clockwork(new, &format!("{archive} --backup ../saved")).exits(0);
+    assert_eq!(count_lost_files(old.path()), 0);
+    wait_for_amounts(old.path(), &[2, 1, 1000]);
 }
 
 #[test]
