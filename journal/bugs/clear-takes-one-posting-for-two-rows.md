@@ -12,5 +12,5 @@ Later files learn of the match from a receipt in the feed, and a run takes its t
 
 **Test.** The three tests with `does_not_stand_for` in their names, and `test_a_row_is_posted_although_a_sale_has_used_its_retrieval_number_again`, in `testing/end_to_end/test_clearing.py`.
 
-**Cost.** A request and a declined `close_hold` in the feed for each `posted_before` row, and about 150 bytes in the command. A second row in another file, or in a resumed run, must be sent again by hand.
+**Cost.** A request and a declined `close_hold` in the feed for each `posted_before` row, and about 150 bytes in the command. A second row in another file must be sent again by hand.
 Files that earlier builds cleared have left no receipts. A marker would need no history, but would take an account's memory for each such row for good.

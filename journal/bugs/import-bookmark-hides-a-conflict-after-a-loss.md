@@ -6,7 +6,7 @@ Severity: false report. Status: fixed.
 
 **Cause.** The bookmark says that an account which exists is the import's, so that it may have been used since. Nothing tied that to the history in which it was true.
 
-**Fix.** The bookmark names each shard's branch (`import/history.rs`). Where a shard no longer has it, an account that differs from its line is in doubt. A line whose account is lost stops being the import's
+**Fix.** The bookmark names each shard's branch (`bulk/history.rs`). Where a shard no longer has it, an account that differs from its line is in doubt. A line whose account is lost stops being the import's
 until it is opened again, and a run stops if a shard loses answers meanwhile.
 
 **Test.** `the_bookmark_does_not_hide_that_somebody_else_has_opened_a_lost_account` in `command_line/import.rs`.

@@ -204,6 +204,16 @@ def test_a_refund_is_not_credited_again_for_the_sake_of_another_that_is_pending(
         assert (codes, curl.balance(account)) == ([0, 1, 0], 10_600)
 
 
+def test_a_refund_that_names_its_open_purchase_is_not_credited_again_where_no_history_can_be_read(tmp_path):
+    with Cluster(tmp_path, crash_after=5000) as cluster:
+        curl, shoes = Curl(cluster.http), new_key()
+        account = curl.open(10_000)
+        curl.decide("POST", account, "/holds", {"amount": 1_000}, shoes)
+        files = [write(tmp_path / name, [{"account": account, "amount": 300, "type": "refund", "hold": shoes, "note": name}]) for name in ("a.csv", "b.csv")]
+        codes = [clear(cluster, f"{it} --identity certificates/holders/issuer.pem")[0] for it in files]
+        assert (codes, curl.balance(account)) == ([0, 1], 9_300)
+
+
 @pytest.mark.parametrize("options, codes, balance", [("--archive", ["00", "94", "00", "00"], 96_400), ("", ["94"] * 4, 96_900)])
 def test_a_0220_whose_row_the_ledger_has_forgotten_is_left_to_the_archive(tmp_path, options, codes, balance):
     with Cluster(tmp_path, crash_after=5000, options=options) as cluster:
@@ -312,6 +322,16 @@ def test_one_completion_does_not_stand_for_both_holds_that_it_has_ended(cluster,
     for each in dinner, drinks, completion | {"38": "123456"}:
         line.ask(each)
     assert (clear(cluster, str(write(file, [row_of(dinner), row_of(drinks)])))[0], curl.standing(card)) == (0, (8_000, 8_000, 0))
+
+
+def test_a_resumed_run_knows_which_posting_an_earlier_row_has_taken(cluster, curl, line, card, file):
+    first, other = message("0200", card, 1_000, -30), curl.open(10_000)
+    assert line.ask(first)["39"] == "00"
+    write(file, [row_of(first), *[{"account": other, "amount": 1}] * 4_096, row_of(first | sent_in(-10))])
+    run = cluster.start(f"clear {file} --rate 1000")
+    eventually("the second batch", lambda: curl.balance(other) < 8_900)
+    run.kill()
+    assert (clear(cluster, str(file))[0], curl.balance(card)) == (0, 8_000)
 
 
 def test_one_credit_does_not_stand_for_two_refunds_of_its_purchase(cluster, curl, line, card, file):

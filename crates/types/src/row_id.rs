@@ -7,7 +7,7 @@ use crate::RequestId;
 const SERIALS: u64 = RowId::SERIALS;
 
 /// The 80 bits after the time are `serial | tag | signature`. Every version must agree on them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RowId {
     /// Counts the file's rows, from a number that its digest gives. So no two rows of a batch have one ID.
     pub serial: u64,

@@ -1,10 +1,12 @@
 //! What the tools that send a CSV file to the ledger share: reading it, pacing their requests, and telling of their progress.
 
+mod history;
 mod observer;
 mod records;
 mod sender;
 mod source;
 
+pub(crate) use history::{Branches, History};
 pub use observer::{Observer, Pass};
 pub use records::Line;
 pub(crate) use records::Records;

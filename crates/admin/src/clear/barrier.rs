@@ -57,6 +57,12 @@ impl Barrier {
         self.pass(sender).map(|_| slot)
     }
 
+    /// How far each shard has come, with an account of it.
+    pub fn positions(&mut self, sender: &mut Sender) -> anyhow::Result<Vec<(AccountId, Position)>> {
+        let probes = self.probes(sender)?;
+        Ok(probes.iter().copied().zip(read(&probes, sender)?).collect())
+    }
+
     /// An account of each shard.
     pub fn probes(&mut self, sender: &mut Sender) -> anyhow::Result<Vec<AccountId>> {
         self.find_probes(sender).map(|()| self.probes.values().copied().collect())

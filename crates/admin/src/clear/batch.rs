@@ -51,6 +51,8 @@ pub enum Stage {
 /// What every run does with an open batch.
 #[derive(Default)]
 pub struct Claim {
+    /// That of its markers, once it stands.
+    value: u64,
     millis: u64,
     left_out: RowSet,
     /// Those of them whose money has moved already.
@@ -73,6 +75,15 @@ impl Batch {
             return RequestId::new(millis, xxh3_128(name.as_flattened()));
         }
         RowId::new(self.digest, place, self.rows[index].1.as_ref().map_or(0, Row::tag)).at(millis)
+    }
+
+    /// What their receipts would say of the rows that can have one.
+    pub fn rows_with_holds(&self) -> impl Iterator<Item = RowId> {
+        let rows = (self.first_row..)
+            .zip(&self.rows)
+            .filter_map(|(index, (_, row))| Some((index, row.as_ref().ok()?)));
+        rows.filter(|(_, row)| row.hold.is_some())
+            .map(|(index, row)| RowId::new(self.digest, index, row.tag()))
     }
 
     /// Claims it for the present time, unless some run has.
@@ -107,7 +118,7 @@ impl Batch {
         let (batch, mask) = (self.marker(), mask_in(value));
         // A batch has declined rows and is open if an accepted loss has undone some of it.
         let left_out = RowSet::read(batch, DECLINED, ledger)?;
-        let mut claim = Claim { millis: millis_in(value), left_out, accounts, ..Claim::default() };
+        let mut claim = Claim { value, millis: millis_in(value), left_out, accounts, ..Claim::default() };
         if mask != 0 {
             claim.left_out = left_out.with(RowSet::read(batch, LEFT_OUT, ledger)?);
             claim.completed = RowSet::read(batch, COMPLETED, ledger)?;
@@ -120,6 +131,7 @@ impl Batch {
     fn own_claim(&self, accounts: Vec<Option<AccountId>>) -> Claim {
         let (unknown, indexes) = (self.unknown_cards(&accounts), 0..self.rows.len());
         Claim {
+            value: 0,
             millis: now().millis(),
             left_out: RowSet::of(
                 indexes.clone().map(|it| unknown.contains(it) || self.completion(it).is_some()),
@@ -156,6 +168,20 @@ impl Batch {
         let matched = (self.first_row..).zip(&entries).filter(|(_, entry)| entry.result == POSTED_BEFORE);
         let has_turn = has_turn && poster.leave_receipts(matched.map(|(index, _)| index), self.checked)?;
         Ok(has_turn.then_some(entries))
+    }
+
+    /// Writes its `claim` and its `markers` again. An accepted loss may have taken them while this run went on to post rows,
+    /// which the next run would then post under other IDs.
+    pub fn claim_again(
+        &self,
+        claim: &Claim,
+        markers: &[Marker],
+        ledger: &mut impl Markers,
+    ) -> anyhow::Result<()> {
+        ledger.claim_all(&markers.iter().map(|&marker| (marker, claim.value)).collect::<Vec<_>>())?;
+        let known = mask_in(claim.value) & !claim.unsure.mask();
+        claim.completed.claim(known, self.marker(), COMPLETED, ledger)?;
+        claim.left_out.claim(known, self.marker(), LEFT_OUT, ledger).map(drop)
     }
 
     /// Notes which of its rows are `declined`, and says whether it may now be finished. After an accepted loss the ledger may

@@ -159,7 +159,7 @@ impl Suspect {
                 && change.id.millis() >= self.names[0].millis()
                 && Purchase::number_of(change).is_some_and(is_its_number)
                 && lacks_a_row(change.id, changes)
-                && !matches.is_of_another_row(self, change.id)
+                && !matches.is_of_another_row(self, change.id, changes)
         };
         changes.iter().filter(is_like_it).any(|change| {
             let theirs = Purchase::quoting([change.id], changes);
@@ -183,8 +183,9 @@ impl Suspect {
     fn candidates(&self, purchase: &Purchase, changes: &[Change], matches: &Matches) -> Vec<Posted> {
         let quoted = self.postings_of(&Purchase::quoting(self.names, changes), changes);
         let mut postings = self.postings_of(purchase, changes);
-        postings
-            .retain(|it| quoted.iter().any(|own| own.id == it.id) || !matches.is_of_another_row(self, it.id));
+        postings.retain(|it| {
+            quoted.iter().any(|own| own.id == it.id) || !matches.is_of_another_row(self, it.id, changes)
+        });
         postings
     }
 

@@ -91,9 +91,17 @@ impl Markers for Sender {
         let blocks = ask(self, markers, |client, id, marker| client.block_card(marker.0, id))?;
         match blocks.iter().find(|block| !block.is_ok()) {
             None => Ok(()),
-            Some(block) => bail!("the ledger cannot note a batch as done, as it answers `{}`", block.outcome),
+            Some(block) => bail!(
+                "the ledger cannot note a batch as done, as it answers `{}`; run this again",
+                block.outcome
+            ),
         }
     }
+}
+
+/// Takes back [`Markers::finish_all`].
+pub fn reopen_all(markers: &[Marker], sender: &mut Sender) -> anyhow::Result<()> {
+    ask(sender, markers, |client, id, marker| client.unblock_card(marker.0, id)).map(drop)
 }
 
 /// Reads each marker, and says which shard has its place.

@@ -5,7 +5,7 @@
 //! later files look. That *receipt* is a `close_hold` which names the posting, under an ID like the row's. A posting is no
 //! hold, so it is declined and changes nothing. A `marker` would do as well, but would take an account's memory for good.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use client::feed::Change;
 use edge::Order;
@@ -34,6 +34,8 @@ pub struct Matches {
     /// By the rows' indexes.
     by_row: BTreeMap<u64, Match>,
     rows: BTreeMap<(AccountId, RequestId), u64>,
+    /// The rows of the batches that are done, of which only receipts tell.
+    done_rows: BTreeSet<RowId>,
 }
 
 impl Matches {
@@ -41,9 +43,16 @@ impl Matches {
         self.by_row.get(&index).copied()
     }
 
+    /// Lets a resumed run come to the same end as the first.
+    pub fn note_done_rows(&mut self, rows: impl Iterator<Item = RowId>) {
+        self.done_rows.extend(rows);
+    }
+
     /// Whether another row of this file has taken the `posting`.
-    pub fn is_of_another_row(&self, row: &Suspect, posting: RequestId) -> bool {
+    pub fn is_of_another_row(&self, row: &Suspect, posting: RequestId, changes: &[Change]) -> bool {
         self.rows.get(&(row.account, posting)).is_some_and(|&index| index != row.index)
+            || first_receipt(posting, changes)
+                .is_some_and(|it| it != row.row_id && self.done_rows.contains(&it))
     }
 
     /// Gives the `row` one of the `postings` that no other has, by this file or by the receipts among its account's `changes`.
@@ -55,7 +64,7 @@ impl Matches {
         changes: &[Change],
     ) -> bool {
         let is_free = |&posting: &RequestId| {
-            !self.is_of_another_row(row, posting)
+            !self.is_of_another_row(row, posting, changes)
                 && first_receipt(posting, changes).is_none_or(|taker| taker == row.row_id)
         };
         let own = self.of_row(row.index).map(|it| it.posting);

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::batch::{Batch, Claim, Stage};
 use super::completions::{Completion, Completions};
 use super::fingerprints::{Place, SHORT_FILE_ROWS, Sample, Sampler, refuse_repeat};
-use super::marker::{Marked, Marker, Markers};
+use super::marker::{Marked, Marker, Markers, reopen_all};
 use super::repeats::Repeats;
 use super::report::{DONE_BEFORE, Entry, Report};
 use super::row_set::RowSet;
@@ -265,6 +265,8 @@ impl<'a, O: Observer> Clearing<'a, O> {
         {
             if self.open_batches.contains_key(&first_row) {
                 suspects.extend(poster.suspects_in(&batch)?);
+            } else {
+                poster.matches.note_done_rows(batch.rows_with_holds());
             }
             for (index, (_, row)) in (first_row..).zip(&batch.rows) {
                 let hold = row.as_ref().ok().and_then(|row| row.hold);
@@ -365,28 +367,16 @@ impl<'a, O: Observer> Clearing<'a, O> {
         may_leave_doubts: bool,
         poster: &mut Poster,
     ) -> anyhow::Result<Duration> {
+        poster.watch_answers()?;
         let begin = |batch: &Batch| batch.begin(report.read_batch(batch.rows.len())?, poster);
-        let stages = batches.iter().map(begin).collect::<anyhow::Result<Vec<_>>>()?;
+        let mut stages = batches.iter().map(begin).collect::<anyhow::Result<Vec<_>>>()?;
         let is_any_open = stages.iter().any(|stage| matches!(stage, Stage::Open { .. }));
         let mut waited = if is_any_open { poster.pass_barrier()? } else { Duration::ZERO };
 
-        let (mut results, mut answered) = (Vec::new(), Vec::new());
-        for (batch, stage) in batches.iter().zip(stages) {
-            let entries = match stage {
-                Stage::Done { entries, is_reported } => {
-                    self.summary.resumed_after += if is_reported { entries.len() as u64 } else { 0 };
-                    entries
-                }
-                Stage::Open { claim, markers } => {
-                    let entries = self.post_batch(batch, &claim, poster)?;
-                    if !entries.iter().any(Entry::is_in_doubt) {
-                        let declined = RowSet::of(entries.iter().map(Entry::is_declined));
-                        answered.push(Answered { batch, declined, markers });
-                    }
-                    entries
-                }
-            };
-            results.push(entries);
+        poster.watch_answers()?;
+        let (results, answered) = self.post_stages(batches, &mut stages, poster)?;
+        if let Err(loss) = poster.confirm_answers() {
+            return claim_again(batches, &stages, poster).and(Err(loss));
         }
         let reported = results.into_iter().try_for_each(|entries| {
             if !may_leave_doubts {
@@ -396,6 +386,34 @@ impl<'a, O: Observer> Clearing<'a, O> {
         });
         waited += self.finish(&answered, poster)?;
         reported.map(|()| waited)
+    }
+
+    /// Returns each batch's entries, and the batches that can be finished.
+    fn post_stages<'b>(
+        &mut self,
+        batches: &'b [Batch],
+        stages: &mut [Stage],
+        poster: &mut Poster,
+    ) -> anyhow::Result<(Vec<Vec<Entry>>, Vec<Answered<'b>>)> {
+        let (mut results, mut answered) = (Vec::new(), Vec::new());
+        for (batch, stage) in batches.iter().zip(stages) {
+            let entries = match stage {
+                Stage::Done { entries, is_reported } => {
+                    self.summary.resumed_after += if *is_reported { entries.len() as u64 } else { 0 };
+                    std::mem::take(entries)
+                }
+                Stage::Open { claim, markers } => {
+                    let entries = self.post_batch(batch, claim, poster)?;
+                    if !entries.iter().any(Entry::is_in_doubt) {
+                        let declined = RowSet::of(entries.iter().map(Entry::is_declined));
+                        answered.push(Answered { batch, declined, markers: markers.clone() });
+                    }
+                    entries
+                }
+            };
+            results.push(entries);
+        }
+        Ok((results, answered))
     }
 
     /// Notes each batch's declined rows, and then that it is done. Returns how long it waited at barriers.
@@ -415,6 +433,10 @@ impl<'a, O: Observer> Clearing<'a, O> {
             waited += poster.pass_barrier()?;
         }
         poster.sender.finish_all(&finished)?;
+        // A loss may have been accepted while those requests waited.
+        if let Err(loss) = poster.watch_answers().and_then(|()| poster.confirm_answers()) {
+            return reopen_all(&finished, &mut poster.sender).and(Err(loss));
+        }
         Ok(waited)
     }
 
@@ -487,6 +509,13 @@ fn search_long_files(
              be read here, or add --skip-errors if no row is a copy",
         )),
     }
+}
+
+fn claim_again(batches: &[Batch], stages: &[Stage], poster: &mut Poster) -> anyhow::Result<()> {
+    batches.iter().zip(stages).try_for_each(|(batch, stage)| match stage {
+        Stage::Open { claim, markers } => batch.claim_again(claim, markers, &mut poster.sender),
+        Stage::Done { .. } => Ok(()),
+    })
 }
 
 fn check_for_doubts(entries: &[Entry]) -> anyhow::Result<()> {

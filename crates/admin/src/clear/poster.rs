@@ -9,7 +9,7 @@ use client::feed::{FeedError, Sources};
 use client::{AccountId, Client, Outcome, Reply, RequestId};
 use config::Cluster;
 use edge::Order;
-use types::{Annotations, Checked, CheckedRow, ClusterId, FollowUp, Slot};
+use types::{Annotations, Checked, CheckedRow, ClusterId, FollowUp, Position, Slot};
 
 use super::barrier::Barrier;
 use super::batch::Batch;
@@ -21,7 +21,7 @@ use super::repeats::Repeats;
 use super::report::{DISPUTED, Entry, POSTED_BEFORE, READY};
 use super::rows::{Holder, Row, RowType, Terms};
 use super::standing::Standing;
-use crate::bulk::Sender;
+use crate::bulk::{Branches, History, Sender};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 /// How long an archive that is behind gets to catch up.
@@ -70,7 +70,11 @@ pub struct Poster {
     /// Where the cluster file says its archive is, unless one was given.
     named_archive: Option<(String, ClusterId)>,
     feed: Option<Sources>,
-    matches: Matches,
+    pub(super) matches: Matches,
+    history: History,
+    branches: Branches,
+    /// Where the shards were before and after the batches under way were claimed, and where their rows were decided.
+    answers: Vec<(AccountId, Position)>,
 }
 
 impl Poster {
@@ -86,6 +90,9 @@ impl Poster {
             archive,
             feed,
             matches: Matches::default(),
+            history: History::default(),
+            branches: Branches::new(),
+            answers: Vec::new(),
         }
     }
 
@@ -101,6 +108,22 @@ impl Poster {
     /// Whatever is read from now on shows all that was decided before this slot.
     pub(super) fn present_slot(&mut self) -> anyhow::Result<Slot> {
         self.barrier.present_slot(&mut self.sender)
+    }
+
+    /// Notes how far each shard has come, for [`Self::confirm_answers`].
+    pub(super) fn watch_answers(&mut self) -> anyhow::Result<()> {
+        let mut positions = self.barrier.positions(&mut self.sender)?;
+        positions.sort_by_key(|(_, position)| position.slot);
+        self.answers.extend(positions);
+        Ok(())
+    }
+
+    /// Fails if `recover accept-loss` may have undone anything that this run has been answered.
+    pub(super) fn confirm_answers(&mut self) -> anyhow::Result<()> {
+        // An earlier run's answer stands if a later one does, and may be too old for its shard to know of.
+        let first = self.answers.first().map(|(_, position)| position.slot);
+        self.answers.retain(|(_, position)| Some(position.slot) >= first);
+        self.history.follow(&std::mem::take(&mut self.answers), &mut self.branches, &mut self.sender)
     }
 
     /// Has every shard refuse the rows of other files until those are checked again. False if that has happened to this one.
@@ -186,7 +209,10 @@ impl Poster {
             for (item, reply) in std::mem::take(&mut items).into_iter().zip(replies) {
                 let is_late = reply.outcome() == Outcome::TOO_OLD;
                 match (if is_late { self.settle_late(&item.order())? } else { reply }, item.terms) {
-                    (Reply::Decided(decision), _) => item.entry.decide(&decision),
+                    (Reply::Decided(decision), _) => {
+                        self.answers.push((item.account, decision.position));
+                        item.entry.decide(&decision);
+                    }
                     (Reply::Refused(Outcome::HOLD_ENDED), _) => ended.push(item),
                     (Reply::Refused(Outcome::HISTORY_NEEDED), _) => match item.held_back {
                         Some(found) => item.hold_back(found),

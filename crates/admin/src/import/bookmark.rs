@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 use types::{ClusterId, Digest, RequestId};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::bulk::Line;
-use crate::import::history::Branches;
+use crate::bulk::{Branches, Line};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bookmark {

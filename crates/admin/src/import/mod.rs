@@ -11,7 +11,6 @@
 //! account that does not exist, since the ledger may have lost it.
 
 mod bookmark;
-mod history;
 mod passes;
 mod rows;
 mod survey;

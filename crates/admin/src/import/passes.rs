@@ -6,9 +6,8 @@ use anyhow::bail;
 use client::{Annotations, Client, ClusterId, Outcome, Pending, RequestId, Statement};
 use serde::Serialize;
 
-use crate::bulk::{Line, Observer, Pass, Sender, Settled, Source};
+use crate::bulk::{History, Line, Observer, Pass, Sender, Settled, Source};
 use crate::import::bookmark::{Bookmark, Opener};
-use crate::import::history::History;
 use crate::import::survey::{Repeats, survey};
 use crate::import::{Flaw, Row, Rows};
 

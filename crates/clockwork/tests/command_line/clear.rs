@@ -132,6 +132,38 @@ fn after_one_shard_has_lost_its_part_of_a_file_each_row_is_posted_once() {
     assert_eq!(harness.run("clear day.csv --json").exits(0).json()["resumed_after"], 8 * 1_024);
 }
 
+/// Lets a paused `run` go on after a loss, and then runs its file of 20,000 rows again.
+fn outlive_a_loss(harness: &Harness, mut run: Background) {
+    run.signal(Signal::CONT);
+    run.wait_for("run this again");
+    drop(run);
+    harness.run("clear day.csv").exits(0);
+    assert_eq!(taken(harness, 1), 20_000);
+}
+
+#[test]
+fn a_run_that_outlives_the_loss_of_some_of_its_rows_does_not_call_them_posted() {
+    let mut harness = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
+    write(&harness, "day.csv", sales(20_000, 1));
+    let run = paused_run(&harness, "day.csv --rate 400");
+    harness.lose_what(|harness| {
+        let before = taken(harness, 1);
+        run.signal(Signal::CONT);
+        eventually("more rows", || (taken(harness, 1) > before + 20).then_some(()));
+        run.signal(Signal::STOP);
+    });
+    outlive_a_loss(&harness, run);
+}
+
+#[test]
+fn the_rows_that_a_run_posts_after_the_loss_of_their_marker_are_not_posted_again() {
+    let mut harness = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
+    write(&harness, "day.csv", sales(20_000, 1));
+    let mut run = None;
+    harness.lose_what(|harness| run = Some(paused_run(harness, "day.csv --rate 400")));
+    outlive_a_loss(&harness, run.unwrap());
+}
+
 #[test]
 fn what_one_shard_has_lost_of_a_file_is_posted_once_after_a_restore_too() {
     let mut old = with_accounts(Harness::started(&Layout::small(Grid::new(2, 2))), 32);

@@ -67,9 +67,19 @@ impl LiveAccount<'_> {
     fn check_not_completed(&self, id: RequestId, is_refund: bool) -> Result<(), Outcome> {
         let Some(row) = self.checked_row() else { return Ok(()) };
         // A sender without history relies on the open hold. Earlier files and earlier rules have left no completion's slot.
-        let is_unchecked = row.completions_before == Slot(0) && self.annexes.hold(self.account, id).is_none();
+        let is_unchecked = row.completions_before == Slot(0)
+            && (self.annexes.hold(self.account, id).is_none()
+                || (is_refund && self.may_have_had_refund_row(id)));
         let is_missed = is_unchecked || self.account.has_completion_since(row.completions_before, self.slot);
         if is_missed && !self.is_untouched(id, is_refund) { Err(Outcome::HOLD_ENDED) } else { Ok(()) }
+    }
+
+    /// A refund that names its purchase leaves that hold as it was.
+    fn may_have_had_refund_row(&self, purchase: RequestId) -> bool {
+        let earliest_millis = purchase.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD);
+        self.rules >= Rules::Fifth
+            && (self.find_parts(purchase, true).is_some()
+                || self.account.has_forgotten_row_since(earliest_millis))
     }
 
     fn is_untouched(&self, id: RequestId, is_refund: bool) -> bool {

@@ -1,20 +1,20 @@
-//! Whether each shard still has the history in which the bookmark was written.
+//! Whether each shard still has the history in which a tool has had its answers.
 //!
-//! After `recover accept-loss`, an account that this import opened may be gone, and somebody else may have opened another
-//! with its number. So the bookmark speaks for a shard only while that has the branch which it names.
+//! After `recover accept-loss`, a row that was posted may be gone. So may an account that was imported, and somebody else may have
+//! opened another with its number. So an answer or a bookmark speaks for a shard only while that has the branch which it names.
 
 use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use types::{AccountId, Branch, Lineage, Position, ShardId};
 
-use crate::bulk::Sender;
+use super::Sender;
 
 /// How far each shard's log went after the latest answers, by the shard's number.
 pub type Branches = BTreeMap<u16, Branch>;
 
 /// The shards that this run has heard, and whether each had kept all that the bookmark relied on.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct History(BTreeMap<ShardId, bool>);
 
 impl History {
@@ -40,7 +40,7 @@ impl History {
             let has_answers = answers.iter().all(|(_, it)| it.shard() != shard || has_slot(it.slot));
             ensure!(
                 has_answers && (has_branch || !self.0.contains_key(&shard)),
-                "shard {} may have lost accounts while they were being imported; run this again",
+                "shard {} may have given up some of what this run has done; run this again",
                 shard.0
             );
             self.0.entry(shard).or_insert(has_branch);
