@@ -3,7 +3,7 @@
 Severity: wrong money. Status: open.
 
 **How it shows.** A terminal uses a trace number twice for one card and one amount: within 180 s and with no field 37, or within a day and with the same one. The second message is lost. Its repeat gets the first one's approval, and moves nothing.
-An 0121 is taken so whatever its amount. [Its row](clear-takes-a-row-for-another-sale-with-its-trace-number.md) has a fix of its own.
+An 0121 is taken so whatever its amount, and so is an 0221 that follows an 0200, since an advice may change the amount. A 0201 that follows an 0220 gets `94`. [Its row](clear-takes-a-row-for-another-sale-with-its-trace-number.md) has a fix of its own.
 
 **Proof that no exact fix is possible.** For the repeat: in a second history there was one purchase, and the network repeats it with a new time. The bytes are the same, and it must not be debited again.
 

@@ -7,7 +7,7 @@ Severity: wrong money. Status: open.
 **Proof that no fix is possible without field 37.** A terminal holds 30.00, and then sends an 0220 for 30.00 that quotes nothing. In one history it completes the hold. In the other it is a second, offline sale, and
 the hold's completion is yet to come. The bytes are the same, and the hold must end only in the first.
 
-**With field 37.** [It is fixed](iso-completion-with-its-holds-retrieval-number.md) for an 0220 that has the hold's retrieval number, and either its amount or field 38 or `06` in field 25. Any other, and any 0200, has the bytes of
+**With field 37.** [It is fixed](iso-completion-with-its-holds-retrieval-number.md) for an 0220 that has the hold's retrieval number, and its amount, its approval code, or `06` in field 25. Any other, and any 0200, has the bytes of
 a second sale from [a terminal that uses one number for all](iso-constant-retrieval-number.md), so the proof holds for those too. To link them was tried, and broke that terminal's purchases.
 
 [After the row is forgotten](iso-completion-after-its-forgotten-row.md) it is fixed with an archive, or with field 38 or `06`. Without any of those, the ledger is the same as one whose row had another retrieval number, and there the 0220 is an offline sale.

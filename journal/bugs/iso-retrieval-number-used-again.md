@@ -2,11 +2,11 @@
 
 Severity: wrong money. Status: open.
 
-**How it shows.** A merchant gives two purchases of one card the same field 37, while the first is still held. The second is an 0220 that quotes no open hold, and has that hold's very amount, or field 38, or `06` in field 25. It ends the first one's hold.
+**How it shows.** A merchant gives two purchases of one card the same field 37, while the first is still held. The second is an 0220 that quotes nothing, and has that hold's very amount, or `06` in field 25, or field 38 if an 0120 placed the hold. It ends the first one's hold.
 
 **Cause.** It came with [the fix for completions that quote nothing](iso-completion-with-its-holds-retrieval-number.md), without which the card pays twice for one purchase.
 
-**What was tried.** [It is fixed](iso-constant-retrieval-number.md) for a 0200, for other amounts, and where two 0100s have the number.
+**What was tried.** [It is fixed](iso-constant-retrieval-number.md) for a 0200, for other amounts and approval codes, and where two 0100s have the number.
 
 **Proof that no fix is possible.** In a second history the 0220 completes the hold. The bytes are the same, and the hold must end only there. To refuse the 0220 would leave the money unposted in both.
 

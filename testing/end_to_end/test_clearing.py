@@ -319,7 +319,7 @@ def test_a_sale_does_not_stand_for_the_rows_of_two_files(cluster, curl, line, ca
 
 def test_one_completion_does_not_stand_for_both_holds_that_it_has_ended(cluster, curl, line, card, file):
     dinner, drinks, completion = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0120", "0220"))
-    for each in dinner, drinks, completion | {"38": "123456"}:
+    for each in dinner, drinks, completion | {"25": "06"}:
         line.ask(each)
     assert (clear(cluster, str(write(file, [row_of(dinner), row_of(drinks)])))[0], curl.standing(card)) == (0, (8_000, 8_000, 0))
 

@@ -76,6 +76,8 @@ const HAS_MORE: u64 = 1 << 2;
 const IS_FORCED: u64 = 1 << 1;
 /// The reference is there from this bit on.
 const REFERENCE_SHIFT: u32 = 16;
+/// Likewise, the approval code.
+const APPROVAL_CODE_SHIFT: u32 = 48;
 
 /// An open hold, or a pending refund.
 #[derive(Clone, Copy, Debug, Default)]
@@ -90,6 +92,8 @@ pub struct Hold {
     pub is_refund: bool,
     /// It only remembers that a clearing row has posted `remaining`. It holds nothing, and is not open.
     pub is_cleared: bool,
+    /// The low bits of the code with which it was approved, if it has a reference. It is stored with the provenance.
+    pub approval_code: u16,
     pub provenance: Provenance,
     pub author: Author,
 }
@@ -361,6 +365,7 @@ impl Annexes {
                 counted,
                 is_refund,
                 is_cleared,
+                approval_code,
                 provenance,
                 author,
             } = hold;
@@ -390,6 +395,7 @@ impl Annexes {
                     | (IS_INCREASED * u64::from(is_increased))
                     | (IS_FORCED * u64::from(is_forced))
                     | (u64::from(reference.0) << REFERENCE_SHIFT)
+                    | (u64::from(approval_code) << APPROVAL_CODE_SHIFT)
                     | (IS_CLEARED * u64::from(is_cleared));
                 append([asked, granted, ceiling, alias.0, marks | more.map_or(0, |_| HAS_MORE)], 0, out);
                 more.into_iter().for_each(|more| append(more, 0, out));
@@ -440,6 +446,7 @@ impl Annexes {
                 reference: Reference((marks >> REFERENCE_SHIFT) as u32),
                 is_forced: marks & IS_FORCED != 0,
             };
+            let approval_code = (marks >> APPROVAL_CODE_SHIFT) as u16;
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };
             let hold = Hold {
                 remaining,
@@ -449,6 +456,7 @@ impl Annexes {
                 counted,
                 is_refund,
                 is_cleared,
+                approval_code,
                 provenance,
                 author,
             };

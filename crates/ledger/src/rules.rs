@@ -701,11 +701,8 @@ impl State {
         }
         // A new purchase may follow it within its own second, and have the same number.
         let second_before = posted.id.millis().saturating_sub(1_000);
-        if valid.is_preauthorized {
-            reference.id_at(second_before)
-        } else {
-            reference.with_amount(request.amount).id_at(second_before).filter(|_| request.hold().is_none())
-        }
+        let noted = if valid.is_preauthorized { reference } else { reference.with_amount(request.amount) };
+        noted.id_at(second_before).filter(|_| request.hold().is_none())
     }
 
     /// Whether the request would place a hold that such a completion, which is no older, has ended.
@@ -920,7 +917,7 @@ impl State {
             self.make_room(true, valid.now_millis);
         }
         let author = Author::named(if self.rules >= Rules::Third { valid.author } else { "" });
-        let reference = self.reference(valid);
+        let (reference, approval_code) = (self.reference(valid), self.position(valid.framed).approval_code());
         let placement = self.placement(valid, earlier);
         let may_have_placed =
             self.rules >= Rules::Fourth && kind == Kind::OVERRULE_HOLD && earlier.is_unnamed_increase();
@@ -931,6 +928,7 @@ impl State {
         (live.author, live.is_repeat) = (author, earlier.is_repeated || valid.is_repeat);
         (live.pricing, live.reference) = (valid.pricing, reference);
         (live.is_preauthorized, live.has_archive) = (valid.is_preauthorized, valid.has_archive);
+        live.approval_code = approval_code;
         (live.checked, live.slot) = (valid.checked, valid.framed.slot);
         let (before, arrears) = (live.balances(), live.arrears());
         // A reversal in full names no amount. It is decided once, so a decline would leave the money where it is for good.

@@ -148,6 +148,11 @@ impl Position {
         }
     }
 
+    /// The six digits that a card network gets with an approval at this position. They are not unique.
+    pub fn approval_code(self) -> u32 {
+        (self.slot.0 % 1_000 * 1_000 + self.place % 1_000) as u32
+    }
+
     /// The shard that gave it.
     pub fn shard(self) -> ShardId {
         ShardId((self.place >> 32) as u16)

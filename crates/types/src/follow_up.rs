@@ -79,8 +79,10 @@ pub enum FollowUp {
 pub struct Paid {
     /// How much.
     pub amount: u64,
-    /// Whether it has quoted something. That can be of the same purchase only as an increment, which it has paid for too.
+    /// Whether it has quoted something. That is another purchase, unless it is an increment or a hold that it has found.
     pub has_quote: bool,
+    /// Its approval code, if it has one. One that we cannot have given has more than six digits.
+    pub approval_code: Option<u32>,
 }
 
 /// A final row of a clearing file. The ledger remembers it for a while, and declines a completion that it has overtaken.
@@ -176,7 +178,10 @@ impl FollowUp {
             Self::NameIncrease(increase) => (Kind::NAME_INCREASE, 0, name(Some(increase))),
             Self::FindCompletion => (Kind::FIND_COMPLETION, 0, Vec::new()),
             Self::EndPurchase { only_forced, paid } => {
-                let encode = |it: Paid| [&it.amount.to_le_bytes()[..], &[it.has_quote.into()]].concat();
+                let encode = |Paid { amount, has_quote, approval_code }| {
+                    let code = Vec::from_iter(approval_code.into_iter().flat_map(u32::to_le_bytes));
+                    [&amount.to_le_bytes()[..], &[has_quote.into()], &code].concat()
+                };
                 (Kind::END_PURCHASE, only_forced.into(), paid.map(encode).unwrap_or_default())
             }
             Self::DeclineHold(amount) => (Kind::DECLINE_HOLD, amount, Vec::new()),
@@ -236,6 +241,7 @@ impl FollowUp {
                     _ => Some(Paid {
                         amount: money(reader.u64().ok()?)?,
                         has_quote: *[false, true].get(usize::from(reader.u8().ok()?))?,
+                        approval_code: if reader.is_empty() { None } else { Some(reader.u32().ok()?) },
                     }),
                 };
                 Self::EndPurchase { only_forced: request.amount == 1, paid }

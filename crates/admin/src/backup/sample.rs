@@ -14,7 +14,7 @@ use ledger::{Ledger, Memory, Places, Rules, SnapshotStep};
 use storage::Checkpoint;
 use types::{
     AccountId, Advice, Alias, Annotations, CardId, CardRequest, ClusterId, Currency, Entry, Epoch, FollowUp,
-    Grid, HashKey, Instruction, Kind, Point, Position, Pricing, ReplicaId, Request, RequestId, Results,
+    Grid, HashKey, Instruction, Kind, Paid, Point, Position, Pricing, ReplicaId, Request, RequestId, Results,
     Settings, ShardId, ShardMap, Slot, UnixTime,
 };
 
@@ -216,7 +216,20 @@ fn life_of(account: AccountId, time: UnixTime, rules: Rules) -> Vec<u8> {
     if rules > Rules::Third {
         add_increments(account, time, &mut commands);
     }
+    if rules > Rules::Fourth {
+        add_paid_holds(account, time, &mut commands);
+    }
     commands
+}
+
+/// What came with the fifth rules: the end of a purchase that says what its completion has paid.
+fn add_paid_holds(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
+    let annotations = Annotations { retrieval_number: "1", is_preauthorized: true, ..Annotations::default() };
+    let paid = Some(Paid { amount: 5, has_quote: false, approval_code: Some(7) });
+    FollowUp::EndPurchase { only_forced: false, paid }
+        .request(account, RequestId::new(time.millis(), 80), &mut Vec::new())
+        .annotate(&annotations, &mut Vec::new())
+        .encode(commands);
 }
 
 /// What came with the fourth rules: a hold with a fee and a reference, and what overtakes its increments.

@@ -43,6 +43,8 @@ pub struct Task {
     pub former_id: Option<RequestId>,
     /// Whether it is a final completion with a retrieval number, which may name holds that it does not quote.
     pub ends_purchase: bool,
+    /// Its field 38, as [`types::Paid`] has that.
+    pub approval_code: Option<u32>,
     /// Whether the edge has an archive, in which to look for the original of a repeat, or the row of a completion.
     pub has_archive: bool,
     /// The currency and the reference, for each request that the action makes.
@@ -77,9 +79,10 @@ impl Meaning {
         let pricing = pricing(message, action)?;
         let reference = reference(message);
         let names_holds = matches!(action, Action::Post { .. }) && reference.names_a_purchase();
+        let approval_code =
+            message.get(Field::APPROVAL_CODE).map(|code| number(code).map_or(u32::MAX, |it| it as u32));
         let is_preauthorized = names_holds
-            && (message.get(Field::APPROVAL_CODE).is_some()
-                || message.get(Field::CONDITION) == Some(PREAUTHORIZATION));
+            && (approval_code.is_some() || message.get(Field::CONDITION) == Some(PREAUTHORIZATION));
         let annotations =
             EncodedAnnotations::new(&Annotations { currency, pricing, is_preauthorized, ..reference });
         let has_own_id = purpose.stage != Stage::Reversal
@@ -98,6 +101,7 @@ impl Meaning {
             has_own_id,
             former_id,
             ends_purchase,
+            approval_code,
             has_archive: false,
             annotations,
         }))

@@ -129,8 +129,7 @@ impl Draft {
 
     fn approve(&mut self, decision: &Decision, amounts: &mut Vec<u8>) {
         // It comes from the position, so that a repeat gets the same one.
-        let Position { slot, place } = decision.position;
-        self.response.set(Field::APPROVAL_CODE, format!("{:03}{:03}", slot.0 % 1_000, place % 1_000));
+        self.response.set(Field::APPROVAL_CODE, format!("{:06}", decision.position.approval_code()));
         let Some((most, approved)) = self.most.zip(decision.amount()) else { return };
         let Some((amount, billed)) = most.approved_part(approved) else { return };
         self.response.set(Field::RESPONSE_CODE, PARTLY_APPROVED);

@@ -53,7 +53,8 @@ impl Task {
         let has_archive = self.has_archive && (self.ends_purchase || is_repeat);
         let annotations = Annotations { is_card_blocked, has_archive, is_repeat, ..self.annotations.get() };
         let (account, former_id, mut action) = (card.account, self.former_id, self.action);
-        let steps = Steps { account, former_id, ends_purchase: self.ends_purchase, annotations, send };
+        let &Self { ends_purchase, approval_code, .. } = self;
+        let steps = Steps { account, former_id, ends_purchase, approval_code, annotations, send };
         if let Some(id) = action.id_mut().filter(|_| self.is_repeat) {
             match steps.original_of(self.search(account, *id)).await {
                 Ok(original) => *id = original,
@@ -92,6 +93,8 @@ struct Steps<'a, Send> {
     former_id: Option<RequestId>,
     /// See [`Task::ends_purchase`].
     ends_purchase: bool,
+    /// See [`Task::approval_code`].
+    approval_code: Option<u32>,
     annotations: Annotations<'a>,
     send: Send,
 }
@@ -174,9 +177,6 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
     }
 
     /// Ends the holds that the completion `id` has paid for without quoting them, if it has paid for more than it found.
-    ///
-    /// A terminal may give all its purchases one retrieval number. So one that we approved ends only if the completion
-    /// can be for no other: it has quoted nothing, or else has found nothing although it was authorized.
     async fn end_purchase(
         &self,
         id: RequestId,
@@ -185,9 +185,9 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         posted: &Decision,
     ) -> Option<Reply> {
         let from_hold = posted.posting().unwrap_or_default().from_hold;
-        let paid = Paid { amount: amount.checked_sub(from_hold).filter(|&it| it > 0)?, has_quote };
-        let only_forced = from_hold > 0 || (has_quote && !self.annotations.is_preauthorized);
-        let end = FollowUp::EndPurchase { only_forced, paid: Some(paid) };
+        let amount = amount.checked_sub(from_hold).filter(|&it| it > 0)?;
+        let paid = Paid { amount, has_quote, approval_code: self.approval_code };
+        let end = FollowUp::EndPurchase { only_forced: from_hold > 0, paid: Some(paid) };
         Some(self.follow_up(FollowUp::paired_with(id), end).await)
     }
 

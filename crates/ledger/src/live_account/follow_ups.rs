@@ -72,6 +72,9 @@ impl LiveAccount<'_> {
                 is_forced: kind == Kind::FORCE_HOLD && self.reference != Reference::NONE,
                 ..hold.provenance
             };
+            if self.rules >= Rules::Fifth && self.reference != Reference::NONE {
+                hold.approval_code = self.approval_code as u16;
+            }
             self.annexes.set_hold(self.account, id, self.awaiting_increments(id, hold, earlier));
             approved - self.trim(id, earlier.follow_ups)
         } else if kind == Kind::INCREASE_HOLD {

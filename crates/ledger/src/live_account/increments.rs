@@ -60,23 +60,40 @@ impl LiveAccount<'_> {
                 && (is_forced || (!only_forced && id.millis() <= completion.millis()))
         };
         let mut holds: Vec<_> = self.annexes.holds(self.account).filter(is_of_it).collect();
-        if paid.is_some_and(|paid| !self.has_paid_for(&holds, paid)) {
-            holds.clear();
+        if let Some(paid) = paid {
+            holds = self.paid_for(holds, paid, only_forced);
         }
         holds.iter().for_each(|&(id, _)| _ = self.close_hold(id));
         if holds.is_empty() { Err(Outcome::ID_CONFLICT) } else { Ok(Detail::default()) }
     }
 
-    /// Whether more than their reference says that these `holds` are the completion's.
-    fn has_paid_for(&self, holds: &[(RequestId, Hold)], Paid { amount, has_quote }: Paid) -> bool {
-        let total: u128 = holds.iter().map(|(_, hold)| u128::from(hold.remaining)).sum();
-        let mut approved = holds.iter().map(|(_, hold)| hold).filter(|hold| !hold.provenance.is_forced);
-        // One purchase has only one first authorization.
-        let has_one_first = match (approved.next(), approved.next()) {
-            (first, None) => !has_quote || first.is_none_or(|first| first.remaining < amount),
-            _ => false,
+    /// Those of the `holds` with a completion's reference that something more shows to be its own.
+    fn paid_for(
+        &self,
+        holds: Vec<(RequestId, Hold)>,
+        paid: Paid,
+        has_found_its_hold: bool,
+    ) -> Vec<(RequestId, Hold)> {
+        let approved = Vec::from_iter(holds.iter().copied().filter(|(_, hold)| !hold.provenance.is_forced));
+        let has_its_code = |(_, hold): &(RequestId, Hold)| {
+            paid.approval_code.is_some_and(|code| code < 1_000_000 && code as u16 == hold.approval_code)
         };
-        has_one_first && (self.is_preauthorized || total == amount.into())
+        let named = approved.iter().copied().find(has_its_code);
+        // One purchase has only one first authorization, so the number has been used again.
+        if approved.len() > 1 {
+            return Vec::from_iter(named);
+        }
+        let total: u128 = holds.iter().map(|(_, hold)| u128::from(hold.remaining)).sum();
+        let is_exact = total == paid.amount.into();
+        let are_its_own = match (has_found_its_hold, paid.has_quote) {
+            (true, _) => is_exact || (self.is_preauthorized && total < paid.amount.into()),
+            (false, true) => named.is_some(),
+            (false, false) if approved.is_empty() || paid.approval_code.is_none() => {
+                is_exact || self.is_preauthorized
+            }
+            (false, false) => is_exact || named.is_some(),
+        };
+        if are_its_own { holds } else { Vec::new() }
     }
 
     /// Takes off a hold what the partial completions that have overtaken its increment have used.

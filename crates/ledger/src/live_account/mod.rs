@@ -56,6 +56,8 @@ pub struct LiveAccount<'a> {
     pub is_preauthorized: bool,
     /// Whether its sender can look for its row in an archive.
     pub has_archive: bool,
+    /// The code that it gets if it is approved.
+    pub approval_code: u32,
     /// The slot in which it is decided.
     pub slot: Slot,
 }
@@ -84,6 +86,7 @@ impl<'a> LiveAccount<'a> {
             reference: Reference::NONE,
             is_preauthorized: false,
             has_archive: false,
+            approval_code: 0,
             slot: Slot(0),
         };
         let controls = live.controls();

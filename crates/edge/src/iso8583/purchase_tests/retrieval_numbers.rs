@@ -1,6 +1,6 @@
 //! Completions that name their holds only by field 37, and purchases that have one field 37 and nothing else in common.
 
-use super::bank::{Bank, Wire};
+use super::bank::{Bank, Wire, text};
 use super::cases::{books, codes};
 use super::every_order::sequences;
 
@@ -12,13 +12,16 @@ fn a_completion_ends_the_holds_that_have_its_retrieval_number() {
         numbered(Wire::new(120, 5, 10)).with(37, "700512345679"),
         numbered(Wire::new(120, 6, 1)).with(42, "SHOP           "),
     ];
-    for completion in [
-        Wire::new(220, 3, 5_000),
-        stay.quoted_by(220, 3),
-        stay.quoted_by(100, 4).quoted_by(220, 3).with(38, "123456"),
+    for (completion, quotes_increment) in [
+        (Wire::new(220, 3, 5_000), false),
+        (stay.quoted_by(220, 3), false),
+        (stay.quoted_by(100, 4).quoted_by(220, 3), true),
     ] {
         let (bank, completion) = (&mut Bank::new(), numbered(completion.of(5_000)));
         assert_eq!(codes(bank, [&stay, &advice, &others[0], &others[1]]), ["00"; 4]);
+        // One that quotes a lost increment needs its hold's approval code.
+        let completion =
+            if quotes_increment { completion.with(38, text(&bank.ask(&stay), 38)) } else { completion };
         assert_eq!(bank.code(&numbered(Wire::new(220, 7, 100)).with(60, "PARTIAL")), "00");
         assert_eq!(bank.books(), books(100, 5_011));
         bank.restart();
@@ -72,11 +75,27 @@ fn numbered(wire: Wire) -> Wire {
 
 #[test]
 fn a_completion_that_was_authorized_ends_its_hold_whatever_its_amount() {
-    for (amount, (field, value)) in [(1_200, (38, "123456")), (3_300, (25, "06"))] {
-        let (bank, completion) = (&mut Bank::new(), numbered(Wire::new(220, 2, amount).with(field, value)));
-        assert_eq!(codes(bank, [&numbered(Wire::new(100, 1, 3_000)), &completion]), ["00"; 2]);
+    for (message_type, amount, field) in [(100, 1_200, 38), (120, 1_200, 38), (100, 3_300, 25)] {
+        let bank = &mut Bank::new();
+        let response = bank.ask(&numbered(Wire::new(message_type, 1, 3_000)));
+        let value = if field == 38 { text(&response, 38) } else { "06" };
+        assert_eq!(bank.code(&numbered(Wire::new(220, 2, amount).with(field, value))), "00");
         assert_eq!(bank.books(), books(amount as i64, 0));
     }
+}
+
+#[test]
+fn an_approval_code_tells_the_holds_with_one_retrieval_number_apart() {
+    let [first, second, lost] =
+        [1, 2, 3].map(|trace| numbered(Wire::new(100, trace, 1_000 * u64::from(trace))));
+    let bank = &mut Bank::new();
+    let response = bank.ask(&first);
+    let others = [lost.quoted_by(220, 4), Wire::new(220, 5, 10)].map(|it| numbered(it).with(38, "A12345"));
+    assert_eq!(codes(bank, [&others[0], &others[1], &second]), ["00"; 3]);
+    bank.restart();
+    assert_eq!(bank.books(), books(3_010, 3_000));
+    assert_eq!(bank.code(&numbered(Wire::new(220, 6, 2_000)).with(38, text(&response, 38))), "00");
+    assert_eq!(bank.books(), books(5_010, 2_000));
 }
 
 #[test]
