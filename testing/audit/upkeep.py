@@ -124,10 +124,14 @@ class Upkeep:
         for reader in self.readers:
             await reader.wait_for(last)
 
+    async def wait_for_whole_feeds(self):
+        """A replica that had to copy serves before it has the feed of its absence. `move` and `replica remove` refuse until then."""
+        await self.must("wait --seconds 30")
+
     async def read_from(self, *nodes, may_fail=False):
         """These replicas alone must give the whole feed."""
         await self.trial.expect_everybody()
-        await self.must("wait --seconds 30")
+        await self.wait_for_whole_feeds()
         others = [node for node in self.cluster.nodes if node not in nodes]
         await self.trial.kill(*others)
         await self.trial.expect_service(*nodes)

@@ -242,6 +242,7 @@ async def upkeep_three_replicas_and_back(trial):
         trial.start(*added)
         await upkeep.must("wait --seconds 30")
     await upkeep.read_from(*added)
+    await upkeep.wait_for_whole_feeds()
     async with trial.calm("removing a replica"):
         await upkeep.must("replica remove --seconds 30")
         await cluster.wait_for_end(added)
@@ -335,6 +336,7 @@ async def upkeep_every_node_moves(trial):
     await upkeep.must(upkeep.move("r0s0"))
     trial.start("r0s0")
     await upkeep.read_from(*replica(trial, 0))
+    await upkeep.wait_for_whole_feeds()
     async with trial.calm("moving nodes"):
         for node in all_but(trial, ["r0s0"]):
             await upkeep.must(upkeep.move(node))
