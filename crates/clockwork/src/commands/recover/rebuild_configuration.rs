@@ -78,10 +78,12 @@ fn tell_testimonies(
     silent: &[(NodeId, AdminError)],
 ) {
     for (member, testimony) in testimonies.iter().filter(|(member, _)| asked.contains(**member)) {
-        let name = member.process_name(shard);
+        // One process may testify as a replica and as a witness.
+        let (name, role) =
+            (member.process_name(shard), if member.is_witness() { " as a witness" } else { "" });
         match testimony.vouched_configuration() {
-            Ok(configuration) => say!("{name} has seen epoch {}.", configuration.epoch),
-            Err(why) => say!("{name} cannot say what it has seen: {why}"),
+            Ok(configuration) => say!("{name} has seen epoch {}{role}.", configuration.epoch),
+            Err(why) => say!("{name} cannot say what it has seen{role}: {why}"),
         }
     }
     for (process, error) in silent.iter().filter(|it| cluster.grid.nodes_of(shard, asked).contains(it.0)) {
