@@ -96,6 +96,17 @@ pub enum ArchiveError {
     /// A file is not what was written.
     #[error("the archive's file {0} is damaged ({1}); put a sound copy back")]
     Damaged(String, String),
+    /// A lookup would have to keep more changes in memory than any request has.
+    #[error(
+        "the archive has too many changes of this account and request to look at; see whether somebody has forged them"
+    )]
+    TooMany,
+    /// The writer would have to keep more changes in memory than it ever puts in a file.
+    #[error(
+        "the archive's file {0} has too many changes to read at once; give --file-records as it was when that was written, \
+         or put a sound copy back"
+    )]
+    TooLong(String),
     /// It was told to stop before it had all that it was asked for.
     #[error("stopped before the end; the same command resumes it")]
     Stopped,

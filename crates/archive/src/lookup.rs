@@ -13,13 +13,14 @@ use types::{
 };
 
 use crate::manifest::{self, Entry, Extent, Manifest};
-use crate::table::{Filter, Table};
+use crate::table::{Filter, MOST_NAMESAKES, Table};
 use crate::{ArchiveError, Result, notice};
 
 /// How many runs are read at once. The threads mostly wait for the disk or the bucket.
 const THREADS: usize = 16;
-/// How many runs' footers are kept, at about 100 KB each.
+/// How many runs' footers are kept, at about 100 KB each, and how much they may take if they are larger.
 const OPEN_TABLES: usize = 512;
+const OPEN_TABLE_BYTES: usize = 64 << 20;
 /// A page of transactions ends after this many runs, however few it has found, so that every call is bounded.
 const RUNS_FOR_A_PAGE: usize = 256;
 /// How often a lookup begins again because the writer has replaced a file that it was about to read.
@@ -159,7 +160,7 @@ impl Archive {
     pub fn expect_nothing_given_up(&self, cluster: ClusterId, sources: &Sources) -> Result<()> {
         let manifest = self.manifest()?;
         let end = manifest.complete_slot;
-        for (read, shard) in manifest.lineages.iter().zip((0..).map(ShardId)) {
+        for (read, shard) in manifest.lineages.iter().zip(sources.shards()) {
             let is_ours = cluster == manifest.cluster;
             // A restored cluster may have fewer shards, and each of them names the backup.
             let Ok(theirs) = sources.lineage(if is_ours { shard } else { ShardId(0) }) else { continue };
@@ -216,8 +217,14 @@ impl Archive {
     ) -> Result<Vec<Change>> {
         let runs =
             [&manifest.entries, &manifest.stragglers].map(|list| manifest::runs(&self.place, list, may_have));
-        let runs: Vec<_> = runs.into_iter().flatten().collect::<Result<_>>()?;
-        let mut changes = self.find(&runs, account, filter)?;
+        let (mut runs, mut changes) = (runs.into_iter().flatten().peekable(), Vec::new());
+        while runs.peek().is_some() {
+            let wave: Vec<_> = runs.by_ref().take(THREADS).collect::<Result<_>>()?;
+            changes.extend(self.find(&wave, account, filter)?);
+            if changes.len() > MOST_NAMESAKES {
+                return Err(ArchiveError::TooMany);
+            }
+        }
         changes.retain(|change| !change.is_expiry());
         // A straggler may have been found in both lists.
         changes.sort_by_key(|change| change.position);
@@ -243,7 +250,7 @@ impl Archive {
                 changes.extend(self.find(
                     &wave,
                     account,
-                    &Filter::Latest { before, times: times.clone(), count },
+                    &Filter::Latest { before, times: times.clone(), count, lost: Vec::new() },
                 )?);
                 searched += wave.len();
                 if changes.len() > limit {
@@ -306,8 +313,8 @@ impl Archive {
         for run in manifest::runs(&self.place, &manifest.entries, |extent: &Extent| extent.slots.0 < end) {
             let run = run?;
             self.open(&run)?.for_each(|change| {
-                if !run.losses.iter().any(|loss| loss.covers(change)) {
-                    take(change);
+                if !run.losses.iter().any(|loss| loss.covers(&change)) {
+                    take(&change);
                 }
             })?;
             *before = run.extent.slots.0;
@@ -350,7 +357,7 @@ impl Archive {
     }
 
     fn find_in(&self, run: &Entry, account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
-        let filter = &if run.losses.is_empty() { filter.clone() } else { filter.without_limit() };
+        let filter = &filter.with_losses(&run.losses);
         let cached =
             self.tables.lock().unwrap().get(&run.name).cloned().filter(|(extent, _)| *extent == run.extent);
         let mut found = match cached.map(|(_, table)| table.find(account, filter)) {
@@ -369,7 +376,8 @@ impl Archive {
         let table = Arc::new(table?);
         run.expect_records(table.records())?;
         let mut tables = self.tables.lock().unwrap();
-        if tables.len() >= OPEN_TABLES {
+        let bytes: usize = tables.values().map(|(_, table)| table.tail_bytes()).sum();
+        if tables.len() >= OPEN_TABLES || bytes >= OPEN_TABLE_BYTES {
             // Most are of recent runs that are long gone, and a footer costs little to read again.
             tables.clear();
         }

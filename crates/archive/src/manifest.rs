@@ -8,10 +8,12 @@
 //! at any real rate every run has one. So such *stragglers* do not count in a published run's summary. They are copied to small runs
 //! in a second list, where merging keeps them few.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use client::feed::{Change, Progress};
 use place::{Place, Version};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,11 +27,18 @@ const FORMAT_WITHOUT_HISTORY: u32 = 2;
 /// A change is a straggler if its ID is older than this. Most reversals come sooner, after a timeout.
 const STRAGGLER_MILLIS: u64 = 60_000;
 /// Spark and Hive skip names that begin with an underscore.
-const NAME: &str = "_manifest.jsonl";
+pub const NAME: &str = "_manifest.jsonl";
 /// The folder of the writer's own files. None of their names ends in `.parquet`, so no wildcard finds a change twice.
 pub const PRIVATE: &str = "_lookup";
 /// The folder of the published runs.
 pub const PUBLISHED: &str = "changes";
+
+// Whoever can write the archive can forge these files. No writer comes near these bounds, and within them nothing overflows.
+const MOST_BYTES: u64 = 8 << 20;
+const MOST_PAGE_BYTES: u64 = 1 << 20;
+const MOST_LEVELS: u8 = 16;
+pub const MOST_NUMBER: u64 = 1 << 56;
+const IMPOSSIBLE: &str = "it has a number that no writer gives it";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -164,7 +173,7 @@ impl Extent {
 
     pub fn join(self, other: Self) -> Self {
         Self {
-            records: self.records + other.records,
+            records: self.records.saturating_add(other.records),
             slots: self.slots.join(other.slots),
             times: self.times.join(other.times),
             id_millis: self.id_millis.into_iter().chain(other.id_millis).reduce(Span::join),
@@ -210,14 +219,25 @@ impl Manifest {
         #[derive(Deserialize)]
         struct AnyFormat {
             format: u32,
+            /// Each takes far more memory than text, so they are counted first.
+            #[serde(default)]
+            lineages: Vec<IgnoredAny>,
         }
-        let Some(file) = place.read_tail(NAME, None)? else { return Ok(None) };
-        match parse::<AnyFormat>(NAME, &file.bytes)?.format {
-            FORMAT_WITHOUT_HISTORY | FORMAT => {
-                Ok(Some((Self { format: FORMAT, ..parse(NAME, &file.bytes)? }, file.version)))
-            }
-            other => Err(ArchiveError::OtherFormat(other)),
+        // What is left of a longer one has the wrong checksum.
+        let Some(file) = place.read_tail(NAME, Some(MOST_BYTES))? else { return Ok(None) };
+        let AnyFormat { format, lineages } = parse(NAME, &file.bytes)?;
+        if ![FORMAT_WITHOUT_HISTORY, FORMAT].contains(&format) {
+            return Err(ArchiveError::OtherFormat(format));
         }
+        let manifest = (lineages.len() < u16::MAX.into()).then(|| parse(NAME, &file.bytes)).transpose()?;
+        let manifest = manifest.filter(Self::is_possible).ok_or_else(|| damaged(NAME)(IMPOSSIBLE))?;
+        Ok(Some((Self { format: FORMAT, ..manifest }, file.version)))
+    }
+
+    fn is_possible(&self) -> bool {
+        self.complete_slot.0 < MOST_NUMBER
+            && self.rewinds < u32::MAX / 2
+            && self.entries.iter().chain(&self.stragglers).all(Entry::is_possible)
     }
 
     /// Replaces the manifest that is `expected` to be there.
@@ -277,15 +297,32 @@ impl Entry {
         if let Role::Page(level) = self.role { level } else { 0 }
     }
 
-    /// What a page lists. That lies below it, so that no walk through the pages goes round in a circle.
-    pub fn read_page(&self, place: &Place) -> Result<Vec<Self>> {
-        let listed: Vec<Self> = parse(&self.name, &self.read(place)?)?;
-        let is_below = listed.iter().all(|entry| entry.level() < self.level());
-        if is_below { Ok(listed) } else { Err(damaged(&self.name)("it lists a page that is not below it")) }
+    fn is_possible(&self) -> bool {
+        let Extent { records, slots, id_millis, .. } = self.extent;
+        let Span(first, last) = id_millis.unwrap_or(Span(0, 0));
+        self.level() < MOST_LEVELS
+            && [records, slots.0.0, slots.1.0, first, last].iter().all(|&it| it < MOST_NUMBER)
     }
+}
 
-    pub fn read(&self, place: &Place) -> Result<Bytes> {
-        place.read(&self.name)?.ok_or_else(|| ArchiveError::Missing(self.name.clone()))
+/// The pages that one walk through a list has read.
+#[derive(Default)]
+pub struct Walk(HashSet<String>);
+
+impl Walk {
+    /// What a page lists. That lies below it, and no page is listed twice, so a few forged ones cannot make a walk endless.
+    pub fn read_page(&mut self, place: &Place, page: &Entry) -> Result<Vec<Entry>> {
+        let name = &page.name;
+        if !self.0.insert(name.clone()) {
+            return Err(damaged(name)("it is listed twice"));
+        }
+        let file = place.read_tail(name, Some(MOST_PAGE_BYTES))?;
+        let listed: Vec<Entry> =
+            parse(name, &file.ok_or_else(|| ArchiveError::Missing(name.clone()))?.bytes)?;
+        if listed.iter().any(|entry| entry.level() >= page.level()) {
+            return Err(damaged(name)("it lists a page that is not below it"));
+        }
+        if listed.iter().all(Entry::is_possible) { Ok(listed) } else { Err(damaged(name)(IMPOSSIBLE)) }
     }
 }
 
@@ -296,9 +333,10 @@ pub fn runs<'a>(
     wanted: impl Fn(&Extent) -> bool + 'a,
 ) -> impl Iterator<Item = Result<Entry>> + 'a {
     let mut stack: Vec<_> = entries.iter().filter(|entry| wanted(&entry.extent)).cloned().collect();
+    let mut walk = Walk::default();
     std::iter::from_fn(move || {
         while let Some(page) = stack.pop_if(|entry| entry.level() > 0) {
-            match page.read_page(place) {
+            match walk.read_page(place, &page) {
                 Ok(listed) => stack.extend(listed.into_iter().filter(|entry| wanted(&entry.extent))),
                 Err(error) => return Some(Err(error)),
             }

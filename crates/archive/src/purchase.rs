@@ -10,10 +10,12 @@ use types::{
     Unwrapped,
 };
 
-use crate::{Archive, Result};
+use crate::{Archive, ArchiveError, Result};
 
 /// A completion may quote the last message of a hold, and its row the first.
 const HOLD_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
+/// How many of an account's changes are kept in memory to check one completion. A forged archive may have any number.
+const MOST_CHANGES: usize = 1 << 18;
 
 /// Money that has moved for a purchase, less what was reversed.
 #[derive(Clone, Copy, Debug)]
@@ -179,14 +181,15 @@ impl Archive {
         let mut changes = Vec::new();
         let coverage = self.for_each_transaction(completion.account, from, |change| {
             // Most are plain payments, which no row can be.
-            changes.extend(
-                (change.hold.is_some()
-                    || change.id == name
-                    || RowId::of(change.id).is_some()
-                    || (change.kind.opens_hold() && may_matter(change)))
-                .then(|| change.clone()),
-            );
+            let is_kept = change.hold.is_some()
+                || change.id == name
+                || RowId::of(change.id).is_some()
+                || (change.kind.opens_hold() && may_matter(change));
+            changes.extend((is_kept && changes.len() < MOST_CHANGES).then(|| change.clone()));
         })?;
+        if changes.len() == MOST_CHANGES {
+            return Err(ArchiveError::TooMany);
+        }
         changes.reverse();
         Ok(match objection_to(&completion, &changes) {
             Some(decline) => Err(decline),

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use archive::{Archive, Purchase};
+use archive::{Archive, ArchiveError, Purchase};
 use client::feed::{Change, FeedError, FeedPosition, FeedReader, Sources};
 use types::{AccountId, FollowUp, RequestId, RowId, Slot, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,6 +23,8 @@ const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(180);
 const MOST_ACCOUNTS_ASKED_ABOUT: usize = 4_096;
 /// A completion may quote the advice of an increment of a hold, and be reversed or have a receipt. Each pass follows one more such step.
 const MOST_PASSES: usize = 6;
+/// How many changes of one account are kept in memory. A forged archive may have any number.
+const MOST_KEPT: usize = 1 << 22;
 
 /// From when on a search has seen every change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,6 +101,7 @@ fn judge(
     for _ in 0..MOST_PASSES {
         let known = sieve.known();
         since = since.max(search(&mut |change| sieve.see(change))?);
+        ensure!(sieve.kept.values().all(|it| it.len() < MOST_KEPT), ArchiveError::TooMany);
         if sieve.known() == known {
             break;
         }
@@ -142,7 +145,9 @@ impl Sieve {
     }
 
     fn see(&mut self, change: &Change) {
-        let Some(kept) = self.kept.get_mut(&change.account) else { return };
+        let Some(kept) = self.kept.get_mut(&change.account).filter(|kept| kept.len() < MOST_KEPT) else {
+            return;
+        };
         if let Some(completion) = Purchase::completion_that_ended_holds(change) {
             self.names.insert((change.account, RequestId::new(0, completion.0)));
             kept.insert(change.position, change.clone());

@@ -1,7 +1,7 @@
 //! Checksums of a Parquet file's bytes, kept in the file where no other reader looks.
 //!
 //! Money is given back on a lookup's word, so damage must neither change a row nor hide one. The Parquet library writes no
-//! checksums, and may panic on damaged pages. So no byte reaches it unchecked.
+//! checksums, so we add our own, and decode no byte unchecked.
 //!
 //! ```text
 //! body: pages and page index | XXH3-64 of each 16 KiB of the body | body's length u64 | XXH3-64 of all that follows the body
@@ -76,14 +76,17 @@ impl Checksums {
     }
 
     /// The whole blocks that have `range` of the body.
-    pub fn blocks_of(&self, range: &Range<u64>) -> Range<u64> {
-        range.start / BLOCK_BYTES * BLOCK_BYTES..range.end.next_multiple_of(BLOCK_BYTES).min(self.body_bytes)
+    pub fn blocks_of(&self, range: &Range<u64>) -> Result<Range<u64>, Malformed> {
+        if range.end > self.body_bytes {
+            return Err(Malformed("it points beyond its own end"));
+        }
+        Ok(range.start / BLOCK_BYTES * BLOCK_BYTES
+            ..range.end.next_multiple_of(BLOCK_BYTES).min(self.body_bytes))
     }
 
-    /// The body of a whole file, if it is sound.
-    pub fn body_of(&self, file: &Bytes) -> Result<Bytes, Malformed> {
-        let body = file.slice(..file.len().min(self.body_bytes as usize));
-        self.check(0, &body).map(|()| body)
+    #[cfg(test)]
+    pub fn body_bytes(&self) -> usize {
+        self.body_bytes as usize
     }
 
     /// Checks whole blocks, of which the first begins at `offset`.

@@ -10,6 +10,12 @@ pub struct Column {
     pub field: Field,
 }
 
+impl Column {
+    pub fn is_optional(&self) -> bool {
+        self.declaration.starts_with("optional")
+    }
+}
+
 /// How to get a column's value from a change, and how to put it back.
 pub enum Field {
     Number(fn(&Change) -> i64, fn(&mut Change, i64)),

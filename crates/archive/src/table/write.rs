@@ -18,13 +18,9 @@ use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use super::checksums;
 use super::columns::{ACCOUNT, COLUMNS, Field, PLACE, SLOT, TIME};
+use super::{GROUP_ROWS, PAGE_ROWS, checksums};
 
-/// A query engine reads a group at a time, and a lookup parses a footer with an entry for each.
-const GROUP_ROWS: usize = 1 << 17;
-/// The least that a lookup reads of a column.
-const PAGE_ROWS: usize = 1 << 10;
 /// A busy feed needs about three cores. With a few more, a full file takes less time than the next needs to fill.
 const MOST_THREADS: usize = 8;
 

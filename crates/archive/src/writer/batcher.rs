@@ -23,6 +23,13 @@ pub struct Limits {
     pub age: Duration,
 }
 
+impl Limits {
+    /// How many changes the writer reads back into its memory at once. A forged file may claim any number.
+    pub(super) fn most_to_read(self) -> usize {
+        self.records.max(Self::default().records).saturating_mul(2)
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self { records: 2_000_000, age: Duration::from_secs(60) }

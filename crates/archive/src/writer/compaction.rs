@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use place::Place;
 
-use super::{Writer, join, read_run, spawn, write_run};
+use super::{Writer, join, read_runs, spawn, write_run};
+use crate::error::damaged;
 use crate::manifest::{Entry, Role};
 use crate::{ArchiveError, Result};
 
@@ -33,14 +34,15 @@ impl Writer {
             if let Some(chosen) =
                 choose(&sizes, self.limits.records as u64).filter(|_| self.compaction.is_none())
             {
-                let (place, runs) = (self.place.clone(), entries[start..][chosen].to_vec());
+                let (place, limits, runs) =
+                    (self.place.clone(), self.limits, entries[start..][chosen].to_vec());
                 self.compaction = Some(spawn(move || {
                     if let Some(run) = runs.iter().find(|run| !run.losses.is_empty()) {
                         return Err(ArchiveError::Missing(run.name.clone()));
                     }
-                    let parts: Vec<_> =
-                        runs.iter().map(|run| read_run(&place, run)).collect::<Result<_>>()?;
-                    Ok(write_run(&place, role, parts.iter().flatten())?.expect("no run is empty"))
+                    let parts = read_runs(&place, &runs, limits)?;
+                    write_run(&place, role, parts.iter().flatten())?
+                        .ok_or_else(|| damaged(&runs[0].name)("it is empty"))
                 }));
             }
         }
@@ -48,8 +50,8 @@ impl Writer {
     }
 
     pub(super) fn finish_compaction(&mut self) -> Vec<String> {
-        match self.compaction.take().map(join) {
-            Some(Ok(merged)) => return self.insert(merged),
+        match self.compaction.take().map(|merge| self.insert(join(merge)?)) {
+            Some(Ok(superseded)) => return superseded,
             // Somebody may take published files away, and have no use for lookups. New changes matter more.
             Some(Err(error)) => {
                 tracing::warn!("older files are left unmerged: {error}");

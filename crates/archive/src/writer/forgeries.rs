@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use types::{ClusterId, Slot, UnixTime};
 
 use super::{Limits, Writer};
-use crate::manifest::{self, Entry, Extent, Manifest, PRIVATE, Role, Span};
+use crate::manifest::{self, Entry, Extent, Manifest, PRIVATE, Role, Span, Walk};
 
 const EXTENT: Extent = Extent {
     records: 1,
@@ -95,6 +95,30 @@ fn a_page_that_lists_itself_is_damaged() {
     };
     let written = Entry::of_page(&host.place(), 1, std::slice::from_ref(&page)).unwrap();
     host.place().rename(&written.name, &page.name).unwrap();
-    assert!(page.read_page(&host.place()).is_err());
+    assert!(Walk::default().read_page(&host.place(), &page).is_err());
     assert!(manifest::runs(&host.place(), &[page], |_| true).next().unwrap().is_err());
+}
+
+/// A few small files would otherwise list more runs than anybody can go through.
+#[test]
+fn pages_that_list_each_other_many_times_are_damaged() {
+    let host = Host::new();
+    let run =
+        Entry { name: "run".into(), role: Role::Merged, staged_as: None, extent: EXTENT, losses: vec![] };
+    let list_twice =
+        |below: Entry, level| Entry::of_page(&host.place(), level, &[below.clone(), below]).unwrap();
+    let top = (1..8).fold(run, list_twice);
+    assert!(manifest::runs(&host.place(), &[top], |_| true).any(|run| run.is_err()));
+}
+
+#[test]
+fn a_manifest_of_any_length_or_with_any_number_is_an_error() {
+    let host = Host::new();
+    let mut forged = Manifest::new(ClusterId(1));
+    forged.complete_slot = Slot(u64::MAX);
+    forged.swap(&host.place(), None).unwrap();
+    assert!(Manifest::read(&host.place()).is_err());
+    // A hole takes no disk.
+    fs::File::create(host.path("archive").join(manifest::NAME)).unwrap().set_len(1 << 40).unwrap();
+    assert!(Manifest::read(&host.place()).is_err());
 }

@@ -102,7 +102,7 @@ impl Writer {
     /// Also returns a shard of which nobody can tell, if there is one.
     fn find_partings(&self, sources: &Sources) -> Result<(Vec<Parting>, Option<ShardId>)> {
         let (complete, mut partings, mut unknown) = (self.manifest.complete_slot, Vec::new(), None);
-        for (read, shard) in self.manifest.lineages.iter().zip((0..).map(ShardId)) {
+        for (read, shard) in self.manifest.lineages.iter().zip(sources.shards()) {
             let Some(newest) = read.newest() else { continue };
             if head_from(sources, shard, complete)?.is_some_and(|head| head.branch_first == newest.first) {
                 continue;
@@ -128,7 +128,7 @@ impl Writer {
 
     fn resume_after(&mut self, slot: Slot, partings: &[Parting], sources: &Sources) -> Result<()> {
         let (goes_back, mut lineages) = (slot < self.manifest.complete_slot, self.manifest.lineages.clone());
-        for (lineage, shard) in lineages.iter_mut().zip((0..).map(ShardId)) {
+        for (lineage, shard) in lineages.iter_mut().zip(sources.shards()) {
             let parting = partings.iter().find(|parting| parting.shard == shard);
             if goes_back || parting.is_some() {
                 let next = head_from(sources, shard, slot)?.map(|head| head.branch());

@@ -25,7 +25,9 @@ use types::{ClusterId, Slot, UnixTime};
 use self::batcher::Batch;
 pub use self::batcher::{Batcher, Limits};
 pub use self::follower::{Options, follow};
-use crate::manifest::{self, Entry, Extent, Manifest, PRIVATE, PUBLISHED, Role};
+use crate::error::damaged;
+use crate::manifest::{self, Entry, Extent, Manifest, PRIVATE, PUBLISHED, Role, Walk};
+use crate::table::Table;
 use crate::{ArchiveError, Result, table};
 
 /// The one process that may change an archive.
@@ -92,8 +94,7 @@ impl Writer {
     /// What to divide the feed with, from where the archive ends.
     pub fn batcher(&self) -> Result<Batcher> {
         let recent = self.manifest.entries.iter().filter(|entry| entry.role == Role::Recent);
-        let recent = recent.map(|entry| read_run(&self.place, entry)).collect::<Result<_>>()?;
-        Ok(Batcher::new(self.limits, recent, self.manifest.progress()))
+        Ok(Batcher::new(self.limits, read_runs(&self.place, recent, self.limits)?, self.manifest.progress()))
     }
 
     /// Adds one batch on the caller's thread.
@@ -110,8 +111,10 @@ impl Writer {
             manifest.lineages = lineages;
         }
         manifest.given_up.extend(batch.given_up);
-        let mut superseded: Vec<_> =
-            entry.into_iter().chain(stragglers).flat_map(|entry| self.insert(entry)).collect();
+        let mut superseded = Vec::new();
+        for entry in entry.into_iter().chain(stragglers) {
+            superseded.extend(self.insert(entry)?);
+        }
         superseded.extend(self.compact()?);
         self.commit()?;
         self.remove_superseded()?;
@@ -120,16 +123,17 @@ impl Writer {
     }
 
     /// Puts `entry` in the place of those that it covers, and returns the names of the private ones among them.
-    fn insert(&mut self, entry: Entry) -> Vec<String> {
+    fn insert(&mut self, entry: Entry) -> Result<Vec<String>> {
         let (entries, slots) = (self.manifest.list_for(entry.role), entry.extent.slots);
         let start = entries.partition_point(|it| it.extent.slots.1 < slots.0);
         let end = entries.partition_point(|it| it.extent.slots.0 <= slots.1);
-        let covered: Vec<_> = entries.splice(start..end, [entry]).collect();
-        assert!(
-            covered.iter().all(|it| slots.contains(it.extent.slots.0) && slots.contains(it.extent.slots.1)),
-            "a run supersedes only whole runs"
-        );
-        covered.into_iter().filter(|it| it.role != Role::Published).map(|it| it.name).collect()
+        let is_covered = |it: &Entry| slots.contains(it.extent.slots.0) && slots.contains(it.extent.slots.1);
+        // The entries and the changes of earlier runs were read from the archive, so they may be forged.
+        if !entries.get(start..end).is_some_and(|covered| covered.iter().all(is_covered)) {
+            return Err(damaged(manifest::NAME)("its runs overlap"));
+        }
+        let covered = entries.splice(start..end, [entry]);
+        Ok(covered.filter(|it| it.role != Role::Published).map(|it| it.name).collect())
     }
 
     /// Replaces the manifest, and then publishes what that promises.
@@ -159,10 +163,11 @@ impl Writer {
     fn remove_unlisted(&mut self) -> Result<()> {
         let mut unlisted: HashSet<_> = self.place.list(PRIVATE)?.into_iter().collect();
         let mut entries = [&self.manifest.entries[..], &self.manifest.stragglers].concat();
+        let mut walk = Walk::default();
         while let Some(entry) = entries.pop() {
             unlisted.remove(&entry.name);
             if entry.level() > 0 {
-                entries.extend(entry.read_page(&self.place)?);
+                entries.extend(walk.read_page(&self.place, &entry)?);
             }
         }
         // In a bucket, a later writer may have written some of them. The swap fails if there is one.
@@ -202,9 +207,21 @@ fn write_run<'a>(
     Ok(Some(Entry { name, role, staged_as: None, extent, losses: Vec::new() }))
 }
 
-fn read_run(place: &Place, entry: &Entry) -> Result<Vec<Change>> {
-    let changes = table::decode(&entry.name, entry.read(place)?)?;
-    entry.expect_records(changes.len() as u64).map(|()| changes)
+/// The changes of each of some runs, which together are no more than one file has.
+fn read_runs<'a>(
+    place: &Place,
+    entries: impl IntoIterator<Item = &'a Entry>,
+    limits: Limits,
+) -> Result<Vec<Vec<Change>>> {
+    let mut left = limits.most_to_read();
+    let read = |entry| read_run(place, entry, left).inspect(|changes| left -= changes.len());
+    entries.into_iter().map(read).collect()
+}
+
+fn read_run(place: &Place, entry: &Entry, most: usize) -> Result<Vec<Change>> {
+    let table = Table::open(place, &entry.name)?.ok_or_else(|| ArchiveError::Missing(entry.name.clone()))?;
+    entry.expect_records(table.records())?;
+    table.read_all(most)
 }
 
 fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {

@@ -10,7 +10,8 @@ use place::Version;
 use types::Slot;
 
 use super::{Writer, read_run, write_run};
-use crate::manifest::{self, Entry, Extent, Loss, PUBLISHED, Role};
+use crate::manifest::{self, Entry, Extent, Loss, PUBLISHED, Role, Walk};
+use crate::table::Table;
 use crate::{ArchiveError, Result, table};
 
 /// A published file's changes that are lost, and the others.
@@ -76,7 +77,8 @@ impl Writer {
                     let count_lost =
                         |name: &String| Ok(self.divide(name, loss)?.map_or(0, |it| it.lost.len()));
                     let found = published.iter().filter(is_part).map(count_lost).sum::<Result<usize>>()?;
-                    found < read_run(&self.place, &run)?.iter().filter(|it| loss.covers(it)).count()
+                    let merged = read_run(&self.place, &run, self.limits.most_to_read())?;
+                    found < merged.iter().filter(|it| loss.covers(it)).count()
                 }
                 _ => false,
             };
@@ -88,10 +90,10 @@ impl Writer {
     }
 
     fn repair_list(&self, mut entries: Vec<Entry>, loss: Loss) -> Result<Vec<Entry>> {
-        let mut repaired = Vec::new();
+        let (mut repaired, mut walk) = (Vec::new(), Walk::default());
         while let Some(entry) = entries.pop_if(|entry| entry.extent.slots.1 > loss.kept) {
             if entry.level() > 0 {
-                entries.extend(entry.read_page(&self.place)?);
+                entries.extend(walk.read_page(&self.place, &entry)?);
             } else if entry.role == Role::Published {
                 repaired.extend(self.repair_published_entry(entry, loss)?);
             } else {
@@ -146,8 +148,9 @@ impl Writer {
 
     /// The same for a private one.
     fn repair_private(&self, entry: &Entry, loss: Loss) -> Result<Option<Entry>> {
-        let (lost, kept): (Vec<_>, Vec<_>) =
-            read_run(&self.place, entry)?.into_iter().partition(|it| loss.covers(it));
+        let (lost, kept): (Vec<_>, Vec<_>) = read_run(&self.place, entry, self.limits.most_to_read())?
+            .into_iter()
+            .partition(|it| loss.covers(it));
         if entry.role == Role::Recent {
             self.set_aside(&lost, loss)?;
         }
@@ -156,10 +159,10 @@ impl Writer {
 
     /// `None` if the file has been taken away.
     fn divide(&self, name: &str, loss: Loss) -> Result<Option<Divided>> {
-        let Some(file) = self.place.read_tail(name, None)? else { return Ok(None) };
+        let Some(table) = Table::open(&self.place, name)? else { return Ok(None) };
         let (lost, kept) =
-            table::decode(name, file.bytes)?.into_iter().partition(|change| loss.covers(change));
-        Ok(Some(Divided { lost, kept, version: file.version }))
+            table.read_all(self.limits.most_to_read())?.into_iter().partition(|change| loss.covers(change));
+        Ok(Some(Divided { lost, kept, version: table.version().clone() }))
     }
 
     fn set_aside(&self, lost: &[Change], loss: Loss) -> Result<()> {

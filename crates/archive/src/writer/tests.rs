@@ -123,7 +123,8 @@ impl Rig {
     /// The changes of all files under `folder`, as a query engine would find them.
     fn files_of(&self, folder: &str) -> Vec<Change> {
         let read = |name: String| {
-            let mut changes = table::decode(&name, self.place().read(&name).unwrap().unwrap()).unwrap();
+            let mut changes =
+                Table::open(&self.place(), &name).unwrap().unwrap().read_all(usize::MAX).unwrap();
             assert!(changes.is_sorted_by_key(|change| (change.account, change.position)));
             let day = |change: &Change| crate::format_time(change.time)[..10].to_owned();
             assert!(

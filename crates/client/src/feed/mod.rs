@@ -343,6 +343,11 @@ impl Sources {
         Ok(())
     }
 
+    /// The cluster's shards. No other may be asked about.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        self.grid.shard_ids()
+    }
+
     fn reach_of(&self, shard: ShardId) -> Result<Reach, FeedError> {
         Replicas::new(self, shard).ask(Call::Reach, open_reach)
     }
