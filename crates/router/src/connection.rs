@@ -355,9 +355,9 @@ impl<C: Cipher> Connection<C> {
 
     #[inline]
     fn id_share(&self, claim: Claim, shared: &Shared) -> Share {
-        shared.crowding[claim.shard.index()].get().map_or(Share::Own, |room| {
+        shared.crowding[claim.shard.index()].get().map_or(Share::Own, |crowd| {
             let in_flight = self.holder.in_flight(claim.shard) as u64;
-            self.holder.sent_ids.share(claim, room, in_flight, shared.routers.get(), &shared.config)
+            self.holder.sent_ids.share(claim, &crowd, in_flight, shared.routers.get(), &shared.config)
         })
     }
 

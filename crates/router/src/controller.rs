@@ -1,12 +1,18 @@
 //! The part of the router that runs on the core thread.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use types::{IdRoom, Moment, ShardId, ShardMap};
+use types::{Moment, ShardId, ShardMap, TopSenders};
 
 use crate::Shared;
+use crate::id_share::{Crowd, Period};
 use crate::quota_controller::QuotaController;
 use crate::send_window::Pacer;
+
+/// To find who sends a shard most, it goes through every holder. So it takes one shard at a time.
+const BETWEEN_COUNTS: Duration = Duration::from_millis(10);
 
 /// Sets what all of a router's [`Sessions`](crate::Sessions) obey: each shard's quota, the period of the send windows,
 /// and whether the node serves.
@@ -16,19 +22,44 @@ pub struct Controller {
     pacer: Pacer,
     /// By shard.
     quota_controllers: Vec<QuotaController>,
+    /// The shards whose memory for IDs is nearly full or just was, in the order of their turns to be counted.
+    crowded: VecDeque<ShardId>,
+    counted_at: Moment,
 }
 
 impl Controller {
     /// The node counts as not serving until [`advance`](Self::advance) says otherwise.
     pub fn new(shared: Arc<Shared>) -> Self {
         let quota_controllers = shared.in_flight_limits.iter().map(|_| QuotaController::default()).collect();
-        Self { pacer: Pacer::new(shared.config.send_windows), quota_controllers, shared }
+        Self {
+            pacer: Pacer::new(shared.config.send_windows),
+            quota_controllers,
+            crowded: VecDeque::new(),
+            counted_at: Moment(0),
+            shared,
+        }
     }
 
-    /// Takes up a shard's `room` for IDs, which gateways can use through so many `routers`.
-    pub(crate) fn set_id_room(&self, shard: ShardId, room: Option<IdRoom>, routers: usize) {
+    /// Takes up the news of a shard's memory for IDs, which gateways can use through so many `routers`.
+    pub(crate) fn set_crowd(&mut self, shard: ShardId, crowd: Option<Crowd>, routers: usize) {
+        let crowding = &self.shared.crowding[shard.index()];
         self.shared.routers.set(routers as u64);
-        self.shared.crowding[shard.index()].set(room, &self.shared.config);
+        crowding.set(crowd, &self.shared.config);
+        if crowding.get().is_some() && !self.crowded.contains(&shard) {
+            self.crowded.push_back(shard);
+        }
+    }
+
+    /// Who has sent most to the next crowded shard, if that is due. One that is no longer crowded is told of nobody.
+    pub(crate) fn poll_top_senders(&mut self) -> Option<(ShardId, TopSenders)> {
+        let now = self.shared.last_beat();
+        let shard = self.crowded.pop_front_if(|_| now - self.counted_at >= BETWEEN_COUNTS)?;
+        if self.shared.crowding[shard.index()].get().is_none() {
+            return Some((shard, TopSenders::default()));
+        }
+        self.counted_at = now;
+        self.crowded.push_back(shard);
+        Some((shard, self.shared.holders.top_senders(shard, Period::at(now, &self.shared.config))))
     }
 
     /// Says whether gateways should use this node: they should if it gives the shard map by which it is `serving`.

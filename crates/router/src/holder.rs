@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, Weak};
 
-use types::{Moment, ShardId};
+use types::{Moment, SenderKey, ShardId, TopSenders};
 
 use crate::RouterConfig;
 use crate::id_share::{Period, SentIds};
@@ -62,8 +62,9 @@ impl Holders {
             by_identity.retain(|_, (holder, sent_ids)| holder.strong_count() > 0 || !sent_ids.is_empty(now));
             *tidy_at = 2 * by_identity.len();
         }
-        let (known, sent_ids) =
-            by_identity.entry(identity).or_insert_with(|| (Weak::new(), SentIds::new(config).into()));
+        let (known, sent_ids) = by_identity
+            .entry(identity)
+            .or_insert_with_key(|it| (Weak::new(), SentIds::new(SenderKey::of_holder(it), config).into()));
         known.upgrade().unwrap_or_else(|| {
             let part = |_| Part {
                 in_flight: config.grid.shard_ids().map(|_| AtomicUsize::new(0)).collect(),
@@ -76,6 +77,11 @@ impl Holders {
             *known = Arc::downgrade(&holder);
             holder
         })
+    }
+
+    pub fn top_senders(&self, shard: ShardId, now: Period) -> TopSenders {
+        let known = self.known.lock().expect("nothing panics while it holds the holders");
+        TopSenders::sum(known.by_identity.values().map(|(_, sent_ids)| sent_ids.top_senders(shard, now)))
     }
 
     #[inline]

@@ -87,15 +87,19 @@ impl Process {
         &self.forwarder
     }
 
-    /// Tells the half of the router that faces the gateways what has been heard of the shards' memory for IDs.
-    pub fn inform(&mut self, controller: &Controller) {
+    /// Tells the half of the router that faces the gateways what has been heard of the shards' memory for IDs, and
+    /// hears from it who sends most.
+    pub fn inform(&mut self, controller: &mut Controller) {
         // Every process has a router, whether or not gateways are meant to use it.
         let Grid { routers, spares, .. } = self.config.grid;
         let routers = self.config.grid.size() + usize::from(routers) + usize::from(spares);
         self.forwarder
-            .take_id_rooms()
+            .take_crowds()
             .into_iter()
-            .for_each(|(shard, room)| controller.set_id_room(shard, room, routers));
+            .for_each(|(shard, crowd)| controller.set_crowd(shard, crowd, routers));
+        if let Some((shard, senders)) = controller.poll_top_senders() {
+            self.forwarder.set_own_senders(shard, senders);
+        }
     }
 
     /// Which shard has each account, once that is known.

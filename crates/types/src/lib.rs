@@ -35,6 +35,7 @@ mod settings;
 mod shard_map;
 mod statement;
 mod time;
+mod top_senders;
 
 pub use annotations::{Annotations, Currency, EncodedAnnotations, Pricing};
 pub use answer::{Answer, Class, Outcome, Position, Posting, Results};
@@ -60,3 +61,4 @@ pub use settings::{Settings, Tuning};
 pub use shard_map::{BucketId, ShardMap};
 pub use statement::{OpenHold, Statement};
 pub use time::{Epoch, Moment, Schedule, Slot, UnixTime};
+pub use top_senders::{SenderKey, TopSenders};

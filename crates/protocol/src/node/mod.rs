@@ -10,6 +10,7 @@ mod membership;
 mod replicas;
 mod report;
 mod routers;
+mod senders;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -104,6 +105,7 @@ pub struct Node {
     told_view: ShardView,
     /// As of the last tick.
     id_room: Option<types::IdRoom>,
+    senders: senders::Senders,
     local_replies: VecDeque<(u64, Reply)>,
     peers: Peers,
     /// The largest UDP payload that reaches each peer's process, where that is known.
@@ -197,6 +199,7 @@ impl Node {
             new_attempts: Vec::new(),
             told_view: ShardView::default(),
             id_room: None,
+            senders: Default::default(),
             local_replies: VecDeque::new(),
             peers: Peers::default(),
             datagram_bytes: BTreeMap::new(),

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use types::planted::Bug;
 use types::{
     Digest, IdRoom, Kind, Malformed, Moment, NodeId, Outcome, ReplicaId, ReplicaSet, Request, Requests,
+    TopSenders,
 };
 
 use super::Node;
@@ -21,7 +22,9 @@ const REPLY_BYTES_FOR_A_COST: usize = 4 * Request::HEAD_BYTES;
 /// One router in another process.
 pub(super) struct RouterPeer {
     session: Option<Session>,
-    heard_at: Moment,
+    pub heard_at: Moment,
+    /// What its latest heartbeat said.
+    pub top_senders: Option<TopSenders>,
     datagram_bytes: usize,
     /// A try whose session is gone, if the router has yet to be told.
     reset: Option<DialId>,
@@ -29,7 +32,13 @@ pub(super) struct RouterPeer {
 
 impl Default for RouterPeer {
     fn default() -> Self {
-        Self { session: None, heard_at: Moment(0), datagram_bytes: MIN_DATAGRAM_BYTES, reset: None }
+        Self {
+            session: None,
+            heard_at: Moment(0),
+            top_senders: None,
+            datagram_bytes: MIN_DATAGRAM_BYTES,
+            reset: None,
+        }
     }
 }
 
@@ -60,6 +69,7 @@ impl Node {
             is_serving: self.is_serving(),
             shard_map: configuration.map(|it| it.shard_map()),
             id_room: self.id_room,
+            top_senders: self.senders.total.nonempty(),
         }
     }
 
@@ -130,6 +140,9 @@ impl Node {
         }
         if header.is_padded() && !self.is_peer(from) {
             self.padding_heard_at = Some(self.cx.awake);
+        }
+        if let Ok(Some(heartbeat)) = received {
+            self.routers.entry(from).or_default().top_senders = heartbeat.top_senders;
         }
         if let Err(malformed) = received {
             self.close_session(from);
@@ -231,6 +244,7 @@ impl Node {
         }
         if is_tick {
             self.id_room = self.measure_id_room();
+            self.sum_senders();
         }
         let view = self.view();
         let has_changed = std::mem::replace(&mut self.told_view, view) != view;

@@ -15,7 +15,7 @@
 use std::collections::VecDeque;
 
 use types::planted::Bug;
-use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot, TopSenders};
 
 use crate::Disagreement;
 use crate::context::Context;
@@ -37,6 +37,8 @@ struct Member {
     link: Option<Link>,
     /// What it has confirmed and is not yet committed.
     confirmed: VecDeque<Point>,
+    /// Who has sent most through its routers, as it last said.
+    top_senders: TopSenders,
 }
 
 pub struct OpenEpoch {
@@ -69,6 +71,7 @@ impl OpenEpoch {
             id,
             link: (id != cx.me()).then(|| Link::new(window, cx.config.tuning.loss_bound)),
             confirmed: VecDeque::new(),
+            top_senders: TopSenders::default(),
         };
         Self {
             member_set,
@@ -102,6 +105,16 @@ impl OpenEpoch {
     /// Whether some link has more commands to carry than it can, in either direction.
     pub fn has_full_link(&self) -> bool {
         self.members.iter().filter_map(|member| member.link.as_ref()).any(Link::is_full)
+    }
+
+    /// Tells the other replicas this one's `own` senders if those have changed, and returns the sum of all.
+    pub fn exchange_senders(&mut self, own: TopSenders) -> TopSenders {
+        let me = self.members.iter_mut().find(|member| member.link.is_none());
+        if me.is_some_and(|me| std::mem::replace(&mut me.top_senders, own) != own) {
+            let replicas = self.members.iter_mut().filter(|member| !member.id.is_witness());
+            replicas.filter_map(|it| it.link.as_mut()).for_each(|link| link.send(Message::TopSenders(own)));
+        }
+        TopSenders::sum(self.members.iter().map(|member| member.top_senders))
     }
 
     /// Asks for an entry at or after `slot`, even if no command comes.
@@ -157,7 +170,7 @@ impl OpenEpoch {
 
     /// Hands the messages that have arrived to the merge and to the sequencer.
     pub fn deliver(&mut self, sequencer: &mut Sequencer) -> Result<(), Disagreement> {
-        for Member { id, link, confirmed } in &mut self.members {
+        for Member { id, link, confirmed, top_senders } in &mut self.members {
             let Some(link) = link else { continue };
             let mut verdict = Ok(());
             let closed = link.deliver(|message| {
@@ -173,6 +186,10 @@ impl OpenEpoch {
                         Ok(())
                     }
                     Message::ResultsDigest(slot, digest) => sequencer.handle_results(*id, slot, digest, None),
+                    Message::TopSenders(senders) => {
+                        *top_senders = senders;
+                        Ok(())
+                    }
                     Message::Requests(..) | Message::Reply(..) => {
                         Err(Disagreement::Protocol("a member sent what belongs in a router's session"))
                     }

@@ -247,7 +247,7 @@ impl Header {
 
 #[cfg(test)]
 mod tests {
-    use types::{Configuration, Doubt, HashKey, Settings, ShardMap};
+    use types::{Configuration, Doubt, HashKey, Reader, Settings, ShardMap, TopSenders};
 
     use super::*;
     use crate::transport::MIN_DATAGRAM_BYTES;
@@ -329,6 +329,7 @@ mod tests {
     fn largest_of_a_session() -> SessionHeader {
         let (most, Heartbeat { report, clocks, .. }) = (u64::MAX, largest().heartbeat.unwrap());
         let shard_map = Some(ShardMap::new(HashKey::new([u8::MAX; 16]), u16::MAX));
+        let top_senders = TopSenders::decode(&mut Reader::new(&[u8::MAX; 256])).ok();
         let view = Some(ShardView {
             epoch: Epoch(most),
             members: report.hears.replicas(),
@@ -337,12 +338,15 @@ mod tests {
             is_serving: true,
             shard_map,
             id_room: Some(types::IdRoom { budget_bytes: most, free_parts: u8::MAX }),
+            top_senders,
         });
         let heartbeat = Some(SessionHeartbeat {
             link: LinkState::largest(),
             wait: Wait::Insistent,
             clocks,
             view,
+            // Only a router gives these, and it has no view.
+            top_senders: None,
             padding: Padding::Wanted,
         });
         SessionHeader {

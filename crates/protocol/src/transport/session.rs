@@ -19,7 +19,9 @@
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
-use types::{Epoch, IdRoom, Incarnation, Malformed, Moment, ReplicaSet, ShardId, ShardMap, UnixTime};
+use types::{
+    Epoch, IdRoom, Incarnation, Malformed, Moment, ReplicaSet, ShardId, ShardMap, TopSenders, UnixTime,
+};
 
 use super::MIN_DATAGRAM_BYTES;
 use super::datagram::{Clocks, HEARTBEAT_OVERHEAD, Header, PIECE_OVERHEAD};
@@ -91,6 +93,8 @@ pub struct SessionHeartbeat {
     pub clocks: Clocks,
     /// What a replica knows of its shard.
     pub view: Option<ShardView>,
+    /// Who has sent most through a router, if it uses this replica and the memory for IDs is nearly full.
+    pub top_senders: Option<TopSenders>,
     /// Its part in a test of the path.
     pub padding: Padding,
 }
@@ -138,13 +142,15 @@ pub struct ShardView {
     pub shard_map: Option<ShardMap>,
     /// How much space its ledger has for new IDs, unless that is plenty.
     pub id_room: Option<IdRoom>,
+    /// Who has then sent most, through all routers.
+    pub top_senders: Option<TopSenders>,
 }
 
 /// Which end of a session this is, and what that end tells the other.
 #[derive(Clone, Copy, Debug)]
 pub enum Side {
-    /// It says whether it waits for answers or for a sign of life.
-    Router(Wait),
+    /// It says whether it waits for answers or for a sign of life, and who sends most.
+    Router(Wait, Option<TopSenders>),
     /// It also gives its view of the shard and the time on its slot clock if that is set, and may ask for padding.
     Replica(Wait, ShardView, Option<UnixTime>, Padding),
 }
@@ -327,7 +333,7 @@ impl Session {
     /// Replaces `out` with the next datagram, of at most `size` bytes.
     pub fn write(&mut self, now: Now, side: Side, size: usize, out: &mut Vec<u8>) {
         self.datagrams_sent += 1;
-        if matches!(side, Side::Router(_)) && std::mem::take(&mut self.owes_padding) {
+        if matches!(side, Side::Router(..)) && std::mem::take(&mut self.owes_padding) {
             return self.write_padding(now, side, size, out);
         }
         let piece = self.link.next_piece(now.monotonic, self.datagrams_sent, size - PIECE_OVERHEAD);
@@ -338,7 +344,7 @@ impl Session {
         let heartbeat = is_last.then(|| self.heartbeat(now, side));
         let header = self.header(piece.range.start, heartbeat);
         let header = match side {
-            Side::Router(_) => Header::ToReplica(header),
+            Side::Router(..) => Header::ToReplica(header),
             Side::Replica(..) => Header::ToRouter(header),
         };
         header.encode(self.link.bytes_of(&piece), out);
@@ -357,9 +363,9 @@ impl Session {
     }
 
     fn heartbeat(&mut self, now: Now, side: Side) -> SessionHeartbeat {
-        let (wait, view, time, padding) = match side {
-            Side::Router(wait) => (wait, None, None, Padding::None),
-            Side::Replica(wait, view, time, padding) => (wait, Some(view), time, padding),
+        let (wait, view, time, padding, top_senders) = match side {
+            Side::Router(wait, top_senders) => (wait, None, None, Padding::None, top_senders),
+            Side::Replica(wait, view, time, padding) => (wait, Some(view), time, padding, None),
         };
         let wait = if self.is_settled() { wait } else { wait.max(Wait::Asking) };
         (self.asked, self.rest) = (Some(wait), self.longest_rest);
@@ -379,6 +385,7 @@ impl Session {
                 lag,
             },
             view,
+            top_senders,
             padding,
         }
     }

@@ -25,13 +25,14 @@ use protocol::transport::session::{DialId, SessionHeader};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
 use serde::{Deserialize, Serialize};
 use types::{
-    Answer, Class, Digest, Grid, IdRoom, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Schedule,
-    Settings, ShardId, ShardMap, Ticket, Tuning, UnixTime,
+    Answer, Class, Digest, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Schedule, Settings,
+    ShardId, ShardMap, Ticket, TopSenders, Tuning, UnixTime,
 };
 
 use self::batch::Ended;
 use self::route::Route;
 use self::turns::Turns;
+use crate::id_share::Crowd;
 
 /// What a router is told once, at its start.
 #[derive(Clone, Debug)]
@@ -100,7 +101,7 @@ struct Context {
     turns: Turns,
     /// The largest UDP payload that reaches each process, where that is known.
     datagram_bytes: BTreeMap<NodeId, usize>,
-    new_id_rooms: BTreeMap<ShardId, Option<IdRoom>>,
+    new_crowds: BTreeMap<ShardId, Option<Crowd>>,
     dials: u64,
     attempts: u64,
     counters: ForwarderCounters,
@@ -158,7 +159,7 @@ impl Forwarder {
             active: Vec::new(),
             turns: Turns::new(settings.shards, tuning.shards_per_slot, timing.slots_in_a_round),
             datagram_bytes: BTreeMap::new(),
-            new_id_rooms: BTreeMap::new(),
+            new_crowds: BTreeMap::new(),
             dials: 0,
             attempts: 0,
             counters: ForwarderCounters::default(),
@@ -208,8 +209,13 @@ impl Forwarder {
     }
 
     /// How much space the shards have for new IDs, where that has changed since the last call.
-    pub(crate) fn take_id_rooms(&mut self) -> BTreeMap<ShardId, Option<IdRoom>> {
-        std::mem::take(&mut self.cx.new_id_rooms)
+    pub(crate) fn take_crowds(&mut self) -> BTreeMap<ShardId, Option<Crowd>> {
+        std::mem::take(&mut self.cx.new_crowds)
+    }
+
+    /// Has `shard` told who has sent it most through this router.
+    pub(crate) fn set_own_senders(&mut self, shard: ShardId, senders: TopSenders) {
+        self.routes[shard.index()].set_own_senders(&mut self.cx, senders.nonempty());
     }
 
     /// Takes a request for `shard`. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).
@@ -330,6 +336,7 @@ impl Forwarder {
     pub fn submit_to(&mut self, now: Now, replica: &mut Node) {
         let (route, me) = (&mut self.routes[replica.shard().index()], replica.id());
         route.submit_locally(&mut self.cx, me, |batch| replica.submit(now, batch));
+        replica.set_local_senders(route.senders_for_local());
     }
 
     /// Takes the replies and the view of the replica in this process.

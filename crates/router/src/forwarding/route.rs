@@ -14,13 +14,14 @@ use protocol::transport::session::{LONG_DATAGRAMS_LOST, SessionHeader, ShardView
 use protocol::{Now, Reply};
 use types::planted::Bug;
 use types::{
-    Epoch, IdRoom, Malformed, Moment, NodeId, NodeSet, Outcome, ReplicaId, ReplicaSet, Request, ShardId,
-    ShardMap, Ticket,
+    Epoch, Malformed, Moment, NodeId, NodeSet, Outcome, ReplicaId, ReplicaSet, Request, ShardId, ShardMap,
+    Ticket, TopSenders,
 };
 
 use super::Context;
 use super::batch::{Ended, Filling, Pending};
 use super::target::{SessionEnd, Target};
+use crate::id_share::Crowd;
 
 pub struct Route {
     shard: ShardId,
@@ -32,7 +33,9 @@ pub struct Route {
     /// As in [`ShardView`].
     replacements: (ReplicaSet, ReplicaSet),
     /// The latest word of a serving replica.
-    id_room: Option<IdRoom>,
+    crowd: Option<Crowd>,
+    /// Who has sent most through this router, while the memory for IDs is nearly full.
+    own_senders: Option<TopSenders>,
     /// The process that is being probed, how many have been, and when the next is due.
     probe: (Option<ReplicaId>, usize, Moment),
     filling: Filling,
@@ -69,7 +72,8 @@ impl Route {
             epoch: Epoch(0),
             members: ReplicaSet::EMPTY,
             replacements: Default::default(),
-            id_room: None,
+            crowd: None,
+            own_senders: None,
             probe: (None, cx.config.grid.replicas.into(), cx.awake),
             filling: Filling::default(),
             queue: VecDeque::new(),
@@ -202,6 +206,17 @@ impl Route {
         }
     }
 
+    pub fn set_own_senders(&mut self, cx: &mut Context, senders: Option<TopSenders>) {
+        if std::mem::replace(&mut self.own_senders, senders) != senders && !self.is_closed() {
+            self.activate(cx);
+        }
+    }
+
+    /// What the replica in this process is to be told of them.
+    pub fn senders_for_local(&self) -> TopSenders {
+        self.targets.iter().find(|it| it.is_local()).and_then(Target::top_senders).unwrap_or_default()
+    }
+
     /// Takes clock sources from its first replicas, while `candidates` and `voters` are still wanted, and counts those down.
     pub fn choose_clock_sources(&mut self, cx: &mut Context, candidates: &mut usize, voters: &mut usize) {
         self.clock_sources = 0;
@@ -293,8 +308,9 @@ impl Route {
     }
 
     fn handle_view(&mut self, cx: &mut Context, view: ShardView) {
-        if view.is_serving && std::mem::replace(&mut self.id_room, view.id_room) != view.id_room {
-            cx.new_id_rooms.insert(self.shard, view.id_room);
+        let crowd = view.id_room.map(|room| Crowd { room, senders: view.top_senders.unwrap_or_default() });
+        if view.is_serving && std::mem::replace(&mut self.crowd, crowd) != crowd {
+            cx.new_crowds.insert(self.shard, crowd);
         }
         // A configuration that was rebuilt after a disaster may have taken the epochs back.
         let is_all_there_is = view.is_serving && self.is_unavailable(cx) && self.choice(cx).is_none();
@@ -409,6 +425,8 @@ impl Route {
             } else {
                 Duration::MAX
             };
+            // Only one replica is told, as they add up what they hear.
+            target.tell_senders(self.own_senders.filter(|_| choice == Some(index)));
             target.tick(cx, ping_every);
         }
     }

@@ -9,7 +9,7 @@ use protocol::transport::session::{Session, SessionHeader, ShardView, Side, Wait
 use protocol::transport::{MIN_DATAGRAM_BYTES, Message, session_window};
 use protocol::{Now, Reply};
 use types::planted::Bug;
-use types::{Malformed, Moment, NodeId, ReplicaId, ShardId};
+use types::{Malformed, Moment, NodeId, ReplicaId, ShardId, TopSenders};
 
 use super::Context;
 use super::batch::Pending;
@@ -21,6 +21,8 @@ pub struct Target {
     /// The replica in the router's own process needs none.
     session: Option<Session>,
     pub view: ShardView,
+    /// What the router tells it of who sends most.
+    top_senders: Option<TopSenders>,
     /// In the order of their attempts' numbers.
     unanswered: VecDeque<Pending>,
     heard_at: Moment,
@@ -45,6 +47,7 @@ impl Target {
             shard,
             session: (node != cx.config.me).then(|| dial(cx, shard)),
             view: ShardView::default(),
+            top_senders: None,
             unanswered: VecDeque::new(),
             heard_at: cx.awake,
             asked: Some((cx.awake, cx.awake)).filter(|_| node != cx.config.me),
@@ -167,6 +170,17 @@ impl Target {
         !self.is_silent(cx) && (is_dialling || (is_named && self.view.is_member))
     }
 
+    /// Has every heartbeat say who sends most. If the first is lost, the next that is due will do.
+    pub fn tell_senders(&mut self, senders: Option<TopSenders>) {
+        if std::mem::replace(&mut self.top_senders, senders) != senders {
+            self.session.iter_mut().for_each(Session::hurry);
+        }
+    }
+
+    pub fn top_senders(&self) -> Option<TopSenders> {
+        self.top_senders
+    }
+
     /// Once a slot. An idle replica is asked for a sign of life when it has not been heard for `ping_every`.
     pub fn tick(&mut self, cx: &Context, ping_every: Duration) {
         let is_silent = self.is_silent(cx);
@@ -207,7 +221,7 @@ impl Target {
         };
         session.write(
             now,
-            Side::Router(self.asked.map_or(Wait::Idle, |_| self.wait)),
+            Side::Router(self.asked.map_or(Wait::Idle, |_| self.wait), self.top_senders),
             cx.datagram_bytes.get(&self.node).copied().unwrap_or(MIN_DATAGRAM_BYTES),
             out,
         );

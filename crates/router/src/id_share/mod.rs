@@ -4,7 +4,8 @@
 //! must leave some of it free, and the more it has sent of late, the more. The one who sends most is thus stopped first, and what is freed
 //! goes to the others for as long as they send less. A holder that is alone gets over nine tenths.
 //!
-//! A router sees only what is sent through it, and a flood could move on to the next. So the last part is a *reserve*, of which a holder
+//! A router sees only what is sent through it, and a flood could move on to the next. So the replicas add up who sends most through all
+//! routers, and a sender is judged by that sum. It comes late, and a flood may have several keys. So the last part is a *reserve*, of which a holder
 //! gets so little at each router that it cannot use it up through all of them. Nor can it displace a modest sender
 //! that *keeps its pace*, and so needs only what its own old IDs free. Such a sender may draw on half of the reserve.
 //!
@@ -17,11 +18,11 @@
 mod counts;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, RwLock};
 
-use types::{Digest, IdRoom, ShardId};
+use types::{IdRoom, SenderKey, ShardId, TopSenders};
 
 pub use self::counts::Period;
 use self::counts::{Counts, longest_life};
@@ -38,7 +39,9 @@ const PART_AT_PACE: u64 = 4;
 /// A hostile sender can make its IDs take this many times as much as a payment's.
 const WORST_SIZE: u64 = 4;
 
-/// One of a holder's callers gets this part of the holder's share of the reserve.
+/// What any holder has sent in a caller's name counts for this part. A flood that borrows the name is thus still stopped first.
+const PART_BY_NAME: u64 = 2;
+/// One of a holder's callers gets this part of the holder's share of the reserve. So do all together, if the holder has sent much.
 const CALLERS_PART: u64 = 4;
 /// A holder may make up its callers' names. Beyond so many, by shard, a caller is taken to have sent all that the holder has.
 const MOST_CALLERS: usize = 16_384;
@@ -64,6 +67,7 @@ pub enum Share {
 /// How many requests a holder has sent, whose IDs the shards may still have to keep. It outlasts the holder's connections.
 #[derive(Debug)]
 pub struct SentIds {
+    holder: SenderKey,
     /// By I/O thread, and then by shard.
     counts: Box<[Box<[Counts]>]>,
     callers: Mutex<Callers>,
@@ -71,8 +75,7 @@ pub struct SentIds {
 
 #[derive(Debug, Default)]
 struct Callers {
-    /// By a digest of the name.
-    each: BTreeMap<(u64, ShardId), Counts>,
+    each: BTreeMap<(ShardId, SenderKey), Counts>,
     /// What they have had of the reserve together.
     in_reserve: BTreeMap<ShardId, Counts>,
     /// What the holder has had for keeping its pace, with or without a caller's name.
@@ -81,46 +84,62 @@ struct Callers {
 }
 
 impl Claim<'_> {
-    fn key(&self) -> (u64, ShardId) {
-        (Digest::default().then(self.caller.as_bytes()).0, self.shard)
+    fn key(&self) -> (ShardId, SenderKey) {
+        (self.shard, SenderKey::of_caller(self.caller))
     }
 }
 
 impl SentIds {
-    pub fn new(config: &RouterConfig) -> Self {
+    pub fn new(holder: SenderKey, config: &RouterConfig) -> Self {
         let by_shard = |_| config.grid.shard_ids().map(|_| Counts::default()).collect();
-        Self { counts: (0..config.threads).map(by_shard).collect(), callers: Mutex::default() }
+        Self { holder, counts: (0..config.threads).map(by_shard).collect(), callers: Mutex::default() }
     }
 
     /// Judges a claim at one of so many `routers`. The `room` has yet to show what the holder has `in_flight`.
     pub fn share(
         &self,
         claim: Claim,
-        room: IdRoom,
+        Crowd { room, senders }: &Crowd,
         in_flight: u64,
         routers: u64,
         config: &RouterConfig,
     ) -> Share {
         let bytes = |ids: u64| ids.saturating_mul(IdRoom::BYTES_FOR_AN_ID);
         let graded = |ids: u64| graded(bytes(ids), room.budget_bytes, config);
-        let sent = self.to(claim.shard, claim.period);
-        let (for_caller, in_reserve) = match self.of_caller(claim, sent) {
-            Some((own, in_reserve)) => (graded(own), in_reserve.max(own * CALLERS_PART)),
-            None => (0, sent),
+        let here = self.to(claim.shard, claim.period);
+        let of_holder = here.max(senders.ids_of(self.holder));
+        let is_light = |ids: u64| bytes(ids).saturating_mul(WORST_SIZE) <= room.free_bytes();
+        let (for_caller, in_reserve) = match self.of_caller(claim, here) {
+            Some((own, together)) => {
+                let by_name = senders.ids_of(claim.key().1);
+                let together = if is_light(of_holder) { together } else { together * CALLERS_PART };
+                (graded(own).max(graded(by_name) / PART_BY_NAME), together.max(own * CALLERS_PART) * routers)
+            }
+            None => (0, of_holder.max(here * routers)),
         };
-        let (reserve, besides) = (room.budget_bytes / RESERVE_PART, graded(sent) + for_caller);
+        let (reserve, besides) = (room.budget_bytes / RESERVE_PART, graded(of_holder) + for_caller);
         let is_free = |wanted: u64| wanted + bytes(in_flight) <= room.free_bytes();
         if is_free(reserve + besides) {
             Share::Own
         } else if is_free(reserve / 2 + besides / PART_AT_PACE)
+            && in_a_window(bytes(of_holder), config) <= u128::from(room.budget_bytes / 2)
             && self.keeps_pace(claim, most_at_pace(room.budget_bytes, routers, config))
         {
             Share::AtPace
-        } else if bytes(in_reserve).saturating_mul(routers * WORST_SIZE) <= room.free_bytes() {
+        } else if is_light(in_reserve) {
             Share::Reserve
         } else {
             Share::Beyond
         }
+    }
+
+    /// The holder itself, and those of its callers who have sent `shard` most.
+    pub fn top_senders(&self, shard: ShardId, now: Period) -> TopSenders {
+        let callers = self.callers(now);
+        let of_shard =
+            callers.each.range((shard, SenderKey::default())..).take_while(|(key, _)| key.0 == shard);
+        let each = of_shard.map(|(&(_, caller), counts)| (caller, counts.recent(now)));
+        [(self.holder, self.to(shard, now))].into_iter().chain(each).collect()
     }
 
     /// Notes that a request was admitted with this `share`.
@@ -190,9 +209,14 @@ impl SentIds {
 
 /// How much of the `budget` a sender must leave free for having `sent` IDs that take so many bytes.
 fn graded(sent: u64, budget: u64, config: &RouterConfig) -> u64 {
-    let in_a_window = u128::from(sent) * config.retry_window.as_nanos() / longest_life(config).as_nanos();
+    let in_a_window = in_a_window(sent, config);
     (u128::from(budget / GRADED_PART) * in_a_window / (in_a_window + u128::from(budget * FILLS_FOR_HALF)))
         as u64
+}
+
+/// The part of what was `sent` that falls in one retry window, at a steady rate.
+fn in_a_window(sent: u64, config: &RouterConfig) -> u128 {
+    u128::from(sent) * config.retry_window.as_nanos() / longest_life(config).as_nanos()
 }
 
 /// How many IDs a holder may have in a period for keeping its pace. Through all routers, that comes to half of the `budget` in a
@@ -202,26 +226,39 @@ fn most_at_pace(budget: u64, routers: u64, config: &RouterConfig) -> u64 {
     (in_a_window * Period::length(config).as_nanos() / config.retry_window.as_nanos().max(1)) as u64
 }
 
-/// A shard's [`IdRoom`], while that is so small that some holder may be beyond its share.
+/// What a shard says of its memory for IDs, once over half of that is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Crowd {
+    pub room: IdRoom,
+    /// Through all routers.
+    pub senders: TopSenders,
+}
+
+/// A shard's [`Crowd`], while its room is so small that some holder may be beyond its share.
 #[derive(Debug, Default)]
-pub struct Crowding(AtomicU64);
+pub struct Crowding {
+    /// Spares a request the lock while there is none.
+    is_some: AtomicBool,
+    crowd: RwLock<Option<Crowd>>,
+}
 
 impl Crowding {
-    pub fn set(&self, room: Option<IdRoom>, config: &RouterConfig) {
+    pub fn set(&self, crowd: Option<Crowd>, config: &RouterConfig) {
         let in_flight = (config.in_flight_limit as u64).saturating_mul(IdRoom::BYTES_FOR_AN_ID);
-        let is_small = |room: &IdRoom| {
+        let is_small = |Crowd { room, .. }: &Crowd| {
             room.free_bytes().saturating_sub(in_flight)
                 <= room.budget_bytes / RESERVE_PART + 2 * room.budget_bytes / GRADED_PART
         };
-        let packed =
-            room.filter(is_small).map_or(0, |it| it.budget_bytes << u8::BITS | u64::from(it.free_parts));
-        self.0.store(packed, Relaxed);
+        let crowd = crowd.filter(is_small);
+        *self.crowd.write().expect("nothing panics while it holds the crowd") = crowd;
+        self.is_some.store(crowd.is_some(), Relaxed);
     }
 
     #[inline]
-    pub fn get(&self) -> Option<IdRoom> {
-        let packed = self.0.load(Relaxed);
-        (packed != 0).then_some(IdRoom { budget_bytes: packed >> u8::BITS, free_parts: packed as u8 })
+    pub fn get(&self) -> Option<Crowd> {
+        self.is_some
+            .load(Relaxed)
+            .then(|| *self.crowd.read().expect("nothing panics while it holds the crowd"))?
     }
 }
 

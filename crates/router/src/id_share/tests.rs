@@ -31,13 +31,15 @@ fn config() -> RouterConfig {
 struct Sender {
     /// Those with the same number are counted together.
     holder: usize,
+    /// Numbers with the same identity are one holder at different routers. Without one, each is another holder.
+    identity: Option<&'static str>,
     caller: &'static str,
     from_second: u64,
     per_second: u64,
 }
 
 fn flood(holder: usize, from_second: u64) -> Sender {
-    Sender { holder, from_second, per_second: CAPACITY, caller: "" }
+    Sender { holder, from_second, per_second: CAPACITY, ..Sender::default() }
 }
 
 fn steady(per_second: u64) -> Sender {
@@ -51,17 +53,25 @@ fn admitted(senders: &[Sender], seconds: u64) -> u64 {
 
 fn admitted_through(routers: u64, senders: &[Sender], seconds: u64) -> u64 {
     let (config, mut kept, mut total) = (config(), VecDeque::new(), 0);
-    let holders: Vec<_> = (0..=ROUTERS).map(|_| SentIds::new(&config)).collect();
+    let key = |number: usize| {
+        let identity = senders.iter().find(|it| it.holder == number).and_then(|it| it.identity);
+        SenderKey::of_holder(identity.unwrap_or(&number.to_string()))
+    };
+    let holders: Vec<_> = (0..=ROUTERS as usize).map(|number| SentIds::new(key(number), &config)).collect();
     for second in 0..seconds {
         while kept.pop_front_if(|made| *made + WINDOW_S <= second).is_some() {}
         let period = Period::at(Moment(0) + Duration::from_secs(second), &config);
+        // The routers hear of each other a second late.
+        let top = TopSenders::sum(holders.iter().map(|it| it.top_senders(ShardId(0), period))).rounded(0);
         for (place, sender) in (1..).zip(senders).filter(|(_, it)| second >= it.from_second) {
             let (sent, claim) =
                 (&holders[sender.holder], Claim { shard: ShardId(0), period, caller: sender.caller });
             for _ in 0..sender.per_second {
                 let free = CAPACITY - kept.len() as u64;
                 let room = IdRoom::new(CAPACITY * IdRoom::BYTES_FOR_AN_ID, free * IdRoom::PARTS / CAPACITY);
-                let share = room.map_or(Share::Own, |room| sent.share(claim, room, 0, routers, &config));
+                let share = room.map_or(Share::Own, |room| {
+                    sent.share(claim, &Crowd { room, senders: top }, 0, routers, &config)
+                });
                 if free == 0 || share == Share::Beyond {
                     break;
                 }
@@ -104,7 +114,7 @@ fn a_flood_through_every_router_leaves_the_reserve_to_a_newcomer() {
     for (holder, callers) in [(ROUTERS as usize, ["", ""]), (0, ["greedy", "modest"])] {
         let floods =
             (0..ROUTERS).map(|router| Sender { caller: callers[0], ..flood(router as usize, router) });
-        let newcomer = Sender { holder, caller: callers[1], from_second: 110, per_second: 1 };
+        let newcomer = Sender { holder, caller: callers[1], from_second: 110, ..steady(1) };
         assert_eq!(admitted(&floods.chain([newcomer]).collect::<Vec<_>>(), 120), 10);
     }
 }
@@ -124,13 +134,52 @@ fn a_flood_that_roams_among_routers_takes_nothing_from_a_holder_that_keeps_its_p
     }
 }
 
+fn of_one_key(sender: Sender) -> Sender {
+    Sender { identity: Some("rogue"), ..sender }
+}
+
 #[test]
-#[should_panic = "it is starved"]
 fn a_flood_that_roams_among_routers_takes_nothing_from_a_holder_that_has_just_begun() {
     let rate = CAPACITY / 50 / WINDOW_S;
     let newcomer = Sender { holder: ROUTERS as usize, from_second: 190, ..steady(rate) };
-    let senders: Vec<_> = roaming("").chain([newcomer]).collect();
+    let senders: Vec<_> = roaming("").map(of_one_key).chain([newcomer]).collect();
     assert_eq!(admitted(&senders, 300), rate * 110, "it is starved");
+    assert_eq!(admitted(&senders, 1_000), rate * 810);
+}
+
+#[test]
+fn nor_from_one_that_sends_much() {
+    let rate = CAPACITY / 4 / WINDOW_S;
+    let large = Sender { holder: ROUTERS as usize, ..steady(rate) };
+    let senders: Vec<_> = roaming("").map(of_one_key).chain([large]).collect();
+    assert_eq!(admitted(&senders, 1_000), rate * 1_000);
+}
+
+/// How many IDs a newcomer misses that begins just before these floods, at a rate that would fill a hundredth.
+fn missed_beside(floods: impl IntoIterator<Item = Sender>, caller: &'static str) -> u64 {
+    let rate = CAPACITY / 100 / WINDOW_S;
+    let newcomer = Sender { holder: ROUTERS as usize, from_second: 190, caller, ..steady(rate) };
+    rate * 810 - admitted(&floods.into_iter().chain([newcomer]).collect::<Vec<_>>(), 1_000)
+}
+
+#[test]
+fn nor_does_a_caller_that_roams_among_edges() {
+    assert_eq!(["", "modest"].map(|caller| missed_beside(roaming("greedy"), caller)), [0, 0]);
+}
+
+#[test]
+fn nor_does_a_flood_that_has_kept_a_pace_at_other_routers() {
+    let paced = (1..ROUTERS as usize).map(|holder| Sender { holder, ..steady(CAPACITY / 40 / WINDOW_S) });
+    assert_eq!(missed_beside([flood(0, 200)].into_iter().chain(paced).map(of_one_key), ""), 0);
+}
+
+#[test]
+fn nor_does_one_that_makes_up_callers_or_borrows_the_name_of_one() {
+    let name = |number: usize| &*number.to_string().leak();
+    let made_up = (0..500).map(|it| Sender { caller: name(it), ..flood(it % ROUTERS as usize, 205) });
+    let floods =
+        [Sender { caller: "modest", ..flood(0, 200) }].into_iter().chain(roaming("").skip(1)).chain(made_up);
+    assert_eq!(missed_beside(floods.map(of_one_key), "modest"), 0);
 }
 
 #[test]

@@ -186,8 +186,8 @@ impl RouterHandle {
     }
 
     /// What sets the limits of its I/O threads.
-    pub fn controller(&self) -> &Controller {
-        &self.controller
+    pub fn controller(&mut self) -> &mut Controller {
+        &mut self.controller
     }
 
     /// Sends the answers on their way, and says whether gateways should use this node: they should if it gives

@@ -286,7 +286,7 @@ impl World {
         });
         verdict?;
         let serving = process.core.shard_map().filter(|_| process.core.is_serving());
-        process.core.inform(&router.controller);
+        process.core.inform(&mut router.controller);
         if router.controller.advance(monotonic, serving) || !numbers.is_empty() {
             router.due = Duration::ZERO;
         }

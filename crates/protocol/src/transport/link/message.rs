@@ -14,6 +14,8 @@ pub enum Message<'a> {
     /// From a member to a sequencer: the entry is on its disk, and this is the digest of its log there, followed by its
     /// answers to that sequencer's commands.
     ResultsDigest(Slot, Digest),
+    /// From a replica to the others: who has sent most through its routers.
+    TopSenders(types::TopSenders),
     /// From a router to a replica: the number of an attempt, and its requests.
     Requests(u64, &'a [u8]),
     /// From a replica to a router: how that attempt ended.
@@ -26,6 +28,7 @@ const RESULTS_DIGEST: u8 = 3;
 const REQUESTS: u8 = 4;
 const APPLIED: u8 = 5;
 const UNDECIDED: u8 = 6;
+const TOP_SENDERS: u8 = 7;
 const HEADER_BYTES: usize = 13;
 
 impl<'a> Message<'a> {
@@ -42,6 +45,7 @@ impl<'a> Message<'a> {
             Self::Commands(slot, commands) => send(COMMANDS, slot.0, &[commands]),
             Self::Durable(point) => send(DURABLE, point.slot.0, &[&point.digest.0.to_le_bytes()]),
             Self::ResultsDigest(slot, digest) => send(RESULTS_DIGEST, slot.0, &[&digest.0.to_le_bytes()]),
+            Self::TopSenders(senders) => send(TOP_SENDERS, 0, &[&senders.encode()]),
             Self::Requests(attempt, requests) => send(REQUESTS, attempt, &[requests]),
             Self::Reply(attempt, Reply::Undecided(outcome)) => send(UNDECIDED, attempt, &[&[outcome.0]]),
             Self::Reply(attempt, Reply::Applied { first, results, was_framed_before }) => {
@@ -62,6 +66,7 @@ impl<'a> Message<'a> {
             COMMANDS => Self::Commands(Slot(number), body),
             DURABLE => Self::Durable(Point { slot: Slot(number), digest: Digest(fields.u64()?) }),
             RESULTS_DIGEST => Self::ResultsDigest(Slot(number), Digest(fields.u64()?)),
+            TOP_SENDERS => Self::TopSenders(types::TopSenders::decode(&mut fields)?),
             REQUESTS => Self::Requests(number, body),
             APPLIED => Self::Reply(number, Self::decode_applied(fields)?),
             UNDECIDED => Self::Reply(number, Reply::Undecided(Outcome(fields.u8()?))),
