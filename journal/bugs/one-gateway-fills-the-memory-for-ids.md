@@ -17,4 +17,4 @@ and `security/one_caller_fills_an_edges_memory_for_ids.py`.
 
 **Cost.** A lone holder gets about nine tenths of `id_memory`, which `init` already allowed for. A lone caller of an edge gets about 86%, and its requests are longer by its name on their way to the router. A router counts every request, and adds up a holder's counts for each one while a shard is nearly full.
 
-**What remains.** Shares are by router, so a flood through several gets several, and [can starve a new gateway](roaming-flood-starves-a-new-gateway.md). A holder that wants more than it had must wait until the flood's IDs are old.
+**What remains.** Shares were by router, which [was mended later](roaming-flood-starves-a-new-gateway.md). A holder that wants more than it had must wait until the flood's IDs are old.

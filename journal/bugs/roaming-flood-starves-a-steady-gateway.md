@@ -12,4 +12,4 @@ with which a holder would fill half of the memory through all routers, so that a
 
 **Test.** `a_flood_that_roams_among_routers_takes_nothing_from_a_holder_that_keeps_its_pace`.
 
-**Cost.** Newcomers may find only half of the reserve. [Others are still starved](roaming-flood-starves-a-new-gateway.md).
+**Cost.** Newcomers may find only half of the reserve. Others needed [a fix of their own](roaming-flood-starves-a-new-gateway.md).
