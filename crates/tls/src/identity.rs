@@ -88,7 +88,7 @@ impl Role {
     pub fn may_request(self, kind: Kind) -> bool {
         match self {
             Self::Gateway => kind.is_for_gateways(),
-            Self::Issuer => kind != Kind::RAISE_BUDGETS,
+            Self::Issuer => kind.base() != Kind::RAISE_BUDGETS,
             Self::Backup => kind == Kind::READ,
             Self::Operator | Self::Settlement | Self::Node | Self::Spare | Self::Router | Self::Arbiter => {
                 false
@@ -227,6 +227,14 @@ mod tests {
                 assert_eq!(may_serve(10), is_genuine && role == Role::Spare, "it is of another pool");
                 assert!(!identity.may_serve(Grid { spares: 0, ..grid }, ShardId(7)) || role == Role::Spare);
             }
+        }
+    }
+
+    /// A router adds the author to a request before it looks at the role.
+    #[test]
+    fn no_role_may_raise_the_budgets_whatever_is_added_to_the_kind() {
+        for added in [0, Kind::ANNOTATED, Kind::LATE, Kind::ANNOTATED | Kind::LATE] {
+            assert!(!Role::ALL.iter().any(|role| role.may_request(Kind(Kind::RAISE_BUDGETS.0 | added))));
         }
     }
 }

@@ -313,7 +313,7 @@ fn read_batch(message: Message<'_>, from: NodeId, most_cost: usize) -> Result<Ba
     };
     let (mut count, mut cost, mut bytes) = (0, 0, 0);
     for request in Requests::new(commands) {
-        if request.kind == Kind::RAISE_BUDGETS && from.is_router() {
+        if request.kind.base() == Kind::RAISE_BUDGETS && from.is_router() {
             return Err(Malformed("a router sent an order that only an operator may give, to a node"));
         }
         (count, cost, bytes) = (count + 1, cost + request.cost(), bytes + request.encoded_len());
