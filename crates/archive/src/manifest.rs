@@ -34,7 +34,7 @@ pub const PRIVATE: &str = "_lookup";
 pub const PUBLISHED: &str = "changes";
 
 // Whoever can write the archive can forge these files. No writer comes near these bounds, and within them nothing overflows.
-const MOST_BYTES: u64 = 8 << 20;
+pub const MOST_BYTES: u64 = 8 << 20;
 const MOST_PAGE_BYTES: u64 = 1 << 20;
 const MOST_LEVELS: u8 = 16;
 pub const MOST_NUMBER: u64 = 1 << 56;

@@ -104,7 +104,7 @@ pub(crate) fn losses(place: &Place) -> Result<Vec<Loss>> {
 /// By shard, the history of the backup at `origin`, if its restore has left that.
 pub(crate) fn lineages_of(place: &Place, origin: Origin) -> Result<Option<Vec<Lineage>>> {
     for name in posted(place)?.iter().filter(|name| name.contains(RESTORE)) {
-        let text = place.read(name)?.unwrap_or_default();
+        let text = place.read_tail(name, Some(manifest::MOST_BYTES))?.map(|it| it.bytes).unwrap_or_default();
         let Some(json) = text.strip_prefix(TEXT.as_bytes()).filter(|it| !it.is_empty()) else { continue };
         let BackupHistory { cluster, slot, lineages } = manifest::parse(name, json)?;
         if (cluster, slot) == (origin.cluster, origin.slot) {
