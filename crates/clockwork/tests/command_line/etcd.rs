@@ -211,6 +211,21 @@ fn a_gateways_certificate_does_not_open_etcd_and_its_own_can_be_renewed() {
 }
 
 #[test]
+fn the_guard_refuses_a_gateway_before_it_reads_a_request() {
+    use std::io::Read;
+    let harness = start(ArbiterKind::OwnEtcd);
+    let (folder, address) =
+        (&harness.cluster().certificates.folder, &harness.cluster().arbiter.addresses()[0]);
+    let credentials = tls::EtcdCredentials::load(&folder.etcd_holder(folder.holder("gateway"))).unwrap();
+    let status = eventually("a response", || {
+        let (socket, mut status) = (std::net::TcpStream::connect(address.to_string()).ok()?, [0; 12]);
+        socket.set_read_timeout(Some(std::time::Duration::from_secs(5))).unwrap();
+        credentials.secure(address.host(), socket).unwrap().read_exact(&mut status).ok().map(|()| status)
+    });
+    assert_eq!(&status, b"HTTP/1.1 403");
+}
+
+#[test]
 fn a_second_cluster_shares_the_etcd_with_the_files_that_its_operator_names() {
     let first = start(ArbiterKind::OwnEtcd);
     let cluster = first.cluster();

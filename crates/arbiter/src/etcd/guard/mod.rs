@@ -81,12 +81,16 @@ impl Guard {
         }
         let mut stream = self.credentials().accept(&hello, timed).map_err(net::NetError::from)?;
         stream.conn.complete_io(&mut stream.sock)?;
-        self.callers.enter(self.credentials().caller(&stream).as_ref(), socket);
+        let trusted = |stream: &_| {
+            self.credentials().caller(stream).filter(|caller| permission::has_business(&self.cluster, caller))
+        };
+        let Some(holder) = trusted(&stream) else { return Ok(turn_away(&mut stream)?) };
+        self.callers.enter(Some(&holder), socket);
         let etcd = Member::at(self.inner, &self.url, &self.files);
         loop {
             stream.sock.deadline = Instant::now() + MOST_IDLE;
             let request = Request::read(&mut stream)?;
-            let caller = self.credentials().caller(&stream).filter(|it| it.cluster() == self.cluster.id);
+            let caller = trusted(&stream);
             let outcome = self.pass_on(caller.as_ref(), &request, &etcd);
             stream.write_all(&request::response(&outcome))?;
             stream.flush()?;
@@ -102,15 +106,16 @@ impl Guard {
     fn pass_on(
         &self,
         caller: Option<&Identity>,
-        request: &Request,
+        request: &Request<Vec<u8>>,
         etcd: &Member,
     ) -> Result<Response, Refusal> {
+        let (caller, request) = (caller.ok_or(Refusal::Forbidden)?, request.with_json()?);
         let deadline = Instant::now() + CALL_TIMEOUT;
         // What was checked is written out anew, so etcd cannot read the caller's bytes in another way.
         let post = |path, body: &Value| etcd.post(path, &body.to_string(), deadline).map_err(Refusal::Failed);
         let stored =
             |key: Key| Found::in_reply(&post(transaction::PATH, &key.read())?.body).map_err(Refusal::Failed);
-        permission::check(&self.cluster, caller.ok_or(Refusal::Forbidden)?, request, stored)?;
+        permission::check(&self.cluster, caller, &request, stored)?;
         post(&request.path, &request.body)
     }
 
@@ -147,6 +152,14 @@ impl Guard {
         }
         credentials.clone()
     }
+}
+
+/// Refuses a caller unheard. What it sends is dropped until it leaves or the time for its handshake is over, as closing
+/// on unread bytes could lose the refusal.
+fn turn_away(stream: &mut (impl Read + Write)) -> io::Result<()> {
+    stream.write_all(&request::response(&Err(Refusal::Forbidden)))?;
+    stream.flush()?;
+    io::copy(stream, &mut io::sink()).map(drop)
 }
 
 /// A record of TLS has its length in the last two bytes of a header of five.

@@ -8,7 +8,12 @@ use crate::etcd::member::STATUS_PATH;
 use crate::etcd::transaction::{self, Found, Key};
 use crate::part::{has_part, is_at_home};
 
-/// `stored` reads a shard's key, if the answer depends on that.
+/// Whether `caller` may ask anything at all.
+pub(super) fn has_business(cluster: &Cluster, caller: &Identity) -> bool {
+    caller.cluster() == cluster.id && (caller.role() == Role::Operator || caller.role().has_disk())
+}
+
+/// For a caller that [has business](has_business) here. `stored` reads a shard's key, if the answer depends on that.
 pub(super) fn check(
     cluster: &Cluster,
     caller: &Identity,
@@ -17,7 +22,6 @@ pub(super) fn check(
 ) -> Result<(), Refusal> {
     let allow_if = |is_allowed: bool| is_allowed.then_some(()).ok_or(Refusal::Forbidden);
     let is_operator = caller.role() == Role::Operator;
-    allow_if(is_operator || caller.role().has_disk())?;
     if path == STATUS_PATH {
         return Ok(());
     }

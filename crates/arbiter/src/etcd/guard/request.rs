@@ -11,9 +11,10 @@ use crate::etcd::http::{Response, read_more};
 
 const MOST_HEADERS: usize = 8;
 
-pub(super) struct Request {
+/// A tree of JSON can take eighty times as much as its text, so the body stays bytes until its caller is known to be trusted.
+pub(super) struct Request<Body = Value> {
     pub path: String,
-    pub body: Value,
+    pub body: Body,
 }
 
 /// Why a request has no response of etcd's.
@@ -23,7 +24,12 @@ pub(super) enum Refusal {
     Failed(MemberError),
 }
 
-impl Request {
+impl Request<Vec<u8>> {
+    pub fn with_json(&self) -> Result<Request, Refusal> {
+        let body = serde_json::from_slice(&self.body).or(Err(Refusal::Forbidden))?;
+        Ok(Request { path: self.path.clone(), body })
+    }
+
     /// A caller sends nothing more until it has the response.
     pub fn read(stream: &mut impl Read) -> Result<Self, MemberError> {
         let mut arrived = Vec::new();
@@ -45,10 +51,7 @@ impl Request {
         let length = head.headers.iter().find(|header| header.name.eq_ignore_ascii_case("content-length"));
         let length: usize = length.and_then(|it| str::from_utf8(it.value).ok()?.parse().ok()).ok_or(())?;
         let Some(body) = arrived[head_bytes..].get(..length) else { return Ok(None) };
-        Ok(Some(Self {
-            path: head.path.ok_or(())?.into(),
-            body: serde_json::from_slice(body).map_err(drop)?,
-        }))
+        Ok(Some(Self { path: head.path.ok_or(())?.into(), body: body.into() }))
     }
 }
 
