@@ -7,7 +7,7 @@ Severity: wrong money. Status: open.
 **What was tried.** [It is fixed](iso-completion-quotes-an-increment.md) wherever the increment arrives, early or late.
 
 **Proof that no fix is possible without field 37.** A terminal holds 30.00, and an 0220 then quotes an 0100 that we never get. In one history that was the hold's increment. In the other it was a second purchase.
-The bytes are the same, and the hold must end only in the first.
+The bytes are the same, and the hold must end only in the first. [Field 38 alone](iso-message-that-quotes-nothing.md) does not settle it.
 
 **With field 37.** [It is fixed](iso-completion-with-its-holds-retrieval-number.md) where the 0220 has the hold's retrieval number and the approval code that we gave. Without that code it has the bytes of a second purchase from
 [a terminal that uses one number for all](iso-constant-retrieval-number.md), so the proof holds.

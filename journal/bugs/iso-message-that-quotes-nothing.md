@@ -5,7 +5,7 @@ Severity: wrong money. Status: open.
 **How it shows.** A 0200 or 0220 without field 90 is debited once, but its hold stays until it expires, and a clearing row that names the hold is posted as well.
 
 **Proof that no fix is possible without field 37.** A terminal holds 30.00, and then sends an 0220 for 30.00 that quotes nothing. In one history it completes the hold. In the other it is a second, offline sale, and
-the hold's completion is yet to come. The bytes are the same, and the hold must end only in the first.
+the hold's completion is yet to come. The bytes are the same, and the hold must end only in the first. Field 38 does not settle it alone: our codes are not unique, and the network gives its own, so the second sale may have the hold's.
 
 **With field 37.** [It is fixed](iso-completion-with-its-holds-retrieval-number.md) for an 0220 that has the hold's retrieval number, and its amount, its approval code, or `06` in field 25. Any other, and any 0200, has the bytes of
 a second sale from [a terminal that uses one number for all](iso-constant-retrieval-number.md), so the proof holds for those too. To link them was tried, and broke that terminal's purchases.

@@ -13,4 +13,5 @@ What is left has no record anywhere, and [a file of its own](iso-repeat-held-up-
 **Test.** `a_repeat_is_refused_over_a_day_after_its_original_is_forgotten`, `an_original_is_refused_if_its_repeat_of_over_a_day_later_has_overtaken_it`, and `test_a_repeat_is_refused_if_the_archive_has_its_like_from_over_a_day_before`.
 
 **Cost.** A repeat whose first copy was lost reads up to half a year of the archive's runs, and gets `91` while that takes over 3 s. That was not timed. Without an archive it waits up to 10 s on any shard that has dropped a name in that time, however quiet.
+A shard that is restored from an earlier format counts as having dropped all that it had forgotten.
 A new sale that is like one of the last half year in card, terminal, trace number, amount and field 37 is refused if only its repeat arrives.

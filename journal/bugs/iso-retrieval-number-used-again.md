@@ -10,4 +10,6 @@ Severity: wrong money. Status: open.
 
 **Proof that no fix is possible.** In a second history the 0220 completes the hold. The bytes are the same, and the hold must end only there. To refuse the 0220 would leave the money unposted in both.
 
+To link nothing by the amount alone would narrow this further, but would post an 0220 beside its row again, which is worse than a hold that ends early. [The rows](clear-takes-one-posting-for-two-rows.md) of two such purchases are no longer taken for one.
+
 **Test.** `an_offline_sale_leaves_the_hold_of_another_purchase_with_its_retrieval_number`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, is expected to fail.
