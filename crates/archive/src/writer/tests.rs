@@ -526,6 +526,34 @@ fn a_request_is_settled_only_by_an_archive_that_has_read_the_ledgers_history() {
     assert!(is_refused([branch(3, end), later]), "another history in the same slots");
 }
 
+#[test]
+fn a_repeat_is_compared_with_the_runs_of_half_a_year() {
+    let mut rig = Rig::new(10, 60_000);
+    let progress = |slot| Progress { slot: Slot(slot), time: UnixTime(slot * 1_000_000) };
+    let original = Change { id: RequestId::new(FIRST_SLOT, 7), ..rig.change(progress(FIRST_SLOT), 0) };
+    let (writer, batcher) = rig.writer.as_mut().unwrap();
+    let batches = batcher.add(std::slice::from_ref(&original), progress(FIRST_SLOT));
+    batches.into_iter().chain([batcher.flush()]).for_each(|batch| writer.write(batch).unwrap());
+    let branch = Branch { first: Point { slot: Slot(1), digest: Digest(1) }, through: Slot(FIRST_SLOT) };
+    writer.manifest.lineages = vec![Lineage::from_iter([branch]); 2];
+    writer.commit().unwrap();
+
+    let mut payload = Vec::new();
+    Lineage::from_iter([branch]).encode(&mut payload);
+    let (outcome, position) = (Outcome::OK, Position::default());
+    let read = Reply::Decided(Decision { outcome, position, balance: 0, payload, node: NodeId(0) });
+    let is_doubtful = |days: u64, name| {
+        let id = RequestId::new(FIRST_SLOT + days * 86_400_000, name);
+        let search =
+            Request { kind: Kind::FIND_ORIGINAL, id, account: original.account, amount: 0, payload: &[] };
+        let Settlement::Send(late) = Archive::at(rig.place()).settle(&search, &read).unwrap() else {
+            panic!("only the ledger answers a search")
+        };
+        late.is_ambiguous
+    };
+    assert_eq!([is_doubtful(2, 7), is_doubtful(183, 7), is_doubtful(183, 8)], [true, true, false]);
+}
+
 /// The sample was written by the release of that format: two accounts were opened, and the first paid twice.
 #[test]
 fn an_archive_of_format_2_is_still_read() {
