@@ -2,7 +2,7 @@
 
 Severity: wrong money. Status: open.
 
-**How it shows.** A 0200 or 0220 without field 90 is debited once, but its hold stays until it expires, and a clearing row that names the hold is posted as well.
+**How it shows.** A 0200 or 0220 without field 90 is debited once, but its hold stays until it expires, and a clearing row that names the hold is posted as well, unless [field 37 has it declined](clear-misses-a-completion-that-quotes-nothing.md).
 
 **Proof that no fix is possible without field 37.** A terminal holds 30.00, and then sends an 0220 for 30.00 that quotes nothing. In one history it completes the hold. In the other it is a second, offline sale, and
 the hold's completion is yet to come. The bytes are the same, and the hold must end only in the first. Field 38 does not settle it alone: our codes are not unique, and the network gives its own, so the second sale may have the hold's.

@@ -388,6 +388,24 @@ def test_a_row_whose_0100_was_lost_is_not_posted_beside_a_0220_with_its_retrieva
     assert (results_of(file)[0], curl.balance(card)) == ("posted_otherwise", 10_000 + sign * 3_000)
 
 
+@pytest.mark.parametrize(
+    "kind, paid, row, result",
+    [("0220", 1_200, 1_200, "posted_otherwise"), ("0200", 1_000, 1_000, "posted_otherwise"), ("0220", 700, 1_000, "matched")],
+)
+def test_a_row_is_not_posted_beside_a_posting_with_its_retrieval_number_that_left_its_hold_open(cluster, curl, line, card, file, kind, paid, row, result):
+    dinner, posting = message("0100", card, 1_000, f37="700512345678"), message(kind, card, paid, f37="700512345678")
+    assert [line.ask(each)["39"] for each in (dinner, posting)] == ["00", "00"]
+    clear(cluster, str(write(file, [row_of(dinner, amount=row)])))
+    assert (results_of(file), curl.standing(card)[1]) == ([result], 10_000 - paid - (row if result == "matched" else 0))
+
+
+def test_a_row_is_not_posted_beside_the_repeat_of_its_lost_message_that_came_days_later(cluster, curl, line, card, file):
+    repeat = message("0221", card, 1_000)
+    assert line.ask(repeat)["39"] == "00"
+    clear(cluster, str(write(file, [row_of(repeat | sent_in(-3 * 86_400))])))
+    assert (results_of(file), curl.balance(card)) == (["posted_otherwise"], 9_000)
+
+
 def test_a_refund_that_names_its_open_purchase_is_credited_once_whichever_comes_first(cluster, curl, line, card, file):
     shoes, hat = message("0100", card, 1_000), message("0100", card, 2_000)
     for each in shoes, hat, about("0220", shoes, 300, f3="200000"):

@@ -27,7 +27,7 @@ pub use late::Settlement;
 pub use lookup::{Archive, Coverage, History, Query, Transactions};
 pub use notice::{BackupHistory, Notice};
 pub use place::Place;
-pub use purchase::{Posted, Purchase};
+pub use purchase::{Posted, Purchase, Span};
 pub use time::{format_time, parse_time};
 pub use writer::{Batcher, Limits, Options, Writer, follow};
 

@@ -30,15 +30,33 @@ pub struct Posted {
     pub hold: Option<RequestId>,
 }
 
+/// How far apart the times of a message's copies are taken to be.
+#[derive(Clone, Copy, Debug)]
+pub enum Span {
+    /// So near that a terminal has hardly used its trace number again.
+    Near,
+    /// An original is up to a day before its repeat. But if it was lost, a repeat of any later time is carried out.
+    Far,
+}
+
+impl Span {
+    fn joins(self, name: RequestId, other: RequestId) -> bool {
+        match self {
+            Self::Near => other.millis().abs_diff(name.millis()) <= FollowUp::REPEAT_SECONDS * 1_000,
+            Self::Far => other.millis() + FollowUp::FAR_REPEAT_MILLIS >= name.millis(),
+        }
+    }
+}
+
 /// The names of one purchase: those of its authorization, its increments, their advices and its postings.
 #[derive(Debug)]
 pub struct Purchase(BTreeSet<RequestId>);
 
 impl Purchase {
     /// The one with any of these `names`, by the `changes` of its account. It has the repeats of those messages within
-    /// `span_millis`, unless another `retrieval_number` tells them apart, and the completions that have ended its holds.
-    pub fn named(names: &[RequestId], retrieval_number: &str, span_millis: u64, changes: &[Change]) -> Self {
-        let repeats = names.iter().flat_map(|&name| namesakes(name, span_millis, changes));
+    /// `span`, unless another `retrieval_number` tells them apart, and the completions that have ended its holds.
+    pub fn named(names: &[RequestId], retrieval_number: &str, span: Span, changes: &[Change]) -> Self {
+        let repeats = names.iter().flat_map(|&name| namesakes(name, span, changes));
         let is_alike = |&repeat: &RequestId| {
             Self::quoting([repeat], changes).has_number(retrieval_number, changes) != Some(false)
         };
@@ -143,13 +161,13 @@ fn have_one_reference(one: &Change, other: &Change) -> bool {
 }
 
 /// The other names that a message may have had, if it was repeated with a new time. Two that were both decided are two messages.
-fn namesakes(name: RequestId, span_millis: u64, changes: &[Change]) -> BTreeSet<RequestId> {
+fn namesakes(name: RequestId, span: Span, changes: &[Change]) -> BTreeSet<RequestId> {
     let was_decided =
         |name| changes.iter().any(|it| it.id == name && (it.kind.opens_hold() || it.posted_change != 0));
     let is_repeat = |&other: &RequestId| {
         other != name
             && RequestId::new(name.millis(), other.0) == name
-            && other.millis().abs_diff(name.millis()) <= span_millis
+            && span.joins(name, other)
             && !(was_decided(name) && was_decided(other))
     };
     changes.iter().flat_map(|it| [Some(it.id), it.hold]).flatten().filter(is_repeat).collect()
@@ -210,7 +228,7 @@ fn objection_to(completion: &Request, changes: &[Change]) -> Option<Outcome> {
     let (amount, is_refund) =
         (i128::from(completion.amount), matches!(completion.kind, Kind::POST_REFUND | Kind::CREDIT));
     let name = completion.hold().unwrap_or(completion.id);
-    let purchase = Purchase::named(&[name], "", FollowUp::REPEAT_SECONDS * 1_000, changes);
+    let purchase = Purchase::named(&[name], "", Span::Near, changes);
     let mut rows = purchase.postings(changes, is_refund);
     rows.retain(|it| RowId::of(it.id).is_some());
     // A refund that names a purchase may be one of several.

@@ -69,6 +69,8 @@ const HAS_AUTHORS: u8 = 1 << 7;
 const IS_CLEARED: u64 = 1 << 8;
 /// Likewise, for [`Provenance::is_increased`].
 const IS_INCREASED: u64 = 1 << 7;
+/// Likewise, for [`Provenance::may_be_completed`].
+const MAY_BE_COMPLETED: u64 = 1 << 6;
 
 /// Set there if the provenance goes on with what came with the fourth rules.
 const HAS_MORE: u64 = 1 << 2;
@@ -135,6 +137,8 @@ pub struct Provenance {
     pub reference: Reference,
     /// Whether an advice has placed it, if it has a reference.
     pub is_forced: bool,
+    /// Whether a later posting with its reference has left it open. Only history can tell its row whether that was this purchase.
+    pub may_be_completed: bool,
 }
 
 /// Stands for the retrieval number and the merchant by which a card network knows a purchase.
@@ -388,11 +392,13 @@ impl Annexes {
                     overtaken,
                     reference,
                     is_forced,
+                    may_be_completed,
                 } = provenance;
                 let more = Some([increment.0, fee, overtaken.amount, overtaken.given_back, overtaken.second])
                     .filter(|more| *more != [0; 5]);
                 let marks = u64::from(is_repeated)
                     | (IS_INCREASED * u64::from(is_increased))
+                    | (MAY_BE_COMPLETED * u64::from(may_be_completed))
                     | (IS_FORCED * u64::from(is_forced))
                     | (u64::from(reference.0) << REFERENCE_SHIFT)
                     | (u64::from(approval_code) << APPROVAL_CODE_SHIFT)
@@ -445,6 +451,7 @@ impl Annexes {
                 overtaken: Overtaken { amount, given_back, second },
                 reference: Reference((marks >> REFERENCE_SHIFT) as u32),
                 is_forced: marks & IS_FORCED != 0,
+                may_be_completed: marks & MAY_BE_COMPLETED != 0,
             };
             let approval_code = (marks >> APPROVAL_CODE_SHIFT) as u16;
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };

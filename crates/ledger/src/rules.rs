@@ -970,6 +970,12 @@ impl State {
         if (completes || is_old_debit) && decided.is_ok() {
             live.note_completion();
         }
+        if matches!(kind, Kind::POST | Kind::AUTHORIZE)
+            && id.has_whole_second()
+            && decided.is_ok_and(|done| done.from_hold == 0)
+        {
+            live.note_possible_completion(&request, Reference::of(valid.retrieval_number, valid.merchant));
+        }
         let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));
         (if has_missed { Err(self.miss_of_advice(valid, earlier)) } else { decided }, before)
     }

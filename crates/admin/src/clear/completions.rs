@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use archive::{Posted, Purchase};
+use archive::{Posted, Purchase, Span};
 use client::feed::Change;
-use types::{AccountId, CheckedRow, FollowUp, Kind, RequestId, RowId, Slot, Statement};
+use types::{AccountId, CheckedRow, Kind, RequestId, RowId, Slot, Statement};
 
 use super::matches::{Matches, lacks_a_row};
 use super::{Row, RowType};
@@ -108,7 +108,7 @@ impl Suspect {
 
     /// What `changes` of its account say, in the feed's order. They are all since its authorization, if that `is_covered`.
     pub fn judge(&self, changes: &[Change], is_covered: bool, matches: &mut Matches) -> Option<Completion> {
-        let purchase = self.purchase(FollowUp::REPEAT_SECONDS * 1_000, changes);
+        let purchase = self.purchase(Span::Near, changes);
         let postings = self.candidates(&purchase, changes, matches);
         if self.take_one_of(&postings, changes, matches) {
             Some(Completion::Same)
@@ -128,11 +128,10 @@ impl Suspect {
         }
     }
 
-    /// A repeat may be a day later than its original. But a terminal may use a trace number again within that time, so only
+    /// A repeat may be days later than its original. But a terminal may use a trace number again within that time, so only
     /// the retrieval number makes sure that such a posting is this row's.
     fn judge_far_repeats(&self, changes: &[Change], matches: &mut Matches) -> Option<Completion> {
-        let mut postings =
-            self.candidates(&self.purchase(FollowUp::FAR_REPEAT_MILLIS, changes), changes, matches);
+        let mut postings = self.candidates(&self.purchase(Span::Far, changes), changes, matches);
         let has_its_number = |it: &Posted| {
             Purchase::quoting([it.id], changes).has_number(&self.retrieval_number, changes) == Some(true)
         };
@@ -171,8 +170,8 @@ impl Suspect {
         })
     }
 
-    fn purchase(&self, span_millis: u64, changes: &[Change]) -> Purchase {
-        Purchase::named(&self.names, &self.retrieval_number, span_millis, changes)
+    fn purchase(&self, span: Span, changes: &[Change]) -> Purchase {
+        Purchase::named(&self.names, &self.retrieval_number, span, changes)
     }
 
     fn postings_of(&self, purchase: &Purchase, changes: &[Change]) -> Vec<Posted> {

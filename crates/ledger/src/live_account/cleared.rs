@@ -7,7 +7,8 @@
 use std::ops::RangeInclusive;
 
 use types::{
-    Alias, Checked, CheckedRow, ClearedRow, FollowUp, Outcome, RequestId, SECONDS_IN_A_DAY, Slot, Statement,
+    Alias, Checked, CheckedRow, ClearedRow, FollowUp, Kind, Outcome, Request, RequestId, SECONDS_IN_A_DAY,
+    Slot, Statement,
 };
 
 use super::{Decided, LiveAccount};
@@ -32,7 +33,8 @@ impl LiveAccount<'_> {
         let ClearedRow { amount, is_refund, needs_hold, .. } = row;
         let id = if is_refund { self.resolve(row.hold) } else { self.resolve_completed(row.hold) };
         let open = self.annexes.hold(self.account, id).filter(|hold| hold.is_refund == is_refund);
-        if needs_hold && open.is_none() && self.find_cleared(id, is_refund).is_none() {
+        let has_ended = open.is_none() && self.find_cleared(id, is_refund).is_none();
+        if needs_hold && (has_ended || open.is_some_and(|hold| hold.provenance.may_be_completed)) {
             return Err(Outcome::HOLD_ENDED);
         }
         self.check_not_completed(id, is_refund)?;
@@ -90,6 +92,23 @@ impl LiveAccount<'_> {
     pub fn note_completion(&mut self) {
         if self.rules >= Rules::Fourth && self.checked_row().is_none() {
             self.account.note_completion(self.slot);
+        }
+    }
+
+    /// Marks the earlier holds with this `reference`, which the card network's `debit` may have completed although it took
+    /// nothing from them. A sale at a till is far more often a purchase of its own, so it counts only with a hold's very amount.
+    pub fn note_possible_completion(&mut self, debit: &Request, reference: Reference) {
+        let may_be_its = |(id, hold): &(RequestId, Hold)| {
+            (hold.provenance.reference, hold.is_refund) == (reference, false)
+                && id.millis() <= debit.id.millis()
+                && (debit.kind == Kind::POST || debit.amount == hold.remaining)
+        };
+        if self.rules < Rules::Fifth || reference == Reference::NONE || self.checked_row().is_some() {
+            return;
+        }
+        for (id, mut hold) in self.annexes.holds(self.account).filter(may_be_its).collect::<Vec<_>>() {
+            hold.provenance.may_be_completed = true;
+            self.annexes.set_hold(self.account, id, hold);
         }
     }
 

@@ -89,7 +89,7 @@ impl Model {
             };
             let first = self.first_answer(ask, is_late);
             if first.is_none() && ask.id.millis() + WINDOW_MILLIS < self.now_millis {
-                self.expect_stand_ins(ask.id, outcome, is_late);
+                self.expect_stand_ins(ask, outcome, is_late);
             }
             match first {
                 _ if is_refused => return refusal(outcome),
@@ -124,16 +124,18 @@ impl Model {
         reply
     }
 
-    /// For a new request with an old ID. Only one that has met a full table may have left some of its marks and not others.
-    fn expect_stand_ins(&mut self, id: RequestId, outcome: Outcome, is_late: bool) {
+    /// For a new request with an old ID. One that has met a full table may have left some of its marks and not others.
+    fn expect_stand_ins(&mut self, ask: &Ask, outcome: Outcome, is_late: bool) {
         if outcome == Outcome::ARCHIVE_BEHIND {
             return;
         }
         // A timely request is marked before it is decided, and a late one is filed only once it has been.
         let for_its_id = usize::from(!is_late || outcome.class() == Class::Decided);
         // What can be a card network's message has one for its name too.
-        let for_its_name = usize::from(id.has_whole_second());
-        let is_certain = ![Outcome::TOO_OLD, Outcome::OVERLOADED].contains(&outcome);
+        let for_its_name = usize::from(ask.id.has_whole_second());
+        // A late hold is refused unmarked if its ID has one, which may have expired in the model and not yet been swept.
+        let may_be_unmarked = is_late && ask.kind.opens_hold() && outcome == Outcome::ID_CONFLICT;
+        let is_certain = !may_be_unmarked && ![Outcome::TOO_OLD, Outcome::OVERLOADED].contains(&outcome);
         self.stand_ins.extend(std::iter::repeat_n((self.now_millis, is_certain), for_its_id + for_its_name));
     }
 
