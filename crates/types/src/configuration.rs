@@ -41,6 +41,8 @@ pub struct Configuration {
     pub eligible: ReplicaSet,
     /// While a spare has a place, the witnesses that have been heard and are not overdue. It may have answered with any of them.
     pub standbys: ReplicaSet,
+    /// Those that have lost a place, or were recruited in vain, and have not been heard since without their folders (Rule 20).
+    pub former_replicas: ReplicaSet,
     /// The epoch uses no slot before this one, which comes after every cut.
     pub first_slot: Slot,
     /// The number of the slot that begins in 1970. It is the same for all shards, and zero unless the cluster was restored.
@@ -105,6 +107,7 @@ impl Configuration {
             announced: ReplicaSet::EMPTY,
             eligible: ReplicaSet::EMPTY,
             standbys: ReplicaSet::EMPTY,
+            former_replicas: ReplicaSet::EMPTY,
             first_slot: Slot(0),
             slot_offset: 0,
             ended: Vec::new(),

@@ -475,6 +475,22 @@ pub enum Bug {
     ShortEpochHidesNewcomer,
     /// Rule 21: no standby is announced while a member drains, even if that member cannot go without it.
     DrainKeepsNewcomerOut,
+    /// Rule 21: an interim epoch passes for one that is still open, once a cluster file has a lower `min_copies`.
+    InterimEpochIsStillOpen,
+    /// Rule 21: a replica that is gone from the cluster files of those that vouch is not thought to have answered.
+    RemovedReplicaCannotAnswer,
+    /// Rule 21: a process that is not yet eligible counts among those that would know of another.
+    NewcomerEndsADoubt,
+    /// Rule 21: a process whose disk may have gone back is trusted to have its newest cluster file.
+    ClusterFileNeverGoesBack,
+    /// Rule 21: a replica vouches for the witness in its process, and the reverse.
+    HalfAProcessVouches,
+    /// Rule 20: a node that has yet to read its disk renews a lease, as it tells of no later epoch.
+    RestartedNodeIsLoyal,
+    /// Rule 20: a spare that has lost its place again is not thought to have a replica's folder.
+    FormerReplicaIsNoRival,
+    /// Rule 21: members that are still open end a doubt, although their loss may have been accepted while they were frozen.
+    FrozenMembersAreStillOpen,
     /// Rule 21: peers compare only the numbers of their epochs.
     CompareOnlyEpochs,
     /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.

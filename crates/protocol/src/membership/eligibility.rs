@@ -124,7 +124,7 @@ impl View<'_> {
         let old = self.configuration;
         let standing_by = self.heard.keys().copied().collect::<ReplicaSet>().witnesses().processes();
         let heard_of = old.announced | in_any_file(old, self.heard) | standing_by;
-        let announced = (heard_of & self.existing()) | old.roster(self.sets);
+        let announced = (heard_of & self.existing()) | (old.roster(self.sets) - self.removed());
         // The first epoch waits for every replica, and so does any rival of it.
         if old.eligible.is_empty() || Bug::AnyoneIsEligible.is_planted() {
             return Eligibility { announced, eligible: announced };
@@ -148,6 +148,13 @@ impl View<'_> {
         replicas.fold(ReplicaSet::EMPTY, |all, (_, it)| {
             all | it.report.headcount.grid(self.configuration).candidates(shard)
         })
+    }
+
+    /// The home nodes that no file has any more, although the proposer may have yet to forget them. A doubt would miss them for as
+    /// long as they were eligible.
+    fn removed(&self) -> ReplicaSet {
+        let in_files = in_any_file(self.configuration, self.heard);
+        self.configuration.eligible.filter(|it| it.is_home() && !in_files.is_empty()) - in_files
     }
 
     /// Whether a doubt must hear one of `nodes`, because they could have answered among themselves.

@@ -6,7 +6,7 @@ pub(crate) mod back_off;
 pub mod eligibility;
 pub(crate) mod failure_detector;
 pub mod keep;
-pub(crate) mod lease;
+pub mod lease;
 pub(crate) mod peers;
 pub mod plan;
 pub(crate) mod reconfiguration;

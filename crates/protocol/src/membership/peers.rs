@@ -30,6 +30,15 @@ pub struct Heard {
     pub report: Report,
 }
 
+/// Whether all that `process` runs for the shard is `heard`. Its replica and its witness each have a configuration of their own.
+pub fn is_heard_in_full(heard: &BTreeMap<ReplicaId, Heard>, process: ReplicaId) -> bool {
+    match (heard.get(&process), heard.get(&process.as_witness())) {
+        (Some(replica), None) => !replica.report.has_witness,
+        (None, Some(witness)) => !witness.report.has_place,
+        (replica, _) => replica.is_some(),
+    }
+}
+
 /// One incarnation of another node.
 struct Peer {
     heard: Heard,
@@ -177,12 +186,14 @@ impl Peers {
         }
     }
 
-    /// The nodes that have said within `span` that they know of no epoch after `epoch`.
-    pub fn loyal_within(&self, now: Now, span: Duration, epoch: Epoch) -> ReplicaSet {
-        let is_loyal = |peer: &Peer| {
-            peer.heard.epoch <= epoch && peer.spoke_at.is_some_and(|at| at.is_within(now, span))
-        };
-        self.peers.iter().filter(|(_, peer)| is_loyal(peer)).map(|(&node, _)| node).collect()
+    /// The words that were spoken within `span`.
+    pub fn spoken_within(&self, now: Now, span: Duration) -> BTreeMap<ReplicaId, Heard> {
+        let is_recent = |peer: &Peer| peer.spoke_at.is_some_and(|at| at.is_within(now, span));
+        self.peers
+            .iter()
+            .filter(|(_, peer)| is_recent(peer))
+            .map(|(&node, peer)| (node, peer.heard))
+            .collect()
     }
 
     /// The number of the newest heartbeat that came from `node`.

@@ -519,7 +519,8 @@ impl<'a> View<'a> {
             reason: String::new(),
             ..old.clone()
         };
-        Configuration { places: self.places(&next), standbys: self.standbys(&next), ..next }
+        let (standbys, former_replicas) = (self.standbys(&next), self.former_replicas(&next));
+        Configuration { places: self.places(&next), standbys, former_replicas, ..next }
     }
 }
 

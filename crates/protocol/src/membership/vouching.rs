@@ -18,7 +18,7 @@ use types::planted::Bug;
 use types::{Configuration, Doubt, Grid, ReplicaId, ReplicaSet};
 
 use crate::membership::eligibility::in_any_file;
-use crate::membership::peers::Heard;
+use crate::membership::peers::{Heard, is_heard_in_full};
 use crate::transport::datagram::Standing;
 
 /// A node's word that it knows of the arbiter's doubt, and has no later configuration than the one in its report.
@@ -74,7 +74,11 @@ impl Inquiry<'_> {
             .grid
             .replicas
             .max(in_any_file(self.newest, self.heard).filter(ReplicaId::is_home).len() as u8);
-        self.newest.roster(sets) | self.newest.member_set().replicas()
+        // One that these files have lost may still be in its own, and can be a member for as long as it is eligible.
+        let removed = self.newest.roster(Grid::MAX_REPLICAS as u8) & self.newest.eligible;
+        self.newest.roster(sets)
+            | self.newest.member_set().replicas()
+            | removed.filter(|_| !Bug::RemovedReplicaCannotAnswer.is_planted())
     }
 
     fn spares(&self) -> ReplicaSet {
@@ -116,19 +120,29 @@ impl Inquiry<'_> {
                     && (self.replicas().contains(process) || is_blank || is_alone)
             }
         };
-        is_all_there && self.parts_of(process).all(|heard| self.vouches(heard))
+        let is_whole = is_heard_in_full(self.heard, process) || Bug::HalfAProcessVouches.is_planted();
+        is_all_there && is_whole && self.parts_of(process).all(|heard| self.vouches(heard))
     }
 
-    /// An epoch has a successor only once a member has sealed or restarted.
+    /// An epoch has a successor only once a member has sealed or restarted, or was taken for dead while it was frozen (Rule 20).
     fn is_still_open(&self) -> bool {
+        let has_slept = |it: &Heard| {
+            it.report.vouch.is_some_and(|it| it.has_slept) && !Bug::FrozenMembersAreStillOpen.is_planted()
+        };
         let is_open = |(member, &incarnation): (&ReplicaId, _)| {
             self.heard.get(member).is_some_and(|it| {
                 (it.incarnation, it.epoch, it.report.standing)
                     == (incarnation, self.newest.epoch, Standing::Open)
                     && self.vouches(it)
+                    && (member.is_witness() || !has_slept(it))
             })
         };
-        self.newest.members.len() >= self.min_copies() && self.newest.members.iter().all(is_open)
+        // An interim epoch needs neither, and it is one by its own `min_copies`, whatever the files say by now.
+        let needed = match Bug::InterimEpochIsStillOpen.is_planted() {
+            true => self.min_copies(),
+            false => self.newest.settings.min_copies.into(),
+        };
+        self.newest.members.len() >= needed && self.newest.members.iter().all(is_open)
     }
 
     /// The fewest machines that a later epoch can have answered with.
@@ -138,6 +152,14 @@ impl Inquiry<'_> {
     }
 
     fn could_have_answered(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
+        let (may_be_old, failures) = self.may_have_gone_back(silent, vouching);
+        let suspects = silent | may_be_old.filter(|_| failures > 0);
+        !(suspects & self.replicas()).is_empty()
+            && self.machines(silent) + failures.min(may_be_old.len()) >= self.min_copies()
+    }
+
+    /// Those that vouch but whose disks may be old, and how many of them can be so at once.
+    fn may_have_gone_back(&self, silent: ReplicaSet, vouching: ReplicaSet) -> (ReplicaSet, usize) {
         let (replicas, needed) = (self.replicas(), self.min_copies());
         let remembers = |heard: &Heard| heard.report.vouch.is_some_and(|it| it.remembers);
         let restarted = vouching
@@ -155,10 +177,7 @@ impl Inquiry<'_> {
                 (self.misses_standby(silent) || is_replica_silent) && !Bug::BelievePlacedSpare.is_planted()
             });
         let failures = (other_failures + usize::from(!fails_with_arbiter.is_empty())).min(needed - 1);
-        let may_be_old = if other_failures > 0 { restarted } else { fails_with_arbiter };
-
-        let has_replica = is_replica_silent || (failures > 0 && !(may_be_old & replicas).is_empty());
-        has_replica && self.machines(silent) + failures.min(may_be_old.len()) >= needed
+        (if other_failures > 0 { restarted } else { fails_with_arbiter }, failures)
     }
 
     /// Whether a standby that was there is silent. The configuration knows of those that a replica heard before it restarted.
@@ -201,13 +220,21 @@ impl Inquiry<'_> {
             && !Bug::EmptyArbiterBelievesTheRest.is_planted()
     }
 
-    /// Whether a silent replica may have gone on with a process that nobody here knows of. Such a one is
-    /// [eligible](crate::eligibility) if those that do not know of it are too few for an epoch, or have no listed replica.
+    /// Whether a silent replica may have gone on with a process, or a lower `min_copies`, that nobody here knows of. That is
+    /// [allowed](crate::eligibility) if the eligible processes that do not know of it are too few for an epoch, or have no listed
+    /// replica. One that knew may have forgotten, as a machine's cluster file can go back with its disk.
     fn could_have_found_newcomer(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
+        let eligible = self.newest.eligible.filter(|_| !Bug::NewcomerEndsADoubt.is_planted());
+        let sound = vouching - self.blank(vouching);
+        let sound = if eligible.is_empty() { sound } else { sound & eligible };
+        let (may_be_old, failures) = self.may_have_gone_back(silent, vouching);
+        let may_be_old = (may_be_old & sound).filter(|_| !Bug::ClusterFileNeverGoesBack.is_planted());
         let listed = self.newest.listed().replicas();
-        let lacks_replica = !listed.is_empty() && (listed & vouching).is_empty();
+        let lacks_replica = !listed.is_empty()
+            && ((listed & sound) - may_be_old).is_empty()
+            && (listed & sound).len() <= failures;
         !(silent & self.replicas()).is_empty()
-            && (lacks_replica || self.machines(vouching) < self.min_copies())
+            && (lacks_replica || self.machines(sound) < self.min_copies() + failures.min(may_be_old.len()))
             && !Bug::TooFewEndADoubt.is_planted()
     }
 

@@ -64,7 +64,9 @@ impl Node {
         let placed = self.cx.replicas().filter(|_| Bug::WitnessAsksNoPlacedSpare.is_planted());
         let others = (processes - placed).filter(|it| !it.is_home() || self.may_ask_witness_of(it, doubting));
         let standbys = as_witnesses(others).filter(|_| self.cx.is_witness());
-        let unheard = (processes | standbys) - self.peers.alive();
+        let beside_replicas = self.peers.all_heard().filter(|(_, it)| it.report.has_witness);
+        let beside_replicas = as_witnesses(beside_replicas.map(|(replica, _)| replica).collect());
+        let unheard = (processes | standbys | beside_replicas) - self.peers.alive();
         self.peers.awake() | unheard.filter(|_| !self.peers.is_resting)
     }
 

@@ -7,7 +7,7 @@ use types::{Configuration, Moment, Slot};
 
 use super::{LocalCopy, Node, Role, ShardState};
 use crate::membership::failure_detector::Evidence;
-use crate::membership::lease::{Stamp, may_have_rivals};
+use crate::membership::lease::{Stamp, loyal, may_have_rivals};
 use crate::{Holdup, Now};
 
 #[derive(Clone, Copy, Default)]
@@ -81,7 +81,7 @@ impl Node {
         if is_exempt || self.arbiter_client.has_shown_configuration_within(now, lease / 2) {
             return true;
         }
-        let loyal = self.peers.loyal_within(now, lease, configuration.epoch);
+        let loyal = loyal(&self.peers.spoken_within(now, lease), configuration.epoch);
         if !may_have_rivals(configuration, self.cx.grid(), loyal, self.holdups.was_frozen) {
             return true;
         }

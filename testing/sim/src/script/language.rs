@@ -192,6 +192,8 @@ pub enum NetworkEvent {
     RepairArbiter { nodes: Vec<String> },
     /// These nodes reach each other, but neither any other process nor the arbiter.
     Partition { nodes: Vec<String> },
+    /// The same, in place of all earlier cuts.
+    Isolate { nodes: Vec<String> },
 }
 
 #[derive(Clone, Debug, Subcommand)]

@@ -223,6 +223,11 @@ impl<'a> Player<'a> {
                 self.nodes(nodes).iter().for_each(|node| self.world.set_reaches_arbiter(node, true))
             }
             Partition { nodes } => self.partition(self.nodes(nodes)),
+            Isolate { nodes } => {
+                self.change_links("*", "*", |link| link.is_cut = false);
+                self.named("*").iter().for_each(|node| self.world.set_reaches_arbiter(node, true));
+                self.partition(self.nodes(nodes))
+            }
         }
     }
 

@@ -134,3 +134,13 @@ fn a_restarted_spare_is_not_believed_even_about_a_replica_that_was_left_out() {
     assert!(!scene.is_enough());
     assert!(scene.restarted(&[1]).is_enough());
 }
+
+#[test]
+fn a_process_vouches_only_with_both_its_replica_and_its_witness() {
+    const WITNESS_BESIDE_REPLICA: u8 = 128;
+    let scene = || Scene::new(2, 1).running(&[0, SPARE]);
+    assert!(!scene().with(SPARE, |it| it.has_place = true).is_enough());
+    let scene = scene().with(0, |it| it.has_witness = true);
+    assert!(!scene.is_enough());
+    assert!(scene.running(&[WITNESS_BESIDE_REPLICA]).is_enough());
+}

@@ -1,0 +1,20 @@
+# Members whose loss was accepted, and that run on out of reach, catch an old arbiter up
+
+Severity: lost data. Status: open.
+
+**How it shows.** The members are cut off, and run on. The operator accepts their loss without turning them off, as the command says to, and the shard answers without them. The arbiter then comes back with a disk from before that, and
+only the old members reach it. They are still open in its epoch, so they catch it up, and have a lease again. [The model](../model-check.md) found it, and the simulator confirmed it.
+
+**What was tried.** Members that were frozen can tell, and [do wait](frozen-members-catch-up-an-old-arbiter.md). These could wait whenever their lease has run out, but that breaks run A below.
+
+## Why no fix keeps the other promises
+
+Take three runs. In each, `r0s0` and `spare0` are the members, and hear neither `r1s0`, `spare1` nor the arbiter for a while.
+
+- In run A, `r1s0` and `spare1` are dead, and the arbiter is down. When it returns the shard must resume (P31). Every shard is in this state after an accepted loss, until the dead machines are replaced.
+- In run B, both members are destroyed. The operator accepts the loss, and the shard must answer again.
+- In run C, the members are only cut off, and the operator does as in B. The arbiter then returns to them with the disk that it had in A.
+
+The members get the same messages and read the same clocks in A and C, and everybody else does in B and C. Only the operator can tell B from C, by looking at the machines, which is the condition of P84.
+
+**Test.** The scenario `rule-21-running-members-whose-loss-was-accepted`, which is expected to fail.
