@@ -12,10 +12,12 @@
 //! member applies speculatively, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
 //!
-//! Three models stand apart: [`attempts`] for Rule 13, [`skew`] for Rule 14, and [`witnesses`] for Rules 16 to 19.
+//! Five models stand apart: [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, [`doubts`] for Rule 21,
+//! and [`changes`] for Rules 20 and 21 while the cluster changes. Where two of them have too many states, they are only [`walk`]ed through.
 
 mod attempts;
 mod bounds;
+mod changes;
 mod doubts;
 mod model;
 mod operator;
@@ -27,9 +29,11 @@ mod steps;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod walk;
 mod witnesses;
 mod world;
 
+use std::convert::identity;
 use std::num::NonZero;
 use std::process::ExitCode;
 
@@ -37,21 +41,33 @@ use clap::Parser;
 
 use crate::attempts::Attempts;
 use crate::bounds::Bounds;
+use crate::changes::Changes;
+use crate::doubts::Doubts;
 use crate::model::Protocol;
 use crate::search::{Findings, search};
 use crate::skew::Skew;
+use crate::walk::walk;
 use crate::witnesses::Witnesses;
 
-/// Checks every run within the bounds, and prints the steps that lead to any broken promise.
+/// Checks every run within the bounds, or random ones where those are too many, and prints the steps that lead to any broken promise.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask model")]
 struct Args {
     /// Such as replicas=2,entries=2,epochs=3,restarts=2,bad_disks=1,cuts_kept=1,reads=1. Add recover=accept-loss or
-    /// recover=rebuild-configuration for an operator who runs that command. By default, the full suite, with the models of Rules 13, 14, 16 to 19 and 21.
+    /// recover=rebuild-configuration for an operator who runs that command. By default, the full suite, with the models of Rules 13, 14 and 16 to 21.
     bounds: Vec<Bounds>,
     /// Checks only the model of Rules 16 to 19.
     #[arg(long, conflicts_with = "bounds")]
     witnesses: bool,
+    /// Runs only the checks whose names contain this, such as "walks" or "Rule 20".
+    #[arg(long, default_value = "")]
+    only: String,
+    /// How many random runs each check has that cannot try them all.
+    #[arg(long, default_value_t = 3_000)]
+    walks: u64,
+    /// The seed of the first of those.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
     /// By default, one for each core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -76,29 +92,52 @@ const SUITE: [&str; 15] = [
     "replicas=3,entries=1,epochs=2,restarts=1,bad_disks=1,recover=rebuild-configuration",
 ];
 
+/// A name, and the search or the walks that it stands for.
+type Check = (String, Box<dyn FnOnce() -> Findings>);
+
 fn main() -> ExitCode {
-    let mut args = Args::parse();
+    let args = Args::parse();
     let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-    let mut holds = true;
-    if args.bounds.is_empty() {
-        let check = |bounds: witnesses::Bounds| {
-            report(&bounds.to_string(), || search(Witnesses::new(bounds), threads))
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build_global().expect("no thread has started yet");
+    let chosen = checks(&args, threads).into_iter().filter(|(name, _)| name.contains(&args.only));
+    let broken = chosen.map(report).filter(|holds| !holds).count();
+    if broken == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn checks(args: &Args, threads: usize) -> Vec<Check> {
+    macro_rules! searches {
+        ($all:expr, $model:expr) => {
+            $all.into_iter().map(|it| -> Check {
+                (format!("every run of {it}"), Box::new(move || search($model(it), threads)))
+            })
         };
-        holds = witnesses::Bounds::REPLACEMENT_SUITE.into_iter().chain(witnesses::Bounds::SUITE).all(check);
     }
-    if args.bounds.is_empty() && holds && !args.witnesses {
-        args.bounds = SUITE.map(|bounds| bounds.parse().expect("the suite is well written")).into();
-        holds = Attempts::SUITE.into_iter().all(|it| report(&it.to_string(), || search(it, threads)))
-            && doubts::Doubts::SUITE.into_iter().all(|it| report(&it.to_string(), || search(it, threads)))
-            && Skew::SUITE.into_iter().all(|it| report(&it.to_string(), || search(it, threads)));
+    macro_rules! walks {
+        ($all:expr, $model:expr) => {
+            $all.into_iter().map(|it| -> Check {
+                let seeds = args.from..args.from + args.walks;
+                (format!("{} walks of {it}", args.walks), Box::new(move || walk(&$model(it), seeds)))
+            })
+        };
     }
-    holds =
-        holds && args.bounds.iter().all(|&it| report(&it.to_string(), || search(Protocol::new(it), threads)));
-    if holds { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if !args.bounds.is_empty() {
+        return searches!(args.bounds.clone(), Protocol::new).collect();
+    }
+    let mut checks: Vec<_> = walks!(witnesses::Bounds::WALKED, Witnesses::new).collect();
+    checks.extend(searches!(witnesses::Bounds::REPLACEMENT_SUITE, Witnesses::new));
+    checks.extend(searches!(witnesses::Bounds::SUITE, Witnesses::new));
+    if !args.witnesses {
+        let bounds = SUITE.map(|it| it.parse::<Bounds>().expect("the suite is well written"));
+        checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
+        checks.extend(searches!(Doubts::SUITE, identity).chain(searches!(bounds, Protocol::new)));
+        checks.extend(searches!(changes::suite::SEARCHED, Changes::new));
+        checks.extend(walks!(changes::suite::walked(), Changes::new));
+    }
+    checks
 }
 
 /// Prints what a search finds, and returns whether every promise holds.
-fn report(name: &str, search: impl FnOnce() -> Findings) -> bool {
+fn report((name, search): Check) -> bool {
     #[allow(clippy::disallowed_types, reason = "the time is only printed")]
     let began = std::time::Instant::now();
     let Findings { states, witnessed, broken } = search();

@@ -7,8 +7,12 @@ use crate::doubts::{self, Doubts};
 use crate::model::{Flaw, Protocol};
 use crate::search::{Findings, search};
 use crate::skew::{self, Skew};
+use crate::walk::walk;
 use crate::witnesses::replacement::{self, FULL_WITNESS_FREED, SHORT_FOR_RECRUIT};
 use crate::witnesses::{self, Witnesses};
+
+/// Walks stop at the first broken promise, which comes long before this.
+pub const MOST_WALKS: u64 = 100_000;
 
 const PAIR: &str = "replicas=2,entries=2,epochs=3,restarts=2,bad_disks=2";
 const TRIO: &str = "replicas=3,entries=2,epochs=2,restarts=1,bad_disks=1";
@@ -25,7 +29,7 @@ fn assert_holds(bounds: &str, expected: &[&str]) {
     assert_kept(bounds, search(protocol(bounds), 1), expected);
 }
 
-fn assert_kept(name: &str, findings: Findings, expected: &[&str]) {
+pub fn assert_kept(name: &str, findings: Findings, expected: &[&str]) {
     if let Some((promise, trace)) = findings.broken {
         panic!("it is not true that {promise} (`cargo xtask model`, {name}):\n{trace}");
     }
@@ -33,7 +37,8 @@ fn assert_kept(name: &str, findings: Findings, expected: &[&str]) {
 }
 
 /// With `--nocapture`, this shows the shortest run that fails.
-fn broken_promise(findings: Findings) -> &'static str {
+pub fn broken_promise(findings: Findings) -> &'static str {
+    println!("{} states", findings.states);
     let (promise, trace) = findings.broken.expect("the mistake goes unnoticed");
     println!("It is not true that {promise}:\n{trace}");
     promise
@@ -201,6 +206,27 @@ fn mistakes_in_replacement_and_with_full_witnesses_are_caught() {
         (model.bug, model.flaw) = (bug, flaw);
         println!("{bug:?} {flaw:?}");
         assert_eq!(broken_promise(search(model, 1)), promise, "{bug:?} {flaw:?}");
+    }
+}
+
+#[test]
+fn a_replacement_together_with_a_failure_costs_no_copy() {
+    let Findings { broken, witnessed, .. } = walk(&Witnesses::new(witnesses::Bounds::DEEP), 0..500);
+    assert_eq!((broken, witnessed.contains(&"replaced")), (None, true));
+}
+
+#[test]
+fn walks_catch_mistakes_in_replacement() {
+    use replacement::Flaw;
+    for (bug, flaw) in [
+        (None, Some(Flaw::OverdueIsLost)),
+        (None, Some(Flaw::EraseOnceOverdue)),
+        (Some(Bug::ShortEpochEndsACopy), None),
+        (Some(Bug::RetiredGivesUpDisk), None),
+    ] {
+        let mut model = Witnesses::new(witnesses::Bounds::DEEP);
+        (model.bug, model.flaw) = (bug, flaw);
+        assert_eq!(broken_promise(walk(&model, 0..MOST_WALKS)), witnesses::SURVIVES, "{bug:?} {flaw:?}");
     }
 }
 

@@ -8,6 +8,7 @@
 //!
 //! Some bounds add what [`replacement`] describes: a replica that is overdue, and a witness that fills.
 
+mod course;
 pub mod replacement;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use types::{
     ReplicaSet, Settings, Slot,
 };
 
+use self::course::Hearing;
 use self::replacement::Flaw;
 use crate::model::SHARD;
 use crate::proposals::Proposals;
@@ -59,6 +61,9 @@ pub struct Bounds {
     pub replaces: bool,
     /// How many entries a witness can hold, if there is a limit.
     pub ring: Option<u8>,
+    /// Whether an unhealthy holder may make up the copies beside the recruit that takes its place. It takes more steps than a search
+    /// has, and costs no copy.
+    pub allows_displaced_member: bool,
 }
 
 pub struct Witnesses {
@@ -122,6 +127,8 @@ pub struct World {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Swap(Shared),
+    /// The same in a walk.
+    Plan(Hearing),
     By(ReplicaId, Act),
 }
 
@@ -163,6 +170,7 @@ impl Bounds {
         shares_machine: false,
         replaces: false,
         ring: None,
+        allows_displaced_member: false,
     };
     pub const ONE_SPARE: Self = Self { spares: 1, ..Self::TWO_SPARES };
     pub const ONE_FAILURE: Self = Self { entries: 1, failures: 1, ..Self::ONE_SPARE };
@@ -243,21 +251,28 @@ impl Witnesses {
         for (heard, &(overdue, lost)) in
             views.iter().flat_map(|heard| absences.iter().map(move |it| (heard, it)))
         {
-            let (sets, shunned) = (self.bounds.replicas, ReplicaSet::EMPTY);
-            let loss_accepted = None;
-            let view =
-                View { configuration: &configuration, sets, heard, shunned, overdue, lost, loss_accepted };
-            let Ok(mut next) = plan(view).map(|plan| plan.configuration) else { continue };
-            next.lineage.clear();
-            if self.bounds.forgets_cuts {
-                next.ended.drain(..next.ended.len() - 1);
-            }
-            let next = self.records.share(next);
+            let Some(next) = self.proposal(configuration, heard, overdue, lost) else { continue };
             if !found.contains(&next) {
                 found.push(next);
             }
         }
         *self.by_words.entry(key).or_insert_with(|| found.leak())
+    }
+
+    fn proposal(
+        &self,
+        old: Shared,
+        heard: &BTreeMap<ReplicaId, Heard>,
+        overdue: ReplicaSet,
+        lost: ReplicaSet,
+    ) -> Option<Shared> {
+        let view = View { overdue, lost, ..View::calm(&old, self.bounds.replicas, heard) };
+        let mut next = plan(view).ok()?.configuration;
+        next.lineage.clear();
+        if self.bounds.forgets_cuts {
+            next.ended.drain(..next.ended.len() - 1);
+        }
+        Some(self.records.share(next))
     }
 
     fn heard(&self, configuration: Shared, word: &Word, is_ill: bool) -> Heard {
@@ -615,6 +630,9 @@ impl Model for Witnesses {
         let mut next = world.clone();
         match step {
             Step::Swap(configuration) => (next.configuration, next.words) = (configuration, Vec::new()),
+            Step::Plan(hearing) => {
+                return self.next_state(world, Step::Swap(self.plan_after(world, hearing)?));
+            }
             Step::By(id, act) => {
                 let node = self.act(&mut next, *world.node(id), act)?;
                 next.nodes.iter_mut().filter(|it| it.id == id).for_each(|it| *it = node);
@@ -654,6 +672,7 @@ impl Model for Witnesses {
     fn format_action(&self, step: &Step) -> String {
         match step {
             Step::By(node, act) => format!("{}: {act:?}", node.0),
+            Step::Plan(hearing) => format!("{hearing:?}"),
             Step::Swap(next) => {
                 let (members, cut) = (next.member_set(), next.last_cut().slot);
                 format!(

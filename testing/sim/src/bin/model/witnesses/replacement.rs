@@ -100,7 +100,8 @@ impl Witnesses {
         let is_apart = |(&set, &recruit): (&u8, &ReplicaId)| {
             holders(&|it| it != set).iter().all(|it| self.bounds.machine(it) != self.bounds.machine(recruit))
         };
-        (configuration.member_set().replicas() - holders(&|_| true)).is_empty()
+        let displaced = configuration.member_set().replicas() - holders(&|_| true);
+        (displaced.is_empty() || self.bounds.allows_displaced_member)
             && configuration.recruits.iter().all(is_apart)
     }
 
