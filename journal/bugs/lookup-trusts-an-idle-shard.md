@@ -7,7 +7,6 @@ Severity: wrong answer. Status: fixed.
 **Cause.** A replica whose log ended before the archive did was taken to lag, and so to say nothing.
 
 **Fix.** The command asks for the shard's next entry, which an idle one commits, and compares that. It refuses if a shard that answers does not get there in 2 s.
-It also refuses the archive of a cluster that was restored from the same forebear as its own. That was only read.
 
 **Test.** `a_lookup_that_reaches_the_cluster_shows_no_lost_change_although_the_shard_is_idle_since`.
 

@@ -136,3 +136,14 @@ fn a_lookup_that_reaches_the_cluster_shows_no_lost_change_although_the_shard_is_
     });
     harness.run("lookup --archive out --account 1").fails_with("see that the archiver runs");
 }
+
+#[test]
+fn a_lookup_that_reaches_the_cluster_shows_nothing_of_an_earlier_restore_of_the_same_backup() {
+    let old = serving_with_a_feed();
+    old.run("archive --to out --until-now").exits(0);
+    restore_and_archive(&old);
+    old.run(&format!("restore --from saved --dir again {SIZES}")).exits(0);
+    let again = &old.path().join("again");
+    let _restored = Harness::restored(again);
+    clockwork(again, "lookup --archive ../out --account 1").fails_with("--after-restore");
+}
