@@ -297,6 +297,8 @@ pub enum Done {
     FeedExtended {
         /// The last entry that the feed now has.
         end: Slot,
+        /// Where its newest gap ends.
+        whole_after: Slot,
     },
     /// Of `KeepForRemake`.
     KeptForRemake {

@@ -196,7 +196,9 @@ impl<D: Disk> Store<D> {
                 Done::FeedRead { reader, blocks }
             }
             Job::ExtendFeed { blocks, through } => {
-                Done::FeedExtended { end: self.feed().extend(folder, &blocks, through)? }
+                let end = self.feed().extend(folder, &blocks, through)?;
+                let newest_gap = self.feed().ranges().gaps().last();
+                Done::FeedExtended { end, whole_after: newest_gap.map_or(Slot(0), |gap| gap.through) }
             }
             Job::ReadFeedAfter { reader, after } => {
                 let read = self.feed.as_ref().map(|feed| feed.read_segment_after(folder, after));

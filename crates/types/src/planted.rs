@@ -327,11 +327,15 @@ pub enum Bug {
     UnlistedClearsOldState,
     /// A replica that keeps an old state for a gap in its feed gives that up when it has to keep another.
     SecondCopyDropsOldState,
+    /// A replica that is not listed takes a member that it does not hear for one without a gap in its feed.
+    UnlistedTrustsUnheardMember,
+    /// A replica that copies keeps no state for a gap that an earlier source has left in its own feed, if its present source has no such gap.
+    CopierOverlooksOwnGap,
     /// A replica that is not listed gives up the state that could fill a gap, if a copy does not fit beside it.
     UnlistedClearsStateForRoom,
     /// Such states count neither toward the disk's budget nor against its free space.
     OldStatesTakeNoRoom,
-    /// It does so when it has to keep a fifth.
+    /// A replica gives up its oldest such state when it has to keep a fifth.
     FifthCopyDropsOldState,
     /// A displaced replica erases its feed without a look at what the members have.
     EraseLastFeed,

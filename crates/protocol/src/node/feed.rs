@@ -141,13 +141,17 @@ impl Node {
     }
 
     /// Whether its own state, of the slot `end`, might fill a gap in a member's feed. While the shard is short of replicas, no
-    /// second one has read that feed, which may be lost unnoticed.
+    /// second one has read that feed, which may be lost unnoticed. And a member that it does not hear may be the one that has noticed.
     pub(super) fn may_state_fill_a_gap(&self, end: Slot) -> bool {
         let is_from_before = self.shard_state.copy().is_some_and(|copy| copy.born_in() < self.epoch());
+        let is_short = |it: &Configuration| !it.is_whole() && !Bug::UnlistedTrustsLoneFeed.is_planted();
+        let lacks_word = |it: &Configuration| {
+            self.members_gaps().flatten().count() < it.member_set().replicas().len()
+                && !Bug::UnlistedTrustsUnheardMember.is_planted()
+        };
         let is_unchecked = self.feed().is_some()
             && is_from_before
-            && self.configuration.as_ref().is_some_and(|it| !it.is_whole())
-            && !Bug::UnlistedTrustsLoneFeed.is_planted();
+            && self.configuration.as_ref().is_some_and(|it| is_short(it) || lacks_word(it));
         is_unchecked || self.members_gaps().flatten().any(|gap| gap > end)
     }
 

@@ -81,7 +81,8 @@ impl<D: Disk> Feed<D> {
         Ok(self.ranges())
     }
 
-    pub(super) fn ranges(&self) -> Ranges {
+    /// What the files have, as far as is known.
+    pub fn ranges(&self) -> Ranges {
         let segment_set = self.segment_set();
         let is_full = segment_set.bytes() + self.segment_bytes() > self.budget;
         let oldest = segment_set.oldest().filter(|_| is_full).map_or(Slot(0), |oldest| oldest.after);

@@ -232,7 +232,7 @@ fn extend_from(rig: &Rig, peer: &Rig, through: Slot) -> Result<Slot, StoreError>
         && let Done::FeedRead { blocks: Some(blocks), .. } =
             peer.store.run(Job::ReadFeedAfter { reader: 0, after })?
     {
-        let Done::FeedExtended { end } = rig.store.run(Job::ExtendFeed { blocks, through })? else {
+        let Done::FeedExtended { end, .. } = rig.store.run(Job::ExtendFeed { blocks, through })? else {
             panic!("it extends")
         };
         assert!(end > after, "every file takes it further");

@@ -31,22 +31,39 @@ enum Step {
     },
 }
 
+/// What a replica has of the feed, over all its attempts.
+#[derive(Clone, Copy)]
+pub struct FeedEnds {
+    /// The last entry that it has made the block of itself.
+    pub made: Slot,
+    /// The last that its files are known to have.
+    pub end: Slot,
+    /// Where their newest gap is known to end.
+    pub whole_after: Slot,
+}
+
 /// One attempt, from one source.
 pub struct FeedCopy {
     /// This replica's feed goes at least to its start, and the checkpoint on offer has its last entry.
     wanted: Run,
-    /// The last entry that it has made the block of itself.
     made: Slot,
+    whole_after: Slot,
     tries_in_vain: u8,
     step: Step,
     pace: Pace,
 }
 
 impl FeedCopy {
-    /// For a replica that has `made` its feed up to one slot, and has fetched it up to the slot `end`.
-    pub fn new(made: Slot, end: Slot, through: Slot) -> Self {
+    pub fn new(FeedEnds { made, end, whole_after }: FeedEnds, through: Slot) -> Self {
         let step = if end < through { Step::Resting } else { Step::Stopped };
-        Self { wanted: Run { after: end, through }, made, tries_in_vain: 0, step, pace: Pace::default() }
+        Self {
+            wanted: Run { after: end, through },
+            made,
+            whole_after,
+            tries_in_vain: 0,
+            step,
+            pace: Pace::default(),
+        }
     }
 
     /// Whether the files have all that the source can give, up to the checkpoint.
@@ -54,7 +71,7 @@ impl FeedCopy {
         matches!(self.step, Step::Done { .. })
     }
 
-    /// Whether the source has lost some of that, and not for lack of space.
+    /// Whether the source or this replica lacks some of that, and not for lack of space.
     pub fn leaves_gap(&self) -> bool {
         matches!(self.step, Step::Done { leaves_gap: true }) && !Bug::CopierKeepsNoOldState.is_planted()
     }
@@ -90,7 +107,11 @@ impl FeedCopy {
             return Step::Resting;
         }
         let skipped = Run { after: self.made, ..self.wanted };
-        Step::Done { leaves_gap: has_more || theirs.gaps().any(|gap| gap.within(skipped).is_some()) }
+        let has_gap = theirs.gaps().any(|gap| gap.within(skipped).is_some());
+        // An earlier source may have left it, or this one may have filled its own since.
+        let has_own_gap = self.whole_after > self.made.max(theirs.dropped_through)
+            && !Bug::CopierOverlooksOwnGap.is_planted();
+        Step::Done { leaves_gap: has_more || has_gap || has_own_gap }
     }
 
     pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<TransferReply>) {
@@ -113,8 +134,9 @@ impl FeedCopy {
         }
     }
 
-    /// The files now go as far as `end`.
-    pub fn handle_extended(&mut self, end: Slot) {
+    /// The files now go as far as `end`, and have no gap after the slot `whole_after`.
+    pub fn handle_extended(&mut self, end: Slot, whole_after: Slot) {
+        self.whole_after = whole_after;
         if end > self.wanted.after {
             (self.wanted.after, self.tries_in_vain) = (end, 0);
             self.step = if end < self.wanted.through { Step::Resting } else { Step::Stopped };

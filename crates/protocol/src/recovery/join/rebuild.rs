@@ -15,7 +15,7 @@ use storage::{Allowance, Checkpoint, Done, Job, LogPosition, PartId};
 use types::planted::Bug;
 use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
-use super::feed_copy::FeedCopy;
+use super::feed_copy::{FeedCopy, FeedEnds};
 use super::{CatchUp, choose_source, time_left};
 use crate::context::{Context, Pace};
 use crate::ordering::replica::{MAX_THROTTLE, Replica};
@@ -55,8 +55,8 @@ struct Kept {
     end: (Slot, LogPosition),
     /// Its last entry that is known to be committed.
     committed: Slot,
-    /// How far it has made its feed itself, and how far that is known to go, if it keeps one.
-    feed_ends: Option<(Slot, Slot)>,
+    /// Only if it keeps a feed.
+    feed_ends: Option<FeedEnds>,
     /// The parts that it has stored beside its own.
     copied: BTreeSet<PartId>,
     /// When it last heard a member that it could copy from.
@@ -148,7 +148,11 @@ impl Rebuild {
             checkpoint: replica.checkpoints.published().clone(),
             end: (replica.log.end().slot, replica.log.file.head()),
             committed: replica.log.committed().slot,
-            feed_ends: feed.map(|feed| (feed.written(), feed.written())),
+            feed_ends: feed.map(|it| FeedEnds {
+                made: it.written(),
+                end: it.written(),
+                whole_after: Slot(0),
+            }),
             copied: BTreeSet::new(),
             had_source_at: None,
             room: Some(replica.checkpoint_room(cx)).filter(|_| !Bug::CopyBeyondBudget.is_planted()),
@@ -250,9 +254,7 @@ impl Rebuild {
             Step::Offered(checkpoint) if cx.jobs_in_flight == 0 => {
                 let (checkpoint, through) = (checkpoint.clone(), checkpoint.image.applied.slot);
                 match self.kept.as_ref().and_then(|kept| kept.feed_ends) {
-                    Some((made, end)) => {
-                        self.step = Step::Feeding(checkpoint, FeedCopy::new(made, end, through))
-                    }
+                    Some(ends) => self.step = Step::Feeding(checkpoint, FeedCopy::new(ends, through)),
                     None => self.clear_for(cx, checkpoint),
                 }
             }
@@ -373,8 +375,8 @@ impl Rebuild {
                 kept.copied.insert(id);
                 done
             }
-            (done @ Done::FeedExtended { end }, Some(kept)) => {
-                kept.feed_ends = kept.feed_ends.map(|(made, _)| (made, end));
+            (done @ Done::FeedExtended { end, whole_after }, Some(kept)) => {
+                kept.feed_ends = kept.feed_ends.map(|ends| FeedEnds { end, whole_after, ..ends });
                 done
             }
             (Done::KeptForRemake { had_room: false }, Some(kept)) => {
@@ -385,7 +387,9 @@ impl Rebuild {
         };
         match (done, &mut self.step) {
             (Done::Published, Step::Loading) => cx.run(Job::Recover),
-            (Done::FeedExtended { end }, Step::Feeding(_, feed)) => feed.handle_extended(end),
+            (Done::FeedExtended { end, whole_after }, Step::Feeding(_, feed)) => {
+                feed.handle_extended(end, whole_after)
+            }
             (Done::KeptForRemake { .. }, Step::Keeping(checkpoint)) => {
                 let checkpoint = checkpoint.clone();
                 self.clear_for(cx, checkpoint)
