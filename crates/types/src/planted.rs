@@ -429,6 +429,10 @@ pub enum Bug {
     OfferedStretchShrinks,
     /// A replica begins a short epoch for a recruit that does not hear it.
     MuteReplicaRecruits,
+    /// A member whose recruit has taken its place stays although the shard has all its replicas again.
+    MemberWithoutPlaceStays,
+    /// A replica asks no witness for the entries from which it could make a lost part of the feed again.
+    FeedIsNeverRemade,
     /// A joiner leaves the next epoch to a member that has not heard of the seal.
     AwaitMemberThatMissedSeal,
     /// Rule 21: a silent node that has lost its place is not thought to have answered with a replica that is now blank.

@@ -468,9 +468,14 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Those of `chosen` that drain, the highest first, as long as a replica among the anchors stays.
+    /// Those of `chosen` that drain, the highest first, as long as a replica among the anchors stays. A member that has lost its
+    /// place was kept only to make up the copies, so it goes in the same way.
     fn let_go(&self, chosen: ReplicaSet, anchors: ReplicaSet) -> ReplicaSet {
-        let (mut draining, mut kept) = (chosen & self.such_that(|report| report.is_draining), chosen);
+        let has_no_place =
+            |it| self.configuration.set_of(it).is_none() && !Bug::MemberWithoutPlaceStays.is_planted();
+        let displaced = (self.configuration.member_set().replicas()).filter(has_no_place);
+        let mut draining = chosen & (self.such_that(|report| report.is_draining) | displaced);
+        let mut kept = chosen;
         while let Some(last) = draining.iter().last() {
             draining = draining.without(last);
             if !(kept.without(last) & anchors).replicas().is_empty() {

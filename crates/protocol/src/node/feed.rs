@@ -132,7 +132,7 @@ impl Node {
     fn witnesses_to_ask(&self) -> ReplicaSet {
         let possible = self.possible_holders().with(self.cx.me()).iter().map(ReplicaId::as_witness);
         let nodes = self.peers.alive() | possible.filter(|_| self.is_displaced()).collect();
-        nodes.witnesses().filter(|_| !Bug::RecruitFreesWitnessBeforeFeed.is_planted())
+        nodes.witnesses().filter(|_| !Bug::FeedIsNeverRemade.is_planted())
     }
 
     /// For each member replica that it hears, where the newest gap in its feed ends, if it has looked.
