@@ -431,6 +431,10 @@ pub enum Bug {
     MuteReplicaRecruits,
     /// A member whose recruit has taken its place stays although the shard has all its replicas again.
     MemberWithoutPlaceStays,
+    /// A router asks a shard's first targets for their clocks, although one of them may only have been probed.
+    ProbeCrowdsOutAClock,
+    /// The only spare stays the successor of a replica that serves, while another replica's place is vacant.
+    SuccessorIgnoresVacancy,
     /// A replica asks no witness for the entries from which it could make a lost part of the feed again.
     FeedIsNeverRemade,
     /// A joiner leaves the next epoch to a member that has not heard of the seal.

@@ -3,7 +3,7 @@
 //! Each replica set has one place in a shard. When its holder is overdue, the configuration names a spare as the *recruit*
 //! for that place. The recruit copies the shard like any joiner. The place goes to whichever of the two is admitted
 //! first, and the other becomes a spare. A holder that shares a machine always yields to its recruit. One that is to be moved
-//! asks for a recruit itself, and keeps the place until it drains.
+//! asks for a recruit itself, and keeps the place until it drains. A vacant place comes before that wish.
 
 use std::collections::BTreeMap;
 
@@ -62,7 +62,30 @@ impl View<'_> {
                 recruits.extend(self.best_recruit(set, taken).map(|recruit| (set, recruit)));
             }
         }
-        Replacement { replacements, recruits }
+        let mut lists = Replacement { replacements, recruits };
+        self.divert_successors(members, &mut lists);
+        lists
+    }
+
+    /// A replica cannot drain for its successor while another is away. So a place that finds no other recruit gets that successor.
+    fn divert_successors(&self, members: ReplicaSet, lists: &mut Replacement) {
+        let (old, Replacement { replacements, recruits }) = (self.configuration, lists);
+        let away = (self.away() - members).filter(|_| !Bug::SuccessorIgnoresVacancy.is_planted());
+        let is_vacant =
+            |set| away.contains(old.holder_of(set)) && replacements.get(&set) == old.replacements.get(&set);
+        for vacant in (0..self.sets).filter(|&set| is_vacant(set)) {
+            let can_be_spared = |(&set, &recruit): (&u8, &ReplicaId)| {
+                let only_moves = members.contains(old.holder_of(set)) && !self.is_crowded(set);
+                (only_moves && self.adds_a_copy(self.other_holders(vacant), recruit))
+                    .then_some((set, recruit))
+            };
+            if !recruits.contains_key(&vacant)
+                && let Some((set, successor)) = recruits.iter().find_map(can_be_spared)
+            {
+                recruits.remove(&set);
+                recruits.insert(vacant, successor);
+            }
+        }
     }
 
     /// The processes without a place in `next` that may still have a replica's folder. An accepted loss could go on from one.

@@ -48,8 +48,8 @@ pub struct Route {
     /// When some replica could last be given requests, or else when the router started.
     served_at: Moment,
     activity: Activity,
-    /// How many of the first replicas are asked for their clocks.
-    clock_sources: usize,
+    /// The replicas that are asked for their clocks.
+    clock_sources: ReplicaSet,
     /// Whether the next tick asks the other replicas for a sign of life too, unless they were heard just now.
     is_check_due: bool,
 }
@@ -81,18 +81,19 @@ impl Route {
             cost: 0,
             served_at: cx.awake,
             activity: Activity::Closed,
-            clock_sources: 0,
+            clock_sources: ReplicaSet::EMPTY,
             is_check_due: false,
         };
         route.update_targets(cx);
         route
     }
 
-    /// Who has a place in the shard, as far as this router's cluster file has them.
+    /// Who has a place in the shard or is still a member without one, as far as this router's cluster file has them.
     fn holders(&self, cx: &Context) -> ReplicaSet {
         let (grid, (replaced, replacements)) = (cx.config.grid, self.replacements);
         let homes = grid.replica_ids() - replaced;
-        if replacements.is_empty() { homes } else { homes | (replacements & grid.candidates(self.shard)) }
+        let others = || (replacements | self.members) & grid.candidates(self.shard);
+        if replacements.is_empty() { homes } else { homes | others() }
     }
 
     /// Adds a target for each process that it should talk to. Drops the others, once they are no members and owe nothing.
@@ -101,7 +102,6 @@ impl Route {
         let is_needed = |it: &Target| self.members.contains(it.id) || it.has_unanswered() || it.is_local();
         self.targets.retain(|target| wanted.contains(target.id) || is_needed(target));
         wanted.iter().for_each(|replica| self.add_target(cx, replica));
-        self.clock_sources = self.clock_sources.min(self.targets.len());
     }
 
     fn add_target(&mut self, cx: &mut Context, replica: ReplicaId) {
@@ -190,7 +190,7 @@ impl Route {
 
     /// Lets it rest if no tick would have work for it. Returns whether it rests.
     pub fn try_to_rest(&mut self, cx: &Context) -> bool {
-        let is_needed = self.clock_sources > 0 || self.targets.iter().any(Target::is_local);
+        let is_needed = !self.clock_sources.is_empty() || self.targets.iter().any(Target::is_local);
         let is_quiet = self.is_idle() && !is_needed && self.targets.iter().all(Target::is_quiet);
         if is_quiet && self.choice(cx).is_some() {
             self.activity = Activity::Resting;
@@ -218,15 +218,22 @@ impl Route {
     }
 
     /// Takes clock sources from its first replicas, while `candidates` and `voters` are still wanted, and counts those down.
+    ///
+    /// Shards part if they count different voters. So no other target, such as one that was once probed, takes a holder's turn.
     pub fn choose_clock_sources(&mut self, cx: &mut Context, candidates: &mut usize, voters: &mut usize) {
-        self.clock_sources = 0;
-        let count = self.targets.len().min(cx.config.grid.replicas.into());
-        while self.clock_sources < count && (*candidates).min(*voters) > 0 {
-            self.activate(cx);
-            *candidates -= 1;
-            let is_named = self.members.contains(self.targets[self.clock_sources].id);
-            *voters -= usize::from(self.targets[self.clock_sources].may_vote(cx, is_named));
-            self.clock_sources += 1;
+        let holders = match Bug::ProbeCrowdsOutAClock.is_planted() {
+            true => self.targets.iter().take(cx.config.grid.replicas.into()).map(|it| it.id).collect(),
+            false => self.holders(cx),
+        };
+        self.clock_sources = ReplicaSet::EMPTY;
+        for index in 0..self.targets.len() {
+            let id = self.targets[index].id;
+            if holders.contains(id) && (*candidates).min(*voters) > 0 {
+                self.activate(cx);
+                *candidates -= 1;
+                *voters -= usize::from(self.targets[index].may_vote(cx, self.members.contains(id)));
+                self.clock_sources = self.clock_sources.with(id);
+            }
         }
     }
 
@@ -267,7 +274,8 @@ impl Route {
     }
 
     pub fn slot_clocks(&self, cx: &Context) -> impl Iterator<Item = Vote> {
-        self.targets[..self.clock_sources].iter().filter_map(|target| target.slot_clock(cx))
+        let sources = self.targets.iter().filter(|target| self.clock_sources.contains(target.id));
+        sources.filter_map(|target| target.slot_clock(cx))
     }
 
     pub fn handle_datagram(
@@ -408,7 +416,7 @@ impl Route {
         let is_local = choice.is_some_and(|index| self.targets[index].is_local());
         let is_check_due = std::mem::take(&mut self.is_check_due);
         for (index, target) in self.targets.iter_mut().enumerate() {
-            let is_voter = index < self.clock_sources;
+            let is_voter = self.clock_sources.contains(target.id);
             let ping_every = if is_local && !Bug::PingPeers.is_planted() {
                 // The path to a peer is left to the frames. Among other datagrams, K losses in a row could take them all.
                 Duration::MAX
