@@ -57,8 +57,10 @@ pub struct Checkpoints {
     stage: Stage,
     /// Corruption was found, so the next checkpoint must not wait until it is due.
     is_wanted: bool,
-    /// One was to begin while the ledger was within an entry, and begins at that entry's end.
+    /// One was to begin while the ledger was within an entry or checkpoints were suspended, and begins at the end of an entry.
     is_put_off: bool,
+    /// Only corruption may begin one.
+    is_suspended: bool,
     /// Parts on disk that the published checkpoint may no longer list.
     garbage: BTreeSet<PartId>,
     /// Garbage that a joiner was still copying when last looked at.
@@ -93,6 +95,7 @@ impl Checkpoints {
             stage: Stage::Idle,
             is_wanted: false,
             is_put_off: false,
+            is_suspended: false,
             garbage: BTreeSet::new(),
             spared: BTreeSet::new(),
             written_bytes: 0,
@@ -150,9 +153,13 @@ impl Checkpoints {
         self.is_put_off
     }
 
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.is_suspended = is_suspended;
+    }
+
     /// Begins a checkpoint at the ledger's last committed entry, unless one is still under way.
     pub fn begin(&mut self, cx: &Context, ledger: &mut Ledger, log: &Log) {
-        self.is_put_off = !ledger.can_begin_snapshot();
+        self.is_put_off = !ledger.can_begin_snapshot() || (self.is_suspended && !self.is_wanted);
         if matches!(self.stage, Stage::Idle) && !self.is_put_off {
             ledger.begin_snapshot(cx.config.tuning.part_bytes as usize);
             let replay_from = self.next_replay_from(ledger, log);

@@ -94,6 +94,17 @@ impl World {
         memory.doubts.fill(Some(Doubt(memory.starts.to_le_bytes())));
     }
 
+    /// Whether an empty arbiter meets `min_copies` replicas without a configuration (Rule 21). No disk need have been harmed for
+    /// that: a replica that had cleared its own to copy a checkpoint is as blank after a restart.
+    pub(super) fn only_an_operator_can_end_doubt(&self) -> bool {
+        self.grid().shard_ids().any(|shard| {
+            let is_blank = |it| self.node(it).is_some_and(|node| node.configuration().is_none());
+            let blank = self.roles(shard).holders.filter(is_blank);
+            self.arbiter.memory.disk[shard.index()].is_none()
+                && blank.len() >= self.parameters.settings.min_copies.into()
+        })
+    }
+
     /// The arbiter is sure of `new`. That may go back behind an epoch that it had stored, but only if that has answered nothing.
     pub(super) fn follow_arbiter(&mut self, new: &Configuration) -> Step {
         let (shard, newest) = (new.shard.index(), self.configuration(new.shard));

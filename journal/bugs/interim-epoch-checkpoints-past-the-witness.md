@@ -1,0 +1,14 @@
+# One lost feed left a hole where an interim epoch had committed entries
+
+Severity: lost data. Status: fixed.
+
+**How it showed.** The simulator's seed 810040235 of `lost-feed` at 422b011c. The only member replica lost its witness, and began an interim epoch to name a recruit. Its feed was lost, which is one harmed disk.
+The shard became whole again, but no feed had the changes of the last 50 ms before that epoch.
+
+**Cause.** The cut committed entries that the witness had never got, and the replica took a checkpoint after them. The recruit copied that checkpoint, so it never applied them, and no log had them any more.
+
+**Fix.** With a feed, a member of an interim epoch begins no checkpoint, unless it has found corruption. Whoever ends that epoch thus fetches those entries, as a replica that applies them or as a witness that keeps them.
+
+**Test.** The scenario `interim-epoch-checkpoints-past-the-witness`.
+
+**Cost.** None is known. Such an epoch logs nothing, so it needs no space in the log.
