@@ -442,6 +442,8 @@ fn a_position_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
         open_in(harness, 1);
         lost_again = last_position(harness);
     });
+    // Until the shard has an entry after the loss, each new epoch waits out the old members' lease again.
+    open_in(&harness, 0);
     harness.wipe("r1s0").unwrap();
     harness.start("r1s0").unwrap();
     outlive_the_listed_epochs(&mut harness);
