@@ -8,8 +8,11 @@ If the loss took the batch's only marker too, the next run gave the batch new ID
 **Cause.** `clear` believed its own answers for as long as it ran.
 
 **Fix.** Before it finishes a batch, and again afterwards, it checks that each shard's lineage still has every answer, as `import` does (`bulk/history.rs`). If not, it writes the batch's markers again,
-leaves the batch open, and stops with the advice to run it again. A run that survives a loss and is then killed before that check, within the same batch, leaves the markers as they are.
+leaves the batch open, and stops with the advice to run it again.
 
-**Test.** The two tests that call `outlive_a_loss`, in `command_line/clear.rs`. The check after a batch is finished has none, since nothing can hold a run at that step.
+A kill before that check would still leave rows without their marker. So under the fifth rules a shard refuses a row that was compared before its present epoch. The run then checks the lineage, takes its turn
+again, and goes on. Only a kill in the few milliseconds between a finish that outlived a loss and its undoing is not covered.
 
-**Cost.** Five more reads of each shard for each batch. A run also stops if a shard has over 16 epochs between two checks.
+**Test.** The two tests that call `outlive_a_loss`, and the one after them, in `command_line/clear.rs`. The check after a batch is finished has none, since nothing can hold a run at that step.
+
+**Cost.** Five more reads of each shard for each batch. After a failover the batch under way is sent again. A run also stops if a shard has over 16 epochs between two checks.

@@ -892,6 +892,12 @@ impl State {
             return Ok(self.change_account(row, valid, earlier));
         };
         self.fence.check(checked)?;
+        // An accepted loss may have ended the last epoch, and taken the marker of the row's batch.
+        let is_of_an_earlier_epoch =
+            self.lineage.newest().is_some_and(|it| checked.files_before < it.first.slot);
+        if is_of_an_earlier_epoch && self.rules >= Rules::Fifth {
+            return Err(Outcome::HISTORY_NEEDED);
+        }
         let may_be_debited = |name| {
             self.is_debited(valid.command.request.account, name, valid.now_millis)
                 || self.may_have_forgotten_debit(name, checked.completions_before, valid)

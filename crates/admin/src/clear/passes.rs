@@ -330,8 +330,16 @@ impl<'a, O: Observer> Clearing<'a, O> {
             if let Some(entries) = batch.post(claim, poster)? {
                 return Ok(entries);
             }
-            self.give_way(poster)?;
-            self.await_turn(poster)?;
+            // A shard refuses rows after a change of epoch too. If that has lost nothing and no other file has come, the check still holds.
+            let slot = poster.present_slot()?;
+            if poster.take_turn(self.checked)? {
+                self.checked.files_before = slot;
+            } else {
+                self.give_way(poster)?;
+                self.await_turn(poster)?;
+            }
+            poster.watch_answers().and_then(|()| poster.confirm_answers())?;
+            poster.watch_answers()?;
         }
     }
 

@@ -165,6 +165,22 @@ fn the_rows_that_a_run_posts_after_the_loss_of_their_marker_are_not_posted_again
 }
 
 #[test]
+fn a_run_posts_no_row_after_a_loss_that_a_kill_would_leave_without_its_marker() {
+    let mut harness = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
+    write(&harness, "day.csv", sales(20_000, 1));
+    let mut run = None;
+    harness.lose_what(|harness| run = Some(paused_run(harness, "day.csv --rate 400")));
+    let run = run.unwrap();
+    run.signal(Signal::CONT);
+    eventually("a row or the end", || {
+        (taken(&harness, 1) > 0 || run.output().contains("run this again")).then_some(())
+    });
+    drop(run);
+    harness.run("clear day.csv").exits(0);
+    assert_eq!(taken(&harness, 1), 20_000);
+}
+
+#[test]
 fn what_one_shard_has_lost_of_a_file_is_posted_once_after_a_restore_too() {
     let mut old = with_accounts(Harness::started(&Layout::small(Grid::new(2, 2))), 32);
     write(&old, "day.csv", sales(8 * 1_024, 32));
