@@ -9,7 +9,10 @@
 
 use client::feed::FeedPosition;
 use client::{Decision, Reply};
-use types::{Branch, FollowUp, Kind, Late, LateStep, Lineage, NodeId, Outcome, Position, Request, RequestId};
+use types::{
+    Branch, FollowUp, Kind, Late, LateStep, Lineage, NodeId, Outcome, Position, ProfileKey, Request,
+    RequestId,
+};
 
 use crate::manifest::Manifest;
 use crate::{Archive, ArchiveError, History, Result};
@@ -31,7 +34,8 @@ impl Archive {
         let refusal = |outcome| Ok(Settlement::Reply(Reply::Refused(outcome)));
         let Reply::Decided(read) = lineage else { return refusal(Outcome::ARCHIVE_BEHIND) };
         self.with_manifest(|manifest| {
-            let history = self.history_in(manifest, request.account, request.id)?;
+            let mut history = self.history_in(manifest, request.account, request.id)?;
+            ProfileKey::in_answer(&read.payload).inspect(|key| key.reveal(request, &mut history.changes));
             let Some(branch) = shared_branch(manifest, read) else { return refusal(Outcome::ARCHIVE_BEHIND) };
             if history.changes.iter().any(|change| change.position.slot <= manifest.unconfirmed_through) {
                 return refusal(Outcome::TOO_OLD);

@@ -352,7 +352,8 @@ impl Ledger {
         if let Some(notes) = self.state.notes.as_mut().map(std::mem::take) {
             let (shard, after, entry) = (self.state.shard, last.point, entry.clone());
             let branch_first = lineage.newest().expect("it has this entry").first;
-            let trail = Trail { shard, after, branch_first, entry, results, notes };
+            let trail =
+                Trail { shard, hash_key: self.state.hash_key, after, branch_first, entry, results, notes };
             self.trail_bytes += trail.bytes();
             self.trails.push_back(trail);
         }

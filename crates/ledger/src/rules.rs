@@ -392,6 +392,9 @@ impl State {
         let kind = command.request.kind;
         if kind == Kind::READ_LINEAGE {
             self.lineage.encode(&mut self.payload);
+            if self.rules >= Rules::Fifth {
+                types::ProfileKey::of(&self.hash_key, command.request.account).encode(&mut self.payload);
+            }
             return Answer { outcome: Outcome::OK, position, balance: 0, payload: &self.payload };
         }
         if let Some((card, _)) = CardRequest::parse(&command.request) {

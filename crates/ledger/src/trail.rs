@@ -5,8 +5,8 @@
 
 use types::feed::{BlockHeader, BlockWriter, Change, FeedPosition};
 use types::{
-    AccountId, Annotations, Answer, Class, EncodedAnnotations, Entry, Kind, Outcome, Point, Position,
-    Request, RequestId, Requests, Results, ShardId, Slot, Unwrapped,
+    AccountId, Annotations, Answer, Class, EncodedAnnotations, Entry, HashKey, Kind, Outcome, Point,
+    Position, ProfileKey, Request, RequestId, Requests, Results, ShardId, Slot, Unwrapped,
 };
 
 use crate::accounts::Account;
@@ -62,6 +62,7 @@ pub struct Notes {
 #[derive(Debug)]
 pub struct Trail {
     pub(crate) shard: ShardId,
+    pub(crate) hash_key: HashKey,
     pub(crate) after: Point,
     pub(crate) branch_first: Point,
     pub(crate) entry: Entry,
@@ -211,7 +212,10 @@ impl Trail {
             posted_change: effect.posted,
             arrears_change: effect.arrears,
             hold: request.hold(),
-            terms: request.terms(),
+            terms: match ProfileKey::hides(request.kind) {
+                true => ProfileKey::of(&self.hash_key, request.account).terms_of(&request),
+                false => request.terms(),
+            },
             ..usual
         }
     }

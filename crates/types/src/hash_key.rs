@@ -27,6 +27,8 @@ pub enum HashUse {
     Terms = 3,
     /// Makes the ID under which a decision about an old ID is filed.
     StandIn = 4,
+    /// Hides an account's profile in the feed.
+    Profile = 5,
 }
 
 impl HashKey {

@@ -150,6 +150,8 @@ impl<'a> LateStep<'a> {
     /// `changes` are those that an archive has under the request's account and ID. They include all whose ledger time is
     /// before `complete_before`, and were read as far as `branch`.
     ///
+    /// If the request has a profile, they must have been [revealed](crate::ProfileKey::reveal).
+    ///
     /// Believe no step but [`Send`](Self::Send) unless the shard's lineage [has](crate::Lineage::has) that branch.
     pub fn of(request: &Request, changes: &'a [Change], complete_before: UnixTime, branch: Branch) -> Self {
         let request = request.unwrapped().map_or(*request, |unwrapped| unwrapped.request);

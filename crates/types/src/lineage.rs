@@ -152,7 +152,7 @@ impl Lineage {
             settled: Slot(reader.u64()?),
         };
         let mut lineage = Self { origin: (origin.slot > Slot(0)).then_some(origin), ..Self::default() };
-        while !reader.is_empty() {
+        while ![0, crate::ProfileKey::BYTES].contains(&reader.rest().len()) {
             lineage.reach(Branch::decode(&mut reader)?);
         }
         Ok(lineage)

@@ -117,7 +117,7 @@ impl<'a> Request<'a> {
             Kind::READ_SUMMARY => Statement::SUMMARY_BYTES,
             Kind::READ_FULL_SUMMARY => Statement::SUMMARY_BYTES + Statement::TRAILER_BYTES,
             Kind::READ_CARD => LinkedCard::BYTES,
-            Kind::READ_LINEAGE => crate::Lineage::MAX_BYTES,
+            Kind::READ_LINEAGE => crate::Lineage::MAX_BYTES + crate::ProfileKey::BYTES,
             kind if kind.is_forced() => Posting::BYTES,
             kind if kind.returns_amount() => size_of::<u64>(),
             _ => 0,

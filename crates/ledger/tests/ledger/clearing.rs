@@ -170,9 +170,32 @@ fn a_late_retry_with_another_lifetime_or_profile_is_a_conflict() {
     {
         assert_eq!(shard.ask(&first).outcome, Outcome::OK);
         let changes: Vec<_> = shard.take_changes().into_iter().filter(|it| it.id == first.id).collect();
-        let step = |ask: &Ask| LateStep::of(&ask.request(), &changes, UnixTime(0), Branch::default());
-        assert!(matches!(step(&first), LateStep::Answered { .. }));
-        assert!(others.iter().all(|other| step(other) == LateStep::Conflict));
+        let lineage = shard.ask(&types::Lineage::request(types::AccountId(first.account)).into());
+        let key = types::ProfileKey::in_answer(&lineage.payload).unwrap();
+        let revealed_by = |ask: &Ask| {
+            let mut changes = changes.clone();
+            key.reveal(&ask.request(), &mut changes);
+            changes
+        };
+        let step = |ask: &Ask, changes| LateStep::of(&ask.request(), changes, UnixTime(0), Branch::default());
+        let (of_first, of_others): (_, Vec<_>) =
+            (revealed_by(&first), others.iter().map(revealed_by).collect());
+        assert!(matches!(step(&first, &of_first), LateStep::Answered { .. }));
+        assert!(
+            others.iter().zip(&of_others).all(|(other, changes)| step(other, changes) == LateStep::Conflict)
+        );
+    }
+}
+
+#[test]
+fn the_feed_alone_confirms_no_guess_at_a_profile() {
+    let shard = &mut shard(tiny());
+    let opening = Ask::open(9, shard.new_id(), 10, 0, b"1234");
+    let writing = Ask::new(Kind::WRITE_PROFILE, 9, shard.new_id(), 0).with(b"4321");
+    for ask in [opening, writing] {
+        assert_eq!(shard.ask(&ask).outcome, Outcome::OK);
+        let change = shard.take_changes().pop().unwrap();
+        assert!(change.id == ask.id && change.terms != ask.request().terms());
     }
 }
 

@@ -20,7 +20,7 @@ use types::{
 
 use crate::naive_account::{Decided, NaiveAccount};
 use crate::naive_follow_ups::{Record, follow_up_of};
-use crate::support::{Ask, Reply, SHARD, Shard};
+use crate::support::{Ask, HASH_KEY, Reply, SHARD, Shard};
 
 const WINDOW_MILLIS: u64 = 40;
 
@@ -646,7 +646,8 @@ impl World {
         let end = UnixTime((self.steady.now_millis - lag_millis) * 1_000_000);
         let is_found =
             |it: &&Change| (it.account, it.id) == (AccountId(ask.account), ask.id) && it.time < end;
-        let found: Vec<_> = self.feed.iter().filter(is_found).cloned().collect();
+        let mut found: Vec<_> = self.feed.iter().filter(is_found).cloned().collect();
+        types::ProfileKey::of(&HASH_KEY, AccountId(ask.account)).reveal(&ask.request(), &mut found);
         let branch = self.steady.ledger.lineage().newest().unwrap_or_default();
         match LateStep::of(&ask.request(), &found, end, branch) {
             LateStep::Answered { change, payload } => {

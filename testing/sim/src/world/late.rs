@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use types::{Answer, LateStep, Outcome, Position, ShardMap};
+use types::{Answer, LateStep, Outcome, Position, ProfileKey, ShardMap};
 
 use super::gateways::Purpose;
 use super::{HASH_KEY, World};
@@ -41,8 +41,9 @@ impl World {
         let shard = ShardMap::new(HASH_KEY, self.grid().shards).shard_for(ask.account);
         let lineage = self.reader.lineages[shard.index()];
         let Some(branch) = lineage.at(slot) else { return Ok(()) };
-        let found: Vec<_> =
+        let mut found: Vec<_> =
             archive.iter().filter(|it| (it.account, it.id) == (ask.account, ask.id)).cloned().collect();
+        ProfileKey::of(&HASH_KEY, ask.account).reveal(&ask.request(), &mut found);
         match LateStep::of(&ask.request(), &found, end, branch) {
             LateStep::Answered { change, payload } => {
                 self.tally.reach(Probe::AnsweredFromArchive);
