@@ -431,6 +431,8 @@ pub enum Bug {
     MuteReplicaRecruits,
     /// A member whose recruit has taken its place stays although the shard has all its replicas again.
     MemberWithoutPlaceStays,
+    /// Rule 21: an empty arbiter takes another shard's node that was never announced for one that has lost its disk.
+    NewStandbyLooksWiped,
     /// Rule 18: a member of an interim epoch takes a checkpoint after entries whose changes only its own feed has.
     InterimEpochCheckpoints,
     /// A router asks a shard's first targets for their clocks, although one of them may only have been probed.

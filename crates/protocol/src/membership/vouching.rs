@@ -210,8 +210,10 @@ impl Inquiry<'_> {
     }
 
     /// Whether the `blank` processes may have answered alone, in an epoch that an empty arbiter has lost too. Only an operator may
-    /// take that risk.
+    /// take that risk. Another shard's node that has only just begun to stand by has no configuration either, but has lost none.
     fn could_have_left_no_trace(&self, blank: ReplicaSet) -> bool {
+        let known = self.in_files() | self.replicas() | self.newest.announced;
+        let blank = if Bug::NewStandbyLooksWiped.is_planted() { blank } else { blank & known };
         let machines: BTreeSet<_> =
             blank.iter().flat_map(|it| self.parts_of(it)).map(|it| it.report.place.machine).collect();
         self.is_arbiter_empty
