@@ -272,3 +272,89 @@ Fresh seeds ran on two builds shortly before that commit. None lost an answer or
 | 98560f57 | 1,500 from 61000000 | `lasting-faults` | [One stall](bugs/member-that-only-one-peer-hears.md) |
 | 98560f57 | 2,000 from 62000000 | `old-arbiter` | None |
 | 98560f57 | 1,000 from 63000000 | `lost-feed` | None |
+
+## At 422b011c
+
+**No run lost, doubled or contradicted an answer. One met a known bug that moves money wrongly,** and the runbook led to three false reports.
+
+### The same 17 runs
+
+All held, with fresh seeds and 200 s of faults in each random run. Those eight had 2,161 faults and 2,501,813 decided answers, and the audit's scenarios had 3,299,296.
+
+| Run | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- |
+| Random faults: 2x1, a spare | 777396435 | 296 | 359,762 | Held, with a slow recovery |
+| 2x2, a spare, two routers | 5070743 | 256 | 355,384 | Held |
+| 3x1, two spares, etcd | 121577464 | 246 | 288,235 | Held |
+| 2x1, a spare, replaced after 1.5 s | 1062811381 | 287 | 330,007 | Held |
+| 3x1, two spares, replaced after 1.5 s | 847635459 | 300 | 285,831 | Held, with a slow recovery |
+| 2x2, two spares, two routers, replaced after 1.5 s | 746102620 | 316 | 330,055 | Held, with a slow recovery |
+| `old_arbiter`: 2x1, two spares | 743610432 | 248 | 278,931 | Held |
+| `old_arbiter`: 2x1, two spares, etcd | 948845738 | 212 | 273,608 | Held |
+| Single promises, in six runs | | | | 58 of 58 |
+| testing/audit: spares | 2802061793 | | 1,605,817 | 6 of 6 |
+| testing/audit: purchases, APIs, upkeep, clocks and routers | 845319605 | | 1,693,479 | 6 of 6 |
+| The `power` scripts | 565768 | 53 power cuts and 24 full disks | 509,375 | 7 of 7 |
+
+**The three recoveries that took over 10 s.** Those runs had kept no logs, so somebody else ran their seeds again. A seed does not fix the timing, and only one of the three was slow again. All held, with 712 faults and 1,107,087 answers.
+
+- In 847635459, 8 s of the 10.3 were the checker's. It had asked a node to drain, killed it and started it again. It then waited for that new process to exit, and killed it too.
+- In 777396435 the counts of faults put the slow recovery right after the run's only `move`, where the checker makes the same mistake. That is inferred, and was not seen.
+- 746102620 had no drain before its slow recovery, and **its cause is not known.** The wait of a replica that was evicted as slow would fit: see H below.
+
+### More runs
+
+They shared five cores that were 96 to 100% busy, on a host with a load of 50 to 280 on 32.
+
+| Run | Seed | Result |
+| --- | --- | --- |
+| testing/audit: the 116 scenarios that had not passed at 9cb18c31 or later | One fresh seed each | 113 passed, with 29.7 million answers in all. The others are I, J and K. |
+| Among them `upkeep_backup_loses_its_sources_2x2`, which is F above | 3779277204 | Passed |
+| Random power cuts, on ext4, XFS and a file system that keeps only what POSIX promises | 990337, 696286, 301504 | All held: 328 cuts of 886 disks, 71 full disks and 3,477,740 answers. |
+
+- **I.** `apis_keep_connections_for_gateways_2x1`, seed 360814150, **broke P75.** Its clients count field 37 on each connection, so two sales had the retrieval numbers of other purchases' holds, and ended them.
+  That is [a known bug](bugs/iso-retrieval-number-used-again.md), which the scenario was not written to find. With its fix, at 4c47ec0c, the unchanged scenario passed with that seed.
+- **J.** In `upkeep_every_node_moves_2x2`, seed 554048550, `move` refused, and rightly. The other replica had just copied a checkpoint, and got the feed of its absence only as the command ended. The scenario left out the
+  runbook's `clockwork wait`. It now has it, as does the one that removes a replica set in the same way. It then passed with that seed.
+- **K.** `spares_small_evictions_then_destruction_2x1`, seed 2323935786, demanded service and got refusals. A replica was paused and then destroyed, and each of the two witnesses filled its 2 MiB in 0.6 s.
+  P33 allows that stop. The scenario is unchanged, and will fail again whenever a replica is away for that long.
+
+### The runbook
+
+Each procedure of docs/runbook.md for backups, the feed, changes, imports and disasters was followed on two shards in which a spare had replaced a node, while payments went on. So were the steps for certificates, memory, witnesses' logs,
+a stopped archiver and a new spare. The balances were checked afterward. Signals stood in for systemd. The steps that use a host's own tools, an upgrade between incompatible releases and buckets were not tried.
+
+Three things were wrong, and are fixed. `inspect --commands` [called sound commands invalid](bugs/inspect-calls-sound-commands-invalid.md). `rebuild-configuration` [named an option that was not enough](bugs/rebuild-names-too-few-processes.md).
+`replica remove` [advised a restore](bugs/replica-remove-advises-a-restore.md). Five steps also had the operator wait for a node to serve that rightly stands by, and one inspected a folder that may have no replica.
+
+One walk with etcd timed out in its setup, with six clusters on the five cores. etcd logged that it sent its heartbeats late, although its files were in memory. With four clusters the walk passed.
+A new spare is listed only once its shard's epoch has lasted for `hung_after`, and `wait` does not wait for that. Two processes that were killed before then stopped a shard, which is beyond f, and as docs/spares.md says.
+
+### The checker
+
+It was changed in three more ways, which nobody else has reviewed.
+
+9. A 0220 that reverses or closes a hold needs an earlier record of that hold, or of its `deduct_hold`. Of two such records that were deleted in turn, the old checker noticed neither, and the new one both. It still notices the other 20 plants.
+10. Its ISO 8583 client now loses 15% of its 0100s, so that completions overtake them. A run of 35 s had 45 such records, and an earlier one of 200 s had none. None of them ended an open hold.
+11. It no longer waits for a restarted process to drain, and keeps the logs of a run that was slow.
+
+## At 4c47ec0c
+
+An early check of the next fixes, with 100 s of faults in each random run. **No run lost, doubled or contradicted an answer.** Three of 15 runs stalled.
+
+| Run | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- |
+| Random faults: 2x1, a spare | 507290048 | 104 | 97,933 | Held |
+| 2x2, a spare, two routers | 264626192 | 10 | 190,135 | **H** |
+| 3x1, two spares, etcd | 804273639 | 90 | 130,494 | Held |
+| 2x1, a spare, replaced after 1.5 s | 263331004 | 71 | 184,203 | Held |
+| 3x1, two spares, replaced after 1.5 s | 204237133 | 76 | 98,738 | **L** |
+| 2x2, two spares, two routers, replaced after 1.5 s | 200034597 | 102 | 85,467 | **L** |
+| `old_arbiter`: 2x1, two spares | 493686776 | 169 | 213,898 | Held |
+| `old_arbiter`: 2x1, two spares, etcd | 760844217 | 99 | 94,952 | Held |
+| Single promises, in six runs | | | | 59 of 59 |
+| testing/audit: purchases, APIs, upkeep, clocks and routers | | | | 6 of 6 |
+
+- **H.** A replica whose clock ran at half speed was evicted as slow, and came back by itself 72 s after that fault, where the checker allows 60 (P24). Payments went on. It missed three admissions, as its last entries took 66 to 153 ms to fetch
+  on cores that were 99% busy, and each miss doubles a slow replica's wait. Staged on those cores at a high priority, it was admitted at its first try after the fault in 9 runs of 9. At a low priority it took two or three tries in 2 runs of 4.
+- **L.** f machines were down, and the arbiter and another process had restarted. That is the [known stall](bugs/restart-beside-the-arbiter-while-f-are-down.md) of P23. Both clusters served once those machines were back.
