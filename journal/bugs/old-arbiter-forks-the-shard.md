@@ -18,4 +18,4 @@ A restarted spare counts as silent then, so a power cut of everything waits for 
 
 **What is left.**
 - A test cluster with `min_copies` below `replicas` believes a restarted arbiter whose configuration is the replica's own, unless that replica has slept. "The peer died while the arbiter was down" and "the peer went on alone, and the arbiter forgot it" look the same there, and the fault tests of such clusters demand service in the first case.
-- A node that a spare has displaced stands by under a name that other shards' configurations lack. Rule 21 counts one for each spare that it has heard to have a place. It misses one only if that replacement happened wholly within the time that the arbiter has forgotten, and while that spare was silent too.
+- Processes that a doubt does not know of could fork the shard too. That was fixed later, for [a node of another shard](rejoined-replica-never-heard-a-former-spare.md) and for [a changed cluster file](cluster-file-changes-behind-a-partition.md).

@@ -13,4 +13,4 @@ It did so too when only a witness had the newest configuration, and needed a sta
 
 **Cost.** More heartbeats during a long doubt.
 
-**What is left.** A witness does not ask a replaced home node that stands by. If it needs that word, the operator must rebuild the configuration. This was not staged.
+A witness still did not ask a replaced home node that stands by, which was [fixed later](witness-in-a-doubt-asks-too-few.md).
