@@ -7,8 +7,11 @@ The shard became whole again, but no feed had the changes of the last 50 ms befo
 
 **Cause.** The cut committed entries that the witness had never got, and the replica took a checkpoint after them. The recruit copied that checkpoint, so it never applied them, and no log had them any more.
 
-**Fix.** With a feed, a member of an interim epoch begins no checkpoint, unless it has found corruption. Whoever ends that epoch thus fetches those entries, as a replica that applies them or as a witness that keeps them.
+**Fix.** With a feed, a member of an interim epoch begins no checkpoint, unless it has found corruption or its log is half full. Whoever ends that epoch thus fetches those entries, as a replica that applies them or as a witness that keeps them.
 
 **Test.** The scenario `interim-epoch-checkpoints-past-the-witness`.
 
-**Cost.** None is known. Such an epoch logs nothing, so it needs no space in the log.
+**Cost.** None is known.
+
+**What failed.** At first a half full log was no exception. But each change of epoch takes space too, and [a run of them](short-epoch-is-sealed-in-vain.md) then filled the log for good.
+So the hole is still possible if that log is half full, or corrupt, before a second machine has those entries.

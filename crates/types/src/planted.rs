@@ -431,6 +431,8 @@ pub enum Bug {
     MuteReplicaRecruits,
     /// A member whose recruit has taken its place stays although the shard has all its replicas again.
     MemberWithoutPlaceStays,
+    /// An epoch that answers nothing is sealed again and again for a witness that does not close its gap.
+    SealForUselessWitness,
     /// Rule 21: an empty arbiter takes another shard's node that was never announced for one that has lost its disk.
     NewStandbyLooksWiped,
     /// Rule 18: a member of an interim epoch takes a checkpoint after entries whose changes only its own feed has.

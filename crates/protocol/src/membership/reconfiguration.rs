@@ -320,9 +320,19 @@ impl Reconfiguration {
             (configuration.member_set(), evidence.ready_joiners(cx) - evidence.successors(cx));
         let is_short = members.len() < configuration.settings.min_copies.into();
         let is_wanted = |it: ReplicaId| {
-            !it.is_witness() || (is_short && evidence.machines(cx, members.with(it)) > members.len())
+            let adds_a_copy = || evidence.machines(cx, members.with(it)) > members.len();
+            !it.is_witness() || (is_short && adds_a_copy() && self.closes_gap(cx, evidence, it))
         };
         ready.filter(|joiner| !cx.is_witness() && is_wanted(joiner) && self.back_off.has_waited(cx, joiner))
+    }
+
+    /// No plan names a witness that leaves a gap open (Rule 18), so a seal for it would only bring the same members again.
+    fn closes_gap(&self, cx: &Context, evidence: Evidence<'_>, witness: ReplicaId) -> bool {
+        let heard = evidence.all_heard(cx);
+        let view = self.view(cx, evidence, &heard);
+        let gap = view.gap(evidence.configuration.member_set().replicas(), view.committed());
+        gap.is_none_or(|gap| heard[&witness].report.log_from <= gap.slot)
+            || Bug::SealForUselessWitness.is_planted()
     }
 
     /// One slow member that a witness can stand in for. A replica whose own link is slow finds the others so, and keeps quiet.

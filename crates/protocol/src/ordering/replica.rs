@@ -149,7 +149,7 @@ impl Replica {
     /// Rule 9: drops and undoes what lies past the configuration's cuts, and commits what lies within them.
     pub fn trim(&mut self, cx: &mut Context, configuration: &Configuration) -> Result<(), Fatal> {
         // An interim epoch's cut may commit entries that only its members have. Whoever copied a checkpoint from after those would
-        // never apply them, so their changes would be in too few feeds (Rule 18). The epoch logs nothing, and needs no space.
+        // never apply them, so their changes would be in too few feeds (Rule 18).
         let has_rare_entries = configuration.is_interim() && configuration.members.contains_key(&cx.me());
         let is_undone = Bug::InterimEpochCheckpoints.is_planted();
         self.checkpoints.set_suspended(self.feed.is_some() && has_rare_entries && !is_undone);

@@ -59,7 +59,7 @@ pub struct Checkpoints {
     is_wanted: bool,
     /// One was to begin while the ledger was within an entry or checkpoints were suspended, and begins at the end of an entry.
     is_put_off: bool,
-    /// Only corruption may begin one.
+    /// Only corruption or a log that is half full may begin one.
     is_suspended: bool,
     /// Parts on disk that the published checkpoint may no longer list.
     garbage: BTreeSet<PartId>,
@@ -159,7 +159,8 @@ impl Checkpoints {
 
     /// Begins a checkpoint at the ledger's last committed entry, unless one is still under way.
     pub fn begin(&mut self, cx: &Context, ledger: &mut Ledger, log: &Log) {
-        self.is_put_off = !ledger.can_begin_snapshot() || (self.is_suspended && !self.is_wanted);
+        let is_urgent = self.is_wanted || self.is_hurried;
+        self.is_put_off = !ledger.can_begin_snapshot() || (self.is_suspended && !is_urgent);
         if matches!(self.stage, Stage::Idle) && !self.is_put_off {
             ledger.begin_snapshot(cx.config.tuning.part_bytes as usize);
             let replay_from = self.next_replay_from(ledger, log);
