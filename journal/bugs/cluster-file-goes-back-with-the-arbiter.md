@@ -7,8 +7,8 @@ the arbiter's machine, which goes back to a snapshot with the old cluster file. 
 
 **Cause.** A doubt must hear some process that knows of each change of the cluster file. It took a process whose disk may have gone back for one that knows.
 
-**Fix.** While a replica is silent, such a process, or a blank one, does not count among the `min_copies` machines that must vouch (Rule 21).
+**Fix.** While a replica is silent, such a process, or a blank one, does not count among the `min_copies` machines that must vouch (Rule 21). The same holds while a replica is blank and any process is silent.
 
-**Test.** The scenario `rule-21-cluster-file-goes-back-with-the-arbiter`.
+**Tests.** The scenario `rule-21-cluster-file-goes-back-with-the-arbiter`, and `a_blank_replica_may_have_known_of_a_lower_min_copies`.
 
 **Cost.** With f spares or more, a doubt waited in those cases already. With three replicas and one spare, an arbiter that restarts together with a process while a replica is away now waits for that replica, or for `recover rebuild-configuration`.

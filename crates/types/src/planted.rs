@@ -501,6 +501,8 @@ pub enum Bug {
     NewcomerEndsADoubt,
     /// Rule 21: a process whose disk may have gone back is trusted to have its newest cluster file.
     ClusterFileNeverGoesBack,
+    /// Rule 21: a process is eligible although only a replica on the arbiter's machine knows of it.
+    LoneKnowerNeverGoesBack,
     /// Rule 21: a replica vouches for the witness in its process, and the reverse.
     HalfAProcessVouches,
     /// Rule 20: a node that has yet to read its disk renews a lease, as it tells of no later epoch.

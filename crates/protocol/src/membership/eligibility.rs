@@ -166,6 +166,11 @@ impl View<'_> {
     /// Whether the eligible processes could make up an epoch without `nodes`, and without those that have been given up.
     /// If not, they cannot end a doubt either.
     fn could_go_on_without(&self, nodes: ReplicaSet) -> bool {
+        // A replica on the arbiter's machine can go back with it, cluster file and all, and a doubt need not miss any other.
+        let is_with_arbiter = |it| self.place_of(it).is_some_and(|place| place.is_with_arbiter);
+        let forgetful =
+            nodes.replicas().filter(|it| is_with_arbiter(it) && !Bug::LoneKnowerNeverGoesBack.is_planted());
+        let nodes = nodes.processes() - forgetful;
         let rest = self.configuration.eligible - (nodes | self.lost).processes();
         let proposers = rest & self.configuration.listed();
         // Every doubt must hear a lone replica, and it knows of whomever it has named.

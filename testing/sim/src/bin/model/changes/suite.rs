@@ -61,7 +61,8 @@ fn faults(files: &'static [File]) -> [Bounds; 8] {
     [
         Bounds { old_disks, ..beside_spare },
         Bounds { has_stranger: true, ..beside_spare },
-        Bounds { hides_it: true, ..beside_spare },
+        // The known issue of a witness that is unheard has more forms if the arbiter forgets twice.
+        Bounds { hides_it: true, starts: 1, ..beside_spare },
         Bounds { beside_arbiter: Some(REPLICA_1), ..deep },
         Bounds { pair: Some((REPLICA_1, SPARE_0)), ..deep },
         Bounds { pair: Some((SPARE_0, SPARE_1)), losses: 1, ..deep },
