@@ -110,3 +110,37 @@ under 0.5% fewer states, and we have not traced why. The last search of Rule 14 
 Not checked: the whole of `Session` and `Forwarder`, whose buffers and clocks make no two states equal, so only the simulator runs them; and clocks that run backward.
 Rule 14 compares a reading at one answer with a *later* reading on another shard, so clocks that are all set back together can misorder two shards while they agree
 with each other. [guarantees.md](../docs/guarantees.md#the-promise-that-needs-clocks) says so.
+
+## Changes of the cluster file, and walks
+
+The first model of Rule 21 had one cluster file and its own plans, and five bugs lay just outside it. `changes.rs` gives each process its own version of the file, and runs the real `plan`, `Inquiry::judge` and lease.
+It has added and removed spares and replicas, the `min_copies` that follows them, replacement, `recover give-up` and `accept-loss`, and machines that go back with their files.
+
+To reach that far its steps are coarse. Any nodes may gather, and then read the arbiter, seal, fetch and plan in one step, so no word is stale. All members log an entry at once, a witness holds the whole log, and the fence of Rule 20 is taken to
+outlast a lease. It has no moves, no etcd and no test cluster. The other models have the fine steps.
+
+**What is exhaustive.** `cargo xtask model` begins each line with "every run of" or "3000 walks of". Only the first kind proves anything, and only within its bounds.
+
+| Model | Every run | Only walks |
+| --- | --- | --- |
+| Seal, cut, join and cold start; Rules 13 and 14; Rule 21 with one file | All of their bounds | |
+| Witnesses | Up to 4 epochs, with a failure or with replacement | Both together: 10 epochs, 6 entries, up to 2 failures |
+| Changes | A change of the file with one change of epoch and one start of the arbiter, also with a give-up. Replacement, or an accepted loss, with one file and up to 4 epochs. | 14 sequences of files, each with 8 kinds of fault, and accepted losses: 30 epochs, 8 starts of the arbiter, 12 restarts |
+
+A walk goes through phases, in each of which a few faults strike and some processes go on among themselves. A run that breaks a promise is shortened before it is printed. Each has a fixed seed, and `--walks`, `--from` and `--only` choose others.
+Walks find a planted bug after anything from ten to tens of thousands of runs, so 3,000 for each bound can miss a real one.
+
+**What it found.** Nine bugs that are fixed: [an interim epoch that passed for open](bugs/interim-epoch-passes-for-open.md), [a removed replica](bugs/removed-replica-answers-unseen.md), [an added spare](bugs/added-spare-ends-a-doubt.md),
+[half a process](bugs/half-a-process-vouches.md), [a file that goes back](bugs/cluster-file-goes-back-with-the-arbiter.md), [also beside the arbiter](bugs/replica-beside-the-arbiter-forgets-a-change.md),
+[frozen members](bugs/frozen-members-catch-up-an-old-arbiter.md), and two in the lease, with [a restarted node](bugs/restarted-node-renews-a-lease.md) and [a former replica](bugs/former-replica-is-no-rival.md).
+Two are open: [members that run on](bugs/running-members-catch-up-an-old-arbiter.md), and [32 short epochs](bugs/answer-trimmed-after-32-short-epochs.md).
+
+**What the suite leaves out,** because it breaks a promise:
+
+- Those two, and the other known issues in which processes that were given up run on. Tests demand that the model finds each.
+- [A witness that a replica never heard](bugs/replaced-node-returns-unseen-and-two-disks-go-back.md), where the file hides what shares the arbiter's machine. If the arbiter forgets twice, that bug has a second form: the replica is
+  left in an abandoned epoch, and the spare answers as the witness of the node that it replaced there. So those walks have one start of the arbiter.
+- In walks, a member may be without a place. An unhealthy holder can make up the copies beside its own recruit, which costs no copy.
+
+**Planted bugs.** The tests demand that 17 mistakes are caught in the model of changes, and four by walks through replacement. Two were not caught in 100,000 walks: `OverlookFormerSpare` with a removed spare, and `HalfAProcessVouches`,
+which an earlier version of the walks had found once.

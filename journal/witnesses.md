@@ -67,7 +67,7 @@ failures that are left. That includes the two ways out of Rule 18 that the desig
 | 3 | 2 | 1 | 3 | | 3,421,871 |
 | 2 | 2 | 2 | 4 | Run once, outside the suite | 39,794,562 |
 
-It found no violation. Each of eleven planted mistakes breaks it, within 15 steps. Its limits: a witness never fills in it, and replacement is not modelled, so the simulator alone covers those.
+It found no violation. Each of eleven planted mistakes breaks it, within 15 steps. Full witnesses and replacement came later, and replacement together with a failure is [only walked through](model-check.md#changes-of-the-cluster-file-and-walks).
 
 The last row is the smallest in which a retired witness skips and is then named. There a twelfth mistake, `IgnoreWhatReplicasHave`, breaks the promise in 19 steps: a proposer that hears the
 witness's new base, but not the retired replica, releases that replica. That is why a witness reports what it skipped to.

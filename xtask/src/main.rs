@@ -31,7 +31,7 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         args: Vec<String>,
     },
-    /// Checks every run of seal, cut, join and cold start, at small bounds.
+    /// Checks every run of the protocol's rules at small bounds, and random runs at larger ones.
     #[command(disable_help_flag = true)]
     Model {
         /// Passed on to it.

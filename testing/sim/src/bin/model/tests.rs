@@ -230,6 +230,13 @@ fn walks_catch_mistakes_in_replacement() {
     }
 }
 
+/// This is in the README's known issues. The test fails once that is fixed.
+#[test]
+fn an_answer_is_trimmed_after_more_short_epochs_than_a_configuration_lists() {
+    let bounds = witnesses::Bounds { forgets_cuts: true, ..witnesses::Bounds::DEEP };
+    assert_eq!(broken_promise(walk(&Witnesses::new(bounds), 0..MOST_WALKS)), witnesses::SURVIVES);
+}
+
 /// These cost no answer. They show as a way out that no run finds.
 #[test]
 fn a_shard_that_cannot_get_past_a_full_witness_is_caught() {

@@ -80,7 +80,9 @@ caught! {
     an_interim_epoch_that_passes_for_open_is_caught:
         InterimEpochIsStillOpen, walked, Bounds::deep(REPLICA_REMOVED), NO_ANSWER_IS_FORGOTTEN;
     trusting_a_file_that_may_be_old_is_caught: ClusterFileNeverGoesBack, walked,
-        Bounds { beside_arbiter: Some(REPLICA_1), ..Bounds::deep(REPLICA_REMOVED) }, NO_ANSWER_IS_FORGOTTEN;
+        Bounds { old_disks: 1, ..Bounds::deep(REPLICA_REMOVED) }, NO_ANSWER_IS_FORGOTTEN;
+    trusting_a_replica_beside_the_arbiter_is_caught: LoneKnowerNeverGoesBack, walked,
+        Bounds { beside_arbiter: Some(REPLICA_1), ..Bounds::deep(FIRST_SPARES) }, NO_ANSWER_IS_FORGOTTEN;
     believing_a_spare_with_a_place_is_caught:
         BelievePlacedSpare, walked, Bounds { hides_it: true, ..BESIDE_SPARE }, NO_ANSWER_IS_FORGOTTEN;
     forgetting_the_standbys_is_caught:
