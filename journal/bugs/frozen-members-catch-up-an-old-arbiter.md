@@ -7,9 +7,8 @@ before that. They wake, and catch it up to their epoch.
 
 **Cause.** A doubt ended at once if all members of the newest epoch were still open. An accepted loss ends an epoch without any of them.
 
-**Fix.** That no longer holds if a member replica has been frozen since it last read an arbiter that was sure (Rule 21). Members that [run on](running-members-catch-up-an-old-arbiter.md) cannot tell.
-Processes that were all frozen also wait for a silent [former replica](former-replica-is-no-rival.md), since the loss may have gone on from its folder.
+**Fix.** That no longer holds if a member replica has been frozen since it last read an arbiter that was sure (Rule 21). Members that [run on](running-members-catch-up-an-old-arbiter.md) cannot tell, and that file has a case of frozen ones that is left too.
 
-**Tests.** The scenario `rule-21-frozen-members-whose-loss-was-accepted`, and `frozen_processes_await_a_former_replica_that_may_have_its_folder`.
+**Test.** The scenario `rule-21-frozen-members-whose-loss-was-accepted`.
 
 **Cost.** After such a pause, a doubt needs as many processes as it would if the epoch were sealed.

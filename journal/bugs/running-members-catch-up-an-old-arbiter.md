@@ -7,6 +7,9 @@ only the old members reach it. They are still open in its epoch, so they catch i
 
 **What was tried.** Members that were frozen can tell, and [do wait](frozen-members-catch-up-an-old-arbiter.md). These could wait whenever their lease has run out, but that breaks run A below.
 
+Frozen members do not wait either if the shard has gone on from the folder of a node that had been replaced, as they then miss no replica. To have them wait for such a node was built and undone. It stopped the shard in
+`rule-21-replica-of-another-shard-still-vouches`, where the replaced node is dead. Only the model has shown that case.
+
 ## Why no fix keeps the other promises
 
 Take three runs. In each, `r0s0` and `spare0` are the members, and hear neither `r1s0`, `spare1` nor the arbiter for a while.
@@ -17,4 +20,4 @@ Take three runs. In each, `r0s0` and `spare0` are the members, and hear neither 
 
 The members get the same messages and read the same clocks in A and C, and everybody else does in B and C. Only the operator can tell B from C, by looking at the machines, which is the condition of P84.
 
-**Test.** The scenario `rule-21-running-members-whose-loss-was-accepted`, which is expected to fail.
+**Test.** The scenario `rule-21-running-members-whose-loss-was-accepted`, which is expected to fail, and `the_known_issues_with_processes_that_run_on_are_found` in the model.

@@ -235,7 +235,8 @@ impl Inquiry<'_> {
         let lacks_replica = !listed.is_empty()
             && ((listed & sound) - may_be_old).is_empty()
             && (listed & sound).len() <= failures;
-        let absent = silent | self.blank(vouching).filter(|_| !silent.is_empty());
+        // A blank replica may have answered with one silent process, if `min_copies` has fallen to two.
+        let absent = silent | self.blank(vouching).filter(|_| !silent.is_empty() && self.min_copies() > 2);
         !(absent & self.replicas()).is_empty()
             && (lacks_replica || self.machines(sound) < self.min_copies() + failures.min(may_be_old.len()))
             && !Bug::TooFewEndADoubt.is_planted()
@@ -245,8 +246,7 @@ impl Inquiry<'_> {
     /// have gone on with processes that none of them knows of.
     fn could_have_been_given_up(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
         let vouches = || vouching.iter().flat_map(|it| self.parts_of(it)).filter_map(|it| it.report.vouch);
-        // An accepted loss can go on from the folder of one that has lost its place.
-        !(silent & (self.replicas() | self.newest.former_replicas)).is_empty()
+        !(silent & self.replicas()).is_empty()
             && vouches().all(|it| it.has_slept || !it.remembers)
             // Those that have only restarted are counted among the failures already.
             && vouches().any(|it| it.has_slept)

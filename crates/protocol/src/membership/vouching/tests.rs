@@ -146,15 +146,6 @@ fn a_process_vouches_only_with_both_its_replica_and_its_witness() {
 }
 
 #[test]
-fn frozen_processes_await_a_former_replica_that_may_have_its_folder() {
-    let frozen = |report: &mut Report| report.vouch.iter_mut().for_each(|it| it.has_slept = true);
-    let mut scene = Scene::new(2, 2).running(&[0, 1]).with(0, frozen).with(1, frozen);
-    assert!(scene.is_enough());
-    scene.newest.former_replicas = ReplicaSet::only(ReplicaId(SPARE).as_replica());
-    assert!(!scene.is_enough());
-}
-
-#[test]
 fn a_blank_replica_may_have_known_of_a_lower_min_copies() {
     let blank = |report: &mut Report| report.configuration = None;
     let scene = Scene::new(3, 1).running(&[0, 2]).restarted(&[1]).with(1, blank);

@@ -71,8 +71,9 @@ fn faults(files: &'static [File]) -> [Bounds; 8] {
     ]
 }
 
-/// Old members that run on are stopped only while the arbiter's disk and the cluster file stay as they are.
+/// Old members that run on are stopped only while the arbiter's disk and the cluster file stay as they are. Frozen ones
+/// are also stopped beside an old arbiter, unless a node has been replaced.
 fn losses(files: &'static [File]) -> [Bounds; 2] {
     let deep = Bounds { accepts_loss: true, ..Bounds::deep(files) };
-    [Bounds { starts: 0, ..deep }, Bounds { gives_up: Some(GiveUp::Frozen), ..deep }]
+    [Bounds { starts: 0, ..deep }, Bounds { gives_up: Some(GiveUp::Frozen), replaces: false, ..deep }]
 }

@@ -11,7 +11,7 @@ use crate::walk::walk;
 
 const GIVE_UP: Bounds = Bounds { losses: 1, gives_up: Some(GiveUp::TurnedOff), ..short(SPARE_ADDED) };
 const LOSS: Bounds = Bounds { accepts_loss: true, starts: 0, ..Bounds::deep(TWO_SPARES) };
-const FROZEN_LOSS: Bounds = Bounds { gives_up: Some(GiveUp::Frozen), starts: 8, ..LOSS };
+const FROZEN_LOSS: Bounds = Bounds { gives_up: Some(GiveUp::Frozen), starts: 8, replaces: false, ..LOSS };
 const BESIDE_SPARE: Bounds = Bounds { beside_arbiter: Some(SPARE_0), ..Bounds::deep(ONE_SPARE) };
 
 /// A walk that has no restarts spends its steps on the rest.
@@ -44,6 +44,7 @@ fn the_known_issues_with_processes_that_run_on_are_found() {
     assert_eq!(broken_promise(walk(&Changes::new(cut_off), 0..MOST_WALKS)), NO_ANSWER_IS_FORGOTTEN);
     for (bounds, promise) in [
         (Bounds { starts: 8, ..LOSS }, NO_ANSWER_IS_FORGOTTEN),
+        (Bounds { replaces: true, ..FROZEN_LOSS }, NO_ANSWER_IS_FORGOTTEN),
         (Bounds { files: SPARE_ADDED, ..LOSS }, NO_FORK),
     ] {
         assert_eq!(broken_promise(walk(&Changes::new(bounds), 0..MOST_WALKS)), promise, "{bounds}");
