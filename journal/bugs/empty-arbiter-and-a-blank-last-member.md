@@ -12,3 +12,4 @@ An arbiter that has a configuration is caught up as before, since nothing shows 
 **Test.** The scenario `rule-21-empty-arbiter-and-a-blank-last-member`.
 
 **Cost.** After the arbiter and `min_copies` of a shard's machines have lost their disks together, the shard waits for an operator even if the remaining replica has every answer.
+A replica that restarts while it copies a checkpoint looks just as blank, and so does a spare that has never reached the arbiter. With one of those, it takes one lost disk fewer.

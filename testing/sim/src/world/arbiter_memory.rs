@@ -1,7 +1,7 @@
 //! What the arbiter has on its disk, which may go back, and whether it is in doubt of that (Rule 21).
 
 use rand::seq::IndexedRandom;
-use types::{ArbiterReply, ArbiterRequest, Configuration, Doubt, MachineTime, ShardId};
+use types::{ArbiterReply, ArbiterRequest, Configuration, Doubt, MachineTime, NodeSet, ShardId};
 
 use super::{Roles, World};
 use crate::Trace;
@@ -94,14 +94,21 @@ impl World {
         memory.doubts.fill(Some(Doubt(memory.starts.to_le_bytes())));
     }
 
-    /// Whether an empty arbiter meets `min_copies` replicas without a configuration (Rule 21). No disk need have been harmed for
-    /// that: a replica that had cleared its own to copy a checkpoint is as blank after a restart.
+    /// Whether an empty arbiter meets a replica without a configuration, and such replicas and spares on `min_copies` machines
+    /// (Rule 21). Not all need have been harmed: one may have cleared its disk to copy a checkpoint, or never have reached the arbiter.
     pub(super) fn only_an_operator_can_end_doubt(&self) -> bool {
         self.grid().shard_ids().any(|shard| {
-            let is_blank = |it| self.node(it).is_some_and(|node| node.configuration().is_none());
-            let blank = self.roles(shard).holders.filter(is_blank);
+            let is_blank = |it| {
+                let members = self.hosts[it].process.iter().flat_map(|process| process.core.members());
+                let mut parts = members.filter(|part| part.shard() == shard).peekable();
+                parts.peek().is_some() && parts.all(|part| part.configuration().is_none())
+            };
+            let holders = self.roles(shard).holders;
+            let blank = (holders | self.grid().spares_of(shard)).filter(is_blank);
+            let machines: NodeSet = blank.iter().map(|it| self.parameters.spares.machine_of(it)).collect();
             self.arbiter.memory.disk[shard.index()].is_none()
-                && blank.len() >= self.parameters.settings.min_copies.into()
+                && !(blank & holders).is_empty()
+                && machines.len() >= self.parameters.settings.min_copies.into()
         })
     }
 
