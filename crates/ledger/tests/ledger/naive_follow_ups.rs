@@ -50,6 +50,11 @@ impl Record {
         self.overruled().filter(|_| !ask.kind.opens_hold()).or(ours)
     }
 
+    /// An advice with another name may have placed the hold for an increment. The hold's own advice then says what it asked for.
+    fn asked_by(&self, placement: &Ask) -> u64 {
+        self.overruled().filter(|_| follow_up_of(placement).is_some()).unwrap_or(placement.amount)
+    }
+
     /// The hold that the original adds to, if it is an increase that names one.
     fn increased(&self) -> Option<RequestId> {
         let (increase, _) = self.original.as_ref().filter(|(ask, _)| ask.kind == Kind::INCREASE_HOLD)?;
@@ -148,7 +153,7 @@ impl Record {
             FollowUp::FindCompletion if self.waiting(Kind::DEDUCT_HOLD).contains(&0) => {}
             FollowUp::DeclineHold(amount) => {
                 match self.original.as_ref().filter(|_| account.holds.contains_key(&id)) {
-                    Some((placement, _)) if placement.amount != amount => {
+                    Some((placement, _)) if self.asked_by(placement) != amount => {
                         return Err(Outcome::NOTHING_TO_REVERSE);
                     }
                     None if self.approved().is_none() => return Err(Outcome::UNKNOWN_HOLD),
