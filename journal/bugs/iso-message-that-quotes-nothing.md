@@ -9,6 +9,7 @@ the hold's completion is yet to come. The bytes are the same, and the hold must 
 
 **With field 37.** [It is fixed](iso-completion-with-its-holds-retrieval-number.md) for an 0220 that has the hold's retrieval number, and its amount, its approval code, or `06` in field 25. Any other, and any 0200, has the bytes of
 a second sale from [a terminal that uses one number for all](iso-constant-retrieval-number.md), so the proof holds for those too. To link them was tried, and broke that terminal's purchases.
+So does an 0220 that overtakes an 0100 of its own second, which may as well be the next purchase. [Its row is looked up](iso-row-of-a-hold-that-its-completion-overtook.md).
 
 [After the row is forgotten](iso-completion-after-its-forgotten-row.md) it is fixed with an archive, or with field 38 or `06`. Without any of those, the ledger is the same as one whose row had another retrieval number, and there the 0220 is an offline sale.
 

@@ -3,7 +3,7 @@
 Severity: wrong money. Status: open.
 
 **How it shows.** A 0200 is debited and forgotten, and so are 16,384 later messages of its shard. Its 0201 has a new field 7, and reaches an edge with no archive over 10 s after that time: it was delayed or sent again as it was, or its sender's clock is slow. It is debited again.
-The same goes for an original that is over a day older than its repeat, and older than the archive.
+With an archive, the same goes for such an original if it is over a day older than its repeat, and older than the archive.
 
 **What was tried.** Every such repeat was refused. That [lost the advices of ordinary networks](iso-repeat-of-a-lost-advice-is-never-taken.md), which was worse. The ledger then got [the names of forgotten messages](iso-repeat-held-up-with-its-name-forgotten.md), which fixes it as far as they reach.
 

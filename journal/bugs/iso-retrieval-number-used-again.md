@@ -2,7 +2,7 @@
 
 Severity: wrong money. Status: open.
 
-**How it shows.** A merchant gives two purchases of one card the same field 37, while the first is still held. The second is an 0220 that quotes nothing, and has that hold's very amount, or `06` in field 25, or field 38 if an 0120 placed the hold. It ends the first one's hold.
+**How it shows.** A merchant gives two purchases of one card the same field 37, while the first is still held. The second is an 0220 that quotes nothing, and has that hold's very amount, or `06` in field 25, or field 38 if the hold has had an 0120. It ends the first one's hold.
 
 **Cause.** It came with [the fix for completions that quote nothing](iso-completion-with-its-holds-retrieval-number.md), without which the card pays twice for one purchase.
 

@@ -189,6 +189,17 @@ def test_the_archive_knows_a_forgotten_row_by_its_holds_retrieval_number_or_as_t
         assert ([line.ask(each)["39"] for each in late], curl.balance(account)) == (["94", "94", "00", "00"], 7_400)
 
 
+def test_the_repeat_of_a_lost_sale_is_posted_although_a_forgotten_row_with_another_retrieval_number_had_its_amount(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        curl, line = Curl(cluster.http), Line(cluster.iso8583)
+        account = curl.open(10_000)
+        fare = message("0200", account, 250, -7_200, f37="700512345678")
+        clear(cluster, str(write(tmp_path / "a.csv", [row_of(fare)])))
+        clear(cluster, str(write(tmp_path / "b.csv", [{"account": account, "amount": 1, "hold": new_key()} for _ in range(100)])))
+        repeats = [message("0221", account, 250, 30, f37=number) for number in (fare["37"], "700512345679")]
+        assert ([line.ask(each)["39"] for each in repeats], curl.balance(account)) == (["94", "00"], 9_400)
+
+
 def test_a_refund_is_not_credited_again_for_the_sake_of_another_that_is_pending(tmp_path):
     with Cluster(tmp_path, crash_after=5000) as cluster:
         curl, shoes, hat = Curl(cluster.http), new_key(), new_key()

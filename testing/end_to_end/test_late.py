@@ -142,6 +142,29 @@ def test_an_archive_that_begins_after_a_request_says_nothing_about_it(tmp_path):
         assert curl.balance(card) == 99
 
 
+def test_a_repeat_is_refused_for_now_if_its_name_was_used_before_the_archive_began(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options=f"{SMALL} --set feed_bytes=1MiB") as cluster:
+        curl, edge = Curl(cluster.http), cluster.start_edge("--archive archive")
+        card, line = curl.open(10_000), Line(edge.iso8583)
+        purchase = message("0200", card, 700, f37="700512345678")
+        assert line.ask(purchase)["39"] == "00"
+        key = new_key()
+        cluster.start(LOAD)
+        forget_everything(cluster)
+        eventually("the feed to drop it", lambda: cluster.run("feed --from start --until-now", check=False).returncode)
+        cluster.start("archive --to archive --accept-gap")
+        assert Curl(edge.http).call("POST", f"/v1/accounts/{card}/reversals", {"id": key}).body["outcome"] == "too_old"
+
+        def answer_beyond_the_archives_first_minute():
+            line.send(purchase | {"t": "0201", "7": message("0201", card, 1, 57)["7"]})
+            codes.append(line.receive()["39"])
+            return codes[-1] != "12"
+
+        codes = []
+        eventually("the repeat not to be too old", answer_beyond_the_archives_first_minute)
+        assert (codes[-1], curl.balance(card)) == ("91", 9_300)
+
+
 def test_a_late_request_passes_the_routers_that_enforce_the_retry_window(tmp_path):
     """As those of `dev` do by default."""
     with Cluster(tmp_path, crash_after=5000, options=f"{SMALL} --set enforce_retry_window=true") as cluster:

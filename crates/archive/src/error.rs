@@ -101,6 +101,9 @@ pub enum ArchiveError {
         "the archive has too many changes of this account and request to look at; see whether somebody has forged them"
     )]
     TooMany,
+    /// A search has outlasted its [patience](crate::Archive::with_patience).
+    #[error("a search of the archive took too long; put its files where the edge can read them faster")]
+    TooSlow,
     /// The writer would have to keep more changes in memory than it ever puts in a file.
     #[error(
         "the archive's file {0} has too many changes to read at once; give --file-records as it was when that was written, \

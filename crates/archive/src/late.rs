@@ -60,17 +60,26 @@ impl Archive {
         if !own.changes.is_empty() {
             return Ok(late.with_namesakes(request, &own.changes));
         }
-        let is_search = request.kind.base() == Kind::FIND_ORIGINAL;
         let [day_before, half_a_year_before] = [FollowUp::FAR_REPEAT_MILLIS, FollowUp::REACH_MILLIS]
-            .map(|millis| request.id.millis().saturating_sub(millis));
-        let earliest_millis = if is_search { half_a_year_before } else { day_before };
-        let namesakes = self.namesakes_in(manifest, request.account, request.id, earliest_millis)?;
-        let late = late.with_namesakes(request, &namesakes);
+            .map(|millis| RequestId::new(request.id.millis().saturating_sub(millis), 0));
+        let since = |earliest: RequestId| {
+            let namesakes = self.namesakes_in(manifest, request.account, request.id, earliest.millis());
+            namesakes.map(|namesakes| late.with_namesakes(request, &namesakes))
+        };
+        let has_found = |late: &Late| late.approval.is_some() || late.is_ambiguous;
+        // Only the latest that is like it counts, so most of a large archive need not be read if there is one.
+        let near = since(day_before)?;
+        if request.kind.base() != Kind::FIND_ORIGINAL || has_found(&near) {
+            return Ok(near);
+        }
+        let far = since(half_a_year_before)?;
+        if has_found(&far) {
+            return Ok(far);
+        }
         // To ask for half a year would have a new archive refuse, for as long, every repeat whose first copy was lost.
-        let may_lack_original = is_search
-            && late.approval.is_none()
-            && own.coverage.begins_too_late_for(RequestId::new(day_before, 0));
-        Ok(Late { is_ambiguous: late.is_ambiguous || may_lack_original, ..late })
+        let [is_ambiguous, is_young] =
+            [day_before, half_a_year_before].map(|it| own.coverage.begins_too_late_for(it));
+        Ok(Late { is_ambiguous, is_young, ..far })
     }
 
     /// Fails unless the archive has the history of the shard that gave this answer to [`Lineage::request`].

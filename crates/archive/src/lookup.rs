@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::feed::{Change, FeedError, FeedPosition, Progress, Sources};
 use place::Place;
@@ -35,6 +35,7 @@ pub struct Archive {
     place: Place,
     cluster: Option<ClusterId>,
     heeds_notices: bool,
+    patience: Duration,
     /// A published name recurs if the archive is written anew or repaired, so each is kept with what its file had then.
     tables: Mutex<HashMap<String, (Extent, Arc<Table>)>>,
     /// A process that cannot start them reads one run after another.
@@ -136,7 +137,14 @@ impl Archive {
     pub fn at(place: Place) -> Self {
         let threads = rayon::ThreadPoolBuilder::new().num_threads(THREADS).thread_name(|_| "lookup".into());
         let threads = threads.build().ok();
-        Self { place, cluster: None, heeds_notices: true, tables: Mutex::default(), threads }
+        Self {
+            place,
+            cluster: None,
+            heeds_notices: true,
+            patience: Duration::MAX,
+            tables: Mutex::default(),
+            threads,
+        }
     }
 
     /// Has every lookup fail while the archive is that of another cluster, such as the one before a restore.
@@ -149,6 +157,16 @@ impl Archive {
     #[must_use]
     pub fn ignoring_notices(self) -> Self {
         Self { heeds_notices: false, ..self }
+    }
+
+    /// Has a search of many runs end after this long. One that nobody waits for would keep the threads from those that are short.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    fn check_patience(&self, began: Instant) -> Result<()> {
+        if began.elapsed() < self.patience { Ok(()) } else { Err(ArchiveError::TooSlow) }
     }
 
     /// How far it has every change of every shard.
@@ -218,7 +236,9 @@ impl Archive {
         let runs =
             [&manifest.entries, &manifest.stragglers].map(|list| manifest::runs(&self.place, list, may_have));
         let (mut runs, mut changes) = (runs.into_iter().flatten().peekable(), Vec::new());
+        let began = Instant::now();
         while runs.peek().is_some() {
+            self.check_patience(began)?;
             let wave: Vec<_> = runs.by_ref().take(THREADS).collect::<Result<_>>()?;
             changes.extend(self.find(&wave, account, filter)?);
             if changes.len() > MOST_NAMESAKES {
@@ -273,7 +293,9 @@ impl Archive {
         from: UnixTime,
         mut take: impl FnMut(&Change),
     ) -> Result<Coverage> {
+        let began = Instant::now();
         let page_before = |before| {
+            self.check_patience(began)?;
             self.transactions(
                 account,
                 &Query::new(Some(from), None, before, Some(1_000)).expect("that limit is allowed"),

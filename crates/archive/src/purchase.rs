@@ -214,7 +214,9 @@ impl Archive {
             None if has_number && has_row_by_number(&completion, &annotations, &changes) => {
                 Err(Outcome::POSTED_OTHERWISE)
             }
-            None if annotations.is_repeat && may_repeat_a_row(&completion, &changes) => {
+            None if annotations.is_repeat
+                && may_repeat_a_row(&completion, annotations.retrieval_number, &changes) =>
+            {
                 Err(Outcome::POSTED_OTHERWISE)
             }
             None if coverage.begins_too_late_for(name) => Err(Outcome::HISTORY_NEEDED),
@@ -293,15 +295,22 @@ fn has_row_by_number(completion: &Request, annotations: &Annotations, changes: &
     })
 }
 
-/// Whether a row of its amount has named an earlier message that never came. History does not have that one's trace number.
-fn may_repeat_a_row(repeat: &Request, changes: &[Change]) -> bool {
+/// Whether a row of its amount has named an earlier message that never came. History does not have that one's trace number,
+/// so only another `retrieval_number` tells them apart.
+fn may_repeat_a_row(repeat: &Request, retrieval_number: &str, changes: &[Change]) -> bool {
     let least = if repeat.kind == Kind::AUTHORIZE_UP_TO { 1 } else { repeat.amount };
     let is_lost = |name: RequestId| {
         name.has_whole_second()
             && name.millis() < repeat.id.millis()
             && changes.iter().all(|it| it.id != name)
     };
-    let rows = changes.iter().filter(|it| RowId::of(it.id).is_some() && it.hold.is_some_and(is_lost));
+    let own = Purchase::significant(retrieval_number);
+    let is_alike =
+        |row: &&Change| own.zip(Purchase::number_of(row)).is_none_or(|(own, theirs)| own == theirs);
+    let rows = changes
+        .iter()
+        .filter(|it| RowId::of(it.id).is_some() && it.hold.is_some_and(is_lost))
+        .filter(is_alike);
     let has_its_amount = |row: &Posted| (least.into()..=repeat.amount.into()).contains(&row.amount);
     repeat.hold().is_none() && postings(rows, repeat.kind == Kind::CREDIT).iter().any(has_its_amount)
 }

@@ -42,7 +42,7 @@ pub struct Archived {
 impl Archived {
     pub fn new(archive: Archive, runtime: Handle) -> Self {
         Self {
-            archive,
+            archive: archive.with_patience(LOOKUP_TIMEOUT),
             runtime,
             lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
             next_complaint: Mutex::new(Instant::now()),

@@ -95,6 +95,7 @@ pub struct Hold {
     /// It only remembers that a clearing row has posted `remaining`. It holds nothing, and is not open.
     pub is_cleared: bool,
     /// The low bits of the code with which it was approved, if it has a reference. It is stored with the provenance.
+    /// It is 0 if its terminal may have another: after its advice, or if it is from before the fifth rules.
     pub approval_code: u16,
     pub provenance: Provenance,
     pub author: Author,
@@ -160,6 +161,11 @@ impl Reference {
     pub fn with_amount(self, amount: u64) -> Self {
         let hash = xxh3_64_with_seed(&amount.to_le_bytes(), self.0.into());
         if self == Self::NONE { self } else { Self((hash as u32).max(1)) }
+    }
+
+    /// Stands for those of its holds that a completion may or may not have been for. No hold has an amount of 0.
+    pub fn in_doubt(self) -> Self {
+        self.with_amount(0)
     }
 
     /// The ID under which a completion of this time is noted for its holds, which may be yet to come.

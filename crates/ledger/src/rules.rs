@@ -451,6 +451,10 @@ impl State {
             merchant,
             ..
         } = annotations;
+        // Under earlier rules these bits made a currency that does not exist.
+        if self.rules < Rules::Fifth && (is_preauthorized || has_archive || is_repeat) {
+            return Err(Outcome::INVALID);
+        }
         let valid = Valid {
             command,
             change,
@@ -529,7 +533,7 @@ impl State {
         if let Some(hold) = vacated.filter(|_| stored_response.outcome == Outcome::OK) {
             self.leave_note(hold, Earlier::VACANCY, stored_response, now_millis);
         }
-        if let Some(purchase) = self.purchase_without_hold(valid, &stored_response) {
+        for purchase in self.purchases_without_hold(valid, &stored_response).into_iter().flatten() {
             self.leave_note(
                 purchase,
                 (Kind::END_PURCHASE, Outcome::UNKNOWN_HOLD),
@@ -587,6 +591,10 @@ impl State {
             return Err(Outcome::RENAMED);
         }
         table.check_copies(&self.hash_key, &command.key, &late, now_millis)?;
+        let is_first = late.approval.is_none() && late.follow_ups.original.is_none();
+        if is_first && table.is_overtaken(&self.hash_key, &command.key, self.likeness(valid), now_millis) {
+            return Err(Outcome::TOO_OLD);
+        }
         self.check_share(valid)?;
         self.idempotency_table.mark_name(&self.hash_key, &command.key, valid.framed, now_millis)?;
         let reservation = self.idempotency_table.reserve_late(&self.hash_key, &command.key, now_millis)?;
@@ -692,30 +700,37 @@ impl State {
         Reference::of(if has_reference { valid.retrieval_number } else { "" }, valid.merchant)
     }
 
-    /// The ID that stands for the reference of a final completion, if that has found no hold.
-    fn purchase_without_hold(&self, valid: &Valid, posted: &StoredResponse) -> Option<RequestId> {
+    /// The IDs that stand for the reference of a final completion, if that has found no hold: for the holds that it has ended,
+    /// and for those that it may have.
+    fn purchases_without_hold(&self, valid: &Valid, posted: &StoredResponse) -> [Option<RequestId>; 2] {
         let is_alone = matches!(valid.change, Change::Instruction(Instruction::Post { is_final: true, .. }))
             && !matches!(valid.checked, Some(Checked::Row(_)))
             && posted.outcome == Outcome::OK
             && posted.detail.unwrap_or_default().from_hold == 0;
         let (reference, request) = (self.reference(valid), valid.command.request);
         if !is_alone || self.rules < Rules::Fifth {
-            return reference.id_at(posted.id.millis()).filter(|_| is_alone);
+            return [reference.id_at(posted.id.millis()).filter(|_| is_alone), None];
         }
         // A new purchase may follow it within its own second, and have the same number.
         let second_before = posted.id.millis().saturating_sub(1_000);
         let noted = if valid.is_preauthorized { reference } else { reference.with_amount(request.amount) };
-        noted.id_at(second_before).filter(|_| request.hold().is_none())
+        [
+            noted.id_at(second_before).filter(|_| request.hold().is_none()),
+            reference.in_doubt().id_at(posted.id.millis()),
+        ]
+    }
+
+    /// Whether a completion that is no older than the request has been noted under this `reference`.
+    fn is_noted(&self, valid: &Valid, reference: Reference) -> bool {
+        let Request { id, account, .. } = valid.command.request;
+        let key = reference.id_at(id.millis()).map(|id| RequestKey::new(&self.hash_key, account, id));
+        key.is_some_and(|key| self.idempotency_table.has_name_since(&key))
     }
 
     /// Whether the request would place a hold that such a completion, which is no older, has ended.
     fn is_overtaken_by_reference(&self, valid: &Valid) -> bool {
-        let (Request { kind, id, account, amount, .. }, reference) =
-            (valid.command.request, self.reference(valid));
-        let is_noted = |reference: Reference| {
-            let key = reference.id_at(id.millis()).map(|id| RequestKey::new(&self.hash_key, account, id));
-            key.is_some_and(|key| self.idempotency_table.has_name_since(&key))
-        };
+        let (Request { kind, amount, .. }, reference) = (valid.command.request, self.reference(valid));
+        let is_noted = |reference| self.is_noted(valid, reference);
         kind.opens_hold()
             && kind != Kind::AUTHORIZE_REFUND
             && (is_noted(reference)
@@ -932,6 +947,8 @@ impl State {
             self.rules >= Rules::Fourth && kind == Kind::OVERRULE_HOLD && earlier.is_unnamed_increase();
         let is_hard_to_find = self.rules >= Rules::Fifth
             && (earlier.is_repeated || self.idempotency_table.is_old(id, valid.now_millis));
+        let may_be_completed =
+            self.rules >= Rules::Fifth && kind.opens_hold() && self.is_noted(valid, reference.in_doubt());
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
         (live.author, live.is_repeat) = (author, earlier.is_repeated || valid.is_repeat);
@@ -984,6 +1001,9 @@ impl State {
             && decided.is_ok_and(|done| done.from_hold == 0)
         {
             live.note_possible_completion(&request, Reference::of(valid.retrieval_number, valid.merchant));
+        }
+        if may_be_completed && decided.is_ok() {
+            live.mark_as_possibly_completed(id);
         }
         let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));
         (if has_missed { Err(self.miss_of_advice(valid, earlier)) } else { decided }, before)

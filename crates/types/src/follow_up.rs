@@ -81,6 +81,8 @@ pub struct Paid {
     pub amount: u64,
     /// Whether it has quoted something. That is another purchase, unless it is an increment or a hold that it has found.
     pub has_quote: bool,
+    /// Whether its condition code says that it completes a hold.
+    pub is_marked: bool,
     /// Its approval code, if it has one. One that we cannot have given has more than six digits.
     pub approval_code: Option<u32>,
 }
@@ -178,9 +180,10 @@ impl FollowUp {
             Self::NameIncrease(increase) => (Kind::NAME_INCREASE, 0, name(Some(increase))),
             Self::FindCompletion => (Kind::FIND_COMPLETION, 0, Vec::new()),
             Self::EndPurchase { only_forced, paid } => {
-                let encode = |Paid { amount, has_quote, approval_code }| {
+                let encode = |Paid { amount, has_quote, is_marked, approval_code }| {
                     let code = Vec::from_iter(approval_code.into_iter().flat_map(u32::to_le_bytes));
-                    [&amount.to_le_bytes()[..], &[has_quote.into()], &code].concat()
+                    [&amount.to_le_bytes()[..], &[u8::from(has_quote) | u8::from(is_marked) << 1], &code]
+                        .concat()
                 };
                 (Kind::END_PURCHASE, only_forced.into(), paid.map(encode).unwrap_or_default())
             }
@@ -238,11 +241,17 @@ impl FollowUp {
             (Kind::END_PURCHASE, _) if request.amount <= 1 => {
                 let paid = match reader.rest() {
                     [] => None,
-                    _ => Some(Paid {
-                        amount: money(reader.u64().ok()?)?,
-                        has_quote: *[false, true].get(usize::from(reader.u8().ok()?))?,
-                        approval_code: if reader.is_empty() { None } else { Some(reader.u32().ok()?) },
-                    }),
+                    _ => {
+                        let (amount, flags) =
+                            (money(reader.u64().ok()?)?, reader.u8().ok().filter(|&it| it < 4)?);
+                        let approval_code = if reader.is_empty() { None } else { Some(reader.u32().ok()?) };
+                        Some(Paid {
+                            amount,
+                            has_quote: flags & 1 != 0,
+                            is_marked: flags & 2 != 0,
+                            approval_code,
+                        })
+                    }
                 };
                 Self::EndPurchase { only_forced: request.amount == 1, paid }
             }

@@ -26,6 +26,8 @@ pub struct Late {
     pub is_reversed: bool,
     /// Whether the request may be a copy of one that it has under another time, or may have had. It is bit 6 of `reversed`.
     pub is_ambiguous: bool,
+    /// Whether a `find_original` has found nothing like its repeat, but the archive lacks a part of the half year before. It is bit 5.
+    pub is_young: bool,
     /// The request that a reversal would undo, if that was approved. For a `find_original` its hold is the ID that was found.
     pub approval: Option<Approval>,
     /// The branch of the account's shard that the archive has read, and how far. Without one the ledger refuses.
@@ -50,6 +52,7 @@ pub struct Approval {
 const NAMES_BRANCH: u64 = 1 << 63;
 const HAS_FOLLOW_UPS: u8 = 1 << 7;
 const IS_AMBIGUOUS: u8 = 1 << 6;
+const IS_YOUNG: u8 = 1 << 5;
 
 impl Late {
     /// The length of its encoding.
@@ -64,8 +67,9 @@ impl Late {
         buffer.extend(&request.payload[..request.payload.len() - inner.len()]);
         buffer.extend((self.complete_before_millis | NAMES_BRANCH).to_le_bytes());
         let has_follow_ups = self.follow_ups != FollowUps::default();
-        let flags =
-            (HAS_FOLLOW_UPS * u8::from(has_follow_ups)) | (IS_AMBIGUOUS * u8::from(self.is_ambiguous));
+        let flags = (HAS_FOLLOW_UPS * u8::from(has_follow_ups))
+            | (IS_AMBIGUOUS * u8::from(self.is_ambiguous))
+            | (IS_YOUNG * u8::from(self.is_young));
         buffer.extend([u8::from(self.is_reversed) | flags, kind.0]);
         buffer.extend(amount.to_le_bytes());
         buffer.extend(hold.0.to_le_bytes());
@@ -93,8 +97,9 @@ impl Late {
             complete_before_millis: first & !NAMES_BRANCH,
             branch,
             cap_day,
-            is_reversed: reversed & !(HAS_FOLLOW_UPS | IS_AMBIGUOUS) != 0,
+            is_reversed: reversed & !(HAS_FOLLOW_UPS | IS_AMBIGUOUS | IS_YOUNG) != 0,
             is_ambiguous: reversed & IS_AMBIGUOUS != 0,
+            is_young: reversed & IS_YOUNG != 0,
             follow_ups,
             approval,
         })
@@ -177,6 +182,7 @@ impl<'a> LateStep<'a> {
                 cap_day: original.map_or(0, |it| it.cap_day),
                 is_reversed: reversal.is_some(),
                 is_ambiguous: false,
+                is_young: false,
                 approval: approval(original, &follow_ups, changes),
                 follow_ups: if follow_ups.is_empty()
                     && follow_ups.stands_for().is_none()

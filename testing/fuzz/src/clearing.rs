@@ -79,6 +79,7 @@ impl Command {
             let (branch, cap_day) = (Some(branch), cap_day.into());
             request = Late {
                 is_ambiguous: false,
+                is_young: false,
                 complete_before_millis,
                 is_reversed,
                 approval,

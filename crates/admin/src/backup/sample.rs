@@ -225,7 +225,7 @@ fn life_of(account: AccountId, time: UnixTime, rules: Rules) -> Vec<u8> {
 /// What came with the fifth rules: the end of a purchase that says what its completion has paid.
 fn add_paid_holds(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
     let annotations = Annotations { retrieval_number: "1", is_preauthorized: true, ..Annotations::default() };
-    let paid = Some(Paid { amount: 5, has_quote: false, approval_code: Some(7) });
+    let paid = Some(Paid { amount: 5, has_quote: false, is_marked: false, approval_code: Some(7) });
     FollowUp::EndPurchase { only_forced: false, paid }
         .request(account, RequestId::new(time.millis(), 80), &mut Vec::new())
         .annotate(&annotations, &mut Vec::new())

@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use types::{
-    AccountId, Annotations, Branch, Currency, Digest, EncodedAnnotations, Kind, Lineage, NodeId, Origin,
-    Outcome, Point, Position, ReplicaId, Request, RequestId, ShardId,
+    AccountId, Annotations, Branch, Currency, Digest, EncodedAnnotations, Kind, Late, Lineage, NodeId,
+    Origin, Outcome, Point, Position, ReplicaId, Request, RequestId, ShardId,
 };
 
 use super::*;
@@ -526,32 +526,80 @@ fn a_request_is_settled_only_by_an_archive_that_has_read_the_ledgers_history() {
     assert!(is_refused([branch(3, end), later]), "another history in the same slots");
 }
 
-#[test]
-fn a_repeat_is_compared_with_the_runs_of_half_a_year() {
-    let mut rig = Rig::new(10, 60_000);
-    let progress = |slot| Progress { slot: Slot(slot), time: UnixTime(slot * 1_000_000) };
-    let original = Change { id: RequestId::new(FIRST_SLOT, 7), ..rig.change(progress(FIRST_SLOT), 0) };
-    let (writer, batcher) = rig.writer.as_mut().unwrap();
-    let batches = batcher.add(std::slice::from_ref(&original), progress(FIRST_SLOT));
-    batches.into_iter().chain([batcher.flush()]).for_each(|batch| writer.write(batch).unwrap());
-    let branch = Branch { first: Point { slot: Slot(1), digest: Digest(1) }, through: Slot(FIRST_SLOT) };
-    writer.manifest.lineages = vec![Lineage::from_iter([branch]); 2];
-    writer.commit().unwrap();
+const DAY_MILLIS: u64 = 86_400_000;
 
+/// An archive with one run for each of these `days`, in which a message has had the name 7. All but the first are a second early.
+fn rig_with_namesakes(days: &[u64]) -> (Rig, Branch) {
+    let mut rig = Rig::new(10, 60_000);
+    let mut branch = Branch { first: Point { slot: Slot(1), digest: Digest(1) }, through: Slot(0) };
+    for slot in days.iter().map(|day| FIRST_SLOT + day * DAY_MILLIS) {
+        let progress = Progress { slot: Slot(slot), time: UnixTime(slot * 1_000_000) };
+        let original = Change {
+            id: RequestId::new(slot - 1_000 * u64::from(slot > FIRST_SLOT), 7),
+            account: AccountId(1),
+            ..rig.change(progress, 0)
+        };
+        let (writer, batcher) = rig.writer.as_mut().unwrap();
+        let batches = batcher.add(std::slice::from_ref(&original), progress);
+        batches.into_iter().chain([batcher.flush()]).for_each(|batch| writer.write(batch).unwrap());
+        branch.through = progress.slot;
+    }
+    rig.writer().manifest.lineages = vec![Lineage::from_iter([branch]); 2];
+    rig.writer().commit().unwrap();
+    (rig, branch)
+}
+
+/// The archive's word on a repeat with this `name`, on this `day`.
+fn search(archive: &Archive, branch: Branch, day: u64, name: u128) -> Result<Late> {
     let mut payload = Vec::new();
     Lineage::from_iter([branch]).encode(&mut payload);
     let (outcome, position) = (Outcome::OK, Position::default());
     let read = Reply::Decided(Decision { outcome, position, balance: 0, payload, node: NodeId(0) });
-    let is_doubtful = |days: u64, name| {
-        let id = RequestId::new(FIRST_SLOT + days * 86_400_000, name);
-        let search =
-            Request { kind: Kind::FIND_ORIGINAL, id, account: original.account, amount: 0, payload: &[] };
-        let Settlement::Send(late) = Archive::at(rig.place()).settle(&search, &read).unwrap() else {
-            panic!("only the ledger answers a search")
-        };
-        late.is_ambiguous
+    let id = RequestId::new(FIRST_SLOT + day * DAY_MILLIS, name);
+    let search = Request { kind: Kind::FIND_ORIGINAL, id, account: AccountId(1), amount: 0, payload: &[] };
+    let Settlement::Send(late) = archive.settle(&search, &read)? else {
+        panic!("only the ledger answers a search")
     };
+    Ok(late)
+}
+
+#[test]
+fn a_repeat_is_compared_with_the_runs_of_half_a_year() {
+    let (rig, branch) = rig_with_namesakes(&[0]);
+    let is_doubtful = |day, name| search(&Archive::at(rig.place()), branch, day, name).unwrap().is_ambiguous;
     assert_eq!([is_doubtful(2, 7), is_doubtful(183, 7), is_doubtful(183, 8)], [true, true, false]);
+}
+
+#[test]
+fn a_repeat_whose_original_is_of_the_last_day_reads_no_older_run() {
+    let (rig, branch) = rig_with_namesakes(&[0, 30]);
+    let oldest =
+        manifest::runs(&rig.place(), &rig.writer.as_ref().unwrap().0.manifest.entries, |_: &_| true).last();
+    fs::write(rig.path().join(oldest.unwrap().unwrap().name), "unreadable").unwrap();
+    let archive = Archive::at(rig.place());
+    assert!(search(&archive, branch, 30, 7).unwrap().approval.is_some());
+    assert!(search(&archive, branch, 30, 8).is_err());
+}
+
+#[test]
+fn a_search_that_nobody_waits_for_is_given_up() {
+    let (rig, branch) = rig_with_namesakes(&[0]);
+    let archive = Archive::at(rig.place()).with_patience(Duration::ZERO);
+    assert!(matches!(search(&archive, branch, 30, 8), Err(ArchiveError::TooSlow)));
+    assert!(matches!(
+        archive.for_each_transaction(AccountId(1), UnixTime(0), |_| {}),
+        Err(ArchiveError::TooSlow)
+    ));
+}
+
+#[test]
+fn an_archive_says_if_it_began_within_the_day_or_the_half_year_before_a_repeat() {
+    let (mut rig, branch) = rig_with_namesakes(&[0]);
+    rig.writer().manifest.gapless_since = Some(UnixTime((FIRST_SLOT - DAY_MILLIS / 2) * 1_000_000));
+    rig.writer().commit().unwrap();
+    let word =
+        |day| search(&Archive::at(rig.place()), branch, day, 8).map(|it| (it.is_ambiguous, it.is_young));
+    assert_eq!([0, 2, 183].map(|day| word(day).unwrap()), [(true, true), (false, true), (false, false)]);
 }
 
 /// The sample was written by the release of that format: two accounts were opened, and the first paid twice.

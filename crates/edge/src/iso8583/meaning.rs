@@ -45,6 +45,8 @@ pub struct Task {
     pub ends_purchase: bool,
     /// Its field 38, as [`types::Paid`] has that.
     pub approval_code: Option<u32>,
+    /// Whether its field 25 says that it completes a hold.
+    pub is_marked: bool,
     /// Whether the edge has an archive, in which to look for the original of a repeat, or the row of a completion.
     pub has_archive: bool,
     /// The currency and the reference, for each request that the action makes.
@@ -81,8 +83,8 @@ impl Meaning {
         let names_holds = matches!(action, Action::Post { .. }) && reference.names_a_purchase();
         let approval_code =
             message.get(Field::APPROVAL_CODE).map(|code| number(code).map_or(u32::MAX, |it| it as u32));
-        let is_preauthorized = names_holds
-            && (approval_code.is_some() || message.get(Field::CONDITION) == Some(PREAUTHORIZATION));
+        let is_marked = message.get(Field::CONDITION) == Some(PREAUTHORIZATION);
+        let is_preauthorized = names_holds && (approval_code.is_some() || is_marked);
         let annotations =
             EncodedAnnotations::new(&Annotations { currency, pricing, is_preauthorized, ..reference });
         let has_own_id = purpose.stage != Stage::Reversal
@@ -102,6 +104,7 @@ impl Meaning {
             former_id,
             ends_purchase,
             approval_code,
+            is_marked,
             has_archive: false,
             annotations,
         }))

@@ -53,12 +53,12 @@ impl Task {
         let has_archive = self.has_archive && (self.ends_purchase || is_repeat);
         let annotations = Annotations { is_card_blocked, has_archive, is_repeat, ..self.annotations.get() };
         let (account, former_id, mut action) = (card.account, self.former_id, self.action);
-        let &Self { ends_purchase, approval_code, .. } = self;
-        let steps = Steps { account, former_id, ends_purchase, approval_code, annotations, send };
+        let &Self { ends_purchase, approval_code, is_marked, .. } = self;
+        let steps = Steps { account, former_id, ends_purchase, approval_code, is_marked, annotations, send };
         if let Some(id) = action.id_mut().filter(|_| self.is_repeat) {
             match steps.original_of(self.search(account, *id)).await {
                 Ok(original) => *id = original,
-                Err(Reply::Refused(Outcome::TOO_OLD | Outcome::ARCHIVE_BEHIND))
+                Err(Reply::Refused(Outcome::TOO_OLD | Outcome::ARCHIVE_BEHIND | Outcome::ID_CONFLICT))
                     if self.action.is_harmless_twice() => {}
                 Err(refusal) => return refusal.into(),
             }
@@ -95,6 +95,8 @@ struct Steps<'a, Send> {
     ends_purchase: bool,
     /// See [`Task::approval_code`].
     approval_code: Option<u32>,
+    /// See [`Task::is_marked`].
+    is_marked: bool,
     annotations: Annotations<'a>,
     send: Send,
 }
@@ -186,7 +188,7 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
     ) -> Option<Reply> {
         let from_hold = posted.posting().unwrap_or_default().from_hold;
         let amount = amount.checked_sub(from_hold).filter(|&it| it > 0)?;
-        let paid = Paid { amount, has_quote, approval_code: self.approval_code };
+        let paid = Paid { amount, has_quote, is_marked: self.is_marked, approval_code: self.approval_code };
         let end = FollowUp::EndPurchase { only_forced: from_hold > 0, paid: Some(paid) };
         Some(self.follow_up(FollowUp::paired_with(id), end).await)
     }

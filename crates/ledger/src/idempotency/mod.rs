@@ -27,7 +27,7 @@ use buckets::Buckets;
 pub use buckets::RequestKey;
 use namesakes::{Namesakes, second_of};
 use pages::{Pages, Stream};
-pub use repeats::{Likeness, Search};
+pub use repeats::{Likeness, Search, seems_to_keep_its_time};
 use room::Gauge;
 pub use stored_response::{Detail, Framed, StoredResponse};
 pub use types::are_one_message;

@@ -33,6 +33,11 @@ const KEPT_TIME_MILLIS: u64 = 10 * SECOND;
 /// Bounds the work for a name that is used again and again.
 const MOST_NAMESAKES: usize = 16;
 
+/// Only the age of a repeat tells, so one with a new time that is held up, or is sent again as it is, seems so too.
+pub fn seems_to_keep_its_time(repeat: RequestId, now_millis: u64) -> bool {
+    repeat.millis() + KEPT_TIME_MILLIS < now_millis
+}
+
 /// A repeat that looks for its original.
 #[derive(Clone, Copy)]
 pub struct Search<'a> {
@@ -47,9 +52,8 @@ pub struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// Only its age tells, so one with a new time that is held up, or is sent again as it is, seems so too.
     fn seems_to_keep_its_time(&self) -> bool {
-        self.key.id.millis() + KEPT_TIME_MILLIS < self.now_millis
+        seems_to_keep_its_time(self.key.id, self.now_millis)
     }
 
     /// Whether an original far before it is as likely another purchase, whose trace number its terminal has used again.
@@ -93,6 +97,13 @@ impl IdempotencyTable {
         Some(self.read(recalled.ok()?.original?))
     }
 
+    /// Whether nothing has been decided under the name of `key` with this time. A repeat that was then refused leaves it so, and
+    /// whichever message takes that ID moves its money once.
+    fn is_unused(&self, hash_key: &HashKey, key: &RequestKey, millis: u64) -> bool {
+        let key = RequestKey::new(hash_key, key.account, RequestId::new(millis, key.id.0));
+        self.recall(&key).is_ok_and(|recalled| recalled.is_new)
+    }
+
     /// The time of each repeat of `key` from the period of `from` to that of `to`, and of its winner.
     fn pointers(
         &self,
@@ -133,13 +144,29 @@ impl IdempotencyTable {
         if self.rules < Rules::Fifth || likeness.request.is_none() {
             return false;
         }
-        let (own, sure_millis) =
-            (key.id.millis(), if likeness.reference == 0 { SPAN_MILLIS } else { FAR_MILLIS });
-        let is_doubtful = |(_, winner): (u64, u64)| {
-            winner > own + sure_millis && !self.is_another(hash_key, key, winner, likeness)
+        let own = key.id.millis();
+        let sure_millis = if likeness.reference == 0 { SPAN_MILLIS } else { FAR_MILLIS };
+        let is_doubtful = |(repeat, winner): (u64, u64)| {
+            winner > own + sure_millis
+                && !self.is_another(hash_key, key, winner, likeness)
+                && (repeat > own + FAR_MILLIS || !self.is_unused(hash_key, key, winner))
         };
         self.later_times(key, sure_millis..=self.reach_millis())
             .any(|time| self.pointers(hash_key, key, time, time).any(is_doubtful))
+    }
+
+    /// Whether a repeat of this request has been given another ID. An archive has no trace of one that is yet to be carried out.
+    pub fn is_overtaken(
+        &self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        likeness: Likeness,
+        now_millis: u64,
+    ) -> bool {
+        let has_lost = || self.winner(hash_key, key, likeness, now_millis).is_some_and(|it| it != key.id);
+        self.rules >= Rules::Fifth
+            && likeness.request.is_some()
+            && (has_lost() || self.has_doubtful_repeat(hash_key, key, likeness))
     }
 
     /// The ID that has won, if `key` is that of a repeat or has had one.
@@ -265,7 +292,9 @@ impl IdempotencyTable {
         }
         // A reversal does not have the retrieval number of the repeat that it quotes.
         let original = self.original_at(hash_key, key, millis).and_then(|it| it.detail).unwrap_or_default();
-        likeness.reference != 0 || (likeness.request.is_none() && original.reference != 0)
+        likeness.reference != 0
+            || (likeness.request.is_none() && original.reference != 0)
+            || self.is_unused(hash_key, key, millis)
     }
 
     /// The time of an original from `first` on that the index has let go. `None` if there can be none.
@@ -279,7 +308,9 @@ impl IdempotencyTable {
         match is_forgotten {
             Some(false) => Ok(None),
             None if search.has_no_archive && search.seems_to_keep_its_time() => Ok(None),
-            _ if is_fifth && search.late.is_some_and(|late| late.is_ambiguous) => Err(Outcome::ID_CONFLICT),
+            _ if is_fifth && search.late.is_some_and(|late| late.is_ambiguous && !late.is_young) => {
+                Err(Outcome::ID_CONFLICT)
+            }
             // Its own ID is not too old.
             _ => Ok(self.ask_archive(search).or(Err(Outcome::ARCHIVE_BEHIND))?.map(RequestId::millis)),
         }
@@ -292,6 +323,11 @@ impl IdempotencyTable {
     ) -> Result<Option<RequestId>, Outcome> {
         let late = late.ok_or(Outcome::TOO_OLD)?;
         self.check_copies(hash_key, key, &late, now_millis)?;
+        let first = key.id.millis().saturating_sub(self.reach_millis());
+        if late.is_young && self.namesakes.has_forgotten(key.account, key.id, first) == Some(true) {
+            // The name may have been used before the archive began.
+            return Err(Outcome::TOO_OLD);
+        }
         let mut known_since = self.namesakes.complete_since(*self.horizon_millis);
         if !self.is_old(key.id, now_millis) {
             // The usual span has been searched in the table itself, and no copy can be beyond that yet.

@@ -14,7 +14,7 @@ use types::{
 use super::{Decided, LiveAccount};
 use crate::Rules;
 use crate::annex::{Author, Hold, Provenance, Reference};
-use crate::idempotency::are_one_message;
+use crate::idempotency::{are_one_message, seems_to_keep_its_time};
 
 /// As long as the hold of an ISO 8583 message lasts.
 const REMEMBERED_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
@@ -106,7 +106,14 @@ impl LiveAccount<'_> {
         if self.rules < Rules::Fifth || reference == Reference::NONE || self.checked_row().is_some() {
             return;
         }
-        for (id, mut hold) in self.annexes.holds(self.account).filter(may_be_its).collect::<Vec<_>>() {
+        for (id, _) in self.annexes.holds(self.account).filter(may_be_its).collect::<Vec<_>>() {
+            self.mark_as_possibly_completed(id);
+        }
+    }
+
+    /// Has the row of this hold refused until it has been looked up.
+    pub fn mark_as_possibly_completed(&mut self, id: RequestId) {
+        if let Some(mut hold) = self.annexes.hold(self.account, id).filter(|hold| !hold.is_refund) {
             hold.provenance.may_be_completed = true;
             self.annexes.set_hold(self.account, id, hold);
         }
@@ -217,7 +224,21 @@ impl LiveAccount<'_> {
         }
         let is_unknown =
             self.account.has_forgotten_row_since(known_millis) && !self.has_had_no_row(name, is_refund);
-        if is_unknown { Err(Outcome::HISTORY_NEEDED) } else { Ok(()) }
+        match hold {
+            _ if is_unknown => Err(Outcome::HISTORY_NEEDED),
+            None if portion != Portion::Partial => self.check_time_is_kept(id),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses for now a repeat that may have a new time, and so a forgotten row, if there is no archive to ask.
+    fn check_time_is_kept(&self, id: RequestId) -> Result<(), Outcome> {
+        let may_have_a_row = self.rules >= Rules::Fifth
+            && self.is_repeat
+            && !self.has_archive
+            && !seems_to_keep_its_time(id, self.now_millis)
+            && self.account.has_forgotten_row_since(id.millis().saturating_sub(FollowUp::REACH_MILLIS));
+        if may_have_a_row { Err(Outcome::ARCHIVE_BEHIND) } else { Ok(()) }
     }
 
     /// Whether the open hold with this ID shows that.
@@ -287,7 +308,11 @@ impl LiveAccount<'_> {
             self.check_reference_not_posted(id, amount)?;
         }
         let least = if self.rules >= Rules::Fifth { least } else { amount };
-        if self.may_repeat_a_row(id, least..=amount, false) { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
+        if self.may_repeat_a_row(id, least..=amount, false) {
+            Err(Outcome::POSTED_OTHERWISE)
+        } else {
+            self.check_time_is_kept(id)
+        }
     }
 
     /// Whether nobody waits at a till for the request with this ID any longer.

@@ -354,6 +354,8 @@ impl LiveAccount<'_> {
     /// Makes `amount` what the hold's first authorization adds to it.
     fn grant(&mut self, id: RequestId, mut hold: Hold, amount: u64) -> Result<(), Outcome> {
         let Provenance { asked, granted, .. } = hold.provenance;
+        // The network has missed our response, and given a code of its own.
+        hold.approval_code = 0;
         hold.provenance = Provenance {
             asked: if granted == 0 { amount } else { asked },
             granted: amount,

@@ -75,8 +75,12 @@ impl LiveAccount<'_> {
         has_found_its_hold: bool,
     ) -> Vec<(RequestId, Hold)> {
         let approved = Vec::from_iter(holds.iter().copied().filter(|(_, hold)| !hold.provenance.is_forced));
-        let has_its_code = |(_, hold): &(RequestId, Hold)| {
-            paid.approval_code.is_some_and(|code| code < 1_000_000 && code as u16 == hold.approval_code)
+        let may_have_any_code = |(_, hold): &(RequestId, Hold)| hold.approval_code == 0;
+        let has_its_code = |it @ (_, hold): &(RequestId, Hold)| {
+            !may_have_any_code(it)
+                && paid
+                    .approval_code
+                    .is_some_and(|code| code < 1_000_000 && code as u16 == hold.approval_code)
         };
         let named = approved.iter().copied().find(has_its_code);
         // One purchase has only one first authorization, so the number has been used again.
@@ -88,10 +92,8 @@ impl LiveAccount<'_> {
         let are_its_own = match (has_found_its_hold, paid.has_quote) {
             (true, _) => is_exact || (self.is_preauthorized && total < paid.amount.into()),
             (false, true) => named.is_some(),
-            (false, false) if approved.is_empty() || paid.approval_code.is_none() => {
-                is_exact || self.is_preauthorized
-            }
-            (false, false) => is_exact || named.is_some(),
+            (false, false) if approved.iter().all(may_have_any_code) => is_exact || self.is_preauthorized,
+            (false, false) => is_exact || paid.is_marked || named.is_some(),
         };
         if are_its_own { holds } else { Vec::new() }
     }

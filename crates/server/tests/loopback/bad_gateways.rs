@@ -67,6 +67,7 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     let is_allowed = |kind: Kind| matches!(kind.0, 1 | 3..=15 | 40..=47 | 49..=55);
     let late = Late {
         is_ambiguous: false,
+        is_young: false,
         complete_before_millis: 0,
         is_reversed: false,
         approval: None,

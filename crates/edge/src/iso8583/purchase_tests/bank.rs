@@ -13,7 +13,7 @@ use client::{Decision, Reply};
 use ledger::{Ledger, Loader, Memory, Places, Resharder, Rules, SnapshotStep};
 use types::feed::{Block, Change};
 use types::{
-    AccountId, Annotations, Class, Currency, Entry, Epoch, HashKey, Kind, LateStep, LinkedCard, NodeId,
+    AccountId, Annotations, Class, Currency, Entry, Epoch, HashKey, Kind, Late, LateStep, LinkedCard, NodeId,
     Outcome, Position, ReplicaId, Request, RequestId, Results, Settings, ShardId, Statement, UnixTime,
 };
 
@@ -113,6 +113,8 @@ pub struct Bank {
     /// The feed of the card that is in use.
     changes: Vec<Change>,
     pub has_archive: bool,
+    /// How many of the changes came before it began.
+    unarchived: usize,
     /// After this many more requests the edge loses the cluster.
     pub requests_left: usize,
 }
@@ -131,6 +133,7 @@ impl Bank {
             opened: START,
             changes,
             has_archive: false,
+            unarchived: 0,
             requests_left: usize::MAX,
         };
         bank.open_next_card();
@@ -146,6 +149,7 @@ impl Bank {
         self.wait(2 * u64::from(types::SECONDS_IN_A_DAY));
         (self.card.account.0, self.opened) = (self.card.account.0 + 1, self.now);
         self.changes.clear();
+        self.unarchived = 0;
         let opening = Order::open(self.card.account, self.new_id(), OPENING as i64, 0, &[]);
         let annotations = Annotations { currency, ..Annotations::default() };
         assert_eq!(self.apply(opening.annotated(&annotations).request()).outcome(), Outcome::OK);
@@ -154,6 +158,11 @@ impl Bank {
     /// Has the ledger decide by these rules, as it does for the log in a backup.
     pub fn follow(&mut self, rules: Rules) {
         self.ledger.follow(rules);
+    }
+
+    /// Gives the edge an archive that has nothing from before now.
+    pub fn begin_archive(&mut self) {
+        (self.has_archive, self.unarchived) = (true, self.changes.len());
     }
 
     pub fn block_card(&mut self) {
@@ -179,19 +188,25 @@ impl Bank {
 
     /// Posts a final clearing row for this 0100.
     pub fn clear(&mut self, hold: &Wire, amount: u64) {
+        assert_eq!(self.try_to_clear(hold, amount), Outcome::OK);
+    }
+
+    /// Sends such a row as one that was not looked up in history.
+    pub fn try_to_clear(&mut self, hold: &Wire, amount: u64) -> Outcome {
         let (hold, alias) = (self.id_as(100, hold), types::Alias::NONE);
-        self.post_row(types::ClearedRow { amount, hold, alias, is_refund: false, needs_hold: true });
+        self.post_row(types::ClearedRow { amount, hold, alias, is_refund: false, needs_hold: true })
     }
 
     /// Posts the row of an 0200 or 0220 that quotes nothing.
     pub fn clear_sale(&mut self, sale: &Wire, amount: u64) {
         let (hold, alias) = (self.id_as(100, sale), types::Alias::of(self.id_as(200, sale)));
-        self.post_row(types::ClearedRow { amount, hold, alias, is_refund: false, needs_hold: false });
+        let row = types::ClearedRow { amount, hold, alias, is_refund: false, needs_hold: false };
+        assert_eq!(self.post_row(row), Outcome::OK);
     }
 
-    fn post_row(&mut self, row: types::ClearedRow) {
+    fn post_row(&mut self, row: types::ClearedRow) -> Outcome {
         let order = Order::follow_up(self.card.account, self.new_id(), types::FollowUp::Clear(row));
-        assert_eq!(self.apply(order.request()).outcome(), Outcome::OK);
+        self.apply(order.request()).outcome()
     }
 
     /// This is how they made an ID.
@@ -327,13 +342,16 @@ impl Bank {
                 let namesakes = self.archived(|id| id.has_name_of(request.id));
                 let late =
                     late.with_namesakes(&request, if changes.is_empty() { &namesakes } else { &changes });
-                self.apply(late.wrap(request, &mut Vec::new()))
+                let is_young = self.unarchived > 0 && late.approval.is_none() && !late.is_ambiguous;
+                self.apply(Late { is_young, ..late }.wrap(request, &mut Vec::new()))
             }
         }
     }
 
     fn archived(&self, is_wanted: impl Fn(RequestId) -> bool) -> Vec<Change> {
-        let changes = self.changes.iter().filter(|it| it.account == self.card.account && !it.is_expiry());
+        let changes = self.changes[self.unarchived..]
+            .iter()
+            .filter(|it| it.account == self.card.account && !it.is_expiry());
         changes.filter(|it| is_wanted(it.id)).cloned().collect()
     }
 

@@ -295,3 +295,84 @@ fn a_repeat_is_declined_after_its_row_if_it_is_late_or_a_partial_reversal_has_ov
         assert_eq!((bank.code(&repeat), bank.books().debited), ("94".into(), 4_000));
     }
 }
+
+/// Has the edge lose the cluster after the `repeat` has looked for its original.
+fn send_only_its_search(bank: &mut Bank, repeat: &Wire) {
+    bank.requests_left = 1;
+    assert_eq!(bank.code(repeat), "91");
+    bank.requests_left = usize::MAX;
+}
+
+#[test]
+fn a_repeat_that_was_refused_does_not_block_its_other_copies() {
+    for (message_type, is_original) in
+        [100, 120, 200, 220].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (bank, lost) = (&mut Bank::new(), Wire::new(message_type, 1, 1_000));
+        let refused = repeat_at(&lost, bank.wait(200));
+        send_only_its_search(bank, &refused);
+        let next = if is_original { lost } else { repeat_at(&lost, bank.wait(200)) };
+        assert_eq!([bank.code(&next), bank.code(&refused)], ["00"; 2], "{next:?}");
+        let Books { debited, held, .. } = bank.books();
+        assert_eq!(debited + held as i64, 1_000);
+    }
+}
+
+#[test]
+fn a_late_original_is_not_carried_out_beside_a_repeat_that_is_yet_to_be() {
+    for ((original, once), (gap, is_forgotten)) in
+        payments().iter().flat_map(|it| [(it, (2 * DAY, false)), (it, (0, true))])
+    {
+        let bank = &mut Bank::new();
+        bank.has_archive = true;
+        let repeat = repeat_at(original, if is_forgotten { bank.forget() } else { bank.wait(gap) });
+        send_only_its_search(bank, &repeat);
+        bank.wait(130);
+        bank.ask(original);
+        assert_eq!((bank.code(&repeat), bank.books()), ("00".into(), *once), "{original:?}");
+    }
+}
+
+#[test]
+fn the_repeat_of_a_holds_reversal_or_of_a_verification_may_be_any_time_later() {
+    let (bank, stay, check) = (&mut Bank::new(), Wire::new(100, 1, 1_000), Wire::new(100, 2, 0));
+    assert_eq!([bank.code(&stay), bank.code(&check)], ["00", "85"]);
+    let reversal = stay.quoted_by(420, 3).at(bank.wait(600));
+    assert_eq!(bank.code(&reversal), "00");
+    let later = bank.wait(600);
+    assert_eq!(bank.code(&repeat_at(&check, later)), "85");
+    assert!(["00", "25"].contains(&&*bank.code(&repeat_at(&reversal, later))));
+    assert_eq!(bank.books(), Books::default());
+}
+
+#[test]
+fn a_repeat_is_refused_if_its_name_is_among_the_forgotten_and_the_archive_may_have_begun_since() {
+    for (original, once) in payments() {
+        let bank = &mut Bank::new();
+        bank.ask(&original);
+        bank.forget();
+        bank.begin_archive();
+        let repeat = repeat_at(&original, bank.wait(2 * DAY));
+        assert_eq!((bank.code(&repeat), bank.books()), ("91".into(), once));
+    }
+}
+
+#[test]
+fn a_repeat_with_a_new_time_is_refused_without_an_archive_after_its_row_is_forgotten() {
+    for message_type in [200, 220] {
+        let (bank, lost) = (&mut Bank::new(), Wire::new(message_type, 1, 1_000));
+        bank.clear_sale(&lost, 1_000);
+        let later = bank.wait(8 * DAY);
+        assert_eq!((bank.code(&repeat_at(&lost, later)), bank.books().debited), ("91".into(), 1_000));
+        let keeping_its_time = repeat_at(&Wire::new(message_type, 2, 500), later);
+        bank.wait(15);
+        assert_eq!((bank.code(&keeping_its_time), bank.books().debited), ("00".into(), 1_500));
+    }
+}
+
+#[test]
+fn the_log_of_an_earlier_backup_has_no_valid_request_with_the_flag_of_a_repeat() {
+    let bank = &mut Bank::new();
+    bank.follow(Rules::Fourth);
+    assert_eq!((bank.code(&Wire::new(221, 1, 1_000)), bank.books()), ("12".into(), Books::default()));
+}

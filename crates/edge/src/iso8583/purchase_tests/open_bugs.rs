@@ -93,10 +93,11 @@ fn an_offline_sale_leaves_the_hold_of_another_purchase_with_its_retrieval_number
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_repeat_with_a_new_time_is_known_without_an_archive_after_its_row_is_forgotten() {
+fn a_repeat_with_a_new_time_that_is_held_up_is_known_without_an_archive_after_its_row_is_forgotten() {
     let (mut bank, lost) = (Bank::new(), Wire::new(220, 1, 1_000));
     bank.clear_sale(&lost, 1_000);
     let later = bank.wait(8 * 86_400);
+    bank.wait(15);
     bank.ask(&lost.again(221).at(later));
     assert_eq!(bank.books().debited, 1_000, "the books are wrong");
 }

@@ -1,5 +1,8 @@
 //! Completions that name their holds only by field 37, and purchases that have one field 37 and nothing else in common.
 
+use ledger::Rules;
+use types::Outcome;
+
 use super::bank::{Bank, Wire, text};
 use super::cases::{books, codes};
 use super::every_order::sequences;
@@ -136,5 +139,42 @@ fn a_completion_whose_row_may_be_forgotten_is_left_to_an_archive() {
         bank.clear(&stay, 3_000);
         let later = bank.wait(8 * 86_400);
         assert_eq!((bank.code(&completion.at(later)), bank.books()), ("94".into(), books(3_000, 0)));
+    }
+}
+
+#[test]
+fn a_completion_with_the_networks_own_approval_code_ends_the_hold_that_we_had_approved() {
+    let stay = numbered(Wire::new(100, 1, 3_000));
+    let completion = numbered(Wire::new(220, 3, 1_200)).with(38, "A12345");
+    for advice in [stay.again(120), numbered(stay.quoted_by(120, 2))] {
+        let bank = &mut Bank::new();
+        assert_eq!(codes(bank, [&stay, &advice.with(38, "A12345")]), ["00"; 2]);
+        bank.restart();
+        assert_eq!((bank.code(&completion), bank.books()), ("00".into(), books(1_200, 0)));
+    }
+    let bank = &mut Bank::new();
+    assert_eq!(codes(bank, [&stay, &completion.with(25, "06")]), ["00"; 2]);
+    assert_eq!(bank.books(), books(1_200, 0));
+}
+
+#[test]
+fn a_completion_with_an_approval_code_ends_a_hold_from_before_codes_were_kept() {
+    let bank = &mut Bank::new();
+    bank.follow(Rules::Fourth);
+    let response = bank.ask(&numbered(Wire::new(100, 1, 3_000)));
+    bank.restore();
+    assert_eq!(bank.code(&numbered(Wire::new(220, 2, 1_200)).with(38, text(&response, 38))), "00");
+    assert_eq!(bank.books(), books(1_200, 0));
+}
+
+#[test]
+fn the_row_of_a_hold_is_looked_up_if_a_posting_with_its_retrieval_number_has_overtaken_it() {
+    for (second, amount, outcome) in
+        [(1, 3_000, Outcome::HOLD_ENDED), (2, 3_300, Outcome::HOLD_ENDED), (0, 3_000, Outcome::OK)]
+    {
+        let (bank, stay) = (&mut Bank::new(), numbered(Wire::new(100, 1, 3_000)).at(1));
+        assert_eq!(codes(bank, [&numbered(Wire::new(220, 2, amount)).at(second), &stay]), ["00"; 2]);
+        bank.restart();
+        assert_eq!(bank.try_to_clear(&stay, amount), outcome);
     }
 }
