@@ -11,8 +11,8 @@ If the loss took the batch's only marker too, the next run gave the batch new ID
 leaves the batch open, and stops with the advice to run it again.
 
 A kill before that check would still leave rows without their marker. So under the fifth rules a shard refuses a row that was compared before its present epoch. The run then checks the lineage, takes its turn
-again, and goes on. Only a kill in the few milliseconds between a finish that outlived a loss and its undoing is not covered.
+again, and goes on. [The same now holds for the end of a batch](clear-finishes-a-batch-after-a-loss.md).
 
-**Test.** The two tests that call `outlive_a_loss`, and the one after them, in `command_line/clear.rs`. The check after a batch is finished has none, since nothing can hold a run at that step.
+**Test.** The two tests that call `outlive_a_loss`, and the one after them, in `command_line/clear.rs`.
 
 **Cost.** Five more reads of each shard for each batch. After a failover the batch under way is sent again. A run also stops if a shard has over 16 epochs between two checks.

@@ -12,4 +12,4 @@ has it declined as `posted_otherwise`, since a terminal may use a trace number a
 
 **Test.** `test_a_row_is_not_posted_again_if_it_quotes_another_copy_of_its_message`, in `testing/end_to_end/test_clearing.py`.
 
-**Cost.** One more day of each account is read from the archive. Such a decline must be settled by hand. History still counts as complete if it reaches back to the time in the row, so an earlier copy from before its start is missed.
+**Cost.** One more day of each account is read from the archive. Such a decline must be settled by hand. [A copy from before history begins](clear-misses-a-posting-from-before-history.md) was still missed.

@@ -375,6 +375,26 @@ def test_a_row_is_not_posted_again_if_it_quotes_another_copy_of_its_message(tmp_
         assert [curl.balance(card) for card in cards] == [9_000, 9_000, 9_000, 8_000]
 
 
+@pytest.mark.parametrize("case", ["a lost repeat", "an overtaken hold"])
+def test_a_row_is_not_posted_again_if_its_posting_came_before_history_begins(tmp_path, case):
+    with Cluster(tmp_path, crash_after=5000) as old:
+        card = Curl(old.http).open(10_000)
+        hotel = message("0100", card, 1_000, -5)
+        posting = message("0200", card, 1_000) if case == "a lost repeat" else about("0220", hotel)
+        assert Line(old.iso8583).ask(posting)["39"] == "00"
+        old.run("backup --to saved")
+        old.run("restore --from saved --dir new --spares 0 --set account_memory=16MiB --set id_memory=32MiB --set log_bytes=16MiB")
+    with Cluster(tmp_path / "new", crash_after=5000) as new:
+        curl = Curl(new.http)
+        curl.open(1)
+        if case == "an overtaken hold":
+            assert Line(new.iso8583).ask(hotel)["39"] == "05"
+        row = row_of(posting | sent_in(3_600) if case == "a lost repeat" else hotel)
+        code, _, error = clear(new, str(write(tmp_path / "day.csv", [row])))
+        assert (code, curl.balance(card)) == (1, 9_000)
+        assert "give an --archive" in error
+
+
 def test_a_row_is_posted_although_earlier_ones_of_that_day_had_its_trace_number_and_amount(cluster, curl, line, card, file):
     sale = message("0200", card, 1_000)
     assert line.ask(sale)["39"] == "00"

@@ -90,8 +90,12 @@ impl Purchase {
     /// Whether one of its messages has this `retrieval_number`. `None` if that or all of theirs are empty or zeros.
     pub fn has_number(&self, retrieval_number: &str, changes: &[Change]) -> Option<bool> {
         let sought = Self::significant(retrieval_number)?;
-        let own = changes.iter().filter(|change| self.has(change));
-        own.filter_map(|change| Some(Self::number_of(change)? == sought)).max()
+        Some(self.numbers(changes)).filter(|own| !own.is_empty()).map(|own| own.contains(sought))
+    }
+
+    /// The retrieval numbers of its messages, as they are to be compared.
+    pub fn numbers<'a>(&self, changes: &'a [Change]) -> BTreeSet<&'a str> {
+        changes.iter().filter(|change| self.has(change)).filter_map(Self::number_of).collect()
     }
 
     /// The completion that `end` has followed, if that has ended a hold of this purchase by its retrieval number.

@@ -435,6 +435,9 @@ impl State {
         let Unwrapped { request, annotations, late } = command.request.unwrapped().ok_or(Outcome::INVALID)?;
         let change = Change::parse(&request, self.rules)
             .filter(|_| is_timely(request.id, now_millis))
+            .filter(|it| {
+                self.rules >= Rules::Fifth || annotations.checked.is_none() || !matches!(it, Change::Card(..))
+            })
             .ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
         let Annotations {
@@ -813,6 +816,8 @@ impl State {
         if earlier.follow_ups.overruled > 0 && !kind.is_follow_up() && !kind.is_reversal() {
             // Its advice has come first, and taken its place.
             return Err(Outcome::ID_CONFLICT);
+        } else if kind == Kind::BLOCK_CARD && self.was_checked_in_an_earlier_epoch(valid) {
+            return Err(Outcome::HISTORY_NEEDED);
         }
         self.make_room(false, valid.now_millis);
         let (decided, before, after) = match (change, self.find_account(command)) {
@@ -899,6 +904,13 @@ impl State {
             && !self.idempotency_table.is_old(name, looked_millis)
     }
 
+    /// An accepted loss may have ended that epoch, and taken the marker of a row's batch, or the rows of a marker's.
+    fn was_checked_in_an_earlier_epoch(&self, valid: &Valid) -> bool {
+        let Some(Checked::Row(checked)) = valid.checked else { return false };
+        self.rules >= Rules::Fifth
+            && self.lineage.newest().is_some_and(|it| checked.files_before < it.first.slot)
+    }
+
     /// The error is the refusal of a clearing row that another file or an 0200 may have posted.
     fn change_behind_fence(
         &mut self,
@@ -910,10 +922,7 @@ impl State {
             return Ok(self.change_account(row, valid, earlier));
         };
         self.fence.check(checked)?;
-        // An accepted loss may have ended the last epoch, and taken the marker of the row's batch.
-        let is_of_an_earlier_epoch =
-            self.lineage.newest().is_some_and(|it| checked.files_before < it.first.slot);
-        if is_of_an_earlier_epoch && self.rules >= Rules::Fifth {
+        if self.was_checked_in_an_earlier_epoch(valid) {
             return Err(Outcome::HISTORY_NEEDED);
         }
         let may_be_debited = |name| {

@@ -10,6 +10,7 @@ use crate::{Kind, Malformed, Reader, Request, RequestId, Slot};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Checked {
     /// It is a row of a clearing file. On a `find_original` it only takes the shard's turn, as a row would.
+    /// On a `block_card` it marks a batch as done, unless the shard has begun an epoch since `files_before`.
     Row(CheckedRow),
     /// It is a completion, and no row has posted its purchase before this Unix millisecond of ledger time.
     Completion {
@@ -36,7 +37,8 @@ pub struct CheckedRow {
 impl Checked {
     /// Whether a request of this kind can have it.
     pub(crate) fn suits(kind: Kind) -> bool {
-        kind.is_debit() || matches!(kind, Kind::POST_REFUND | Kind::CREDIT | Kind::FIND_ORIGINAL)
+        kind.is_debit()
+            || matches!(kind, Kind::POST_REFUND | Kind::CREDIT | Kind::FIND_ORIGINAL | Kind::BLOCK_CARD)
     }
 
     /// `0 u8 | before u64`, or `1 u8 | file u64 | files before u64 | completions before u64 | [debit u128]`. That 1 is

@@ -3,11 +3,11 @@
 //! The ledger forgets a hold that has ended, and cannot tell one that was posted from one that expired. So unless a row's hold is
 //! still open and untouched, the `history` of its account decides. Where that is not to be had, the row is not posted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use archive::{Posted, Purchase, Span};
 use client::feed::Change;
-use types::{AccountId, CheckedRow, Kind, RequestId, RowId, Slot, Statement};
+use types::{AccountId, CheckedRow, FollowUp, Kind, Outcome, RequestId, RowId, Slot, Statement};
 
 use super::matches::{Matches, lacks_a_row};
 use super::{Row, RowType};
@@ -106,7 +106,20 @@ impl Suspect {
         );
     }
 
-    /// What `changes` of its account say, in the feed's order. They are all since its authorization, if that `is_covered`.
+    /// The time from which history must be known. A message that the `changes` do not have may be a repeat, a day after its original.
+    pub fn first_millis(&self, changes: &[Change]) -> u64 {
+        let [name, _] = self.names;
+        let may_be_repeat = name.has_whole_second() && !changes.iter().any(|it| self.names.contains(&it.id));
+        name.millis().saturating_sub(if may_be_repeat { FollowUp::FAR_REPEAT_MILLIS } else { 0 })
+    }
+
+    /// Whether the `changes` have its authorization, and nothing had overtaken that.
+    fn begins_among(&self, changes: &[Change]) -> bool {
+        let mut own = changes.iter().filter(|it| self.names.contains(&it.id));
+        own.any(|it| it.kind.opens_hold() && it.outcome != Outcome::ALREADY_REVERSED)
+    }
+
+    /// What `changes` of its account say, in the feed's order. They are all since [`Self::first_millis`], if that `is_covered`.
     pub fn judge(&self, changes: &[Change], is_covered: bool, matches: &mut Matches) -> Option<Completion> {
         let purchase = self.purchase(Span::Near, changes);
         let postings = self.candidates(&purchase, changes, matches);
@@ -118,7 +131,7 @@ impl Suspect {
             Some(found)
         } else if self.has_unquoting_completion(&purchase, changes, matches) {
             Some(Completion::Disputed)
-        } else if is_covered || changes.iter().any(|it| self.names.contains(&it.id) && it.kind.opens_hold()) {
+        } else if is_covered || self.begins_among(changes) {
             let is_quotable = |it: &Change| {
                 matches!(it.kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD) && purchase.has(it)
             };
@@ -149,24 +162,25 @@ impl Suspect {
     /// Whether a later posting has its amount and its retrieval number, but neither a hold nor a row of its own. That may be its
     /// completion, which found no hold to end, or another sale of a terminal that uses one number again.
     fn has_unquoting_completion(&self, purchase: &Purchase, changes: &[Change], matches: &Matches) -> bool {
+        let mut numbers = purchase.numbers(changes);
+        numbers.extend(Purchase::significant(&self.retrieval_number));
         let is_like_it = |change: &&Change| {
-            let is_its_number = |number| {
-                Purchase::significant(&self.retrieval_number) == Some(number)
-                    || purchase.has_number(number, changes) == Some(true)
-            };
             change.posted_change != 0
                 && change.id.millis() >= self.names[0].millis()
-                && Purchase::number_of(change).is_some_and(is_its_number)
-                && lacks_a_row(change.id, changes)
-                && !matches.is_of_another_row(self, change.id, changes)
+                && Purchase::number_of(change).is_some_and(|number| numbers.contains(number))
         };
-        changes.iter().filter(is_like_it).any(|change| {
-            let theirs = Purchase::quoting([change.id], changes);
-            !changes.iter().any(|it| it.kind.opens_hold() && theirs.has(it))
-                && self
-                    .postings_of(&theirs, changes)
-                    .iter()
-                    .any(|it| it.id == change.id && self.is_same_and_final(it))
+        let alike: BTreeSet<_> = changes.iter().filter(is_like_it).map(|it| it.id).collect();
+        let has_hold = |posting: RequestId| {
+            let theirs = Purchase::quoting([posting], changes);
+            changes.iter().any(|it| it.kind.opens_hold() && theirs.has(it))
+        };
+        // The last three each take a pass over the changes, so they come after all that is cheap.
+        self.postings_of(&Purchase::quoting(alike.iter().copied(), changes), changes).iter().any(|it| {
+            alike.contains(&it.id)
+                && self.is_same_and_final(it)
+                && !matches.is_of_another_row(self, it.id, changes)
+                && lacks_a_row(it.id, changes)
+                && !has_hold(it.id)
         })
     }
 
@@ -210,7 +224,6 @@ impl Suspect {
 #[cfg(test)]
 mod tests {
     use client::feed::FeedPosition;
-    use types::Outcome;
 
     use super::*;
 

@@ -111,7 +111,7 @@ fn judge(
     let changes_of = |suspect: &Suspect| changes.get(&suspect.account).map_or(&[][..], Vec::as_slice);
     suspects.iter().for_each(|suspect| suspect.take_quoted(changes_of(suspect), matches));
     let judge = |suspect: &Suspect| {
-        let is_covered = since.covers(suspect.names[0].millis());
+        let is_covered = since.covers(suspect.first_millis(changes_of(suspect)));
         Some((suspect.index, suspect.judge(changes_of(suspect), is_covered, matches)?))
     };
     Ok(suspects.iter().filter_map(judge).collect())

@@ -4,9 +4,10 @@
 //! a block, under a hash of 128 bits. So a marker is stored as a card that no number leads to, and is replicated, backed
 //! up and restored with the postings that it describes.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use client::{CardId, Client, Decision, Outcome, Pending, Reply, RequestId};
-use types::{AccountId, LinkedCard, ShardId};
+use edge::Order;
+use types::{AccountId, Annotations, CardRequest, Checked, CheckedRow, LinkedCard, ShardId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bulk::Sender;
@@ -89,17 +90,32 @@ impl Markers for Sender {
 
     fn finish_all(&mut self, markers: &[Marker]) -> anyhow::Result<()> {
         let blocks = ask(self, markers, |client, id, marker| client.block_card(marker.0, id))?;
-        match blocks.iter().find(|block| !block.is_ok()) {
-            None => Ok(()),
-            Some(block) => bail!(
-                "the ledger cannot note a batch as done, as it answers `{}`; run this again",
-                block.outcome
-            ),
-        }
+        blocks.iter().try_for_each(|block| check_finished(block.outcome))
     }
 }
 
-/// Takes back [`Markers::finish_all`].
+/// Finishes each marker whose shard is still in the epoch that it was in at the `checked` slot. False if any is not.
+pub fn finish_in_epoch(markers: &[Marker], checked: CheckedRow, sender: &mut Sender) -> anyhow::Result<bool> {
+    let annotations = Annotations { checked: Some(Checked::Row(checked)), ..Annotations::default() };
+    let finish = |client: &Client, marker: &Marker| {
+        let order = Order::about_card(marker.0, client.new_id(), CardRequest::Block);
+        client.send(order.annotated(&annotations).request())
+    };
+    let mut outcomes: Vec<_> = sender.settle_once(markers, finish)?.iter().map(Reply::outcome).collect();
+    outcomes.retain(|&outcome| outcome != Outcome::HISTORY_NEEDED);
+    outcomes.iter().copied().try_for_each(check_finished)?;
+    Ok(outcomes.len() == markers.len())
+}
+
+fn check_finished(outcome: Outcome) -> anyhow::Result<()> {
+    ensure!(
+        outcome == Outcome::OK,
+        "the ledger cannot note a batch as done, as it answers `{outcome}`; run this again"
+    );
+    Ok(())
+}
+
+/// Takes back [`finish_in_epoch`].
 pub fn reopen_all(markers: &[Marker], sender: &mut Sender) -> anyhow::Result<()> {
     ask(sender, markers, |client, id, marker| client.unblock_card(marker.0, id)).map(drop)
 }

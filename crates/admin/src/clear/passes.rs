@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::batch::{Batch, Claim, Stage};
 use super::completions::{Completion, Completions};
 use super::fingerprints::{Place, SHORT_FILE_ROWS, Sample, Sampler, refuse_repeat};
-use super::marker::{Marked, Marker, Markers, reopen_all};
+use super::marker::{Marked, Marker, Markers};
 use super::repeats::Repeats;
 use super::report::{DONE_BEFORE, Entry, Report};
 use super::row_set::RowSet;
@@ -194,6 +194,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
             self.sample.check(&mut poster.sender)?;
         }
         let slot = poster.present_slot()?;
+        poster.watch_answers()?;
         self.checked = CheckedRow {
             file: self.digest as u64,
             files_before: slot,
@@ -205,6 +206,8 @@ impl<'a, O: Observer> Clearing<'a, O> {
             return Ok(());
         }
         self.find_completions(poster)?;
+        // The postings that rows are left out for must outlast the run too.
+        poster.watch_answers()?;
         self.find_repeats(is_begun, may_leave_doubts, poster)
     }
 
@@ -293,8 +296,8 @@ impl<'a, O: Observer> Clearing<'a, O> {
         ensure!(
             unchecked == 0 || may_leave_doubts,
             "nothing was posted, since the holds of {unchecked} lines have ended, and a 0200 or 0220 may have posted \
-             them; give an --archive that reaches back to their authorizations, or add --skip-errors to decline them. \
-             --dry-run lists them"
+             them; give an --archive that reaches back to a day before their authorizations, or add --skip-errors to \
+             decline them. --dry-run lists them"
         );
         Ok(())
     }
@@ -338,7 +341,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 self.give_way(poster)?;
                 self.await_turn(poster)?;
             }
-            poster.watch_answers().and_then(|()| poster.confirm_answers())?;
+            poster.confirm_history()?;
             poster.watch_answers()?;
         }
     }
@@ -375,6 +378,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         may_leave_doubts: bool,
         poster: &mut Poster,
     ) -> anyhow::Result<Duration> {
+        poster.confirm_history()?;
         poster.watch_answers()?;
         let begin = |batch: &Batch| batch.begin(report.read_batch(batch.rows.len())?, poster);
         let mut stages = batches.iter().map(begin).collect::<anyhow::Result<Vec<_>>>()?;
@@ -440,12 +444,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         if batches.iter().any(|batch| batch.declined.mask() != 0) {
             waited += poster.pass_barrier()?;
         }
-        poster.sender.finish_all(&finished)?;
-        // A loss may have been accepted while those requests waited.
-        if let Err(loss) = poster.watch_answers().and_then(|()| poster.confirm_answers()) {
-            return reopen_all(&finished, &mut poster.sender).and(Err(loss));
-        }
-        Ok(waited)
+        poster.finish(&finished, self.checked).map(|()| waited)
     }
 
     fn count(&mut self, entries: Vec<Entry>) {

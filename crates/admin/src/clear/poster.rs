@@ -16,6 +16,7 @@ use super::batch::Batch;
 use super::completions::{Completion, Completions, Suspect};
 use super::history::{self, Since};
 use super::layouts::Layouts;
+use super::marker::{Marker, finish_in_epoch, reopen_all};
 use super::matches::{Match, Matches};
 use super::repeats::Repeats;
 use super::report::{DISPUTED, Entry, POSTED_BEFORE, READY};
@@ -124,6 +125,23 @@ impl Poster {
         let first = self.answers.first().map(|(_, position)| position.slot);
         self.answers.retain(|(_, position)| Some(position.slot) >= first);
         self.history.follow(&std::mem::take(&mut self.answers), &mut self.branches, &mut self.sender)
+    }
+
+    /// Fails if `recover accept-loss` may have undone anything up to now, since this run first watched.
+    pub(super) fn confirm_history(&mut self) -> anyhow::Result<()> {
+        self.watch_answers()?;
+        self.confirm_answers()
+    }
+
+    /// Marks batches as done, whose answers were confirmed after they were `checked`. A shard that may have lost some since
+    /// refuses that, since this run could be killed before it took the mark back.
+    pub(super) fn finish(&mut self, markers: &[Marker], mut checked: CheckedRow) -> anyhow::Result<()> {
+        while !finish_in_epoch(markers, checked, &mut self.sender)? {
+            checked.files_before = self.present_slot()?;
+            self.confirm_history()?;
+        }
+        // After a loss, a shard whose clock is behind may begin its epoch before that slot.
+        self.confirm_history().or_else(|loss| reopen_all(markers, &mut self.sender).and(Err(loss)))
     }
 
     /// Has every shard refuse the rows of other files until those are checked again. False if that has happened to this one.

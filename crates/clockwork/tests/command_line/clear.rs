@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::io::{self, Read};
 use std::ops::Range;
+use std::process::{Child, ChildStdout, Stdio};
 
 use harness::Layout;
 use harness::rig::Harness;
@@ -11,7 +13,7 @@ use serde_json::Value;
 use types::Grid;
 
 use crate::backup::SMALL;
-use crate::support::{Background, CommandLine, PAIR, eventually};
+use crate::support::{Background, CommandLine, PAIR, command, eventually, signal};
 
 const OPENING: i64 = 1_000_000;
 const CARD: &str = "4111111111111111";
@@ -178,6 +180,76 @@ fn a_run_posts_no_row_after_a_loss_that_a_kill_would_leave_without_its_marker() 
     drop(run);
     harness.run("clear day.csv").exits(0);
     assert_eq!(taken(&harness, 1), 20_000);
+}
+
+/// The changes of this kind that the feed has, and that were not declined.
+fn count_in_feed(harness: &Harness, kind: &str) -> usize {
+    let feed = harness.run("feed --from start --until-now").exits(0).stdout;
+    let changes = feed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    changes.filter(|change| change["kind"] == kind && change["outcome"] == "ok").count()
+}
+
+/// Starts a run of one batch, which posts 512 to account 1 and then waits until its output is read. It prints its declined
+/// lines just before it finishes their batch, and with this long a `name` they are more than a pipe holds.
+fn run_that_waits_to_finish(harness: &Harness, name: &str, rate: u32) -> (Child, ChildStdout) {
+    write(harness, name, sales(1_024, 2));
+    let line = format!("clear {name} --rate {rate}");
+    let mut run = command(harness.path(), &line, &[]).stdout(Stdio::piped()).spawn().unwrap();
+    let lines = run.stdout.take().unwrap();
+    (run, lines)
+}
+
+/// A kill could come at any time, so it is not enough to take the mark back.
+#[test]
+fn a_batch_whose_rows_are_lost_just_before_its_end_is_never_marked_as_done() {
+    let mut harness = with_accounts(Harness::started(&Layout::small(PAIR).set("feed_bytes", "32MiB")), 1);
+    let name = "day".repeat(70);
+    let (mut run, mut lines) = run_that_waits_to_finish(&harness, &name, 100);
+    eventually("the first rows", || (taken(&harness, 1) > 0).then_some(()));
+    signal(run.id().into(), Signal::STOP);
+    harness.lose_what(|_| {
+        signal(run.id().into(), Signal::CONT);
+        lines.read_exact(&mut [0]).unwrap();
+    });
+    io::copy(&mut lines, &mut io::sink()).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(1));
+    assert_eq!(count_in_feed(&harness, "unblock_card"), 0);
+    harness.run(&format!("clear {name}")).exits(1);
+    assert_eq!(taken(&harness, 1), 512);
+}
+
+#[test]
+fn a_batch_is_finished_although_a_failover_comes_just_before_its_end() {
+    let mut harness = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
+    let name = "day".repeat(70);
+    let (mut run, mut lines) = run_that_waits_to_finish(&harness, &name, 20_000);
+    lines.read_exact(&mut [0]).unwrap();
+    harness.kill("r0s0");
+    assert_eq!(taken(&harness, 1), 512);
+    io::copy(&mut lines, &mut io::sink()).unwrap();
+    run.wait().unwrap();
+    assert_eq!(harness.run(&format!("clear {name} --json")).json()["resumed_after"], 1_024);
+}
+
+#[test]
+fn a_row_is_not_called_posted_if_its_completion_is_lost_before_the_first_batch() {
+    let mut harness = with_accounts(Harness::started(&Layout::small(PAIR).set("feed_bytes", "32MiB")), 2);
+    let placed = harness.decide("hold place --account 2 --amount 9").exits(0).json();
+    let hold = placed["id"].as_str().unwrap();
+    let others: String = (0..1_000).map(|row| format!("1,1,,{row}\n")).collect();
+    write(&harness, "day.csv", format!("account,amount,hold,retrieval_number\n2,5,{hold},\n{others}"));
+    let mut run = None;
+    harness.lose_what(|harness| {
+        harness.decide(&format!("post --account 2 --amount 5 --hold {hold}")).exits(0);
+        let run = run.insert(Background::start(harness.path(), "clear day.csv --rate 40"));
+        eventually("the marker of its name", || (count_in_feed(harness, "link_card") > 0).then_some(()));
+        run.signal(Signal::STOP);
+    });
+    let mut run = run.unwrap();
+    run.signal(Signal::CONT);
+    run.wait_for("run this again");
+    harness.run("clear day.csv").exits(0);
+    assert_eq!(taken(&harness, 2), 5);
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# `clear` took time with the cube of one account's rows
+
+Severity: stall. Status: fixed.
+
+**How it showed.** A file had 3,000 rows of one account with retrieval numbers, of which half were posted already. It took 37 s, where 422b011c took 0.7 s.
+
+**Cause.** For each row and each of the account's postings, the search for a completion that quotes nothing went through all the changes again.
+
+**Fix.** It collects the purchase's numbers once, and makes the further passes only for a posting with the row's number and amount. That file now takes 1.6 s, and one of 15,000 such rows 22 s, against 6.5 s at 422b011c.
+Each was run once, on a busy machine. The time still grows with the square.
+
+**Test.** None for the time, which a test must not assert. `testing/end_to_end/test_clearing.py` has the results.
+
+**Cost.** None.
