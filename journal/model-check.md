@@ -144,3 +144,13 @@ Two are open: [members that run on](bugs/running-members-catch-up-an-old-arbiter
 
 **Planted bugs.** The tests demand that 17 mistakes are caught in the model of changes, and four by walks through replacement. Two were not caught in 100,000 walks: `OverlookFormerSpare` with a removed spare, and `HalfAProcessVouches`,
 which an earlier version of the walks had found once.
+
+**The last run,** in parts, on four cores of a machine whose load was 100 to 250, with the dev profile. **It is not the whole suite.** No part that ended broke a promise. On several threads, a search that lasts an hour is cut off, and fails the suite.
+
+| Checks | Commit | Result |
+| --- | --- | --- |
+| Changes, every run | 7acbbdcf | All 8 ended: 1.8 million states in about 200 s. |
+| All 124 walked bounds, 3,000 walks each | A draft of 7acbbdcf with a stricter doubt | 31 million steps in about 5 minutes. At 8271509a four of them had broken a promise, which led to the last fix and to what the suite leaves out. |
+| Witnesses, every run | 8271509a | The first 10 of 15 ended, in 21 minutes. The rest were not reached. |
+| Rule 21 with one file, every run | 8271509a | The first 2 of 4 ended: 5.5 million states in 16 minutes. The third was stopped after about 7 minutes, and the fourth was not reached. |
+| Seal, cut, join and cold start; Rules 13 and 14 | | Not run. |

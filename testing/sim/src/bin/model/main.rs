@@ -44,7 +44,7 @@ use crate::bounds::Bounds;
 use crate::changes::Changes;
 use crate::doubts::Doubts;
 use crate::model::Protocol;
-use crate::search::{Findings, search};
+use crate::search::{Findings, TIME_LIMIT, search};
 use crate::skew::Skew;
 use crate::walk::walk;
 use crate::witnesses::Witnesses;
@@ -136,7 +136,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
     checks
 }
 
-/// Prints what a search finds, and returns whether every promise holds.
+/// Prints what a search finds, and returns whether it has ended and every promise holds.
 fn report((name, search): Check) -> bool {
     #[allow(clippy::disallowed_types, reason = "the time is only printed")]
     let began = std::time::Instant::now();
@@ -146,5 +146,9 @@ fn report((name, search): Check) -> bool {
     if let Some((promise, trace)) = &broken {
         println!("It is not true that {promise}:\n{trace}");
     }
-    broken.is_none()
+    let is_cut_off = began.elapsed() >= TIME_LIMIT;
+    if is_cut_off {
+        println!("The time was up, so it may have left out some runs.");
+    }
+    broken.is_none() && !is_cut_off
 }
