@@ -48,6 +48,32 @@ A base moved in 783, a node was released in 594, a replica was replaced in 337, 
 The outside audit found two stalls on real processes that no seed had shown, so expect more. Profiles that demand service with spares no longer draw a table of IDs that is too small for their
 load: three seeds did, and their shards refused nearly every new request while they had all the members that they needed.
 
+## At 422b011c and after
+
+16,600 fresh seeds ran, from 810010000 on. Two builds between 422b011c and d2d7666a were rebased away, and are counted together. The other profiles that run only by name are `stale-peer`, `later-checkpoint`,
+`long-outage`, `starvation`, `bad-clock` and `second-clock`.
+
+| Code | As drawn | `lasting-faults` | `old-arbiter` | `lost-feed` | Others by name | Failures |
+| --- | --- | --- | --- | --- | --- | --- |
+| 422b011c | 2,500 | 400 | 700 | 500 | | [A hole in the feed](bugs/interim-epoch-checkpoints-past-the-witness.md) |
+| Between | 7,500 | 400 | 700 | 500 | 400 | [Two stalls](bugs/new-standby-looks-wiped.md), and two faults of the checks |
+| d2d7666a and b063c66d | | | 500 | | 400 | One fault of the checks |
+| be223d97 | 1,500 | 200 | | 400 | | None |
+
+Twice the checks demanded recovery where [an empty arbiter needs an operator](bugs/empty-arbiter-and-a-blank-last-member.md). Once a feed filled its budget by fetching older blocks, and the audit took that for a loss.
+Seed 42029025 of `old-arbiter` once failed the feed's audit on a build that is gone. With its 29 neighbours it was run at f9a500ae, d8d4ad88, d150f537 and 39c5e96a, and none failed that audit. At the middle two
+it meets [a stall](bugs/replica-missed-two-replacements.md) that is fixed.
+
+No random profile moves a replica or gives one up. So about 1,700 scripts were generated that mix faults with moves, drains, changes of the number of replicas, `give-up` and accepted losses. They found four bugs that no seed had shown:
+[clocks that part](bugs/probe-crowds-out-a-clock.md), [a stop beside a ready spare](bugs/successor-ignores-a-vacant-place.md), [a member too many](bugs/member-without-a-place-stays.md) and
+[epochs in vain](bugs/short-epoch-is-sealed-in-vain.md). The generator was not kept. Three things that it showed were left as they are, and have no test:
+
+- A spare whose drain is blocked does not become a replica, so the shard stops once that spare's witness is full.
+- `min_copies` does not fall after a removal while one of the remaining replicas drains, so a shard that was already short stays stopped. In both cases a restart of the process would end its drain.
+- A witness once said that its log was full just after it had skipped ahead. That was not traced.
+
+Each of the 24 fuzz targets ran for two minutes at 422b011c, with 21 million inputs in all, and found nothing.
+
 ## What we learned
 
 - **No run gave a wrong answer, but one lost a shard.** It took rot in one entry, a restart and a power cut in the right order, and
