@@ -37,7 +37,8 @@ pub const PUBLISHED: &str = "changes";
 pub const MOST_BYTES: u64 = 8 << 20;
 const MOST_PAGE_BYTES: u64 = 1 << 20;
 const MOST_LEVELS: u8 = 16;
-pub const MOST_NUMBER: u64 = 1 << 56;
+/// Not for slots, which each restore raises by up to 2^50.
+const MOST_NUMBER: u64 = 1 << 56;
 const IMPOSSIBLE: &str = "it has a number that no writer gives it";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -235,7 +236,7 @@ impl Manifest {
     }
 
     fn is_possible(&self) -> bool {
-        self.complete_slot.0 < MOST_NUMBER
+        self.complete_slot < Slot::NEVER
             && self.rewinds < u32::MAX / 2
             && self.entries.iter().chain(&self.stragglers).all(Entry::is_possible)
     }
@@ -301,7 +302,8 @@ impl Entry {
         let Extent { records, slots, id_millis, .. } = self.extent;
         let Span(first, last) = id_millis.unwrap_or(Span(0, 0));
         self.level() < MOST_LEVELS
-            && [records, slots.0.0, slots.1.0, first, last].iter().all(|&it| it < MOST_NUMBER)
+            && slots.0.max(slots.1) < Slot::NEVER
+            && [records, first, last].iter().all(|&it| it < MOST_NUMBER)
     }
 }
 

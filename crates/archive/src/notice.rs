@@ -12,7 +12,7 @@ use place::Place;
 use serde::{Deserialize, Serialize};
 use types::{ClusterId, Lineage, Origin, ShardId, Slot};
 
-use crate::manifest::{self, Loss, MOST_NUMBER, Manifest, PUBLISHED};
+use crate::manifest::{self, Loss, Manifest, PUBLISHED};
 use crate::{ArchiveError, Result};
 
 /// It is no `date=DAY`, so no query passes it over as being of another day.
@@ -96,7 +96,7 @@ pub(crate) fn losses(place: &Place) -> Result<Vec<Loss>> {
         let mut numbers = name.split_once(LOSS)?.1.split('-');
         let (shard, kept) = (numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?);
         let loss = Loss { shard: Some(ShardId(shard)), kept: Slot(kept), is_read_again: false };
-        (kept < MOST_NUMBER).then_some(loss)
+        (Slot(kept) < Slot::NEVER).then_some(loss)
     };
     Ok(posted(place)?.iter().filter_map(parse).collect())
 }

@@ -610,3 +610,16 @@ fn an_archive_of_format_2_is_still_read() {
     assert!(changes.iter().map(|change| change.balance).eq([8_700, 9_000, 10_000]));
     assert_eq!(archive.history(AccountId(1), changes[1].id).unwrap().changes, changes[1..2]);
 }
+
+/// Each restore raises the slots by up to 2^50, and a backup may have any below half of `NEVER`.
+#[test]
+fn the_slots_of_a_cluster_that_was_restored_very_often_are_archived() {
+    let mut rig = Rig::new(100, 1_000);
+    let progress = Progress { slot: Slot(Slot::NEVER.0 / 2), time: UnixTime(FIRST_SLOT * 1_000_000) };
+    rig.expected = vec![rig.change(progress, 0)];
+    let (writer, batcher) = rig.writer.as_mut().unwrap();
+    assert!(batcher.add(&rig.expected, progress).is_empty());
+    writer.write(batcher.flush()).unwrap();
+    rig.restart();
+    rig.check_closed();
+}
