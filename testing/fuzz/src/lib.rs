@@ -24,6 +24,7 @@ mod ledgers;
 mod listeners;
 mod metrics;
 mod readers;
+mod runs;
 mod script;
 mod tools;
 
@@ -57,6 +58,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("probes", tools::probes),
     ("files", |input| run(input, files::read)),
     ("backup", |input| run(input, backups::read)),
+    ("run", |input| run(input, runs::read)),
     ("http", listeners::http),
     ("iso8583", listeners::iso8583),
     ("metrics", metrics::request),
