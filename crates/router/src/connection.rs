@@ -12,7 +12,7 @@ use types::{Answer, ClusterId, Grid, Malformed, Moment, Outcome, Request};
 
 use crate::connection_limits::{Admitted, Permissions};
 use crate::holder::Holder;
-use crate::id_share::{Claim, Period, Share};
+use crate::id_share::{Claim, Period, Share, bytes_to_count};
 use crate::in_flight_limit::Rivalry;
 use crate::io::{Cipher, CoreQueues, DatagramSocket};
 use crate::path::Path;
@@ -310,9 +310,11 @@ impl<C: Cipher> Connection<C> {
         };
         let (group, mut refused, mut invalid) = (self.response_batch.group(now), 0, 0);
         let (mut with_author, mut with_mark) = (Vec::new(), Vec::new());
+        let ledger_millis = shared.ledger_millis.get();
         for (tag, request) in requests {
             let shard = shared.shard_for(request.account);
-            let claim = Claim { shard, period, caller: request.claimed_author() };
+            let bytes = bytes_to_count(&request, ledger_millis, &shared.config);
+            let claim = Claim { shard, period, caller: request.claimed_author(), bytes };
             let request = request.sent_by(&self.holder.name, &mut with_author);
             let id_share = request.takes_id_memory().then(|| self.id_share(claim, shared));
             let is_held_back = id_share == Some(Share::Beyond) && request.is_valid();

@@ -13,6 +13,8 @@ use crate::send_window::Pacer;
 
 /// To find who sends a shard most, it goes through every holder. So it takes one shard at a time.
 const BETWEEN_COUNTS: Duration = Duration::from_millis(10);
+/// Every I/O thread reads the ledger's time, so it changes seldom.
+const LEDGER_TIME_STEP_MILLIS: u64 = 128;
 
 /// Sets what all of a router's [`Sessions`](crate::Sessions) obey: each shard's quota, the period of the send windows,
 /// and whether the node serves.
@@ -47,6 +49,14 @@ impl Controller {
         crowding.set(crowd, &self.shared.config);
         if crowding.get().is_some() && !self.crowded.contains(&shard) {
             self.crowded.push_back(shard);
+        }
+    }
+
+    /// Takes up the ledger's time, by which an ID from the future is told.
+    pub(crate) fn set_ledger_millis(&self, millis: u64) {
+        let rounded = millis.next_multiple_of(LEDGER_TIME_STEP_MILLIS);
+        if self.shared.ledger_millis.get() != rounded {
+            self.shared.ledger_millis.set(rounded);
         }
     }
 

@@ -129,6 +129,8 @@ pub struct Shared {
     pub(crate) crowding: Vec<Crowding>,
     /// How many routers a gateway could use.
     pub(crate) routers: Counter,
+    /// A little after the ledger's time, or zero until that is known.
+    pub(crate) ledger_millis: Counter,
     pub(crate) counters: Counters,
     /// By I/O thread, so that they do not contend for one for each message.
     pub(crate) latencies: Vec<SharedHistogram>,
@@ -156,6 +158,7 @@ impl Shared {
                 .collect(),
             crowding: config.grid.shard_ids().map(|_| Crowding::default()).collect(),
             routers: Counter::default(),
+            ledger_millis: Counter::default(),
             counters: Counters::default(),
             latencies: (0..config.threads).map(|_| SharedHistogram::default()).collect(),
             holders: Holders::default(),

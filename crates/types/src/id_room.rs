@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Kind, Request};
+
 /// What a replica tells routers once over half of its `id_memory` is taken by IDs that it may not forget yet.
 ///
 /// Replicas measure it at different moments, so no answer depends on it. Routers decide by it whom to hold back.
@@ -18,6 +20,27 @@ impl IdRoom {
     pub const PARTS: u64 = 512;
     /// What a plain payment takes.
     pub const BYTES_FOR_AN_ID: u64 = 44;
+
+    /// About what `request` takes, as far as that does not depend on its account.
+    #[inline]
+    pub fn bytes_for(request: &Request) -> u64 {
+        /// What a payment's amount is taken to need.
+        const USUAL_AMOUNT: u64 = 3;
+        /// Any other request keeps a digest in place of that, and then has three bytes before its amount.
+        const DIGEST_AND_HEAD: u64 = 8 - USUAL_AMOUNT + 3;
+        /// A hold's ID, or the two parts of a posting.
+        const PAIR: u64 = 16;
+        let amount = u64::from((request.amount | 1).ilog2() / 8 + 1);
+        let beyond_a_payment = match request.kind.base() {
+            Kind::AUTHORIZE | Kind::CREDIT | Kind::REVERSE => amount.saturating_sub(USUAL_AMOUNT),
+            kind if kind.names_hold_when_stored() || kind.is_forced() => DIGEST_AND_HEAD + amount + PAIR,
+            _ => DIGEST_AND_HEAD + amount,
+        };
+        // A card network's completion may leave a note under a second ID.
+        let ids = 1 + u64::from(request.kind.base() == Kind::POST && request.id.has_whole_second());
+        // The pages that hold the further bytes have two thirds of the budget.
+        ids * Self::BYTES_FOR_AN_ID + beyond_a_payment * 3 / 2
+    }
 
     /// `None` if half of the budget is free. Routers hear of every change, so only the first few bits of the number are kept.
     pub fn new(budget_bytes: u64, free_parts: u64) -> Option<Self> {

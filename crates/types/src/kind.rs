@@ -198,6 +198,11 @@ impl Kind {
         matches!(self, Self::POST | Self::POST_PART | Self::FORCE_HOLD | Self::OVERRULE_DEBIT)
     }
 
+    /// Whether the ledger keeps a hold's ID with its first answer.
+    pub fn names_hold_when_stored(self) -> bool {
+        matches!(self, Self::INCREASE_HOLD | Self::OVERRULE_HOLD | Self::NAME_INCREASE)
+    }
+
     /// Whether it leaves the amount to the ledger.
     pub fn names_no_amount(self) -> bool {
         matches!(self, Self::REVERSE | Self::CLOSE_HOLD)

@@ -85,7 +85,7 @@ impl Detail {
     /// The sixteen bytes that some kinds add.
     fn extra(self, kind: Kind) -> Option<u128> {
         match kind {
-            _ if names_hold(kind) => Some(self.hold.0),
+            _ if kind.names_hold_when_stored() => Some(self.hold.0),
             _ if kind.base().is_forced() => {
                 Some(u128::from(self.from_hold) << 64 | u128::from(self.to_arrears))
             }
@@ -119,7 +119,7 @@ impl Detail {
         let widths = reader.u8()?;
         let [amount, day] = unpack(widths.into(), reader)?;
         let (day, stated) = if states_amount(kind) { (0, day) } else { (day, 0) };
-        let hold = RequestId(if names_hold(kind) { reader.u128()? } else { 0 });
+        let hold = RequestId(if kind.names_hold_when_stored() { reader.u128()? } else { 0 });
         let [to_arrears, from_hold] =
             if kind.base().is_forced() { [reader.u64()?, reader.u64()?] } else { [0; 2] };
         let reference = if outcome & HAS_REFERENCE == 0 { 0 } else { reader.u16()? };
@@ -134,10 +134,6 @@ impl Detail {
             Some(Self { amount, day: Day(day), stated, hold, to_arrears, from_hold, reference, first_shard }),
         ))
     }
-}
-
-fn names_hold(kind: Kind) -> bool {
-    matches!(kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD | Kind::NAME_INCREASE)
 }
 
 fn states_amount(kind: Kind) -> bool {

@@ -143,6 +143,8 @@ pub struct Forwarder {
     next_tick: Moment,
     /// Older IDs are refused here. It stays zero unless the retry window is enforced.
     oldest_id_millis: u64,
+    /// As of the last tick. No answer depends on it, so the wall clock may stand in.
+    ledger_millis: u64,
 }
 
 impl Forwarder {
@@ -185,6 +187,7 @@ impl Forwarder {
             is_starting: grid.is_entry_point(me),
             next_tick: now.monotonic,
             oldest_id_millis: 0,
+            ledger_millis: 0,
             cx,
         }
     }
@@ -211,6 +214,11 @@ impl Forwarder {
     /// How much space the shards have for new IDs, where that has changed since the last call.
     pub(crate) fn take_crowds(&mut self) -> BTreeMap<ShardId, Option<Crowd>> {
         std::mem::take(&mut self.cx.new_crowds)
+    }
+
+    /// About the ledger's time, or zero before the first tick.
+    pub(crate) fn ledger_millis(&self) -> u64 {
+        self.ledger_millis
     }
 
     /// Has `shard` told who has sent it most through this router.
@@ -261,6 +269,7 @@ impl Forwarder {
             let time = median_time(self.slot_clocks().map(|vote| vote.reading), now.monotonic);
             self.next_tick =
                 now.monotonic + self.time_to_next_tick(time.unwrap_or(UnixTime(now.monotonic.0)));
+            self.ledger_millis = time.unwrap_or(now.wall).millis();
             if self.cx.config.me.is_router() {
                 self.note_ledger_time(time);
             }

@@ -1,9 +1,9 @@
 //! Floods beside honest senders, in a model of one shard's memory.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use types::{ClusterId, Grid, Moment, NodeId};
+use types::{AccountId, ClusterId, Grid, Kind, Moment, NodeId, Request, RequestId};
 
 use super::*;
 use crate::SendWindows;
@@ -36,6 +36,20 @@ struct Sender {
     caller: &'static str,
     from_second: u64,
     per_second: u64,
+    /// Whether its IDs take twice as much as a payment's.
+    is_large: bool,
+    /// How far its IDs are ahead.
+    lead_s: u64,
+}
+
+impl Sender {
+    fn bytes_to_count(&self, second: u64) -> u64 {
+        let (kind, amount) =
+            if self.is_large { (Kind::INCREASE_HOLD, 1 << 62) } else { (Kind::AUTHORIZE, 1) };
+        let millis = 1 + second * 1_000;
+        let id = RequestId::new(millis + self.lead_s * 1_000, 1);
+        bytes_to_count(&Request { kind, id, account: AccountId(1), amount, payload: &[] }, millis, &config())
+    }
 }
 
 fn flood(holder: usize, from_second: u64) -> Sender {
@@ -52,31 +66,33 @@ fn admitted(senders: &[Sender], seconds: u64) -> u64 {
 }
 
 fn admitted_through(routers: u64, senders: &[Sender], seconds: u64) -> u64 {
-    let (config, mut kept, mut total) = (config(), VecDeque::new(), 0);
+    let (config, mut kept, mut total) = (config(), BTreeMap::new(), 0);
+    let mut free = CAPACITY;
     let key = |number: usize| {
         let identity = senders.iter().find(|it| it.holder == number).and_then(|it| it.identity);
         SenderKey::of_holder(identity.unwrap_or(&number.to_string()))
     };
     let holders: Vec<_> = (0..=ROUTERS as usize).map(|number| SentIds::new(key(number), &config)).collect();
     for second in 0..seconds {
-        while kept.pop_front_if(|made| *made + WINDOW_S <= second).is_some() {}
+        free += kept.remove(&second).unwrap_or(0);
         let period = Period::at(Moment(0) + Duration::from_secs(second), &config);
         // The routers hear of each other a second late.
         let top = TopSenders::sum(holders.iter().map(|it| it.top_senders(ShardId(0), period))).rounded(0);
         for (place, sender) in (1..).zip(senders).filter(|(_, it)| second >= it.from_second) {
+            let (bytes, size) = (sender.bytes_to_count(second), 1 + u64::from(sender.is_large));
             let (sent, claim) =
-                (&holders[sender.holder], Claim { shard: ShardId(0), period, caller: sender.caller });
+                (&holders[sender.holder], Claim { shard: ShardId(0), period, caller: sender.caller, bytes });
             for _ in 0..sender.per_second {
-                let free = CAPACITY - kept.len() as u64;
                 let room = IdRoom::new(CAPACITY * IdRoom::BYTES_FOR_AN_ID, free * IdRoom::PARTS / CAPACITY);
                 let share = room.map_or(Share::Own, |room| {
                     sent.share(claim, &Crowd { room, senders: top }, 0, routers, &config)
                 });
-                if free == 0 || share == Share::Beyond {
+                if free < size || share == Share::Beyond {
                     break;
                 }
                 sent.count(0, claim, share);
-                kept.push_back(second);
+                *kept.entry(second + sender.lead_s + WINDOW_S).or_default() += size;
+                free -= size;
                 total += u64::from(place == senders.len());
             }
         }
@@ -91,9 +107,24 @@ fn a_holder_that_is_alone_gets_nine_tenths() {
 }
 
 #[test]
+fn so_does_one_with_large_ids_from_the_future() {
+    let rate = CAPACITY * 9 / 10 / 2 / (WINDOW_S + 60);
+    assert_eq!(admitted(&[Sender { is_large: true, lead_s: 60, ..steady(rate) }], 1_000), rate * 1_000);
+}
+
+#[test]
 fn a_flood_takes_nothing_from_a_busy_holder_that_sends_less() {
     let rate = CAPACITY / 4 / WINDOW_S;
     assert_eq!(admitted(&[flood(1, 200), steady(rate)], 1_000), rate * 1_000);
+}
+
+#[test]
+fn nor_does_a_flood_of_large_ids_or_of_ids_from_the_future() {
+    let rate = CAPACITY / 4 / WINDOW_S;
+    for (is_large, lead_s) in [(true, 0), (false, 60), (true, 60)] {
+        let flood = Sender { is_large, lead_s, ..flood(1, 200) };
+        assert_eq!(admitted(&[flood, steady(rate)], 1_000), rate * 1_000, "{is_large}, {lead_s}");
+    }
 }
 
 #[test]
@@ -107,6 +138,14 @@ fn nor_does_one_through_an_edge_from_its_other_callers() {
     let rate = CAPACITY / 4 / WINDOW_S;
     let senders = [Sender { caller: "greedy", ..flood(0, 200) }, Sender { caller: "modest", ..steady(rate) }];
     assert_eq!(admitted(&senders, 1_000), rate * 1_000);
+}
+
+/// See `journal/bugs/new-flood-displaces-a-very-busy-gateway.md`.
+#[test]
+#[should_panic = "it is displaced"]
+fn a_flood_takes_nothing_from_a_holder_that_needs_almost_half() {
+    let rate = CAPACITY * 2 / 5 / WINDOW_S;
+    assert_eq!(admitted(&[flood(1, 200), steady(rate)], 1_000), rate * 1_000, "it is displaced");
 }
 
 #[test]
@@ -202,7 +241,11 @@ fn a_holder_that_connects_again_is_known_for_as_long_as_its_ids_may_be_kept() {
     let sent_by = |(name, seconds): (&str, u64)| {
         let now = Moment(0) + Duration::from_secs(seconds);
         let (holder, period) = (holders.enter(name.into(), name, now, &config), Period::at(now, &config));
-        holder.sent_ids.count(0, Claim { shard: ShardId(0), period, caller: "" }, Share::Own);
+        holder.sent_ids.count(
+            0,
+            Claim { shard: ShardId(0), period, caller: "", bytes: IdRoom::BYTES_FOR_AN_ID },
+            Share::Own,
+        );
         holder.sent_ids.to(ShardId(0), period)
     };
     assert_eq!([("a", 179), ("b", 180), ("c", 180), ("a", 359), ("a", 720)].map(sent_by), [1, 1, 1, 2, 1]);
