@@ -21,6 +21,8 @@ the copy moves fewer than B bytes in 2T.
 Each way out gives up a premise. More room is what the fix uses where there is any. A faster copy would break `copy_bytes_per_s`, and does nothing for a slow link. A longer lap means refusing requests, which happens anyway once the witness is full, and
 then the copy ends. A log of results would be another design. Giving up the parts that were served already would lower the room that is needed, but never to none, as the unserved ones change too. That was not built.
 
+The argument covers only a copy of whole parts that needs over 2T for those that change. One that needs between T and 2T, or that sends only the changed bytes of a part, is not ruled out by it.
+
 **What to do.** Raise `copy_bytes_per_s` or `disk_budget`, or free some of the disk.
 
 **Test.** The scenario `recruit-of-a-source-without-room` is expected to fail. Its recruit gets in without `--checkpoint-room`.

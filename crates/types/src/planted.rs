@@ -333,6 +333,10 @@ pub enum Bug {
     CopierOverlooksOwnGap,
     /// A replica that is not listed gives up the state that could fill a gap, if a copy does not fit beside it.
     UnlistedClearsStateForRoom,
+    /// One that found no room while it was listed clears its disk without first fetching the feed.
+    EarlierShortageClearsState,
+    /// One that has fetched the feed and has no room clears its disk for a later checkpoint than the feed goes to.
+    ClearsForLaterCheckpoint,
     /// Such states count neither toward the disk's budget nor against its free space.
     OldStatesTakeNoRoom,
     /// A replica gives up its oldest such state when it has to keep a fifth.
@@ -357,6 +361,12 @@ pub enum Bug {
     FollowShortLog,
     /// A full witness must be in the next epoch even if the retired replica that it keeps the log for has failed.
     FullWitnessIsIndispensable,
+    /// The same, for a witness that also has no room to save its entries.
+    UnsavedWitnessIsIndispensable,
+    /// Such a witness is unhealthy as soon as its log is half full.
+    UnsavedAtHalf,
+    /// Each epoch that ends for such a witness names it again.
+    UnsavedWitnessIsNamedAgain,
     /// A shard stays sealed if its first choice of replicas has too few copies, although another choice has enough.
     NoSecondChoice,
     /// A member that only one other hears keeps out those that could serve without it.

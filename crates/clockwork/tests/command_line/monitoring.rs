@@ -86,6 +86,37 @@ fn the_metrics_show_a_fault_of_the_disk_until_it_is_cleared() {
 }
 
 #[test]
+fn the_metrics_and_status_show_a_witness_that_cannot_save_its_entries() {
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).with_feed().set("log_bytes", "1MiB");
+    let mut harness = Harness::started(&layout.set("replace_after_millis", 600_000));
+    harness.wait_until_all_serve().unwrap();
+    harness.kill("r1s0");
+    for account in 10_001..=10_003 {
+        harness.decide(&format!("open --account {account} --balance 1000")).exits(0);
+    }
+    harness.kill("spare0");
+    // A witness goes by the names of such files, so this one takes all its room.
+    let taken = format!("members/s0-witness/saved-{0:020}-{0:020}-{1}", u64::MAX, 1u64 << 50);
+    std::fs::write(harness.local().data_dir(NodeId::spare(0)).join(taken), "").unwrap();
+
+    // The logs go round while it is down, so it cannot stand in without giving up its entries.
+    harness.start("r1s0").unwrap();
+    harness.wait_until_serving("r1s0").unwrap();
+    let accounts = "--accounts 6000 --profile-bytes 500 --opening-balance 1000 --limit 0";
+    harness.run(&format!("load {accounts} --gateways 1 --rate 100 --seconds 1 --settle-seconds 90")).exits(0);
+    harness.kill("r1s0");
+    harness.start("spare0").unwrap();
+    let shows = |harness: &Harness, line: &str| {
+        eventually(line, || get(harness, NodeId::spare(0), "/metrics").filter(|page| page.1.contains(line)));
+    };
+    shows(&harness, "clockwork_unhealthy{reason=\"unsaved\"} 1");
+    assert!(harness.run("status").stdout.contains("as a witness of shard 0, it has no room to save entries"));
+
+    harness.start("r1s0").unwrap();
+    shows(&harness, "clockwork_unhealthy{reason=\"\"} 0");
+}
+
+#[test]
 fn the_metrics_show_a_skew_against_other_shards_and_a_shard_out_of_reach() {
     let mut harness =
         Harness::started(&Layout::small(Grid { replicas: 1, shards: 2, routers: 1, spares: 0 }));

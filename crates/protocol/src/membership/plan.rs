@@ -290,8 +290,12 @@ impl<'a> View<'a> {
             standing => standing == Standing::Empty,
         });
         let excused = if Bug::EvictWithoutWitness.is_planted() { old } else { has_failed | self.lost };
-        let full =
-            self.such_that(|report| report.unhealthy == Some(Unhealthy::Full)) & (old - members - excused);
+        // A witness gives one reason, so one that cannot save its entries may be full as well.
+        let may_be_full = |report: &Report| match report.unhealthy {
+            Some(Unhealthy::Unsaved) => !Bug::UnsavedWitnessIsIndispensable.is_planted(),
+            other => other == Some(Unhealthy::Full),
+        };
+        let full = self.such_that(may_be_full) & (old - members - excused);
         let full = full.filter(|_| self.has_retired_node_failed());
         let missing = ((old - members) & excused).len() + full.len();
         // Two sides of a partition would otherwise take an interim epoch from each other for ever.
@@ -326,6 +330,9 @@ impl<'a> View<'a> {
             let floor = self.retirement(replicas.with(it), cut).floor();
             floor.is_some_and(|floor| floor.slot <= self.heard[&it].report.log_from)
         });
+        // No epoch makes space in one that cannot save its entries.
+        let unsaved = self.such_that(|report| report.unhealthy == Some(Unhealthy::Unsaved));
+        let stays_full = stays_full | unsaved.filter(|_| !Bug::UnsavedWitnessIsNamedAgain.is_planted());
         let unwilling = self.such_that(|report| report.is_draining || report.unhealthy.is_some()) - full;
         let gap = self.gap(replicas, cut);
         let closes_gap = |it| gap.is_none_or(|gap| self.heard[&it].report.log_from <= gap.slot);

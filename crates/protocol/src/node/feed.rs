@@ -185,9 +185,10 @@ impl Node {
     pub(super) fn is_held_by_unsaved_entries(&self) -> bool {
         let witness = self.shard_state.copy().and_then(LocalCopy::witness);
         witness.filter(|it| it.cannot_save()).is_some_and(|witness| {
-            let reaches_back = |it: &Report| it.standing.is_member() && it.log_from <= witness.log.end().slot;
-            let can_follow = !self.peers.such_that(self.cx.known(), self.epoch(), reaches_back).is_empty();
-            witness.is_half_full() || !(self.is_member() || can_follow)
+            let members = self.peers.such_that(self.cx.known(), self.epoch(), |it| it.standing.is_member());
+            let starts = members.iter().filter_map(|it| Some(self.peers.heard(it)?.report.log_from));
+            let is_left_behind = starts.min().is_some_and(|start| start > witness.log.end().slot);
+            witness.is_full_of_unsaved() || is_left_behind && !self.is_member()
         })
     }
 

@@ -103,13 +103,17 @@ impl Node {
                 rebuild.disregard_budget();
             }
         } else if !self.is_listed() && self.keeps_state_for_feed(end, shortage) {
+            let shortage = shortage.filter(|it| it.is_for_gap);
             self.stranded = shortage.and(Some((end, since)));
             let waits_for_room = shortage.is_some() && cx.since(since) < cx.timing.replace_after;
             if replica.checkpoints.is_under_way() || waits_for_room {
                 return;
             }
             rebuild.keep_files_of(cx, replica);
-            if shortage.is_some() { rebuild.disregard_budget() } else { rebuild.allow_clearing() }
+            rebuild.allow_clearing();
+            if shortage.is_some() {
+                rebuild.disregard_budget();
+            }
         }
         self.stranded = None;
         let empty = ShardState::Empty(rebuild);
@@ -127,10 +131,12 @@ impl Node {
     }
 
     /// Whether a replica that is not listed, and whose log has this `end`, copies beside its files. With no room for that, it
-    /// clears them only if its source has had all the feed that it lacks, or no witness can have the entries of the rest.
+    /// clears them only once its source has had all the feed that it lacks, or if no witness can have the entries of the rest.
     fn keeps_state_for_feed(&self, end: Slot, shortage: Option<Shortage>) -> bool {
-        let is_needed = |it: Shortage| {
-            it.is_for_gap && self.cx.grid().spares > 0 && !Bug::UnlistedClearsStateForRoom.is_planted()
+        let is_needed = |it: Shortage| match it.is_for_gap {
+            true => self.cx.grid().spares > 0 && !Bug::UnlistedClearsStateForRoom.is_planted(),
+            // It was listed then, and gave up before it had looked at its source's feed.
+            false => !Bug::EarlierShortageClearsState.is_planted(),
         };
         self.may_state_fill_a_gap(end)
             && shortage.is_none_or(is_needed)

@@ -52,6 +52,8 @@ pub struct Witness {
     scrub: WitnessScrub,
     /// It stays so until the base can move, although a seal stops the entries that found no space.
     is_full: bool,
+    /// The same for entries that it cannot save.
+    is_full_of_unsaved: bool,
 }
 
 impl Witness {
@@ -78,6 +80,7 @@ impl Witness {
             is_manifest_corrupt: false,
             scrub: WitnessScrub::default(),
             is_full: false,
+            is_full_of_unsaved: false,
         }
     }
 
@@ -109,6 +112,11 @@ impl Witness {
     /// Whether its log has entries that the feed may need, and that it has found no room to save.
     pub fn cannot_save(&self) -> bool {
         self.saver.lacks_room()
+    }
+
+    /// Whether its ring is nearly full as well.
+    pub fn is_full_of_unsaved(&self) -> bool {
+        self.is_full_of_unsaved || Bug::UnsavedAtHalf.is_planted() && self.is_half_full()
     }
 
     /// Whether its log is about to be given up, and so may take no entry.
@@ -183,6 +191,7 @@ impl Witness {
         let is_short_of_space = self.log.file.fullness() > FULL || self.log.is_out_of_space();
         let is_making_space = self.moving.is_some() || self.saver.is_busy();
         self.is_full = floor.is_some() && !is_making_space && (self.is_full || is_short_of_space);
+        self.is_full_of_unsaved = self.cannot_save() && (self.is_full_of_unsaved || is_short_of_space);
         if !self.is_skipping() {
             self.log.write(cx, self.start.position, self.moving.is_some());
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use config::Cluster;
 use net::metrics::{Exposition, Resolution};
-use protocol::{State, Status};
+use protocol::{State, Status, Unhealthy};
 use router::ForwarderStatus;
 use storage::DiskFault;
 use types::{Class, Grid, NodeId, Outcome};
@@ -50,6 +50,7 @@ impl Subject<'_> {
             self.witnesses(&mut page);
         }
         if !self.me.is_router() {
+            self.health(&mut page);
             self.device(&mut page);
         }
         page.finish()
@@ -84,6 +85,15 @@ impl Subject<'_> {
         self.cluster.grid.is_entry_point(self.me) && (!self.me.is_spare() || self.report.status.is_some())
     }
 
+    /// A witness counts only if it cannot save its entries. It is full in the ordinary course of things, once it is retired.
+    fn health(&self, page: &mut Exposition) {
+        let mut of_witnesses = self.report.witnesses.iter().filter_map(|it| it.unhealthy);
+        let of_replica = self.report.status.as_ref().and_then(|it| it.unhealthy);
+        let reason = of_replica.or(of_witnesses.find(|&it| it == Unhealthy::Unsaved));
+        page.gauges("unhealthy", "1 if the others should do without this node")
+            .sample(&[("reason", reason.map_or("", Into::into))], u8::from(reason.is_some()));
+    }
+
     fn membership(&self, status: &Status, page: &mut Exposition) {
         let grid = Grid { replicas: status.replicas, ..self.cluster.grid };
         page.gauge("epoch", "The newest epoch of its shard that the node knows", status.epoch);
@@ -94,10 +104,6 @@ impl Subject<'_> {
         for peer in (status.roster | status.members | status.standbys).without(self.me).iter() {
             page.sample(&[("peer", &grid.name(peer))], u8::from(status.hears.contains(peer)));
         }
-        page.gauges("unhealthy", "1 if the others should do without this node").sample(
-            &[("reason", status.unhealthy.map_or("", Into::into))],
-            u8::from(status.unhealthy.is_some()),
-        );
         page.flag("stuck", "1 if no next epoch can be proposed", status.stuck.is_some());
         page.counter("seals", "Epochs sealed", status.counters.seals);
         page.counter("evictions", "Times left out of the next epoch", status.counters.evictions);

@@ -18,6 +18,7 @@ use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 use super::feed_copy::{FeedCopy, FeedEnds};
 use super::{CatchUp, choose_source, time_left};
 use crate::context::{Context, Pace};
+use crate::membership::keep;
 use crate::ordering::replica::{MAX_THROTTLE, Replica};
 use crate::transport::datagram::Standing;
 use crate::{CallId, Event, Progress, Stage, TransferReply, TransferRequest};
@@ -61,8 +62,10 @@ struct Kept {
     copied: BTreeSet<PartId>,
     /// When it last heard a member that it could copy from.
     had_source_at: Option<Moment>,
-    /// What the disk's budget leaves for checkpoints, unless it disregards that.
-    room: Option<u64>,
+    /// What the disk's budget leaves for checkpoints.
+    room: u64,
+    /// Whether it goes back to its own files rather than exceed that.
+    heeds_budget: bool,
     /// Whether it will clear its disk if there is no room. It then fetches the feed before it looks.
     may_clear: bool,
     shortage: Option<Shortage>,
@@ -89,11 +92,16 @@ pub struct Rebuild {
 }
 
 impl Kept {
-    /// Notes whether the disk's budget has room for its own checkpoint and `offered` together.
-    fn look_for_room(&mut self, cx: &mut Context, offered: &Checkpoint) {
+    /// What its own checkpoint and `offered` take together.
+    fn bytes_with(&self, offered: &Checkpoint) -> u64 {
         let parts: BTreeSet<_> = self.checkpoint.parts.iter().chain(&offered.parts).collect();
-        let (needed, room) = (parts.iter().map(|id| id.bytes()).sum(), self.room.unwrap_or(u64::MAX));
-        if needed > room && self.shortage.is_none() {
+        parts.iter().map(|id| id.bytes()).sum()
+    }
+
+    /// Notes whether the disk's budget has room for that.
+    fn look_for_room(&mut self, cx: &mut Context, offered: &Checkpoint) {
+        let (needed, room) = (self.bytes_with(offered), self.room);
+        if needed > room && self.heeds_budget && self.shortage.is_none() {
             self.shortage = Some(Shortage { end: self.end.0, is_for_gap: false });
             cx.tell(Event::NoRoomToCopy { needed, room });
         }
@@ -103,7 +111,7 @@ impl Kept {
     fn keep_for_remake(&self, cx: &Context, offered: &Checkpoint) -> Job {
         let (own, new) = (self.checkpoint.bytes(), offered.bytes());
         let next = new.min(cx.config.tuning.log_bytes);
-        let room = self.room.map_or(u64::MAX, |room| room.saturating_sub(own + new + next));
+        let room = if self.heeds_budget { self.room.saturating_sub(own + new + next) } else { u64::MAX };
         // Should it go back to its own files, it makes a second copy of their parts instead.
         let allowance = Allowance { room, spare_bytes: new + next.max(own) };
         Job::KeepForRemake { committed: self.committed, through: offered.image.applied.slot, allowance }
@@ -155,7 +163,8 @@ impl Rebuild {
             }),
             copied: BTreeSet::new(),
             had_source_at: None,
-            room: Some(replica.checkpoint_room(cx)).filter(|_| !Bug::CopyBeyondBudget.is_planted()),
+            room: replica.checkpoint_room(cx),
+            heeds_budget: !Bug::CopyBeyondBudget.is_planted(),
             may_clear: false,
             shortage: None,
         });
@@ -190,7 +199,7 @@ impl Rebuild {
 
     /// Has it copy beside its files even if the disk's budget has no room for that.
     pub fn disregard_budget(&mut self) {
-        self.kept.iter_mut().for_each(|kept| kept.room = None);
+        self.kept.iter_mut().for_each(|kept| kept.heeds_budget = false);
     }
 
     /// Says that its files are kept only for the sake of the feed.
@@ -205,14 +214,10 @@ impl Rebuild {
 
     /// `sources` are the replicas among the members of this node's shard.
     pub fn advance(&mut self, cx: &mut Context, configuration: &Configuration, sources: ReplicaSet) {
-        match (&self.step, &mut self.kept) {
-            (Step::Offered(offered), Some(kept)) if !kept.may_clear || kept.feed_ends.is_none() => {
-                kept.look_for_room(cx, offered)
-            }
-            (Step::Feeding(offered, feed), Some(kept)) if feed.is_done() && !feed.leaves_gap() => {
-                kept.look_for_room(cx, offered)
-            }
-            _ => {}
+        if let (Step::Offered(offered), Some(kept)) = (&self.step, &mut self.kept)
+            && !kept.may_clear
+        {
+            kept.look_for_room(cx, offered);
         }
         if self.is_better_off_with_own_files(cx, sources) {
             if cx.jobs_in_flight == 0 {
@@ -265,7 +270,7 @@ impl Rebuild {
             }
             Step::Feeding(checkpoint, feed) if feed.is_done() => {
                 let checkpoint = checkpoint.clone();
-                self.clear_for(cx, checkpoint)
+                self.go_on_with_whole_feed(cx, configuration, checkpoint)
             }
             Step::Feeding(_, feed) if feed.waiting_since().is_some_and(is_overdue) => self.start_over(cx),
             Step::Feeding(_, feed) if has_source => {
@@ -310,6 +315,28 @@ impl Rebuild {
             | Step::Keeping(_)
             | Step::Clearing(_)
             | Step::Loading => {}
+        }
+    }
+
+    /// Its feed now goes up to `checkpoint`, so its own files may make way for that one. For a later one they may not, as only they
+    /// could make the changes in between.
+    fn go_on_with_whole_feed(
+        &mut self,
+        cx: &mut Context,
+        configuration: &Configuration,
+        checkpoint: Arc<Checkpoint>,
+    ) {
+        let lacks_room = |kept: &Kept| kept.may_clear && kept.bytes_with(&checkpoint) > kept.room;
+        if !self.kept.as_ref().is_some_and(lacks_room) {
+            self.clear_for(cx, checkpoint);
+        } else if !keep::may_clear_disk(configuration, cx.me()) {
+            // An epoch has named it after all, on the strength of an earlier report.
+            self.kept.iter_mut().for_each(|kept| kept.may_clear = false);
+            self.step = Step::Offered(checkpoint);
+        } else if Bug::ClearsForLaterCheckpoint.is_planted() {
+            (self.kept, self.step) = (None, Step::Asking(None));
+        } else {
+            (self.kept, self.step) = (None, Step::Offered(checkpoint));
         }
     }
 
