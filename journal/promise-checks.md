@@ -358,3 +358,48 @@ An early check of the next fixes, with 100 s of faults in each random run. **No 
 - **H.** A replica whose clock ran at half speed was evicted as slow, and came back by itself 72 s after that fault, where the checker allows 60 (P24). Payments went on. It missed three admissions, as its last entries took 66 to 153 ms to fetch
   on cores that were 99% busy, and each miss doubles a slow replica's wait. Staged on those cores at a high priority, it was admitted at its first try after the fault in 9 runs of 9. At a low priority it took two or three tries in 2 runs of 4.
 - **L.** f machines were down, and the arbiter and another process had restarted. That is the [known stall](bugs/restart-beside-the-arbiter-while-f-are-down.md) of P23. Both clusters served once those machines were back.
+
+## At b063c66d and f5931540
+
+The same checker, with fresh seeds, and 100 s of faults in each random run at b063c66d and 70 s at f5931540. **No run lost, doubled or contradicted an answer.** At b063c66d 12 of 17 runs held, and one found a new stall.
+At f5931540 all 13 held. The `power` scripts, testing/audit and the drains were not run there.
+
+| Run | b063c66d: seed, faults, answers | Result | f5931540: seed, faults, answers | Result |
+| --- | --- | --- | --- | --- |
+| Random faults: 2x1, a spare | 339651358, 102, 179,271 | Held | 519147885, 92, 251,019 | Held |
+| 2x2, a spare, two routers | 737847602, 237, 145,759 | Held | 772103893, 86, 86,216 | Held |
+| 3x1, two spares, etcd | 105327673, 118, 148,961 | Held | 737473664, 79, 107,973 | Held |
+| 2x1, a spare, replaced after 1.5 s | 152889044, 72, 80,063 | **M** | 17579810, 94, 103,520 | Held |
+| 3x1, two spares, replaced after 1.5 s | 594379993, 190, 226,043 | Held | 715588138, 90, 89,676 | Held |
+| 2x2, two spares, two routers, replaced after 1.5 s | 483908577, 25, 51,194 | **L** | 495373880, 122, 159,791 | Held |
+| `old_arbiter`: 2x1, two spares | 580396965, 148, 224,996 | Held | 301942459, 80, 114,429 | Held |
+| `old_arbiter`: 2x1, two spares, etcd | 375546750, 111, 182,559 | Held | 786087235, 82, 102,187 | Held |
+| Single promises | | 59 of 59 | | 46 of 46 |
+| testing/audit: spares | 352171398 | 5 of 6, and **N** | | |
+| testing/audit: purchases, APIs, upkeep, clocks and routers | 719459714 | 5 of 6, and **N** | | |
+| The `power` scripts | 197382, 40 power cuts, 265,141 | 6 of 7, and **O** | | |
+
+- **M.** A replica was down, the arbiter restarted, and the other two processes had only been paused. The shard waited. Staged on both builds, that serves at 422b011c and stalls at b063c66d. It is the cost of a fix for lost data,
+  and is now [a known issue](bugs/pause-beside-the-arbiter-while-a-replica-is-down.md). The same staging showed that L, with a restarted spare, stalls on both.
+- **N.** In `spares_outlive_any_two_3x1` and `upkeep_of_every_kind_2x2`, a joiner was not back within 30 s. Both were in the same two minutes, with five clusters on five cores and a load of up to 293 on 32. One took 17 s to copy and load 14 MB.
+  As a control, each ran once more with its seed at a high priority, and passed. So this is put down to the host.
+- **O.** `failed_sync_of_the_feed_leaves_a_hole.py` missed its stage, as only one replica had stopped when its client's connection ended. To see whether the code had taken that stage away, it ran four times on this build and four on 422b011c. All held.
+
+A last short check at 12b0bbe9 held too: random faults on 2x2 with two routers (seed 179463175, 134 faults, 92,623 answers), and three scenarios with floods and datagrams (seed 904660596, 490,489 answers).
+
+### Verdicts
+
+These are for all runs from 422b011c on. *Held* means that they tried the promise and saw no breach. The README's other known issues were not staged, and stay broken promises.
+
+| Promises | Verdict |
+| --- | --- |
+| P1 to P22 | Held. Of P21 power cuts, failed syncs and full disks were tried. |
+| P23 | **Broken:** L and M. |
+| P24 | Held, but for H, where a replica on starved cores took 72 s to come back. It says nothing of single members of etcd. |
+| P25 to P30 | Held. P25's own scenario ran only at 422b011c. P27 held as it is worded. For P26 see N. |
+| P31 | **Broken:** in L and M the shard did not resume when the arbiter returned. |
+| P32 to P74 | Held. Of P35 the exits of etcd's members are excused, and of P36 only floods of requests were tried. No archive or backup was in a bucket. |
+| P75 | **Broken** at 422b011c: I. Held since its fix. |
+| P76 to P93 | Held. Of P78 only the Rust client was tried, and of P87 only missing and foreign certificates. |
+| P94 | Not run here. `.ci/run` ends with that very command. |
+| P95 | **Broken** at 422b011c by the runbook's three false reports, which are fixed. Held for `dev` and the README's first payments. The other guides' examples were not checked. |
