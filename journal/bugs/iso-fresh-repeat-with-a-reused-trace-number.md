@@ -6,6 +6,7 @@ Severity: wrong money. Status: open.
 An 0121 is taken so whatever its amount, and so is an 0221 that follows an 0200, since an advice may change the amount. A 0201 that follows an 0220 gets `94`. [Its row](clear-takes-a-row-for-another-sale-with-its-trace-number.md) has a fix of its own.
 
 **Proof that no exact fix is possible.** For the repeat: in a second history there was one purchase, and the network repeats it with a new time. The bytes are the same, and it must not be debited again.
+That does not cover an 0121 of another amount than an 0120 with its name. The table does not say whether such a hold was placed by an increment's advice, where the amounts do differ. To store that was not tried.
 
 **What was tried.** [It is refused](iso-trace-number-used-again-after-three-minutes.md) beyond 180 s without field 37. To refuse the rest would be to refuse every repeat with a new time whose original was approved.
 Commit 5663576 debited the repeat once it had forgotten the first purchase, but then it debited true repeats twice too.

@@ -13,4 +13,4 @@ So does an 0220 that overtakes an 0100 of its own second, which may as well be t
 
 [After the row is forgotten](iso-completion-after-its-forgotten-row.md) it is fixed with an archive, or with field 38 or `06`. Without any of those, the ledger is the same as one whose row had another retrieval number, and there the 0220 is an offline sale.
 
-**Test.** `a_completion_that_quotes_nothing_ends_its_hold` and `a_completion_that_quotes_nothing_is_known_without_an_archive_after_its_row_is_forgotten`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, are expected to fail.
+**Test.** `a_completion_that_quotes_nothing_ends_its_hold`, `a_debit_that_quotes_nothing_ends_the_hold_with_its_retrieval_number`, `a_hold_is_not_placed_after_a_completion_of_its_own_second_that_quotes_nothing` and `a_completion_that_quotes_nothing_is_known_without_an_archive_after_its_row_is_forgotten`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, are expected to fail.

@@ -403,6 +403,14 @@ def test_a_row_is_posted_although_earlier_ones_of_that_day_had_its_trace_number_
     assert (codes, curl.balance(card)) == ([0] * 3, 7_000)
 
 
+def test_a_row_is_not_posted_again_if_a_0220_has_overtaken_a_hold_of_its_own_second(cluster, curl, line, card, file):
+    hotel, completion = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0220"))
+    for each in completion | {"7": hotel["7"]}, hotel:
+        line.ask(each)
+    clear(cluster, str(write(file, [row_of(hotel, retrieval_number="")])))
+    assert (results_of(file), curl.standing(card)[1]) == (["posted_otherwise"], 9_000)
+
+
 def test_a_row_is_not_posted_again_if_a_0220_that_quotes_nothing_has_overtaken_its_hold(cluster, curl, line, card, file):
     hotel, completion = (message(it, card, 1_000, seconds, f37="700512345678") for it, seconds in (("0100", -5), ("0220", 0)))
     assert [line.ask(each)["39"] for each in (completion, hotel)] == ["00", "05"]

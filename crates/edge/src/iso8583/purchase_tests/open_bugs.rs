@@ -101,3 +101,17 @@ fn a_repeat_with_a_new_time_that_is_held_up_is_known_without_an_archive_after_it
     bank.ask(&lost.again(221).at(later));
     assert_eq!(bank.books().debited, 1_000, "the books are wrong");
 }
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_debit_that_quotes_nothing_ends_the_hold_with_its_retrieval_number() {
+    let [stay, debit] = [stay(), Wire::new(200, 2, 3_000)].map(|it| it.with(37, "700512345678"));
+    ends_with(&[&stay, &debit], 3_000, 0);
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_hold_is_not_placed_after_a_completion_of_its_own_second_that_quotes_nothing() {
+    let [stay, completion] = [stay(), Wire::new(220, 2, 3_000)].map(|it| it.with(37, "700512345678"));
+    ends_with(&[&completion, &stay], 3_000, 0);
+}
