@@ -4,8 +4,6 @@ use anyhow::Context;
 use archive::{Notice, Place};
 use config::Cluster;
 
-use crate::output::say;
-
 /// Where the archive is, if not where the cluster file says.
 #[derive(Debug, clap::Args)]
 pub struct ArchiveNotice {
@@ -42,8 +40,9 @@ impl ArchiveNotice {
             "the archive must first be told that it may have lost changes; give --archive with its place as seen from this \
              host, or --without-archive",
         )?;
-        say!(
-            "The archive at {name} refuses lookups and queries until the archiver has taken out what is given up."
+        // Standard output may be for JSON alone.
+        tracing::info!(
+            "the archive at {name} refuses lookups and queries until the archiver has taken out what is given up"
         );
         Ok(())
     }

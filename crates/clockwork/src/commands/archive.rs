@@ -6,13 +6,14 @@ use std::thread;
 use std::time::Duration;
 
 use admin::backup::Backup;
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use archive::{Archive, Limits, Options, Place, Writer};
 use client::feed::Sources;
 use config::Cluster;
 use net::host::Priority;
 use net::http::{self, Response};
 use net::metrics::Exposition;
+use types::ShardId;
 
 use super::restore::notice_of;
 use crate::cluster_file::ClusterFile;
@@ -71,7 +72,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         Writer::open(place.clone(), cluster.id, limits)?
     };
     if let Some(backup) = &args.backup {
-        notice_of(&Backup::open(Place::at(backup)?)?, &cluster)?.post(&place)?;
+        notice_of(&open_origin(backup, &sources)?, &cluster)?.post(&place)?;
     }
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -85,6 +86,17 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let options = Options { until_now, accept_gap, confirms: is_awaited(&cluster, &place) };
     archive::follow(writer, cluster.id, &sources, options, || stop.is_asked())?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The backup at `name`, if the cluster was restored from it. Another would be passed over, and nothing be taken out.
+fn open_origin(name: &str, sources: &Sources) -> anyhow::Result<Backup> {
+    let backup = Backup::open(Place::at(name)?)?;
+    let (origin, manifest) = (sources.lineage(ShardId(0))?.origin, backup.manifest());
+    ensure!(
+        origin.is_some_and(|it| (it.cluster, it.slot) == (manifest.cluster, manifest.slot)),
+        "this cluster was not restored from {name}; give --backup the place of the backup that it was restored from"
+    );
+    Ok(backup)
 }
 
 /// Whether the nodes keep the feed for the archive at `place`. A second archive must not let them drop what the first lacks.
