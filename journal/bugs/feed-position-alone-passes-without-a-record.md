@@ -4,8 +4,8 @@ Severity: wrong answer. Status: open.
 
 **How it shows.** `feed --from SLOT.PLACE` or `--after SLOT.PLACE` goes on with exit code 0 from a position that was read in another history. A [bookmark](feed-position-names-no-history.md) is refused in all these cases.
 
-- A shard went back without `accept-loss`: after `--risk-lost-answers-without`, from old copies of every disk, or when the arbiter and the last full replica both return empty. A position of another shard then passes.
-- The configuration was rebuilt at a risk, the surviving log had entries that were never committed, and the position lies just before the slot that a later `accept-loss` kept.
+- A shard went back without an operator's command: from old copies of every disk, or when the arbiter and the last full replica both return empty. A position of another shard then passes.
+- The configuration was rebuilt at a risk, the surviving log had entries that were never committed, and the position lies just before the slot that was kept. Or [the mark of that risk](risky-rebuilding-leaves-no-record.md) was missed.
 - The position is of another cluster that was restored from the same backup, and both have used its slot. The chance is one in 400,000 after a month at 1 ms.
 
 In each case the position's own shard must have been under way in that slot. For `--after` it must also have an entry there.
@@ -20,7 +20,7 @@ Two narrower rules were thought through, and not built:
 - Refuse a position while *any* shard was between two epochs, or only those epochs that began without the word of an empty member. Both also happen within f failures, with nothing lost, and would stop sound readers there.
 - Have `--after` demand a change at the very place. The position of a read has none, and reading on from a balance is a sound use.
 
-`--risk-lost-answers-without` could leave a record, as `accept-loss` does. But a rebuilt configuration must be the very one that the nodes have, so that needs a new step of the protocol, and would mend only one of the cases.
+`--risk-lost-answers-without` now [leaves a record](risky-rebuilding-leaves-no-record.md), which mended its case.
 
 **What to do.** Go on from the `bookmark` field.
 

@@ -49,12 +49,14 @@ pub struct Configuration {
     pub slot_offset: u64,
     /// The latest epochs that ended, oldest first, with no gaps.
     pub ended: Vec<Ended>,
-    /// The first of the epochs before those that ended in an accepted loss. Only readers of the feed go by it.
+    /// The first of the epochs before those that ended in a loss. Only readers of the feed go by it.
     pub first_old_loss: Option<Ended>,
     /// The fingerprints of the configurations that it comes from, oldest first, up to that of the last epoch.
     pub lineage: Vec<Fingerprint>,
     /// Why the epoch began, in its proposer's words. It is for people: nothing is decided by it.
     pub reason: String,
+    /// Only in the arbiter's copy: an operator gave it back without the word of a process that may have seen a later epoch.
+    pub is_rebuilt_at_risk: bool,
 }
 
 /// Tells apart two configurations of one epoch, which only an arbiter that has forgotten a swap can bring about.
@@ -76,13 +78,22 @@ pub struct Ended {
     pub loss: Option<Loss>,
 }
 
-/// What is known of the members of an epoch whose loss was accepted.
+impl Ended {
+    /// Whether the shard went on without some of its members, by `recover accept-loss`.
+    pub fn is_accepted_loss(&self) -> bool {
+        self.loss.is_some_and(|loss| loss != Loss::Risked)
+    }
+}
+
+/// What is known of the members of an epoch after which answers may have been lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Loss {
     /// One of them has sealed or restarted, so the others can commit nothing more.
     MembersStopped,
     /// All of them may still be answering.
     MembersMayRun,
+    /// The epoch ended as any other, but had been rebuilt at a risk. So it may have had another successor, which answered.
+    Risked,
 }
 
 impl Configuration {
@@ -114,6 +125,7 @@ impl Configuration {
             first_old_loss: None,
             lineage: Vec::new(),
             reason: String::new(),
+            is_rebuilt_at_risk: false,
         }
     }
 
@@ -129,8 +141,11 @@ impl Configuration {
             && self.epoch.0.max(self.first_slot.0).max(self.slot_offset) < Slot::NEVER.0
     }
 
-    /// Its fingerprint.
+    /// Its fingerprint, which is the same for the arbiter's copy as for the nodes'.
     pub fn fingerprint(&self) -> Fingerprint {
+        if self.is_rebuilt_at_risk {
+            return Self { is_rebuilt_at_risk: false, ..self.clone() }.fingerprint();
+        }
         let bytes = postcard::to_stdvec(self).expect("a configuration always serializes");
         Fingerprint((Digest::default().then(&bytes).0 as u32).to_le_bytes())
     }

@@ -36,7 +36,7 @@ impl Watch {
         let is_watched = self.written_after.is_some_and(|at| !replier.may_have_restarted_since(at));
         // The first epoch has the word of every replica, a loss has the operator's, and the end of a doubt has been vouched for.
         let is_vouched_for = next.epoch == Epoch(1)
-            || next.ended.last().is_some_and(|ended| ended.loss.is_some())
+            || next.ended.last().is_some_and(|ended| ended.is_accepted_loss())
             || self.found.doubt().is_some();
         if is_watched || is_vouched_for { self.found.term } else { Found::NO_TERM }
     }

@@ -97,7 +97,7 @@ pub enum FeedError {
     OtherHistory(ShardId),
     /// The reader may have got to its position in a history that a shard has given up.
     #[error(
-        "shard {} may have given up changes after slot {kept} by `recover accept-loss`, and that position may have been \
+        "shard {} may have given up changes after slot {kept} by `clockwork recover`, and that position may have been \
          read before; if so, undo what you took from that shard after slot {kept}; go on from slot {slot} with no place, and \
          skip the records that you have",
         shard.0

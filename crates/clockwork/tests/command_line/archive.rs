@@ -238,10 +238,7 @@ fn after_a_restore_the_archive_goes_on_from_the_backup_and_only_when_told() {
 #[test]
 fn a_backup_with_changes_that_were_given_up_before_the_archive_saw_them_leaves_a_gap() {
     let mut old = serving_with_a_feed();
-    old.lose_what(|old| {
-        old.decide("authorize --account 1 --amount 2").exits(0);
-        old.run("backup --to saved").exits(0);
-    });
+    old.lose_what(pay_and_back_up);
     expect_gap_after_restore(&old);
 }
 
@@ -258,8 +255,15 @@ fn expect_gap_after_restore(old: &Harness) {
     assert!(page["archive"]["gapless_since"].is_string(), "it lacks the payment of 2: {page}");
 }
 
-/// Has shard 0 go on without what `work` did, by a way that leaves no record of a loss in its configuration.
-pub fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
+/// Has shard 0 go on without what `work` did, from old copies of its disks and the arbiter's. That leaves no record of a loss.
+fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
+    while_stopped(harness, "mkdir old && cp -a arbiter r?s0 old");
+    work(harness);
+    while_stopped(harness, "rm -r arbiter r?s0 && mv old/* .");
+}
+
+/// Has shard 0 go on without what `work` did, by `--risk-lost-answers-without`.
+pub fn lose_at_a_risk(harness: &mut Harness, work: impl FnOnce(&Harness)) {
     let (nodes, emptied) = (harness.cluster().grid.nodes(), harness.named(&["r1s0"]));
     harness.wait_until_in_service(nodes).unwrap();
     harness.kill(R0S0);
@@ -280,7 +284,7 @@ pub fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness))
 fn a_configuration_that_is_rebuilt_at_a_risk_stops_the_archives_readers_too() {
     let mut harness = Harness::started(&Layout::small(PAIR).with_feed().set("archive", "out"));
     harness.decide("open --account 1 --balance 1000").exits(0);
-    lose_without_a_record(&mut harness, |harness| {
+    lose_at_a_risk(&mut harness, |harness| {
         harness.decide("authorize --account 1 --amount 2").exits(0);
         harness.run("archive --to out --until-now").exits(0);
     });
@@ -291,21 +295,34 @@ fn a_configuration_that_is_rebuilt_at_a_risk_stops_the_archives_readers_too() {
     wait_for_amounts(harness.path(), &[1000]);
 }
 
+fn pay_and_back_up(old: &Harness) {
+    old.decide("authorize --account 1 --amount 2").exits(0);
+    old.run("backup --to saved").exits(0);
+}
+
+#[test]
+fn a_backup_with_changes_that_were_lost_at_a_risk_leaves_a_gap_too() {
+    let mut old = serving_with_a_feed();
+    lose_at_a_risk(&mut old, pay_and_back_up);
+    expect_gap_after_restore(&old);
+}
+
 #[test]
 fn a_backup_with_changes_that_were_lost_without_a_record_leaves_a_gap_too() {
     let mut old = serving_with_a_feed();
-    lose_without_a_record(&mut old, |old| {
-        old.decide("authorize --account 1 --amount 2").exits(0);
-        old.run("backup --to saved").exits(0);
-    });
+    lose_without_a_record(&mut old, pay_and_back_up);
     expect_gap_after_restore(&old);
 }
 
 /// Stops the cluster, keeps its disks under the name `save`, and starts it from those that were kept as `load`.
 fn switch_disks(harness: &mut Harness, save: &str, load: &str) {
+    while_stopped(harness, &format!("mkdir {save} && mv arbiter r?s? {save} && cp -a {load}/* ."));
+}
+
+/// Stops the cluster, runs a shell `script` in its folder, and starts it again.
+fn while_stopped(harness: &mut Harness, script: &str) {
     harness.kill_everything();
-    let script = format!("mkdir {save} && mv arbiter r?s? {save} && cp -a {load}/* .");
-    assert!(Command::new("sh").args(["-c", &script]).current_dir(harness.path()).status().unwrap().success());
+    assert!(Command::new("sh").args(["-c", script]).current_dir(harness.path()).status().unwrap().success());
     harness.start_all().unwrap();
     harness.wait_until_in_service(harness.cluster().grid.nodes()).unwrap();
 }
@@ -433,9 +450,10 @@ fn a_position_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
     expect_right_verdicts(&harness);
     harness.wipe("r1s0").unwrap();
     harness.start("r1s0").unwrap();
+    // A replica serves before it has fetched the older feed, and this one is about to be alone.
+    harness.run("wait --seconds 90").exits(0);
 
     // A configuration keeps only the first loss for good.
-    harness.wait_until_in_service(harness.cluster().grid.nodes()).unwrap();
     let mut lost_again = String::new();
     harness.lose_what(|harness| {
         open_in(harness, 0);
@@ -452,6 +470,22 @@ fn a_position_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
     for (position, refusal) in [(alone, "give the record's bookmark"), (&lost_again, "has given up")] {
         harness.run(&format!("feed --after {position} --until-now")).fails_with(refusal);
     }
+}
+
+#[test]
+fn a_position_alone_is_refused_if_it_lies_after_what_a_risky_rebuilding_has_kept() {
+    let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
+    let mut open_in = opener();
+    let (mut lost, (_, kept)) = (String::new(), open_in(&harness, 0));
+    lose_at_a_risk(&mut harness, |harness| {
+        open_in(harness, 0);
+        lost = open_in(harness, 1).1;
+    });
+    let resume = |position: &str| harness.run(&format!("feed --after {position} --until-now"));
+    resume(&lost).fails_with("shard 0 may have given up");
+    open_in(&harness, 0);
+    let last = resume(&kept).exits(0).json();
+    resume(last["position"].as_str().unwrap()).exits(0);
 }
 
 /// `journal/bugs/feed-position-alone-passes-without-a-record.md`

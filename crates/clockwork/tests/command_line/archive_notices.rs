@@ -12,7 +12,7 @@ use harness::rig::Harness;
 use tls::Role;
 use types::{ShardId, Slot};
 
-use crate::archive::{SIZES, count_lost_files, lose_without_a_record, serving_with_a_feed, wait_for_amounts};
+use crate::archive::{SIZES, count_lost_files, lose_at_a_risk, serving_with_a_feed, wait_for_amounts};
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, status_when};
 
 fn serving_with_a_named_archive() -> Harness {
@@ -103,7 +103,7 @@ fn a_restore_takes_nothing_out_for_a_loss_that_was_announced_and_never_came() {
 #[test]
 fn a_restore_takes_out_what_was_lost_at_a_risk_although_no_archiver_saw_that() {
     let mut old = serving_with_a_named_archive();
-    lose_without_a_record(&mut old, |old| {
+    lose_at_a_risk(&mut old, |old| {
         old.decide("authorize --account 1 --amount 2").exits(0);
         old.run("archive --to out --until-now").exits(0);
     });
@@ -125,6 +125,33 @@ fn an_archiver_that_is_not_told_what_the_backup_has_does_not_guess() {
     clockwork(new, &format!("{archive} --backup ../saved")).exits(0);
     assert_eq!(count_lost_files(old.path()), 0);
     wait_for_amounts(old.path(), &[2, 1, 1000]);
+}
+
+#[test]
+fn a_restore_that_tells_the_archive_prints_only_json() {
+    let old = serving_with_a_named_archive();
+    old.run("archive --to out --until-now").exits(0);
+    old.run("backup --to saved").exits(0);
+    let ran = old.run(&format!("restore --from saved --dir new {SIZES} --archive out --json")).exits(0);
+    serde_json::from_str::<serde_json::Value>(&ran.stdout).unwrap();
+}
+
+#[test]
+fn an_archiver_refuses_another_backup_than_the_one_that_was_restored() {
+    let mut old = serving_with_a_feed();
+    old.lose_what(|old| {
+        old.decide("authorize --account 1 --amount 2").exits(0);
+        old.run("archive --to out --until-now").exits(0);
+        old.run("backup --to earlier").exits(0);
+    });
+    old.run("backup --to saved").exits(0);
+    old.run(&format!("restore --from saved --dir new {SIZES}")).exits(0);
+    let new = &old.path().join("new");
+    let _restored = Harness::restored(new);
+    let archive = "archive --to ../out --until-now --after-restore --backup";
+    clockwork(new, &format!("{archive} ../earlier")).fails_with("was not restored from");
+    clockwork(new, &format!("{archive} ../saved")).exits(0);
+    wait_for_amounts(old.path(), &[1000]);
 }
 
 #[test]

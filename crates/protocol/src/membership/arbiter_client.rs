@@ -8,6 +8,7 @@ use types::{ArbiterReply, ArbiterRequest, Configuration, Doubt, Epoch, MachineTi
 use crate::clock::Reading;
 use crate::context::Context;
 use crate::membership::lease::Stamp;
+use crate::membership::risk::Risk;
 use crate::{Action, Event, Names, Now};
 
 /// etcd tells the time in whole seconds, rounded down.
@@ -66,6 +67,7 @@ pub struct ArbiterClient {
     clock: Option<ArbiterClock>,
     /// When the last request was made that ended in a configuration which can be believed.
     believed_at: Option<Stamp>,
+    risk: Risk,
 }
 
 impl ArbiterClient {
@@ -153,7 +155,14 @@ impl ArbiterClient {
         self.discards_reply = !self.is_free() && !Bug::HeedOldArbiter.is_planted();
     }
 
-    pub fn ask(&mut self, cx: &mut Context, request: ArbiterRequest) {
+    /// Offers a configuration that the node has just planned.
+    pub fn propose(&mut self, cx: &mut Context, mut proposal: Configuration) {
+        self.risk.record_in(&mut proposal);
+        self.ask(cx, ArbiterRequest::Swap(proposal));
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, mut request: ArbiterRequest) {
+        self.risk.put_back(&mut request);
         let earlier = self.in_flight.replace((request.clone(), cx.now.monotonic, cx.now.wall));
         assert!(earlier.is_none(), "one request at a time");
         cx.act(Action::Arbiter(request));
@@ -167,13 +176,14 @@ impl ArbiterClient {
         cx: &mut Context,
         now: Now,
         known: Option<&Configuration>,
-        reply: ArbiterReply,
+        mut reply: ArbiterReply,
     ) -> Option<Configuration> {
         let (request, began, asked_at) = self.in_flight.take().expect("a reply follows a request");
         self.replied_at = Some(cx.awake);
         if std::mem::take(&mut self.discards_reply) {
             return None;
         }
+        self.risk.take_from(&mut reply);
         if let clocks @ [_, ..] = reply.clocks() {
             let reading = |&MachineTime { machine, time, age }| {
                 let may_be_rounded = u128::from(time.0).is_multiple_of(CLOCK_ROUNDING.as_nanos());

@@ -13,6 +13,7 @@ pub(crate) mod reconfiguration;
 pub mod recover;
 mod replacement;
 pub(crate) mod retirement;
+mod risk;
 pub(crate) mod slowness;
 pub mod trim;
 pub mod vouching;

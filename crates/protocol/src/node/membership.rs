@@ -2,7 +2,7 @@
 //! configuration has won.
 
 use types::planted::Bug;
-use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, Point, ReplicaId};
+use types::{ArbiterReply, Configuration, Epoch, Point, ReplicaId};
 
 use super::{Holdups, LocalCopy, Node, Role, ShardState};
 use crate::context::Context;
@@ -226,9 +226,7 @@ impl Node {
             None => {}
             Some(Step::Read(gap)) => self.arbiter_client.read(&mut self.cx, gap),
             Some(Step::Seal(reason)) => self.seal(reason),
-            Some(Step::Swap(proposal)) => {
-                self.arbiter_client.ask(&mut self.cx, ArbiterRequest::Swap(proposal))
-            }
+            Some(Step::Swap(proposal)) => self.arbiter_client.propose(&mut self.cx, proposal),
         }
     }
 

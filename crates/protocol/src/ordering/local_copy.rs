@@ -78,6 +78,8 @@ impl LocalCopy {
         let last = self.log().tail().back().map_or(self.log().settled(), Mark::of);
         let mut passed =
             configuration.ended.iter().filter(|it| it.epoch >= last.epoch && it.cut.slot < last.point.slot);
-        passed.any(|it| it.loss.is_some_and(|loss| loss == Loss::MembersMayRun || self.witness().is_some()))
+        passed.any(|it| {
+            it.loss == Some(Loss::MembersMayRun) || (it.is_accepted_loss() && self.witness().is_some())
+        })
     }
 }

@@ -8,7 +8,7 @@ use config::Cluster;
 use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration};
 use server::admin::AdminError;
 use tls::Role;
-use types::{ArbiterRequest, NodeId, ReplicaSet, ShardId};
+use types::{ArbiterRequest, Configuration, NodeId, ReplicaSet, ShardId};
 
 use super::{each_shard, gather_testimonies, involved};
 use crate::archive_notice::ArchiveNotice;
@@ -58,10 +58,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             .map_err(|why| explain(cluster, shard, why))?;
         let newest = stored.as_ref().filter(|it| it.epoch > newest.epoch).unwrap_or(newest);
         // One that comes back with an empty folder is not waited for, so no `accept-loss` need follow.
-        if !(excused - vouching).is_empty() {
+        let is_risk = !(excused - vouching).is_empty();
+        if is_risk {
             args.notice.post(cluster, Notice::Risk)?;
         }
-        let request = ArbiterRequest::CatchUp(doubt.expect("the shard is in doubt"), newest.clone());
+        let was_risk = stored.as_ref().is_some_and(|it| it.epoch == newest.epoch && it.is_rebuilt_at_risk);
+        let rebuilt = Configuration { is_rebuilt_at_risk: is_risk || was_risk, ..newest.clone() };
+        let request = ArbiterRequest::CatchUp(doubt.expect("the shard is in doubt"), rebuilt);
         let report = arbiter.ask(&request)?;
         ensure!(report.doubt.is_none(), "the arbiter has restarted meanwhile; run this again");
         say!("The arbiter has the configuration of epoch {} again, for shard {}.", newest.epoch, shard.0);

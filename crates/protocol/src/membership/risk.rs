@@ -1,0 +1,72 @@
+//! Carrying the record of a configuration that was rebuilt at a risk from the arbiter into the next configuration.
+//!
+//! An epoch has one configuration, so the operator cannot change the one that the nodes have. Only the arbiter's copy is marked. A node
+//! takes the mark off whatever it reads, and records it in what it proposes. It is for readers of the feed, and decides nothing here.
+
+use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, Loss};
+
+/// The last epoch that the arbiter has shown as rebuilt at a risk.
+#[derive(Default)]
+pub struct Risk(Option<Epoch>);
+
+impl Risk {
+    pub fn take_from(&mut self, reply: &mut ArbiterReply) {
+        if let ArbiterReply::Current { configuration, .. }
+        | ArbiterReply::InDoubt { stored: Some(configuration), .. } = reply
+            && std::mem::take(&mut configuration.is_rebuilt_at_risk)
+        {
+            self.0 = Some(configuration.epoch);
+        }
+    }
+
+    /// Marks a `proposal` that would end that epoch. A configuration that has been stored before must stay as it is.
+    pub fn record_in(&self, proposal: &mut Configuration) {
+        if let Some(ended) = proposal.ended.last_mut().filter(|it| Some(it.epoch) == self.0) {
+            ended.loss.get_or_insert(Loss::Risked);
+        }
+    }
+
+    /// Gives the mark back to an arbiter that has restarted before that epoch has ended.
+    pub fn put_back(&self, request: &mut ArbiterRequest) {
+        if let ArbiterRequest::CatchUp(_, newest) = request {
+            newest.is_rebuilt_at_risk = self.0 == Some(newest.epoch);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{ClusterId, Doubt, Ended, HashKey, Point, Settings, ShardId};
+
+    use super::*;
+
+    fn after(epoch: u64, loss: Option<Loss>) -> Configuration {
+        let ended = vec![Ended { epoch: Epoch(epoch), cut: Point::default(), loss }];
+        let genesis = Configuration::genesis(ClusterId(1), ShardId(0), Settings::default(), HashKey::NONE);
+        Configuration { epoch: Epoch(epoch + 1), ended, ..genesis }
+    }
+
+    #[test]
+    fn the_mark_is_kept_from_the_node_outlasts_a_doubt_and_ends_only_its_own_epoch() {
+        let (plain, doubt) = (after(4, None), Doubt([1; 8]));
+        let marked = Configuration { is_rebuilt_at_risk: true, ..plain.clone() };
+        assert_eq!(marked.fingerprint(), plain.fingerprint());
+        let showing =
+            |it: &Configuration| ArbiterReply::InDoubt { doubt, stored: Some(it.clone()), clocks: vec![] };
+        let (mut risk, mut reply) = (Risk::default(), showing(&marked));
+        risk.take_from(&mut reply);
+        assert_eq!(reply, showing(&plain));
+
+        let mut request = ArbiterRequest::CatchUp(doubt, plain);
+        risk.put_back(&mut request);
+        assert_eq!(request, ArbiterRequest::CatchUp(doubt, marked));
+
+        let recorded = |mut proposal| {
+            risk.record_in(&mut proposal);
+            proposal.ended[0].loss
+        };
+        let accepted = Some(Loss::MembersMayRun);
+        let proposals = [after(5, None), after(5, accepted), after(6, None)];
+        assert_eq!(proposals.map(recorded), [Some(Loss::Risked), accepted, None]);
+    }
+}
