@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use anyhow::ensure;
 use types::{AccountId, CheckedRow, Outcome, RequestId, RowId};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -168,6 +169,13 @@ impl Batch {
         let matched = (self.first_row..).zip(&entries).filter(|(_, entry)| entry.result == POSTED_BEFORE);
         let has_turn = has_turn && poster.leave_receipts(matched.map(|(index, _)| index), self.checked)?;
         Ok(has_turn.then_some(entries))
+    }
+
+    /// Fails if an accepted loss has taken its `claim`, since another run would then give the rows other IDs.
+    pub fn confirm_claim(&self, claim: &Claim, ledger: &mut impl Markers) -> anyhow::Result<()> {
+        let stands = ledger.read(self.marker())?.is_some_and(|marked| marked.value == claim.value);
+        ensure!(stands, "a shard has given up some of what this run has done; run this again");
+        Ok(())
     }
 
     /// Writes its `claim` and its `markers` again. An accepted loss may have taken them while this run went on to post rows,

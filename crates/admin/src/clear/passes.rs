@@ -415,6 +415,8 @@ impl<'a, O: Observer> Clearing<'a, O> {
                     std::mem::take(entries)
                 }
                 Stage::Open { claim, markers } => {
+                    // The run has watched since the claim, so a later loss of that shows in the lineage.
+                    batch.confirm_claim(claim, &mut poster.sender)?;
                     let entries = self.post_batch(batch, claim, poster)?;
                     if !entries.iter().any(Entry::is_in_doubt) {
                         let declined = RowSet::of(entries.iter().map(Entry::is_declined));

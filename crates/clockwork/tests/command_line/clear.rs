@@ -5,6 +5,8 @@ use std::fs;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::process::{Child, ChildStdout, Stdio};
+use std::thread;
+use std::time::Duration;
 
 use harness::Layout;
 use harness::rig::Harness;
@@ -250,6 +252,33 @@ fn a_row_is_not_called_posted_if_its_completion_is_lost_before_the_first_batch()
     run.wait_for("run this again");
     harness.run("clear day.csv").exits(0);
     assert_eq!(taken(&harness, 2), 5);
+}
+
+/// The run sends two requests a second, so that the loss can begin just before the claim and end just after it.
+#[test]
+fn a_row_is_not_posted_twice_if_a_loss_takes_nothing_but_the_claim_of_its_batch() {
+    let layout = Layout::small(PAIR).set("feed_bytes", "32MiB").set("retry_window_millis", 2_048_000);
+    let mut harness = with_accounts(Harness::started(&layout), 1);
+    write(&harness, "first.csv", numbered(1..2));
+    write(&harness, "day.csv", numbered(2..3));
+    harness.run("clear first.csv").exits(0);
+    let all_markers = 2 * count_in_feed(&harness, "link_card");
+    let await_markers = |harness: &Harness, count| {
+        eventually("the markers", || (count_in_feed(harness, "link_card") >= count).then_some(()));
+    };
+    let mut run = Background::start(harness.path(), "clear day.csv --rate 2");
+    await_markers(&harness, all_markers - 1);
+    // The claim is the sixth request after that.
+    thread::sleep(Duration::from_millis(2_250));
+    harness.lose_what(|harness| {
+        await_markers(harness, all_markers);
+        run.signal(Signal::STOP);
+    });
+    run.signal(Signal::CONT);
+    eventually("its end", || ["error", "1 posted"].into_iter().find(|it| run.output().contains(it)));
+    run.end_with(Signal::KILL);
+    harness.run("clear day.csv").exits(0);
+    assert_eq!(taken(&harness, 1), 2);
 }
 
 #[test]
