@@ -489,6 +489,8 @@ pub enum Bug {
     StandbysOnlyInMemory,
     /// Rule 21: a standby that is gone for good is still awaited after a power cut.
     StandbyIsListedForEver,
+    /// `min_copies` does not fall after a removal while one of the replicas that are left drains.
+    DrainHoldsUpMinCopies,
     /// Rule 21: processes that have all stood still end a doubt, although they may have been given up meanwhile.
     SleepersEndADoubt,
     /// Rule 21: a doubt may be ended by processes that could not make up an epoch, and so need not know of an added one.

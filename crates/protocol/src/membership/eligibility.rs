@@ -152,7 +152,7 @@ impl View<'_> {
 
     /// The home nodes that no file has any more, although the proposer may have yet to forget them. A doubt would miss them for as
     /// long as they were eligible.
-    fn removed(&self) -> ReplicaSet {
+    pub(super) fn removed(&self) -> ReplicaSet {
         let in_files = in_any_file(self.configuration, self.heard);
         self.configuration.eligible.filter(|it| it.is_home() && !in_files.is_empty()) - in_files
     }

@@ -223,13 +223,21 @@ impl<'a> View<'a> {
         let wanted = |it| self.report(it).map(|report| report.min_copies);
         if let Some(copies) = staying.iter().next().and_then(wanted)
             && staying.iter().all(|it| wanted(it) == Some(copies))
-            && (1..=self.copies(staying)).contains(&copies.into())
+            && (1..=self.copies(staying | self.kept_from_draining(copies))).contains(&copies.into())
             && (copies >= configuration.settings.min_copies || self.is_lower_number_known(copies))
             && !Bug::FixedMinCopies.is_planted()
         {
             configuration.settings.min_copies = copies;
         }
         configuration
+    }
+
+    /// The members that drain, but were not removed and ask for a lower `min_copies`. They may be unable to leave until it falls.
+    fn kept_from_draining(&self, copies: u8) -> ReplicaSet {
+        let old = self.configuration;
+        let is_lower = copies < old.settings.min_copies && !Bug::DrainHoldsUpMinCopies.is_planted();
+        let asking = self.such_that(|report| is_lower && report.is_draining && report.min_copies == copies);
+        (asking & old.member_set() & old.roster(self.sets)) - self.removed()
     }
 
     /// Where the process of `node` last said that it runs.

@@ -66,7 +66,7 @@ impl ShardLog {
         self.file.restart(base.point);
         self.tail.clear();
         (self.settled, self.committed, self.logged_epoch) = (base, base.point, epoch);
-        (self.tail_bytes, self.is_blocked) = (0, false);
+        (self.tail_bytes, self.is_blocked, self.is_write_refused) = (0, false, false);
     }
 
     pub fn end(&self) -> Point {

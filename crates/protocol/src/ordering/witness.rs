@@ -378,4 +378,19 @@ mod tests {
         finish_jobs(&mut cx, &store, &mut witness);
         assert!(witness.base().slot > Slot(0) && !witness.log.is_out_of_space());
     }
+
+    #[test]
+    fn a_log_that_has_skipped_is_no_longer_out_of_space() {
+        let (mut cx, store, mut configuration, mut witness) = installed();
+        // Notes of epochs take even the space that entries must leave free.
+        while !witness.log.is_out_of_space() {
+            configuration.epoch = configuration.epoch.next();
+            witness.trim(&mut cx, &configuration).unwrap();
+            witness.log.write(&mut cx, LogPosition::default(), false);
+            finish_jobs(&mut cx, &store, &mut witness);
+        }
+        witness.skip_as_retired(&mut cx, &configuration, Point { slot: Slot(9), ..Point::default() });
+        finish_jobs(&mut cx, &store, &mut witness);
+        assert!(witness.base().slot == Slot(9) && !witness.log.is_out_of_space());
+    }
 }
