@@ -133,11 +133,11 @@ Walks find a planted bug after anything from ten to tens of thousands of runs, s
 **What it found.** Nine bugs that are fixed: [an interim epoch that passed for open](bugs/interim-epoch-passes-for-open.md), [a removed replica](bugs/removed-replica-answers-unseen.md), [an added spare](bugs/added-spare-ends-a-doubt.md),
 [half a process](bugs/half-a-process-vouches.md), [a file that goes back](bugs/cluster-file-goes-back-with-the-arbiter.md), [also beside the arbiter](bugs/replica-beside-the-arbiter-forgets-a-change.md),
 [frozen members](bugs/frozen-members-catch-up-an-old-arbiter.md), and two in the lease, with [a restarted node](bugs/restarted-node-renews-a-lease.md) and [a former replica](bugs/former-replica-is-no-rival.md).
-Two are open: [members that run on](bugs/running-members-catch-up-an-old-arbiter.md), and [32 short epochs](bugs/answer-trimmed-after-32-short-epochs.md).
+A tenth, with [32 short epochs](bugs/answer-trimmed-after-32-short-epochs.md), was fixed afterward. [Members that run on](bugs/running-members-catch-up-an-old-arbiter.md) are still open.
 
 **What the suite leaves out,** because it breaks a promise:
 
-- Those two, and the other known issues in which processes that were given up run on. Tests demand that the model finds each.
+- That one, and the other known issues in which processes that were given up run on. Tests demand that the model finds each.
 - [A witness that a replica never heard](bugs/replaced-node-returns-unseen-and-two-disks-go-back.md), where the file hides what shares the arbiter's machine. If the arbiter forgets twice, that bug has a second form: the replica is
   left in an abandoned epoch, and the spare answers as the witness of the node that it replaced there. So those walks have one start of the arbiter.
 - In walks, a member may be without a place. An unhealthy holder can make up the copies beside its own recruit, which costs no copy.

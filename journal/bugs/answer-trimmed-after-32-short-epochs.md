@@ -1,13 +1,17 @@
-# A retired replica trims its last answers after 32 epochs without a witness
+# A retired replica trimmed its last answers after 32 epochs without a witness
 
-Severity: lost data. Status: open.
+Severity: lost data. Status: fixed.
 
-**How it shows.** Only in [the model](../model-check.md), where a configuration lists one cut instead of 32. A replica goes silent with answered entries that neither it nor its peer has marked as committed, and the peer has one more entry.
-No witness can stand in, and the peer goes through 32 epochs that answer nothing, as it would in a crash loop. The first replica returns, and trims those entries in order to fetch them again. If the peer is destroyed before it has,
-they are on no disk. The shard then waits for `recover accept-loss`, [as it would in any case](only-member-of-a-short-epoch-is-destroyed.md), but that loses those answers too.
+**How it showed.** Only in [the model](../model-check.md), where a configuration lists one cut instead of 32. A replica went silent with answered entries that neither it nor its peer had marked as committed, and the peer had one more entry.
+No witness could stand in, and the peer went through 32 epochs that answer nothing, as it would in a crash loop. The first replica returned, and trimmed those entries in order to fetch them again. If the peer was destroyed before it had,
+they were on no disk.
 
-**Cause.** A log keeps what a listed cut or its own entry among the retired vouches for (Rule 9). The cut of that replica's epoch is no longer listed, and no witness has made another copy.
+**Cause.** A log kept what a listed cut or its own entry among the retired vouched for (Rule 9). The cut of that replica's epoch was no longer listed, and no witness had made another copy.
 
-**What was considered.** No fix was built. A configuration could keep that cut for as long as the replica is retired, or forget epochs without entries first. The first needs a new list, and the second breaks readers of the feed, which rely on a list without gaps.
+**Fix.** For each retired node, the configuration keeps how the last epoch ended in which it was a member.
 
-**Test.** `an_answer_is_trimmed_after_more_short_epochs_than_a_configuration_lists` in the model, which demands that the promise is broken.
+**Test.** `no_answer_is_trimmed_after_more_short_epochs_than_a_configuration_lists` in the model, with 100,000 walks. There is no scenario.
+
+Those walks then found a run that the code cannot take: a replica cleared its disk for a checkpoint of an epoch that it did not know. A real one goes by reports of its own epoch alone, and now the model does too.
+
+**Cost.** The configuration has a new field.

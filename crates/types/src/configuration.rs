@@ -26,6 +26,8 @@ pub struct Configuration {
     pub members: BTreeMap<ReplicaId, Incarnation>,
     /// Former members whose disks still count as copies, each with the last entry that it is known to have (Rule 18).
     pub retired: BTreeMap<ReplicaId, Point>,
+    /// For each of those, how the last epoch ended in which it was a member. It may have answers up to that cut, however old.
+    pub retired_from: BTreeMap<ReplicaId, Ended>,
     /// For each witness among the members and the retired, the slot after which its stretch of the log begins.
     pub bases: BTreeMap<ReplicaId, Slot>,
     /// The replica sets whose home node has been replaced in this shard, and by whom.
@@ -111,6 +113,7 @@ impl Configuration {
             hash_key,
             members: BTreeMap::new(),
             retired: BTreeMap::new(),
+            retired_from: BTreeMap::new(),
             bases: BTreeMap::new(),
             replacements: BTreeMap::new(),
             recruits: BTreeMap::new(),

@@ -525,11 +525,14 @@ impl<'a> View<'a> {
         // After a loss, what the others have is no longer known to be a beginning of the log.
         let Retirement { retired, bases } =
             if is_loss { Retirement::default() } else { self.retirement(members, cut) };
+        let left_in = |it| if old.members.contains_key(it) { ended.last() } else { old.retired_from.get(it) };
+        let retired_from = retired.keys().filter_map(|it| Some((*it, left_in(it)?.clone()))).collect();
         let Replacement { replacements, recruits } = self.replacement(members);
         let next = Configuration {
             epoch: old.epoch.next(),
             members: members.iter().map(|it| (it, self.heard[&it].incarnation)).collect(),
             retired,
+            retired_from,
             bases,
             replacements,
             recruits,

@@ -45,7 +45,8 @@ pub fn trim(
     mut committed: Slot,
     tail: impl Iterator<Item = Mark> + Clone,
 ) -> Result<Trimmed, Fatal> {
-    let cut_of = |epoch| configuration.ended.iter().find(|it| it.epoch == epoch).map(|it| it.cut);
+    let own = configuration.retired_from.get(&me).filter(|_| !Bug::RetiredNodesCutIsForgotten.is_planted());
+    let cut_of = |epoch| configuration.ended.iter().chain(own).find(|it| it.epoch == epoch).map(|it| it.cut);
     // A digest vouches for all that comes before it, even for entries whose own cuts the configuration has forgotten.
     // So a retired node keeps all that the configuration counts on (Rule 18).
     let vouched = [Some(configuration.last_cut()), configuration.retired.get(&me).copied()];

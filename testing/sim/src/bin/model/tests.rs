@@ -230,11 +230,12 @@ fn walks_catch_mistakes_in_replacement() {
     }
 }
 
-/// This is in the README's known issues. The test fails once that is fixed.
 #[test]
-fn an_answer_is_trimmed_after_more_short_epochs_than_a_configuration_lists() {
-    let bounds = witnesses::Bounds { forgets_cuts: true, ..witnesses::Bounds::DEEP };
-    assert_eq!(broken_promise(walk(&Witnesses::new(bounds), 0..MOST_WALKS)), witnesses::SURVIVES);
+fn no_answer_is_trimmed_after_more_short_epochs_than_a_configuration_lists() {
+    let mut model = Witnesses::new(witnesses::Bounds { forgets_cuts: true, ..witnesses::Bounds::DEEP });
+    assert_kept("one cut kept", Findings { witnessed: vec![], ..walk(&model, 0..MOST_WALKS) }, &[]);
+    model.bug = Some(Bug::RetiredNodesCutIsForgotten);
+    assert_eq!(broken_promise(walk(&model, 0..MOST_WALKS)), witnesses::SURVIVES);
 }
 
 /// These cost no answer. They show as a way out that no run finds.

@@ -390,8 +390,9 @@ impl Witnesses {
                 node.base = Log::at(latest.filter(|it| me.is_witness() && it.slot > tree.slot(node.base))?);
             }
             Act::ClearDisk => {
-                // It does so only to copy a checkpoint that is ahead of its log.
-                let is_behind = world.nodes.iter().any(|it| tree.slot(it.committed) > tree.slot(node.log));
+                // It does so only to copy a checkpoint that is ahead of its log, and that a source has reported in its own epoch.
+                let mut sources = world.nodes.iter().filter(|it| it.configuration == node.configuration);
+                let is_behind = sources.any(|it| tree.slot(it.committed) > tree.slot(node.log));
                 (!me.is_witness()
                     && is_behind
                     && node.incarnation.0 < MOST_INCARNATIONS
