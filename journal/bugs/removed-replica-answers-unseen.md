@@ -11,4 +11,4 @@ of the two. They then catch an old arbiter up, since by their files only spares 
 
 **Test.** The scenario `rule-21-removed-replica-answers-with-the-spares`.
 
-**Cost.** If some process still had the old file at that moment, the removed replica counts as a silent one until the next epoch.
+**Cost.** If some process still had the old file at that moment, the removed replica counts as a silent one until [an epoch that follows the last such file](removed-replica-is-awaited-after-a-power-cut.md).

@@ -495,6 +495,8 @@ pub enum Bug {
     RetiredNodesCutIsForgotten,
     /// Rule 21: processes that have all stood still end a doubt, although they may have been given up meanwhile.
     SleepersEndADoubt,
+    /// Rule 21: a process does not know that it has stood still, if its monotonic clock did too.
+    SuspensionIsNoSleep,
     /// Rule 21: a doubt may be ended by processes that could not make up an epoch, and so need not know of an added one.
     TooFewEndADoubt,
     /// Rule 21: a witness that has the newest configuration does not ask a replaced node to vouch.
@@ -511,10 +513,14 @@ pub enum Bug {
     InterimEpochIsStillOpen,
     /// Rule 21: a replica that is gone from the cluster files of those that vouch is not thought to have answered.
     RemovedReplicaCannotAnswer,
+    /// Rule 21: a removed replica that some cluster file still had when it left is awaited in every doubt.
+    RemovedReplicaStaysEligible,
     /// Rule 21: a process that is not yet eligible counts among those that would know of another.
     NewcomerEndsADoubt,
     /// Rule 21: a process whose disk may have gone back is trusted to have its newest cluster file.
     ClusterFileNeverGoesBack,
+    /// Rule 21: as many disks are thought to have gone back beside a blank one as without it.
+    BlankDiskIsNoFailure,
     /// Rule 21: a process is eligible although only a replica on the arbiter's machine knows of it.
     LoneKnowerNeverGoesBack,
     /// Rule 21: a replica vouches for the witness in its process, and the reverse.

@@ -63,7 +63,7 @@ impl View<'_> {
         self.eligibility_if_synced(self.such_that(|it| matches!(it.standing, Standing::Sealed { .. })))
     }
 
-    /// Whether the epoch should end so that the lists can grow. They shrink in whichever epoch comes next.
+    /// Whether the epoch should end so that the lists can grow.
     pub(super) fn has_newcomer(&self) -> bool {
         let (old, members) = (self.configuration, self.configuration.member_set());
         let Eligibility { announced, eligible } = self.eligibility_if_synced(members);
@@ -76,6 +76,13 @@ impl View<'_> {
         let is_calm = self.copies(members) >= self.min_copies()
             && (draining.is_empty() || !self.can_stand_in_for(draining));
         !new.is_empty() && is_wanted && is_calm
+    }
+
+    /// Whether the epoch should end because a removed replica is still eligible, which every doubt would miss. Other processes
+    /// leave the lists in whichever epoch comes next.
+    pub(super) fn keeps_removed_replica(&self) -> bool {
+        let unlisted = self.removed() - self.configuration.listed().processes();
+        !unlisted.is_empty() && !Bug::RemovedReplicaStaysEligible.is_planted()
     }
 
     /// The list of [standbys](Configuration::standbys) for an epoch with the members and the places of `next`.

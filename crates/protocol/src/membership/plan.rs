@@ -154,6 +154,7 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
         || (&places.recruits, &places.replacements) != (&old.recruits, &old.replacements)
         || view.with_min_copies_for(members.replicas()).settings != old.settings
         || view.have_standbys_changed()
+        || view.keeps_removed_replica()
         || view.has_newcomer();
     let names = |nodes: ReplicaSet| {
         Some(nodes - members).filter(|it| !it.is_empty()).map(|it| Names::all(old.shard, it))

@@ -227,18 +227,22 @@ impl Inquiry<'_> {
     /// replica. One that knew may have forgotten, as a machine's cluster file can go back with its disk.
     fn could_have_found_newcomer(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
         let eligible = self.newest.eligible.filter(|_| !Bug::NewcomerEndsADoubt.is_planted());
-        let sound = vouching - self.blank(vouching);
-        let sound = if eligible.is_empty() { sound } else { sound & eligible };
+        let counted = if eligible.is_empty() { vouching } else { vouching & eligible };
+        let sound = counted - self.blank(vouching);
         let (may_be_old, failures) = self.may_have_gone_back(silent, vouching);
         let may_be_old = (may_be_old & sound).filter(|_| !Bug::ClusterFileNeverGoesBack.is_planted());
         let listed = self.newest.listed().replicas();
         let lacks_replica = !listed.is_empty()
             && ((listed & sound) - may_be_old).is_empty()
             && (listed & sound).len() <= failures;
+        // A blank machine is left out already, and if it has forgotten anything it is one of the failures.
+        let blank_machines = self.machines(counted) - self.machines(sound);
+        let further =
+            failures.saturating_sub(blank_machines * usize::from(!Bug::BlankDiskIsNoFailure.is_planted()));
         // A blank replica may have answered with one silent process, if `min_copies` has fallen to two.
         let absent = silent | self.blank(vouching).filter(|_| !silent.is_empty() && self.min_copies() > 2);
         !(absent & self.replicas()).is_empty()
-            && (lacks_replica || self.machines(sound) < self.min_copies() + failures.min(may_be_old.len()))
+            && (lacks_replica || self.machines(sound) < self.min_copies() + further.min(may_be_old.len()))
             && !Bug::TooFewEndADoubt.is_planted()
     }
 

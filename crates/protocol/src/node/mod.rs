@@ -458,7 +458,9 @@ impl Node {
         let timing = if self.peers.is_resting { Timing { slot: timing.rest, ..timing } } else { timing };
         let was_paused = self.awake_clock.observe(now.monotonic, &timing);
         let span = now.monotonic - self.cx.now.monotonic;
-        if span > timing.hung.max(timing.rest * 5) {
+        // Only the wall clock shows that the whole machine was suspended.
+        let by_wall = (now.wall - self.cx.now.wall) * u32::from(!Bug::SuspensionIsNoSleep.is_planted());
+        if span.max(by_wall) > timing.hung.max(timing.rest * 5) {
             self.arbiter_client.note_long_pause(now.monotonic);
         }
         (self.cx.now, self.cx.awake) = (now, self.awake_clock.awake());
