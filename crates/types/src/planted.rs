@@ -40,6 +40,8 @@ pub enum Bug {
     SilenceEndsDoubt,
     /// Rule 14: a member goes on by its own slot clock after a long pause.
     TrustClockAfterPause,
+    /// Rule 14: a request that arrives while a member sets its clock after a pause is placed by what that clock showed then.
+    TrustArrivalWhileListening,
     /// Rule 14: a shard keeps its lag although another has been set to the wall clocks.
     StayBehindAnotherShardsStep,
     /// Rule 14: a shard without voters steps to its wall clocks as early as the voters do.
@@ -321,6 +323,8 @@ pub enum Bug {
     UnlistedTrustsLoneFeed,
     /// A joiner keeps asking a witness whose disk is hung, although it could copy a checkpoint.
     AwaitHungWitness,
+    /// A retired replica keeps asking a replica whose disk is hung, although a retired witness has the entries.
+    AwaitHungReplica,
     /// A displaced replica erases a state from which it could have filled a gap in the members' feeds.
     DisplacedReplaysNothing,
     /// A replica that is not listed clears a state from which it could have filled a gap in the members' feeds.

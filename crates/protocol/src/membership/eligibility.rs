@@ -71,18 +71,21 @@ impl View<'_> {
         let new = ((announced - old.announced) | (eligible - old.eligible)).filter(|it| !it.is_home());
         // Another shard's troubles must not disturb this one, so its nodes are listed only once they may be needed.
         let is_wanted = !(new & in_any_file(old, self.heard)).is_empty() || self.lacks_standby();
-        // A change of epoch would let a member that drains go before its gateways have moved.
+        !new.is_empty() && is_wanted && self.is_calm()
+    }
+
+    /// Whether the epoch answers, and its end would not let a member that drains go before its gateways have moved.
+    fn is_calm(&self) -> bool {
+        let members = self.configuration.member_set();
         let draining = members & self.such_that(|it| it.is_draining);
-        let is_calm = self.copies(members) >= self.min_copies()
-            && (draining.is_empty() || !self.can_stand_in_for(draining));
-        !new.is_empty() && is_wanted && is_calm
+        self.copies(members) >= self.min_copies() && (draining.is_empty() || !self.can_stand_in_for(draining))
     }
 
     /// Whether the epoch should end because a removed replica is still eligible, which every doubt would miss. Other processes
     /// leave the lists in whichever epoch comes next.
     pub(super) fn keeps_removed_replica(&self) -> bool {
         let unlisted = self.removed() - self.configuration.listed().processes();
-        !unlisted.is_empty() && !Bug::RemovedReplicaStaysEligible.is_planted()
+        !unlisted.is_empty() && self.is_calm() && !Bug::RemovedReplicaStaysEligible.is_planted()
     }
 
     /// The list of [standbys](Configuration::standbys) for an epoch with the members and the places of `next`.

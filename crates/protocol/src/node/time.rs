@@ -144,7 +144,11 @@ impl Node {
         if let Some(configuration) =
             self.configuration.as_ref().filter(|_| !Bug::WaitForTimeOfArrival.is_planted())
         {
-            self.sequencer.note_clock(configuration.schedule().slot_at(self.schedule_time(now)));
+            let shown = configuration.schedule().slot_at(self.schedule_time(now));
+            self.sequencer.note_clock(shown);
+            if self.is_resetting_clock() && !Bug::TrustArrivalWhileListening.is_planted() {
+                self.sequencer.put_off_waiting(shown);
+            }
         }
         // A small step back must not put off the slot for whose end the node has just woken.
         let time = if before - after < slot / 2 { before.max(after) } else { after };

@@ -204,7 +204,9 @@ impl Node {
         };
         let from_retired = ((retired & reaching & longer) - unreadable)
             .filter(|_| configuration.listed().contains(self.cx.me()));
-        let choices = [furthest, usual & reaching, from_retired, too_late];
+        // A replica whose disk is hung may never answer, so it is asked only for what no retired node has.
+        let are_hung = ((usual & reaching) - unreadable).is_empty() && !Bug::AwaitHungReplica.is_planted();
+        let choices = [from_retired.filter(|_| are_hung), furthest, usual & reaching, from_retired, too_late];
         let nodes = choices.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default();
         Sources { nodes, partial: retired.filter(|_| !members.is_empty()) }
     }

@@ -175,6 +175,14 @@ impl Sequencer {
         }
     }
 
+    /// While the clock is being set, what it showed when a batch arrived may have been behind the other shards' clocks.
+    pub fn put_off_waiting(&mut self, slot: Slot) {
+        self.latest_arrival = self.latest_arrival.max(slot);
+        for queued in self.queues.values_mut().flat_map(|queue| &mut queue.waiting) {
+            queued.not_before = slot;
+        }
+    }
+
     pub fn refuse(&mut self, origin: Origin, batch: &Batch, outcome: Outcome) {
         self.replies.push_back((origin, batch.attempt, Reply::Undecided(outcome)));
     }

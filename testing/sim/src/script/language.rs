@@ -132,7 +132,13 @@ pub enum ProcessEvent {
     /// Its ledger takes this long over each command, in the shortest steps, so that it stays prompt with everything else.
     SlowLedger { node: String, span: Duration },
     /// Puts the node's slot clock ahead, by an error that steering cannot see.
-    SkewClock { node: String, span: Duration },
+    SkewClock {
+        node: String,
+        span: Duration,
+        /// Puts it behind instead.
+        #[arg(long)]
+        behind: bool,
+    },
     /// Sets these machines' wall clocks so many milliseconds ahead of the true time, or behind it.
     StepWallClock {
         #[arg(allow_negative_numbers = true)]

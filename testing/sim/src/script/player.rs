@@ -187,9 +187,9 @@ impl<'a> Player<'a> {
                 Starve { longest, .. } => self.world.starve(node, Some(**longest)),
                 StallAtEpochs { span, .. } => self.world.stall_at_epochs(node, **span),
                 SlowLedger { span, .. } => self.world.slow_ledger(node, **span),
-                SkewClock { span, .. } => self
-                    .world
-                    .change_layers(node, |faults| faults.clock.skew_micros = span.as_micros() as i64),
+                SkewClock { span, behind, .. } => self.world.change_layers(node, |faults| {
+                    faults.clock.skew_micros = span.as_micros() as i64 * if *behind { -1 } else { 1 }
+                }),
                 StepWallClock { millis, .. } => self.world.set_wall_clock(node, millis * 1_000_000),
                 JumpClocks { span, .. } => self.world.change_layers(node, |faults| {
                     faults.clock.monotonic_jump_millis = span.as_millis() as u64;
