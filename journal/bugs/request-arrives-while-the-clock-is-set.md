@@ -7,7 +7,7 @@ answered before it was sent. No balance was wrong.
 
 **Cause.** Such a member closes no slot, as its clock is not to be believed. But it noted by that clock when each request had arrived, and later filled the slots from there on.
 
-**Fix.** While a member listens, the requests that wait count as having arrived just now (Rule 14).
+**Fix.** When a member has listened, the requests that wait count as having arrived just then (Rule 14). To do so only while it listened was a slot too early, and the seed still failed.
 
 **Test.** The scenario `request-arrives-while-the-clock-is-set`.
 

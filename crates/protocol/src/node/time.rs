@@ -137,7 +137,7 @@ impl Node {
 
     /// Just before a slot ends: steers the slot clock and plans the next such moment. Returns the time to close slots by.
     pub(super) fn keep_time(&mut self, now: Now) -> UnixTime {
-        let Timing { slot, close_lead, .. } = self.cx.timing;
+        let Timing { slot, close_lead, settle, .. } = self.cx.timing;
         let before = self.schedule_time(now) + close_lead;
         self.steer_clock(now);
         let after = self.schedule_time(now) + close_lead;
@@ -146,7 +146,8 @@ impl Node {
         {
             let shown = configuration.schedule().slot_at(self.schedule_time(now));
             self.sequencer.note_clock(shown);
-            if self.is_resetting_clock() && !Bug::TrustArrivalWhileListening.is_planted() {
+            let has_listened = self.woke_at.take_if(|at| self.cx.since(*at) >= settle).is_some();
+            if has_listened && !Bug::TrustArrivalWhileListening.is_planted() {
                 self.sequencer.put_off_waiting(shown);
             }
         }

@@ -175,7 +175,7 @@ impl Sequencer {
         }
     }
 
-    /// While the clock is being set, what it showed when a batch arrived may have been behind the other shards' clocks.
+    /// The clock has been set, and shows `slot`. When a batch arrived, it may still have been behind the other shards' clocks.
     pub fn put_off_waiting(&mut self, slot: Slot) {
         self.latest_arrival = self.latest_arrival.max(slot);
         for queued in self.queues.values_mut().flat_map(|queue| &mut queue.waiting) {
