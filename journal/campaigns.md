@@ -50,7 +50,7 @@ load: three seeds did, and their shards refused nearly every new request while t
 
 ## At 422b011c and after
 
-16,600 fresh seeds ran, from 810010000 on. Two builds between 422b011c and d2d7666a were rebased away, and are counted together. The other profiles that run only by name are `stale-peer`, `later-checkpoint`,
+20,350 fresh seeds ran, from 810010000 on. Two builds between 422b011c and d2d7666a were rebased away, and are counted together. The other profiles that run only by name are `stale-peer`, `later-checkpoint`,
 `long-outage`, `starvation`, `bad-clock` and `second-clock`.
 
 | Code | As drawn | `lasting-faults` | `old-arbiter` | `lost-feed` | Others by name | Failures |
@@ -59,6 +59,8 @@ load: three seeds did, and their shards refused nearly every new request while t
 | Between | 7,500 | 400 | 700 | 500 | 400 | [Two stalls](bugs/new-standby-looks-wiped.md), and two faults of the checks |
 | d2d7666a and b063c66d | | | 500 | | 400 | One fault of the checks |
 | be223d97 | 1,500 | 200 | | 400 | | None |
+| 65147b3b | 1,100 | 450 | 1,050 | 500 | | [A wrong order](bugs/request-arrives-while-the-clock-is-set.md) and [a stall](bugs/hung-replica-hides-a-retired-witness.md) |
+| d8cb59c0 and its parent | 250 | 100 | 200 | 100 | | [A stall that is open](bugs/only-member-replica-hears-only-its-witness.md) |
 
 Twice the checks demanded recovery where [an empty arbiter needs an operator](bugs/empty-arbiter-and-a-blank-last-member.md). Once a feed filled its budget by fetching older blocks, and the audit took that for a loss.
 Seed 42029025 of `old-arbiter` once failed the feed's audit on a build that is gone. With its 29 neighbours it was run at f9a500ae, d8d4ad88, d150f537 and 39c5e96a, and none failed that audit. At the middle two
@@ -71,6 +73,10 @@ No random profile moves a replica or gives one up. So about 1,700 scripts were g
 - A spare whose drain is blocked does not become a replica, so the shard stops once that spare's witness is full.
 - `min_copies` does not fall after a removal while one of the remaining replicas drains, so a shard that was already short stays stopped. In both cases a restart of the process would end its drain.
 - A witness once said that its log was full just after it had skipped ahead. That was not traced.
+
+Another 400 scripts restarted the arbiter beside at most f failures, and those that stalled at 65147b3b were run at 422b011c too. The stalls that were new came from [a removed replica](bugs/removed-replica-is-awaited-after-a-power-cut.md),
+[a listed standby](bugs/power-cut-waits-for-a-listed-standby.md) and [a pause](bugs/pause-beside-the-arbiter-while-a-replica-is-down.md). Most of the 87 stalled at both, and not all of those were traced. 80 scripts with bad links, disks and files
+beside a spare that has a place showed no endless changes of epoch.
 
 Each of the 24 fuzz targets ran for two minutes at 422b011c, with 21 million inputs in all, and found nothing.
 
