@@ -6,7 +6,8 @@ Severity: wrong money. Status: open.
 
 **What was tried.** It is fixed [for one that comes sooner](iso-fresh-repeat-after-its-forgotten-row.md), [while the row is remembered](iso-repeat-with-a-new-time-after-its-row.md), and [with an archive](iso-repeat-after-its-row-in-part-or-late.md).
 
-**Proof that the ledger alone cannot tell.** In a second history the row named another trace number, and the 0221 is a new sale's. Once the row is forgotten the two ledgers are the same, and get the same bytes.
-To refuse both would refuse every repeat of a lost message on any card that had a row over a week ago.
+**It is a trade-off, and no proof.** In a second history the row named another trace number, and the 0221 is a new sale's. Once the row is forgotten the two ledgers are the same, and get the same bytes.
+To refuse both was tried, and ends the second posting. But the repeat of a lost advice that keeps its time then gets `91` for half a year, on any card that has forgotten a row, so it was undone.
+The ledger could also remember each row for half a year, 26 times as long as now. That is the archive's work, and was not tried.
 
 **Test.** `a_repeat_with_a_new_time_that_is_held_up_is_known_without_an_archive_after_its_row_is_forgotten`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, is expected to fail.

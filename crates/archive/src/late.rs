@@ -42,7 +42,7 @@ impl Archive {
             }
             Ok(match history.settle(request, branch) {
                 Settlement::Send(late) if request.id.has_whole_second() => {
-                    Settlement::Send(self.add_namesakes(manifest, request, &history, late)?)
+                    Settlement::Send(self.add_namesakes(manifest, read, request, &history, late)?)
                 }
                 settlement => settlement,
             })
@@ -53,6 +53,7 @@ impl Archive {
     fn add_namesakes(
         &self,
         manifest: &Manifest,
+        lineage: &Decision,
         request: &Request,
         own: &History,
         late: Late,
@@ -62,17 +63,16 @@ impl Archive {
         }
         let [day_before, half_a_year_before] = [FollowUp::FAR_REPEAT_MILLIS, FollowUp::REACH_MILLIS]
             .map(|millis| RequestId::new(request.id.millis().saturating_sub(millis), 0));
-        let since = |earliest: RequestId| {
-            let namesakes = self.namesakes_in(manifest, request.account, request.id, earliest.millis());
-            namesakes.map(|namesakes| late.with_namesakes(request, &namesakes))
-        };
+        let &Request { account, id, .. } = request;
         let has_found = |late: &Late| late.approval.is_some() || late.is_ambiguous;
         // Only the latest that is like it counts, so most of a large archive need not be read if there is one.
-        let near = since(day_before)?;
+        let near =
+            late.with_namesakes(request, &self.namesakes_in(manifest, account, id, day_before.millis())?);
         if request.kind.base() != Kind::FIND_ORIGINAL || has_found(&near) {
             return Ok(near);
         }
-        let far = since(half_a_year_before)?;
+        let namesakes = self.far_namesakes(manifest, lineage, (account, id), half_a_year_before.millis())?;
+        let far = late.with_namesakes(request, &namesakes);
         if has_found(&far) {
             return Ok(far);
         }
@@ -90,7 +90,7 @@ impl Archive {
 }
 
 /// The branch that vouches for all that the archive has of a shard, if that shard has it too.
-fn shared_branch(manifest: &Manifest, lineage: &Decision) -> Option<Branch> {
+pub(crate) fn shared_branch(manifest: &Manifest, lineage: &Decision) -> Option<Branch> {
     let read = manifest.lineages.get(FeedPosition::from(lineage.position).shard().index())?;
     let (branch, theirs) = (read.at(manifest.complete_slot)?, Lineage::decode(&lineage.payload).ok()?);
     theirs.has(branch).then_some(branch)

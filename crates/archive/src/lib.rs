@@ -13,6 +13,7 @@
 
 mod error;
 mod late;
+mod long_search;
 mod lookup;
 mod manifest;
 mod notice;

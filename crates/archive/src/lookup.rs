@@ -12,12 +12,13 @@ use types::{
     AccountId, Branch, ClusterId, FollowUp, Kind, Lineage, Outcome, RequestId, ShardId, Slot, UnixTime,
 };
 
+use crate::long_search::Searches;
 use crate::manifest::{self, Entry, Extent, Manifest};
 use crate::table::{Filter, MOST_NAMESAKES, Table};
 use crate::{ArchiveError, Result, notice};
 
 /// How many runs are read at once. The threads mostly wait for the disk or the bucket.
-const THREADS: usize = 16;
+pub(crate) const THREADS: usize = 16;
 /// How many runs' footers are kept, at about 100 KB each, and how much they may take if they are larger.
 const OPEN_TABLES: usize = 512;
 const OPEN_TABLE_BYTES: usize = 64 << 20;
@@ -32,10 +33,11 @@ const TIME_TO_CATCH_UP: Duration = Duration::from_secs(2);
 /// threads at once.
 #[derive(Debug)]
 pub struct Archive {
-    place: Place,
+    pub(crate) place: Place,
     cluster: Option<ClusterId>,
     heeds_notices: bool,
-    patience: Duration,
+    pub(crate) patience: Duration,
+    pub(crate) searches: Searches,
     /// A published name recurs if the archive is written anew or repaired, so each is kept with what its file had then.
     tables: Mutex<HashMap<String, (Extent, Arc<Table>)>>,
     /// A process that cannot start them reads one run after another.
@@ -81,7 +83,7 @@ pub struct Coverage {
 }
 
 impl Coverage {
-    fn of(manifest: &Manifest) -> Result<Self> {
+    pub(crate) fn of(manifest: &Manifest) -> Result<Self> {
         let since = manifest.gapless_since.filter(|_| manifest.complete_time > UnixTime(0));
         let since = Some(since.ok_or(ArchiveError::Starting)?).filter(|&since| since > UnixTime(0));
         Ok(Self { since, through: manifest.progress() })
@@ -142,6 +144,7 @@ impl Archive {
             cluster: None,
             heeds_notices: true,
             patience: Duration::MAX,
+            searches: Searches::default(),
             tables: Mutex::default(),
             threads,
         }
@@ -165,7 +168,7 @@ impl Archive {
         Self { patience, ..self }
     }
 
-    fn check_patience(&self, began: Instant) -> Result<()> {
+    pub(crate) fn check_patience(&self, began: Instant) -> Result<()> {
         if began.elapsed() < self.patience { Ok(()) } else { Err(ArchiveError::TooSlow) }
     }
 
@@ -207,7 +210,8 @@ impl Archive {
         id: RequestId,
     ) -> Result<History> {
         let may_have = |extent: &Extent| extent.id_millis.is_some_and(|span| span.contains(id.millis()));
-        let changes = self.find_by_id(manifest, account, &Filter::Id(id), may_have)?;
+        let changes =
+            self.find_by_id(&[&manifest.entries, &manifest.stragglers], account, &Filter::Id(id), may_have)?;
         Ok(History { changes, coverage: Coverage::of(manifest)? })
     }
 
@@ -223,19 +227,18 @@ impl Archive {
         let may_have = |extent: &Extent| {
             extent.id_millis.is_some_and(|span| span.0 <= latest_millis && earliest_millis <= span.1)
         };
-        self.find_by_id(manifest, account, &Filter::Name(id), may_have)
+        self.find_by_id(&[&manifest.entries, &manifest.stragglers], account, &Filter::Name(id), may_have)
     }
 
-    fn find_by_id(
+    pub(crate) fn find_by_id(
         &self,
-        manifest: &Manifest,
+        lists: &[&[Entry]],
         account: AccountId,
         filter: &Filter,
         may_have: impl Fn(&Extent) -> bool + Copy,
     ) -> Result<Vec<Change>> {
-        let runs =
-            [&manifest.entries, &manifest.stragglers].map(|list| manifest::runs(&self.place, list, may_have));
-        let (mut runs, mut changes) = (runs.into_iter().flatten().peekable(), Vec::new());
+        let runs = lists.iter().flat_map(|list| manifest::runs(&self.place, list, may_have));
+        let (mut runs, mut changes) = (runs.peekable(), Vec::new());
         let began = Instant::now();
         while runs.peek().is_some() {
             self.check_patience(began)?;
@@ -369,7 +372,7 @@ impl Archive {
     }
 
     /// What each of `runs` has, in their order.
-    fn find(&self, runs: &[Entry], account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
+    pub(crate) fn find(&self, runs: &[Entry], account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
         let find = |run| self.find_in(run, account, filter);
         let found: Result<Vec<_>> = match &self.threads {
             Some(threads) => threads.install(|| runs.par_iter().map(find).collect()),

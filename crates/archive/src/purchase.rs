@@ -10,12 +10,11 @@ use types::{
     Unwrapped,
 };
 
-use crate::{Archive, ArchiveError, Result};
+use crate::long_search::Sought;
+use crate::{Archive, Result};
 
 /// A completion may quote the last message of a hold, and its row the first.
 const HOLD_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
-/// How many of an account's changes are kept in memory to check one completion. A forged archive may have any number.
-const MOST_CHANGES: usize = 1 << 18;
 
 /// Money that has moved for a purchase, less what was reversed.
 #[derive(Clone, Copy, Debug)]
@@ -185,6 +184,8 @@ impl Archive {
         lineage: &Reply,
     ) -> Result<Result<Checked, Outcome>> {
         let Reply::Decided(lineage) = lineage else { return Ok(Err(Outcome::ARCHIVE_BEHIND)) };
+        let mut bytes = Vec::new();
+        completion.encode(&mut bytes);
         let Some(Unwrapped { request: completion, annotations, .. }) = completion.unwrapped() else {
             return Ok(Err(Outcome::INVALID));
         };
@@ -200,19 +201,19 @@ impl Archive {
         };
         let from = UnixTime(name.millis().saturating_sub(reach).saturating_mul(1_000_000));
         let may_matter = |change: &Change| reach > HOLD_MILLIS || is_hold_of(&annotations, change);
-        let mut changes = Vec::new();
-        let coverage = self.for_each_transaction(completion.account, from, |change| {
-            // Most are plain payments, which no row can be.
-            let is_kept = change.hold.is_some()
+        // Most are plain payments, which no row can be.
+        let is_kept = |change: &Change| {
+            change.hold.is_some()
                 || change.id == name
                 || RowId::of(change.id).is_some()
-                || (change.kind.opens_hold() && may_matter(change));
-            changes.extend((is_kept && changes.len() < MOST_CHANGES).then(|| change.clone()));
-        })?;
-        if changes.len() == MOST_CHANGES {
-            return Err(ArchiveError::TooMany);
-        }
-        changes.reverse();
+                || (change.kind.opens_hold() && may_matter(change))
+        };
+        let (changes, coverage) = self.wanted_transactions(
+            &Sought::Completion(bytes),
+            lineage,
+            (completion.account, from),
+            is_kept,
+        )?;
         Ok(match objection_to(&completion, &changes) {
             Some(decline) => Err(decline),
             None if has_number && has_row_by_number(&completion, &annotations, &changes) => {

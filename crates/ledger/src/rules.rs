@@ -958,8 +958,11 @@ impl State {
             && (earlier.is_repeated || self.idempotency_table.is_old(id, valid.now_millis));
         let may_be_completed =
             self.rules >= Rules::Fifth && kind.opens_hold() && self.is_noted(valid, reference.in_doubt());
+        let has_new_time = valid.is_repeat
+            && !valid.has_archive
+            && self.idempotency_table.has_new_time(&self.hash_key, &valid.command.key);
         let mut live = self.live(row, valid.now_millis);
-        live.is_card_blocked = valid.is_card_blocked;
+        (live.is_card_blocked, live.has_new_time) = (valid.is_card_blocked, has_new_time);
         (live.author, live.is_repeat) = (author, earlier.is_repeated || valid.is_repeat);
         (live.pricing, live.reference) = (valid.pricing, reference);
         (live.is_preauthorized, live.has_archive) = (valid.is_preauthorized, valid.has_archive);

@@ -15,6 +15,8 @@ use types::{
 };
 
 use super::*;
+
+mod long_searches;
 use crate::manifest::Loss;
 use crate::{Archive, Query, Settlement};
 
@@ -549,12 +551,16 @@ fn rig_with_namesakes(days: &[u64]) -> (Rig, Branch) {
     (rig, branch)
 }
 
-/// The archive's word on a repeat with this `name`, on this `day`.
-fn search(archive: &Archive, branch: Branch, day: u64, name: u128) -> Result<Late> {
+fn lineage_with(branch: Branch) -> Reply {
     let mut payload = Vec::new();
     Lineage::from_iter([branch]).encode(&mut payload);
     let (outcome, position) = (Outcome::OK, Position::default());
-    let read = Reply::Decided(Decision { outcome, position, balance: 0, payload, node: NodeId(0) });
+    Reply::Decided(Decision { outcome, position, balance: 0, payload, node: NodeId(0) })
+}
+
+/// The archive's word on a repeat with this `name`, on this `day`.
+fn search(archive: &Archive, branch: Branch, day: u64, name: u128) -> Result<Late> {
+    let read = lineage_with(branch);
     let id = RequestId::new(FIRST_SLOT + day * DAY_MILLIS, name);
     let search = Request { kind: Kind::FIND_ORIGINAL, id, account: AccountId(1), amount: 0, payload: &[] };
     let Settlement::Send(late) = archive.settle(&search, &read)? else {

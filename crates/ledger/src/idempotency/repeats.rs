@@ -191,6 +191,17 @@ impl IdempotencyTable {
         Some(RequestId::new(winner, key.id.0))
     }
 
+    /// Whether `key` is that of a repeat, and a repeat with a later time has been given its ID.
+    pub fn has_new_time(&self, hash_key: &HashKey, key: &RequestKey) -> bool {
+        let own = key.id.millis();
+        let far = self
+            .later_times(key, SPAN_MILLIS..=FAR_MILLIS)
+            .flat_map(|time| self.pointers(hash_key, key, time, time));
+        let mut later = self.pointers(hash_key, key, own, own + SPAN_MILLIS).chain(far);
+        self.pointers(hash_key, key, own, own).any(|pointer| pointer == (own, own))
+            && later.any(|(repeat, winner)| repeat > own && winner == own)
+    }
+
     /// Whether a repeat may have overtaken this new ID, and [`Self::winner`] cannot tell.
     pub fn may_miss_repeat(&self, key: &RequestKey, now_millis: u64) -> bool {
         self.matches_far_repeats(key)

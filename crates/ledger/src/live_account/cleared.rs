@@ -236,7 +236,7 @@ impl LiveAccount<'_> {
         let may_have_a_row = self.rules >= Rules::Fifth
             && self.is_repeat
             && !self.has_archive
-            && !seems_to_keep_its_time(id, self.now_millis)
+            && (self.has_new_time || !seems_to_keep_its_time(id, self.now_millis))
             && self.account.has_forgotten_row_since(id.millis().saturating_sub(FollowUp::REACH_MILLIS));
         if may_have_a_row { Err(Outcome::ARCHIVE_BEHIND) } else { Ok(()) }
     }

@@ -248,6 +248,15 @@ impl LiveAccount<'_> {
         let Approval { kind, amount: placed, .. } = earlier.approval.ok_or(Outcome::INVALID)?;
         let is_another_advice = kind == Kind::FORCE_HOLD && placed != amount;
         match self.find_hold(id, false) {
+            // The hold with this ID has ended. A later advice with its trace number has just placed the one that it quotes.
+            Some((found, hold))
+                if self.rules >= Rules::Fifth
+                    && is_another_advice
+                    && found != id
+                    && hold.provenance.alias.names(id) =>
+            {
+                Err(Outcome::ID_CONFLICT)
+            }
             // The advice that placed the hold had a name of its own, and turns out to have been an increment's.
             Some((id, mut hold)) if is_another_advice && hold.provenance.alias != Alias::NONE => {
                 hold.provenance = Provenance { granted: 0, alias: Alias::NONE, ..hold.provenance };

@@ -56,6 +56,8 @@ pub struct LiveAccount<'a> {
     pub is_preauthorized: bool,
     /// Whether its sender can look for its row in an archive.
     pub has_archive: bool,
+    /// Whether its ID is that of a repeat, and a later copy has shown that its sender gives each a new time.
+    pub has_new_time: bool,
     /// The code that it gets if it is approved.
     pub approval_code: u32,
     /// The slot in which it is decided.
@@ -86,6 +88,7 @@ impl<'a> LiveAccount<'a> {
             reference: Reference::NONE,
             is_preauthorized: false,
             has_archive: false,
+            has_new_time: false,
             approval_code: 0,
             slot: Slot(0),
         };

@@ -376,3 +376,42 @@ fn the_log_of_an_earlier_backup_has_no_valid_request_with_the_flag_of_a_repeat()
     bank.follow(Rules::Fourth);
     assert_eq!((bank.code(&Wire::new(221, 1, 1_000)), bank.books()), ("12".into(), Books::default()));
 }
+
+#[test]
+fn an_0121_of_another_amount_is_not_approved_as_an_earlier_advice_with_its_trace_number() {
+    let (stay, advice) = (Wire::new(100, 9, 5_000), Wire::new(120, 1, 3_000));
+    let [of_increment, of_hold] = [3_000, 5_000].map(|amount| stay.quoted_by(120, 1).of(amount));
+    let histories = [
+        vec![advice.clone()],
+        vec![advice.again(100), advice.clone()],
+        vec![advice.clone(), advice.quoted_by(220, 2)],
+        vec![stay.clone(), of_increment],
+        vec![stay.clone(), of_hold],
+    ];
+    for (history, gap) in histories.iter().flat_map(|it| [(it, 60), (it, 3_600)]) {
+        for is_quoting in [false, true] {
+            let bank = &mut Bank::new();
+            history.iter().for_each(|wire| _ = bank.ask(&wire.clone().with(37, "700512345678")));
+            let repeat = if is_quoting { stay.quoted_by(121, 1) } else { advice.again(121) };
+            let repeat = repeat.of(2_000).with(37, "700512345678").at(bank.wait(gap));
+            // The hold that it quotes is placed first, if that is missing.
+            let placed = if is_quoting && !history[0].has_name_of(&stay) { 2_000 } else { 0 };
+            let before = bank.books();
+            let expected = Books { held: before.held + placed, ..before };
+            assert_eq!((bank.code(&repeat), bank.books()), ("94".into(), expected), "{history:?} {repeat:?}");
+        }
+    }
+}
+
+#[test]
+fn every_repeat_with_a_new_time_is_refused_without_an_archive_after_its_row_is_forgotten() {
+    for (message_type, gap) in [200, 220].into_iter().flat_map(|it| [(it, 3), (it, 15), (it, 3_600)]) {
+        let (bank, lost) = (&mut Bank::new(), Wire::new(message_type, 1, 1_000));
+        bank.clear_sale(&lost, 1_000);
+        bank.wait(8 * DAY);
+        for _ in 0..6 {
+            let repeat = repeat_at(&lost, bank.wait(gap));
+            assert_eq!((bank.code(&repeat), bank.books().debited), ("91".into(), 1_000), "{repeat:?}");
+        }
+    }
+}

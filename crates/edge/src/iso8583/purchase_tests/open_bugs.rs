@@ -115,3 +115,13 @@ fn a_hold_is_not_placed_after_a_completion_of_its_own_second_that_quotes_nothing
     let [stay, completion] = [stay(), Wire::new(220, 2, 3_000)].map(|it| it.with(37, "700512345678"));
     ends_with(&[&completion, &stay], 3_000, 0);
 }
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn the_repeat_of_a_lost_advice_is_not_taken_for_that_of_an_earlier_hold_with_its_trace_number() {
+    let mut bank = Bank::new();
+    bank.ask(&stay());
+    let repeat = stay().again(121).of(2_000).at(bank.wait(60));
+    let held = if bank.code(&repeat) == "00" { 5_000 } else { 3_000 };
+    assert_eq!(bank.books().held, held, "the books are wrong");
+}
