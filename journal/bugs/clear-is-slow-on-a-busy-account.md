@@ -9,6 +9,9 @@ Severity: stall. Status: fixed.
 **Fix.** It collects the purchase's numbers once, and makes the further passes only for a posting with the row's number and amount. That file now takes 1.6 s, and one of 15,000 such rows 22 s, against 6.5 s at 422b011c.
 Each was run once, on a busy machine. The time still grows with the square.
 
-**Test.** None for the time, which a test must not assert. `testing/end_to_end/test_clearing.py` has the results.
+The searches for a completion that had overtaken or ended a hold did the same for each 0220. They now go through the purchase's own holds (`archive/src/purchase.rs`). A file of 2,000 rows, half of them completed by 0220s,
+took 25 s before that and 1.7 s after, against 0.7 s at 422b011c.
+
+**Test.** None for the time, which a test must not assert. The work is passes over a slice, which cannot be counted without a counter in the code itself. `testing/end_to_end/test_clearing.py` has the results.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import os
 import secrets
 import shutil
 import signal
+import time
 from collections import Counter
 
 import duckdb
@@ -497,6 +498,62 @@ def test_a_row_that_is_copied_into_another_long_file_is_not_posted_again_where_n
         assert Curl(cluster.http).balance(1) >= 7_900
 
 
+ISSUER = "--identity certificates/holders/issuer.pem"
+
+
+def clear_both(cluster, first, second):
+    """The exit codes of two files, and what the second has taken from account 1. Each file is its rows and its options."""
+    codes, balances = [], []
+    for name, (rows, options) in ("a.csv", first), ("b.csv", second):
+        codes.append(clear(cluster, f"{write(cluster.folder / name, rows)} {ISSUER} {options}")[0])
+        balances.append(cluster.request("balance --account 1")["balance"])
+    return codes, balances[0] - balances[1]
+
+
+def sales(**holder):
+    return [holder | {"amount": 100 + row, "merchant": "CAFE"} for row in range(300)]
+
+
+@pytest.fixture
+def with_cards(tmp_path):
+    """A cluster whose account 1 has the card 4111, under `old.key` and under `new.key`."""
+    with Cluster(tmp_path, crash_after=5000) as cluster:
+        cluster.request(f"open --account 1 --balance {OPENING}")
+        for key in "old", "new":
+            cluster.run(f"card new-key {key}.key")
+            cluster.run(f"card import {write(tmp_path / f'{key}.csv', [{'card': 4111, 'account': 1}])} --card-key {key}.key")
+        yield cluster
+
+
+@pytest.mark.parametrize("key", ["old.key", "new.key"])
+def test_a_file_without_references_is_not_posted_again_once_it_is_sorted_and_corrected(with_cards, key):
+    rows = sales(card=4111)
+    corrected = [*reversed(rows[1:]), rows[0] | {"amount": 7}]
+    assert clear_both(with_cards, (rows, "--card-key old.key"), (corrected, f"--card-key {key}")) == ([0, 1], 0)
+
+
+def test_a_file_is_not_posted_again_once_a_spreadsheet_has_rounded_its_retrieval_numbers(with_cards):
+    rows = [row | {"retrieval_number": 700_512_345_000 + row["amount"]} for row in sales(account=1)]
+    saved = [row | {"retrieval_number": f"{row['retrieval_number']:.5E}"} for row in rows]
+    assert clear_both(with_cards, (rows, ""), (saved, "")) == ([0, 1], 0)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/clear-posts-a-rewritten-file-again.md")
+@pytest.mark.parametrize("rewritten", [sales(account=1), [row | {"merchant": ""} for row in sales(card=4111)]])
+def test_a_file_is_not_posted_again_once_a_column_is_rewritten_in_every_row(with_cards, rewritten):
+    assert clear_both(with_cards, (sales(card=4111), "--card-key old.key"), (rewritten, "--card-key old.key")) == ([0, 1], 0)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/clear-leaves-a-second-refund-in-doubt.md")
+def test_two_refunds_of_an_open_purchase_in_one_file_are_credited_where_no_history_can_be_read(tmp_path):
+    with Cluster(tmp_path, crash_after=5000) as cluster:
+        curl, shoes = Curl(cluster.http), new_key()
+        account = curl.open(10_000)
+        curl.decide("POST", account, "/holds", {"amount": 1_000}, shoes)
+        file = write(tmp_path / "a.csv", [{"account": account, "amount": it, "type": "refund", "hold": shoes} for it in (300, 200)])
+        assert (clear(cluster, f"{file} {ISSUER}")[0], curl.balance(account)) == (0, 9_500)
+
+
 def test_a_file_with_many_accounts_is_compared_with_the_archive_too(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
         cluster.run(f"import {write(tmp_path / 'accounts.csv', [{'number': it, 'balance': 10, 'limit': 0} for it in range(5_000)])}")
@@ -570,6 +627,35 @@ def test_a_run_that_is_resumed_after_its_ids_are_forgotten_needs_the_archive_and
         code, _, summary = clear(cluster, "day.csv --archive archive")
         assert (code, summary["posted"] + summary["done_before"]) == (0, 1_200)
         assert postings(cluster) == expected
+
+
+NAMED_ARCHIVE = "--set archiver=settlement --set archive=archive --set enforce_retry_window=true"
+
+
+def test_a_resumed_run_does_not_wait_for_a_stopped_archiver_until_its_ids_are_forgotten(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options=NAMED_ARCHIVE) as cluster:
+        expected = a_days_file(cluster, 1_200)
+        cluster.run("archive --to archive --until-now")
+        run = cluster.start(f"clear day.csv --rate 300 {ISSUER}")
+        eventually("the tenth row", lambda: cluster.request("balance --account 9")["balance"] < OPENING)
+        run.kill()
+        assert (clear(cluster, f"day.csv {ISSUER}")[0], postings(cluster)) == (0, expected)
+
+
+def test_a_resumed_run_waits_for_the_archive_if_another_file_has_posted_rows_that_it_lacks(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options=NAMED_ARCHIVE) as cluster:
+        cluster.request(f"open --account 1 --balance {OPENING}")
+        cluster.run("archive --to archive --until-now")
+        rows = [{"account": 1, "amount": 1, "retrieval_number": row} for row in range(3_000)]
+        run = cluster.start(f"clear {write(tmp_path / 'day.csv', rows)} --rate 300 {ISSUER}")
+        eventually("the first row", lambda: cluster.request("balance --account 1")["balance"] < OPENING)
+        run.kill()
+        assert clear(cluster, write(tmp_path / "last.csv", rows[-1:]))[0] == 0
+        run = cluster.start(f"clear day.csv {ISSUER}")
+        # A run that does not wait has this long to go wrong.
+        time.sleep(2)
+        cluster.start("archive --to archive --file-seconds 1")
+        assert (run.process.wait(), postings(cluster)) == (1, {(1, 1): 3_000})
 
 
 def test_a_purchase_that_a_0220_has_completed_by_its_retrieval_number_is_not_posted_again(cluster, curl, line, file):

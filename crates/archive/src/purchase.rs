@@ -61,7 +61,9 @@ impl Purchase {
         };
         let mut purchase = Self::quoting(repeats.filter(is_alike).chain(names.iter().copied()), changes);
         loop {
-            let completion = |it| purchase.completion_behind(it, changes).or(purchase.overtaker(it, changes));
+            let holds: Vec<_> =
+                changes.iter().filter(|it| it.kind.opens_hold() && purchase.has(it)).collect();
+            let completion = |it| Self::completion_behind(it, &holds).or(Self::overtaker(it, &holds));
             let unquoting: Vec<_> = changes.iter().filter_map(completion).collect();
             if unquoting.iter().all(|completion| purchase.0.contains(completion)) {
                 return purchase;
@@ -97,28 +99,23 @@ impl Purchase {
         changes.iter().filter(|change| self.has(change)).filter_map(Self::number_of).collect()
     }
 
-    /// The completion that `end` has followed, if that has ended a hold of this purchase by its retrieval number.
-    fn completion_behind(&self, end: &Change, changes: &[Change]) -> Option<RequestId> {
+    /// The completion that `end` has followed, if that has ended one of the `holds` by its retrieval number.
+    fn completion_behind(end: &Change, holds: &[&Change]) -> Option<RequestId> {
         let completion = Self::completion_that_ended_holds(end)?;
-        let was_ended = |hold: &Change| {
-            hold.kind.opens_hold()
-                && hold.position < end.position
-                && self.has(hold)
-                && have_one_reference(hold, end)
-        };
-        changes.iter().any(was_ended).then_some(completion)
+        let was_ended = |hold: &&Change| hold.position < end.position && have_one_reference(hold, end);
+        holds.iter().any(was_ended).then_some(completion)
     }
 
-    /// The ID of `posting`, if it is a completion whose retrieval number has kept a hold of this purchase from being placed.
-    fn overtaker(&self, posting: &Change, changes: &[Change]) -> Option<RequestId> {
-        let was_overtaken = |hold: &Change| {
-            (hold.kind.opens_hold() && hold.outcome == Outcome::ALREADY_REVERSED && self.has(hold))
+    /// The ID of `posting`, if it is a completion whose retrieval number has kept one of the `holds` from being placed.
+    fn overtaker(posting: &Change, holds: &[&Change]) -> Option<RequestId> {
+        let was_overtaken = |hold: &&Change| {
+            hold.outcome == Outcome::ALREADY_REVERSED
                 && (posting.position < hold.position && posting.id.millis() >= hold.id.millis())
                 && Self::number_of(hold).is_some()
                 && have_one_reference(hold, posting)
         };
         let is_completion = posting.kind == Kind::POST && posting.id.has_whole_second();
-        (is_completion && changes.iter().any(was_overtaken)).then_some(posting.id)
+        (is_completion && holds.iter().any(was_overtaken)).then_some(posting.id)
     }
 
     /// The retrieval number of a change, as it is to be compared.

@@ -4,10 +4,10 @@
 //! hashes, and so two files that share many rows, or most of a few, choose some of the same.
 //!
 //! A row with a reference has a fingerprint by itself. Two equal rows without one may well be two purchases, so there it
-//! takes a run of equal rows, or a file too short for that. A declined row gives up its fingerprints, so that it can be
-//! posted from another file. Every version must agree on the hashes.
+//! takes a run or a [group](Groups) of equal rows, or a file too short for that. A declined row gives up its fingerprints, so
+//! that it can be posted from another file. Every version must agree on the hashes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
 use client::CardKey;
@@ -26,6 +26,10 @@ pub const SHORT_FILE_ROWS: u64 = 16;
 const LEAST_SAMPLED: usize = 64;
 /// It has every hash below this, which finds a long stretch of a far longer file.
 const ALWAYS_SAMPLED_BELOW: u128 = u128::MAX / 256;
+/// The rows are dealt into so many groups, once for each number. Few suit a small file, and many outlast more edits.
+const GROUP_COUNTS: [u128; 2] = [4, 16];
+/// A group with fewer different rows than this may recur by chance.
+const LEAST_IN_A_GROUP: usize = 8;
 
 /// Where in its file a row is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +48,33 @@ struct Fingerprint {
     key: Option<u64>,
 }
 
+/// Rows that are dealt out by their hashes. Sorting a file breaks its runs but no group, and an edit leaves most groups whole.
+#[derive(Default)]
+struct Groups(BTreeMap<(u128, u128), Group>);
+
+#[derive(Default)]
+struct Group {
+    sum: u128,
+    /// The hashes of its rows, until there are enough.
+    different: BTreeSet<u128>,
+    last: Option<Place>,
+}
+
+impl Groups {
+    fn add(&mut self, hash: u128, place: Option<Place>) {
+        for count in GROUP_COUNTS {
+            let group = self.0.entry((count, hash % count)).or_default();
+            (group.sum, group.last) = (group.sum.wrapping_add(hash), place);
+            group.different.extend((group.different.len() < LEAST_IN_A_GROUP).then_some(hash));
+        }
+    }
+
+    fn fingerprints(self, key: Option<u64>) -> impl Iterator<Item = Fingerprint> {
+        let groups = self.0.into_values().filter(|it| it.different.len() == LEAST_IN_A_GROUP);
+        groups.map(move |it| Fingerprint { hash: hash_of("group", &[it.sum]), place: it.last, key })
+    }
+}
+
 /// Chooses a file's fingerprints as it is read.
 #[derive(Default)]
 pub struct Sampler {
@@ -53,6 +84,8 @@ pub struct Sampler {
     run: [u128; RUN_ROWS],
     /// The sums of the rows' hashes, with their holders and without, which no order of the rows changes.
     sums: (u128, u128),
+    /// The rows that have no reference, likewise with their holders and without.
+    groups: (Groups, Groups),
     lowest: BTreeMap<u128, Fingerprint>,
     /// The first rows are in every copy that was cut short.
     head: Vec<Fingerprint>,
@@ -79,6 +112,12 @@ impl Sampler {
         if row.hashes.is_unique && self.key.is_some() {
             self.offer(Fingerprint { hash: loose, place, key: self.key });
         }
+        if !row.hashes.is_unique {
+            self.groups.0.add(own.hash, place);
+            if self.key.is_some() {
+                self.groups.1.add(loose, place);
+            }
+        }
         self.head.extend((self.rows <= RUN_ROWS as u64).then_some(main));
         self.if_short.extend((self.rows <= SHORT_FILE_ROWS).then_some(own));
     }
@@ -94,12 +133,13 @@ impl Sampler {
 
     /// The sample of the file with this `digest`.
     pub fn finish(self, digest: u128) -> Sample {
-        let Self { key, rows, sums, mut lowest, head, if_short, .. } = self;
+        let Self { key, rows, sums, groups, mut lowest, head, if_short, .. } = self;
         let whole = Fingerprint { hash: hash_of("file", &[sums.0]), place: None, key: None };
         let keyless = key.map(|_| Fingerprint { hash: hash_of("file", &[sums.1]), place: None, key });
         let of_file = [whole].into_iter().chain(keyless).filter(|_| rows > 0);
         let if_short = if_short.into_iter().filter(|_| rows <= SHORT_FILE_ROWS);
-        for fingerprint in head.into_iter().chain(if_short).chain(of_file) {
+        let of_groups = groups.0.fingerprints(None).chain(groups.1.fingerprints(key));
+        for fingerprint in head.into_iter().chain(if_short).chain(of_groups).chain(of_file) {
             lowest.entry(fingerprint.hash).or_insert(fingerprint);
         }
         let mut fingerprints: Vec<_> = lowest.into_values().collect();
@@ -281,6 +321,25 @@ mod tests {
                 assert!(!is_refused(&whole, &whole) && !is_refused(&whole, &lines(rows..2 * rows)));
             }
         }
+    }
+
+    #[test]
+    fn a_file_without_references_is_refused_if_it_is_both_sorted_and_edited() {
+        for rows in [60, 20_000] {
+            let whole: Vec<_> = (0..rows).map(|row| format!("1,{},", 100 + row)).collect();
+            let mut other: Vec<_> = whole.iter().rev().cloned().collect();
+            other[7] = "9,999,".into();
+            assert!(is_refused(&whole, &other), "{rows}");
+        }
+    }
+
+    #[test]
+    fn whole_groups_of_declined_rows_can_be_posted_from_another_file() {
+        let lines: Vec<_> = (0..500).map(|row| format!("1,{},", 100 + row)).collect();
+        let (mut ledger, monday) = (Ledger::new(), sample(&lines));
+        monday.claim(&mut ledger).unwrap();
+        monday.give_up_rows(0, &RowSet::of((0..500).map(|row| row > 0)), &mut ledger).unwrap();
+        sample(&lines[1..]).check(&mut ledger).unwrap();
     }
 
     #[test]

@@ -155,6 +155,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         let belongs =
             |entry: &Entry| first.as_ref().is_some_and(|it| entry.id() == it.id(entry.id().millis(), 0));
         let mut report = Report::open(report, belongs)?;
+        poster.resumed_file = is_begun.then_some(self.digest as u64);
         self.check(is_begun, may_leave_doubts, &mut poster)?;
         self.refuse_unchecked(may_leave_doubts)?;
         self.claim_file(name, is_begun, &mut poster)?;

@@ -70,6 +70,8 @@ pub struct Poster {
     archive: Option<Archive>,
     /// Where the cluster file says its archive is, unless one was given.
     named_archive: Option<(String, ClusterId)>,
+    /// The file that this run resumes, until that archive has been searched for it once.
+    pub(super) resumed_file: Option<u64>,
     feed: Option<Sources>,
     pub(super) matches: Matches,
     history: History,
@@ -89,6 +91,7 @@ impl Poster {
             barrier: Barrier::new(shards),
             named_archive: cluster.archive.clone().filter(|_| archive.is_none()).zip(Some(cluster.id)),
             archive,
+            resumed_file: None,
             feed,
             matches: Matches::default(),
             history: History::default(),
@@ -346,13 +349,23 @@ impl Poster {
 
     /// Shows `repeats` what the archive that the cluster file names has of its accounts.
     pub(super) fn search_named_archive(
-        &self,
+        &mut self,
         repeats: &mut Repeats,
         feed_begins: Slot,
     ) -> anyhow::Result<Since> {
         let Some((place, cluster)) = &self.named_archive else { return Ok(Since::NEVER) };
         let (archive, accounts) = (Archive::at(Place::at(place)?).of_cluster(*cluster), repeats.accounts());
-        history::search_archive(&archive, feed_begins, &accounts, |change| repeats.see(change))
+        let slot = self.slot_to_await(&archive, feed_begins)?;
+        history::search_archive(&archive, slot, &accounts, |change| repeats.see(change))
+    }
+
+    /// The ledger forgets the IDs of a resumed batch while its run waits for the `archive`. That need not catch up if the shards
+    /// give the file its turn as of the archive's end, since no other file has then posted a row that it lacks.
+    fn slot_to_await(&mut self, archive: &Archive, feed_begins: Slot) -> anyhow::Result<Slot> {
+        let Some(file) = self.resumed_file.take() else { return Ok(feed_begins) };
+        let end = archive.progress().context("cannot read the archive")?.slot;
+        let checked = CheckedRow { file, files_before: end, ..CheckedRow::default() };
+        Ok(if end < feed_begins && self.take_turn(checked)? { end } else { feed_begins })
     }
 
     /// The account of each row, unless it is malformed or its card leads nowhere.

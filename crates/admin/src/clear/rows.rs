@@ -163,6 +163,8 @@ pub enum Flaw {
     PartOfNothing,
     #[error("{}", client::REFERENCE_RULE)]
     Reference,
+    #[error("a spreadsheet has rounded the retrieval number; use the file as the network sent it")]
+    Rounded,
 }
 
 /// A cursor over the rows of a file.
@@ -277,6 +279,9 @@ impl<'a, R: Read> Rows<'a, R> {
             merchant: text("merchant")?,
             ..Annotations::default()
         };
+        if is_rounded(annotations.retrieval_number) {
+            return Err(Flaw::Rounded);
+        }
         if annotations.is_valid() { Ok(EncodedAnnotations::new(&annotations)) } else { Err(Flaw::Reference) }
     }
 
@@ -310,6 +315,11 @@ fn hash_of_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> u128 {
         bytes.extend(field);
     }
     xxh3_128(&bytes)
+}
+
+/// A spreadsheet saves a number of 12 digits as `7.00512E+11`, and nothing then shows that its row has been posted.
+fn is_rounded(field: &str) -> bool {
+    field.contains(['E', 'e']) && field.contains('+') && field.replace(',', ".").parse::<f64>().is_ok()
 }
 
 pub(super) fn without_leading_zeros(field: &[u8]) -> &[u8] {
