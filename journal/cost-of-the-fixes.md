@@ -1,6 +1,24 @@
 # What the fixes since e3b3163 cost in speed
 
-## With 80 million accounts
+## With 80 million accounts, at 0f8ffde4
+
+The same job as below was timed at e3b3163 and at 0f8ffde4, alternately and three times each. Nothing was tuned.
+
+| | e3b3163 | 0f8ffde4 |
+| --- | --- | --- |
+| The machine's wait for its host | 2, 24, 5 s | 28, 13, 5 s |
+| Calm, p50 | 5.9, 7.4, 5.9 ms | 9.4, 7.2, 6.7 ms |
+| Calm, p99 | 13.8, 17.8, 12.9 ms | 26.6, 17.3, 16.3 ms |
+| Calm, the nodes' cores | 10.1, 10.4, 10.0 | 10.7, 10.6, 10.5 |
+| Through a kill, p50 | 10.1, 10.5, 13.2 ms | 16.3, 11.0, 9.8 ms |
+| Through a kill, p99 | 66, 49, 109 ms | 92, 67, 71 ms |
+| Through a kill, the slowest answer | 178, 146, 177 ms | 151, 154, 181 ms |
+| Opening the accounts, before the calm run | 29, 33, 29 s | 37, 45, 35 s |
+
+Every run decided 3 million requests a second, and none was refused or unknown. In the two runs whose hosts were equally busy, **the calm median is 0.8 ms higher and the calm p99 is 3 ms higher.** The nodes use about 5% more CPU,
+and opening the accounts takes about a quarter longer. The latencies through a kill differ less than they vary.
+
+## With 80 million accounts, at 6e9040fe
 
 The main job was timed at e3b3163 and at 6e9040fe, alternately and three times each, on one idle machine of 32 cores whose host had other tenants. Nothing was tuned, and the accounts had no profiles.
 
