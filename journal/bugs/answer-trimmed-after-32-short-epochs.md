@@ -13,5 +13,6 @@ they were on no disk.
 **Test.** `no_answer_is_trimmed_after_more_short_epochs_than_a_configuration_lists` in the model, with 100,000 walks. There is no scenario.
 
 Those walks then found a run that the code cannot take: a replica cleared its disk for a checkpoint of an epoch that it did not know. A real one goes by reports of its own epoch alone, and now the model does too.
+A real one may still act on such a report after its source has gone on to the next epoch. But its log is then short of that epoch's cut, so nothing can have named it meanwhile, and the model takes the same step earlier.
 
 **Cost.** The configuration has a new field.

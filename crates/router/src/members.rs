@@ -231,7 +231,17 @@ impl Members {
 
     pub(crate) fn drain(&mut self) {
         self.is_draining = true;
-        self.iter_mut().for_each(Node::drain);
+        self.witnesses.values_mut().for_each(|witness| witness.node.drain());
+        self.drain_replica();
+    }
+
+    /// A replica that drains is never admitted. So it begins only once its process no longer has to stand in as a witness.
+    fn drain_replica(&mut self) {
+        let Some(replica) = self.replica.as_deref_mut().filter(|_| self.is_draining) else { return };
+        let stands_in = self.witnesses.get(&replica.shard()).is_some_and(|it| it.node.is_member());
+        if replica.is_member() || !stands_in {
+            replica.drain();
+        }
     }
 
     /// Advances the witnesses that are due, and starts whoever has become necessary. Returns when the next is due.
@@ -261,18 +271,17 @@ impl Members {
             }
             // The witness may be the last to learn that the replica has lost its place again.
             let is_news = self.displaced_in.get(&shard).is_none_or(|&epoch| node.epoch() > epoch);
-            if node.is_recruited() && is_news {
+            if node.is_recruited() && is_news && (!self.is_draining || node.is_kept_as_witness()) {
                 // After the loss of its disk, one shard may wait for it as a member while another only recruits it.
                 let replica = node.id().as_replica();
                 let is_awaited = node.configuration().is_some_and(|it| it.members.contains_key(&replica));
                 recruited = recruited.max(Some((is_awaited, MemberId { shard, replica })));
             }
         }
-        if let Some((_, member)) =
-            recruited.filter(|_| promised.is_none() && self.config.has_room && !self.is_draining)
-        {
+        if let Some((_, member)) = recruited.filter(|_| promised.is_none() && self.config.has_room) {
             self.replica = Some(self.start(member, self.config.receive_buffer_bytes));
         }
+        self.drain_replica();
         self.witnesses.values().map(|witness| witness.due).min().unwrap_or(Moment(u64::MAX))
     }
 

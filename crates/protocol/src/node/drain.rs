@@ -35,6 +35,13 @@ impl Node {
         self.drain.is_some()
     }
 
+    /// Whether it is a witness that drains, but that its shard cannot do without. It may still be recruited, or its log would fill.
+    pub fn is_kept_as_witness(&self) -> bool {
+        matches!(self.drain, Some((Drain::Staying(DrainBlocker::MinCopies { .. } | DrainBlocker::Sealed), _)))
+            && self.cx.is_witness()
+            && !Bug::DrainingWitnessIsNoRecruit.is_planted()
+    }
+
     /// Whether the process may end. It has been no member for long enough that no epoch is about to name it, and
     /// that its last answers have left.
     pub fn has_drained(&self) -> bool {

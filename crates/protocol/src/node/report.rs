@@ -46,7 +46,7 @@ impl Node {
             headcount: Headcount::of(Grid { replicas: self.wanted_replicas, ..cx.grid() }),
             is_resting: self.peers.is_resting,
             wants_successor: self.wants_successor(),
-            can_replace: self.can_replace && !is_draining,
+            can_replace: self.can_replace && (!is_draining || self.is_kept_as_witness()),
             ..Report::default()
         };
         match &self.shard_state {
