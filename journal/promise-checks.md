@@ -403,3 +403,37 @@ These are for all runs from 422b011c on. *Held* means that they tried the promis
 | P76 to P93 | Held. Of P78 only the Rust client was tried, and of P87 only missing and foreign certificates. |
 | P94 | Not run here. `.ci/run` ends with that very command. |
 | P95 | **Broken** at 422b011c by the runbook's three false reports, which are fixed. Held for `dev` and the README's first payments. The other guides' examples were not checked. |
+
+## At 93277e37
+
+The same 17 runs, once each, with fresh seeds and 200 s of faults in each random run. **No run lost, doubled or contradicted an answer.** Sixteen held, and one met a known stall.
+The random runs had 2,167 faults and 2,418,865 decided answers. The host's load reached at least 175 on 32 cores.
+
+| Run | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- |
+| Random faults: 2x1, a spare | 463843121 | 334 | 354,707 | Held |
+| 2x2, a spare, two routers | 1067063389 | 240 | 292,674 | Held |
+| 3x1, two spares, etcd | 401394178 | 338 | 302,421 | Held |
+| 2x1, a spare, replaced after 1.5 s | 867151763 | 311 | 288,331 | Held |
+| 3x1, two spares, replaced after 1.5 s | 172752010 | 229 | 297,157 | **L** |
+| 2x2, two spares, two routers, replaced after 1.5 s | 904428117 | 220 | 308,032 | Held |
+| `old_arbiter`: 2x1, two spares | 379841030 | 280 | 301,315 | Held |
+| `old_arbiter`: 2x1, two spares, etcd | 237589327 | 215 | 274,228 | Held |
+| Single promises, in six runs | | | | 59 of 59 |
+| testing/audit: spares | 969323197 | | 1,618,791 | 6 of 6 |
+| testing/audit: purchases, APIs, upkeep, clocks and routers | 1608562567 | | 2,123,964 | 6 of 6 |
+| The `power` scripts | 579774 | 57 power cuts and 25 full disks | 417,452 | 7 of 7 |
+
+**L** is again the [known stall](bugs/restart-beside-the-arbiter-while-f-are-down.md). `r0s0` and `r2s0` were down, and `spare1` restarted together with the arbiter. The shard decided nothing for the 20 s that the checker allows,
+and was whole within a second of the two replicas' return. The run was not repeated.
+
+That run showed two more things, which the checker allows. One recovery took 19.6 s, of which 8 s were the checker's wait for a drain. And `clear` once stopped with "shard 0 may have given up some of what this run has done; run this again",
+although no loss had been accepted. A lineage keeps only 16 epochs, and the shard had 16 within 7 s at about that time. That cause is inferred, and was not traced.
+
+| Promises | Verdict |
+| --- | --- |
+| P23 and P31 | **Broken** by L, which is in the README's known issues. |
+| P25, P36, P79 and P94 | No verdict: their own scenarios, and the whole test suite, were not run here. |
+| The others | No breach was seen, as far as these runs try them. No archive or backup was in a bucket, and the runbook was not followed again. |
+
+The README's other known issues were not staged, and stay broken promises. These runs say nothing of later commits, such as bd1e31d1, which changes how a witness drains.
