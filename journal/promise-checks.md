@@ -433,7 +433,7 @@ although no loss had been accepted. A lineage keeps only 16 epochs, and the shar
 | Promises | Verdict |
 | --- | --- |
 | P23 and P31 | **Broken** by L, which is in the README's known issues. |
-| P25, P36, P79 and P94 | No verdict: their own scenarios, and the whole test suite, were not run here. |
+| P36, P79 and P94 | No verdict: their own scenarios, and the whole test suite, were not run here. |
 | The others | No breach was seen, as far as these runs try them. No archive or backup was in a bucket, and the runbook was not followed again. |
 
 The README's other known issues were not staged, and stay broken promises. These runs say nothing of later commits, such as bd1e31d1, which changes how a witness drains.
