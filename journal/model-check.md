@@ -145,7 +145,7 @@ A tenth, with [32 short epochs](bugs/answer-trimmed-after-32-short-epochs.md), w
 **Planted bugs.** The tests demand that 17 mistakes are caught in the model of changes, and four by walks through replacement. Two were not caught in 100,000 walks: `OverlookFormerSpare` with a removed spare, and `HalfAProcessVouches`,
 which an earlier version of the walks had found once.
 
-**The last run,** in parts, on four cores of a machine whose load was 100 to 250, with the dev profile. **It is not the whole suite.** No part that ended broke a promise. On several threads, a search that lasts an hour is cut off, and fails the suite.
+**The last run,** in parts, on four cores of a machine whose load was 40 to 250, with the dev profile. **It is not the whole suite.** No part that ended broke a promise. On several threads, a search that lasts an hour is cut off, and fails the suite.
 
 | Checks | Commit | Result |
 | --- | --- | --- |
@@ -153,4 +153,7 @@ which an earlier version of the walks had found once.
 | All 124 walked bounds, 3,000 walks each | 7acbbdcf | None broke a promise, in about 5 minutes. At 8271509a four of them had broken a promise, which led to the last fix and to what the suite leaves out. |
 | Witnesses, every run | 8271509a | The first 10 of 15 ended, in 21 minutes. The rest were not reached. |
 | Rule 21 with one file, every run | 8271509a | The first 2 of 4 ended: 5.5 million states in 16 minutes. The third was stopped after about 7 minutes, and the fourth was not reached. |
-| Seal, cut, join and cold start; Rules 13 and 14 | | Not run. |
+| Witnesses, every run | 0f8ffde4 | The last 5 of 15 ended: 12.6 million states, each search in under 8 minutes on one thread. |
+| Rule 21 with one file, every run | 0f8ffde4 | The last 2 of 4 **did not end**: each ran out of the 3 GB of memory that it was given. |
+| Seal, cut, join and cold start | 0f8ffde4 | All 15 ended: 103 million states in 24 minutes. |
+| Rules 13 and 14 | 0f8ffde4 | All 6 ended: 1.5 million states in 8 s. |
