@@ -495,6 +495,8 @@ pub enum Bug {
     StandbyIsListedForEver,
     /// `min_copies` does not fall after a removal while one of the replicas that are left drains.
     DrainHoldsUpMinCopies,
+    /// Rule 21: a replica in a long doubt does not ask a standby that knows nothing of it.
+    ReplicaAsksNoStandby,
     /// A witness that drains is never recruited, although its shard cannot do without it.
     DrainingWitnessIsNoRecruit,
     /// Rule 9: a retired node trims its last answers once the configuration no longer lists the epoch that it left.

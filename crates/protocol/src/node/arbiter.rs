@@ -63,7 +63,10 @@ impl Node {
         // A spare that has a place but has lost its disk runs only its witness.
         let placed = self.cx.replicas().filter(|_| Bug::WitnessAsksNoPlacedSpare.is_planted());
         let others = (processes - placed).filter(|it| !it.is_home() || self.may_ask_witness_of(it, doubting));
-        let standbys = as_witnesses(others).filter(|_| self.cx.is_witness());
+        // A standby that has missed a replacement does not speak to the new replica by itself.
+        let spares = (others - self.cx.replicas())
+            .filter(|it| !it.is_home() && !Bug::ReplicaAsksNoStandby.is_planted());
+        let standbys = as_witnesses(if self.cx.is_witness() { others } else { spares });
         let beside_replicas = self.peers.all_heard().filter(|(_, it)| it.report.has_witness);
         let beside_replicas = as_witnesses(beside_replicas.map(|(replica, _)| replica).collect());
         let unheard = (processes | standbys | beside_replicas) - self.peers.alive();
