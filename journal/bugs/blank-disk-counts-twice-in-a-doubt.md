@@ -9,6 +9,6 @@ forgotten one is itself among those failures.
 
 **Fix.** Each blank machine lowers the number of restarted ones that are left out by one (Rule 21).
 
-**Test.** The scenario `rule-21-blank-replica-and-a-dead-spare-after-a-power-cut`.
+**Test.** The scenario `rule-21-blank-replica-and-a-dead-spare-after-restarts`. If the spare that is left restarts too, [the shard waits again](power-cut-with-a-blank-replica-and-a-dead-spare.md).
 
 **Cost.** If one disk is lost while another goes back with its cluster file, and so does the arbiter's on a third machine, that may go unseen. With three replicas it is beyond f.

@@ -529,6 +529,8 @@ pub enum Bug {
     ClusterFileNeverGoesBack,
     /// Rule 21: as many disks are thought to have gone back beside a blank one as without it.
     BlankDiskIsNoFailure,
+    /// Rule 21: a restarted spare is believed beside a blank replica and a silent process.
+    BlankReplicaClearsSpares,
     /// Rule 21: a process is eligible although only a replica on the arbiter's machine knows of it.
     LoneKnowerNeverGoesBack,
     /// Rule 21: a replica vouches for the witness in its process, and the reverse.

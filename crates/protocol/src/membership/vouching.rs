@@ -170,6 +170,12 @@ impl Inquiry<'_> {
         });
         // The arbiter's machine is one of the f that may fail. A spare often shares it, and no cluster file need say so.
         let (other_failures, is_replica_silent) = (needed.saturating_sub(2), !(silent & replicas).is_empty());
+        // A blank replica says as little as a silent one of an epoch that it had with a silent process.
+        let may_have_forgotten = other_failures > 0
+            && !silent.is_empty()
+            && !(self.blank(vouching) & replicas).is_empty()
+            && !Bug::BlankReplicaClearsSpares.is_planted();
+        let is_replica_silent = is_replica_silent || may_have_forgotten;
         // A replaced node that is gone for good is silent too, so a spare with a place is doubted only beside a standby that was there.
         let fails_with_arbiter = beside_arbiter
             | (restarted - replicas).filter(|_| is_replica_silent)
