@@ -10,4 +10,4 @@ Severity: wrong money. Status: fixed.
 
 **Test.** `a_repeat_with_a_new_time_is_refused_without_an_archive_after_its_row_is_forgotten`.
 
-**Cost.** There the repeat of a lost message waits up to 10 s, and a network that gives each repeat a new time needs an archive.
+**Cost.** There the repeat of a lost message waits up to 10 s, and a network that gives each repeat a new time needs an archive. That now holds only [where the names of rows have been dropped](iso-posting-after-its-forgotten-row-without-an-archive.md).

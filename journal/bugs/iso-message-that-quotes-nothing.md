@@ -11,8 +11,8 @@ the hold's completion is yet to come. The bytes are the same, and the hold must 
 a second sale from [a terminal that uses one number for all](iso-constant-retrieval-number.md), so the proof holds for those too. To link them was tried, and broke that terminal's purchases.
 So does an 0220 that overtakes an 0100 of its own second, which may as well be the next purchase. [Its row is looked up](iso-row-of-a-hold-that-its-completion-overtook.md).
 
-[After the row is forgotten](iso-completion-after-its-forgotten-row.md) it is fixed with an archive, or with field 38 or `06`. Without any of those, the ledger is the same as one whose row had another retrieval number, and there the 0220 is an offline sale.
-That part is a trade-off, and no proof. To refuse both was tried, and ends the second posting. But it refuses, for half a year, every offline sale with field 37 on a card that has forgotten a row, so it was undone.
-The ledger could also remember each row for half a year, 26 times as long as now. That is the archive's work, and was not tried.
+[After the row is forgotten](iso-completion-after-its-forgotten-row.md) it is fixed with an archive, with field 38 or `06`, or [while the row's name is kept](iso-posting-after-its-forgotten-row-without-an-archive.md). Without any of those, the ledger is the same as one whose row had another retrieval number, and there the 0220 is an offline sale.
+To refuse both was tried, and ends the second posting. But it refuses, for half a year, every offline sale with field 37 on a card that has forgotten a row, so it was undone.
+More memory only moves the bound, [as for repeats](iso-repeat-after-its-forgotten-row.md).
 
-**Test.** `a_completion_that_quotes_nothing_ends_its_hold`, `a_debit_that_quotes_nothing_ends_the_hold_with_its_retrieval_number`, `a_hold_is_not_placed_after_a_completion_of_its_own_second_that_quotes_nothing` and `a_completion_that_quotes_nothing_is_known_without_an_archive_after_its_row_is_forgotten`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, are expected to fail.
+**Test.** `a_completion_that_quotes_nothing_ends_its_hold`, `a_debit_that_quotes_nothing_ends_the_hold_with_its_retrieval_number`, `a_hold_is_not_placed_after_a_completion_of_its_own_second_that_quotes_nothing` and `a_completion_that_quotes_nothing_is_known_without_an_archive_after_its_rows_name_is_dropped`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, are expected to fail.

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::annex::Annexes;
+use crate::idempotency::ForgottenNames;
 use crate::image::Sum;
 use crate::index::{Index, KeyHash, Table, power_of_two_within};
 use crate::profiles::ProfileRow;
@@ -146,6 +147,10 @@ impl Account {
     pub fn note_forgotten_row(&mut self, posted_millis: u64) {
         let second = u32::try_from(posted_millis / 1_000 + 1).unwrap_or(u32::MAX);
         self.forgotten_row_second = self.forgotten_row_second.max(second);
+    }
+
+    pub fn forgotten_row_second(&self) -> u32 {
+        self.forgotten_row_second
     }
 
     pub fn has_forgotten_row_since(&self, millis: u64) -> bool {
@@ -316,6 +321,10 @@ impl Accounts {
 
     pub fn annexes(&self) -> &Annexes {
         &self.annexes
+    }
+
+    pub fn forgotten_rows_mut(&mut self) -> &mut ForgottenNames {
+        &mut self.annexes.forgotten_rows
     }
 
     /// Where the search for an account starts.

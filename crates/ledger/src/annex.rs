@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::Account;
+use crate::idempotency::{ForgottenNames, Name};
 use crate::region::Region;
 use crate::undo::{Array, Map, UndoStep};
 use crate::{Memory, OutOfMemory};
@@ -168,6 +169,11 @@ impl Reference {
         self.with_amount(0)
     }
 
+    /// The name that is kept of a forgotten row which has posted this `amount` for one of its holds.
+    pub fn name_of_row(self, amount: u64) -> Option<Name> {
+        (self != Self::NONE).then(|| self.with_amount(amount).0)
+    }
+
     /// The ID under which a completion of this time is noted for its holds, which may be yet to come.
     pub fn id_at(self, millis: u64) -> Option<RequestId> {
         (self != Self::NONE).then(|| RequestId::new(millis, self.0.into()))
@@ -210,6 +216,8 @@ pub struct Annexes {
     /// How many open holds each author has, if any.
     authors: Map<Author, u64>,
     most_holds: u64,
+    /// What is left of the latest cleared holds to be forgotten. It is no part of any account.
+    pub forgotten_rows: ForgottenNames,
 }
 
 impl Annexes {
@@ -224,6 +232,7 @@ impl Annexes {
             cleared: Map::new(),
             authors: Map::new(),
             most_holds: 0,
+            forgotten_rows: ForgottenNames::new(),
         })
     }
 
@@ -232,7 +241,8 @@ impl Annexes {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { controls, holds, expiries, cleared, authors, most_holds: _ } = self;
+        let Self { controls, holds, expiries, cleared, authors, most_holds: _, forgotten_rows } = self;
+        forgotten_rows.undo_step(undo_step);
         controls.undo_step(undo_step);
         holds.undo_step(undo_step);
         expiries.undo_step(undo_step);

@@ -41,6 +41,8 @@ pub enum PartKey {
     Fence = -2,
     /// The names of forgotten ISO 8583 messages, if there are any. Every snapshot writes it.
     ForgottenNames = -3,
+    /// Likewise, those of forgotten clearing rows.
+    ForgottenRows = -4,
 }
 
 /// A ledger at one slot: everything small, and the list of the parts that hold the rest.
@@ -107,9 +109,9 @@ pub fn digest_with(rest: Digest, raised: Option<Budgets>) -> Digest {
     raised.map_or(rest, |budgets| rest.then(&budgets_part(budgets).bytes))
 }
 
-/// The digest of a whole state, from that of the `rest` and the part with its forgotten `names`.
-pub fn digest_with_names(rest: Digest, names: Option<Part>) -> Digest {
-    names.map_or(rest, |names| rest.then(&names.bytes))
+/// The digest of a whole state, from that of the `rest` and the parts with its forgotten `names`.
+pub fn digest_with_names(rest: Digest, names: Vec<Part>) -> Digest {
+    names.iter().fold(rest, |digest, names| digest.then(&names.bytes))
 }
 
 /// A sum of hashes: a digest that does not depend on order, and that an item can be taken out of.

@@ -92,7 +92,7 @@ pub struct Ledger {
     /// Likewise.
     snapshot_fence: Fence,
     /// Likewise.
-    snapshot_names: Option<Part>,
+    snapshot_names: Vec<Part>,
     /// Stored parts that the next snapshot must do without.
     corrupt: BTreeSet<PartKey>,
     /// Of the frame that is being applied.
@@ -136,7 +136,7 @@ impl Ledger {
             snapshot: None,
             snapshot_budgets: None,
             snapshot_fence: Fence::default(),
-            snapshot_names: None,
+            snapshot_names: Vec::new(),
             corrupt: BTreeSet::new(),
             results: Vec::new(),
             trails: VecDeque::new(),
@@ -438,7 +438,11 @@ impl Ledger {
         let State { accounts, profiles, idempotency_table, .. } = &mut self.state;
         for key in std::mem::take(&mut self.corrupt) {
             match key {
-                PartKey::Accounts(_) | PartKey::Budgets | PartKey::Fence | PartKey::ForgottenNames => {}
+                PartKey::Accounts(_)
+                | PartKey::Budgets
+                | PartKey::Fence
+                | PartKey::ForgottenNames
+                | PartKey::ForgottenRows => {}
                 PartKey::Profiles(part) => profiles.give_up_part(part),
                 PartKey::IdempotencyTable(page) => idempotency_table.pages.give_up_part(page),
             }
@@ -449,7 +453,7 @@ impl Ledger {
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot_budgets = self.state.raised_budgets();
         self.snapshot_fence = *self.state.fence;
-        self.snapshot_names = self.state.idempotency_table.names_part();
+        self.snapshot_names = self.names_parts();
         let (totals, lineage) = (self.totals(), Box::new(self.applied.lineage));
         self.snapshot = Some(Image { applied, applied_epoch, totals, lineage, ..Image::empty() });
     }
@@ -457,7 +461,7 @@ impl Ledger {
     /// Does some tens of microseconds of the running snapshot's work.
     pub fn poll_snapshot(&mut self) -> SnapshotStep {
         let image = self.snapshot.as_mut().expect("a snapshot is begun before it is polled");
-        if let Some(part) = self.snapshot_names.as_ref().filter(|_| image.parts.is_empty()) {
+        if let Some(part) = self.snapshot_names.get(image.parts.len()) {
             image.parts.push(part.key);
             return SnapshotStep::Part(part.clone());
         }
@@ -490,7 +494,7 @@ impl Ledger {
             pages: pages.finish_snapshot(&mut image.parts),
         });
         image.digest = self.snapshot_fence.digest_with(digest_with(image.digest, self.snapshot_budgets));
-        image.digest = digest_with_names(image.digest, self.snapshot_names.take());
+        image.digest = digest_with_names(image.digest, std::mem::take(&mut self.snapshot_names));
         SnapshotStep::Done(image)
     }
 
@@ -536,7 +540,13 @@ impl Ledger {
     /// That of the whole state, if its parts have these `sums`.
     pub(crate) fn digest_of(&self, sums: Sums) -> Digest {
         let digest = digest_with(self.totals().digest(sums), self.state.raised_budgets());
-        digest_with_names(self.state.fence.digest_with(digest), self.state.idempotency_table.names_part())
+        digest_with_names(self.state.fence.digest_with(digest), self.names_parts())
+    }
+
+    /// The parts with the names of what is forgotten, in the order of their keys.
+    fn names_parts(&self) -> Vec<Part> {
+        let rows = self.state.accounts.annexes().forgotten_rows.part(PartKey::ForgottenRows);
+        rows.into_iter().chain(self.state.idempotency_table.names_part()).collect()
     }
 
     /// Every account by number: its available balance, its limit, and a digest of all of it, holds and profile included.

@@ -61,6 +61,7 @@ impl Loader {
         match key {
             PartKey::Budgets => load_budgets(state, bytes)?,
             PartKey::ForgottenNames => state.idempotency_table.load_names(bytes)?,
+            PartKey::ForgottenRows => state.accounts.forgotten_rows_mut().load(bytes)?,
             PartKey::Fence => *state.fence = Fence::load(bytes)?,
             PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(&state.hash_key, bytes)?,
             PartKey::Profiles(part) => load_profiles(state, part, bytes)?,

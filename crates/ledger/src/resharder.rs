@@ -16,7 +16,7 @@ use types::{
 use crate::accounts::{Account, AccountKey};
 use crate::idempotency::{Detail, StoredResponse};
 use crate::rules::State;
-use crate::{Image, Ledger, Memory, OutOfMemory};
+use crate::{Image, Ledger, Memory, OutOfMemory, Rules};
 
 /// Why old shards do not make a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -81,7 +81,11 @@ impl Resharder {
             annex.clear();
             old.accounts.annexes().encode(account, &mut annex);
             add_account(new, account, &annex).ok_or(Misfit::Accounts)?;
+            if old.rules < Rules::Sixth {
+                new.accounts.forgotten_rows_mut().note_gap_before(account.forgotten_row_second());
+            }
         }
+        new.accounts.forgotten_rows_mut().take_from(&old.accounts.annexes().forgotten_rows, &wanted);
 
         new.idempotency_table.adopt_names(&old.idempotency_table, &wanted);
         new.idempotency_table.forget_before(old.idempotency_table.horizon_millis());

@@ -14,13 +14,15 @@ pub enum Rules {
     Third,
     /// Those of backups of format 6. They matched repeats up to a day apart, and completions by their retrieval numbers.
     Fourth,
-    /// Those of backups from format 7 on.
+    /// Those of backups of format 7. They matched repeats up to half a year apart.
     Fifth,
+    /// Those of backups from format 8 on.
+    Sixth,
 }
 
 impl Rules {
     /// Those of a running cluster.
-    pub const LATEST: Self = Self::Fifth;
+    pub const LATEST: Self = Self::Sixth;
 
     /// Earlier ones refuse it as invalid.
     pub(crate) fn first_with(follow_up: FollowUp) -> Self {

@@ -129,6 +129,11 @@ impl Alias {
         Self((((id.0 as u64) << Self::SECOND_BITS) | (id.millis() / 1_000 % Self::SECONDS)).max(1))
     }
 
+    /// The low 32 bits of its ID, which all copies of a message have.
+    pub fn low_bits(self) -> Option<u32> {
+        (self != Self::NONE).then_some((self.0 >> Self::SECOND_BITS) as u32)
+    }
+
     /// Whether it stands for `id`, or for a copy of that message with another time.
     pub fn names(self, id: RequestId) -> bool {
         let other = Self::of(id);

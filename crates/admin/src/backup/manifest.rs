@@ -12,7 +12,9 @@ use crate::backup::{BackupError, Place};
 const FILE_NAME: &str = "manifest";
 const MAGIC: [u8; 8] = *b"CLKWBKUP";
 /// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
-pub(crate) const FORMAT: u32 = 7;
+pub(crate) const FORMAT: u32 = 8;
+/// The format whose logs go by [`Rules::Fifth`].
+const FORMAT_FIFTH_RULES: u32 = 7;
 /// The format whose logs go by [`Rules::Fourth`].
 const FORMAT_FOURTH_RULES: u32 = 6;
 /// The format whose logs go by [`Rules::Third`].
@@ -88,7 +90,8 @@ impl Manifest {
             FORMAT_SECOND_RULES => Rules::Second,
             FORMAT_THIRD_RULES => Rules::Third,
             FORMAT_FOURTH_RULES => Rules::Fourth,
-            _ => Rules::Fifth,
+            FORMAT_FIFTH_RULES => Rules::Fifth,
+            _ => Rules::Sixth,
         }
     }
 

@@ -3,6 +3,8 @@
 //! A repeat with a new time may be that of a payment which the table has forgotten. The horizon says only that something is
 //! forgotten, and most of that is no card network's. These names say whether it can be the repeat's original. Nothing else
 //! has them, so they are a part of every checkpoint, and so there are few.
+//!
+//! A shard has a second such set, for the clearing rows whose cleared holds it has forgotten.
 
 use types::{AccountId, Malformed, Reader};
 
@@ -70,7 +72,7 @@ impl ForgottenNames {
     }
 
     /// `complete since u32`, and `second u32 | name u32 | account u64` for each. A shard that has let none go has no such part.
-    pub fn part(&self) -> Option<Part> {
+    pub fn part(&self, key: PartKey) -> Option<Part> {
         if self.by_time.is_empty() && *self.complete_since == 0 {
             return None;
         }
@@ -79,7 +81,7 @@ impl ForgottenNames {
             bytes.extend([second, name].map(u32::to_le_bytes).as_flattened());
             bytes.extend(account.0.to_le_bytes());
         }
-        Some(Part { key: PartKey::ForgottenNames, bytes })
+        Some(Part { key, bytes })
     }
 
     pub fn load(&mut self, bytes: &[u8]) -> Result<(), Malformed> {

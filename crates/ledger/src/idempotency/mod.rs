@@ -25,7 +25,9 @@ use types::{AccountId, HashKey, Kind, Malformed, Outcome, Settings};
 
 use buckets::Buckets;
 pub use buckets::RequestKey;
-use namesakes::{Namesakes, second_of};
+pub use forgotten_names::ForgottenNames;
+use namesakes::Namesakes;
+pub use namesakes::{Name, second_of};
 use pages::{Pages, Stream};
 pub use repeats::{Likeness, Search, seems_to_keep_its_time};
 use room::Gauge;
@@ -36,7 +38,7 @@ use crate::image::Sum;
 use crate::index::Vacancy;
 use crate::region::BATCH;
 use crate::undo::{UndoStep, Value};
-use crate::{Memory, OutOfMemory, Part, Rules};
+use crate::{Memory, OutOfMemory, Part, PartKey, Rules};
 
 /// How `id_memory` is divided. A payment takes 26 to 29 bytes in its page and 14 in its bucket.
 /// A budget under 4 KiB is taken to be about that.
@@ -308,7 +310,7 @@ impl IdempotencyTable {
 
     /// The part of a checkpoint that has the forgotten names.
     pub fn names_part(&self) -> Option<Part> {
-        self.namesakes.forgotten.part()
+        self.namesakes.forgotten.part(PartKey::ForgottenNames)
     }
 
     pub fn load_names(&mut self, bytes: &[u8]) -> Result<(), Malformed> {

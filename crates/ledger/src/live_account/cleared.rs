@@ -3,6 +3,9 @@
 //! A *cleared* hold is stored as an open one is, but holds nothing, and is in no statement and not in the feed. It takes only
 //! space that nothing else needs, and so the oldest is forgotten early where that runs out. The account then keeps only how
 //! recent a row it has forgotten, and a completion that may belong to such a row needs [an archive's word](Checked).
+//!
+//! A repeat with a new time, or a completion that quotes nothing, may belong to a row that is much older than its own name. To
+//! refuse them all without an archive would stop ordinary sales, so the shard keeps the names of the latest rows to be forgotten.
 
 use std::ops::RangeInclusive;
 
@@ -14,7 +17,7 @@ use types::{
 use super::{Decided, LiveAccount};
 use crate::Rules;
 use crate::annex::{Author, Hold, Provenance, Reference};
-use crate::idempotency::{are_one_message, seems_to_keep_its_time};
+use crate::idempotency::{Name, are_one_message, second_of, seems_to_keep_its_time};
 
 /// As long as the hold of an ISO 8583 message lasts.
 const REMEMBERED_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
@@ -153,7 +156,7 @@ impl LiveAccount<'_> {
         if (has_space || self.check_space_for_hold().is_ok()) && self.find_place_for_hold() {
             self.annexes.set_hold(self.account, key, cleared);
         } else {
-            self.note_forgotten(self.now_millis);
+            self.keep_names(cleared, self.now_millis);
         }
     }
 
@@ -165,7 +168,7 @@ impl LiveAccount<'_> {
         let key = key_of_parts(id, row.is_refund);
         let before = self.annexes.any_hold(self.account, key);
         if before.is_some_and(|it| !it.is_cleared) {
-            return self.note_forgotten(self.now_millis);
+            return self.keep_names(self.cleared_hold(row, open), self.now_millis);
         }
         before.into_iter().for_each(|parts| self.remove(key, parts));
         let sum = row.amount.saturating_add(before.map_or(0, |parts| parts.remaining));
@@ -178,6 +181,23 @@ impl LiveAccount<'_> {
         if open.is_some_and(has_increments) || self.checked_row().is_some_and(|row| row.has_other_names) {
             self.note_forgotten(self.now_millis);
         }
+    }
+
+    /// Notes a `cleared` hold as forgotten, with the names by which a later posting could have been matched to it.
+    fn keep_names(&mut self, cleared: Hold, posted_millis: u64) {
+        self.note_forgotten(posted_millis);
+        let Provenance { alias, reference, .. } = cleared.provenance;
+        let is_final = cleared.captured == 0 && !cleared.is_refund;
+        let names = [alias.low_bits(), reference.name_of_row(cleared.remaining).filter(|_| is_final)];
+        for name in names.into_iter().flatten().filter(|_| self.rules >= Rules::Sixth) {
+            self.annexes.forgotten_rows.insert(self.account.number(), name, second_of(posted_millis));
+        }
+    }
+
+    /// Whether a row with this `name`, from `millis` on, has been forgotten. `None` if that is not known.
+    fn has_forgotten_row_named(&self, name: Name, millis: u64) -> Option<bool> {
+        let found = self.annexes.forgotten_rows.has_since(self.account.number(), name, second_of(millis));
+        found.filter(|_| self.rules >= Rules::Sixth)
     }
 
     fn note_forgotten(&mut self, posted_millis: u64) {
@@ -231,13 +251,16 @@ impl LiveAccount<'_> {
         }
     }
 
-    /// Refuses for now a repeat that may have a new time, and so a forgotten row, if there is no archive to ask.
+    /// Refuses a repeat that may have a forgotten row, if there is no archive to ask. Where the names of such rows have been
+    /// dropped, it is refused only while it seems to have a new time.
     fn check_time_is_kept(&self, id: RequestId) -> Result<(), Outcome> {
+        let earliest_millis = id.millis().saturating_sub(FollowUp::REACH_MILLIS);
+        let may_have_new_time = self.has_new_time || !seems_to_keep_its_time(id, self.now_millis);
         let may_have_a_row = self.rules >= Rules::Fifth
             && self.is_repeat
             && !self.has_archive
-            && (self.has_new_time || !seems_to_keep_its_time(id, self.now_millis))
-            && self.account.has_forgotten_row_since(id.millis().saturating_sub(FollowUp::REACH_MILLIS));
+            && self.account.has_forgotten_row_since(earliest_millis)
+            && self.has_forgotten_row_named(id.0 as Name, earliest_millis).unwrap_or(may_have_new_time);
         if may_have_a_row { Err(Outcome::ARCHIVE_BEHIND) } else { Ok(()) }
     }
 
@@ -284,7 +307,11 @@ impl LiveAccount<'_> {
     fn may_have_an_earlier_row(&self, amount: u64, is_refund: bool) -> bool {
         let may_complete =
             !is_refund && self.reference != Reference::NONE && !self.may_complete_an_open_hold(amount);
-        (self.is_repeat && self.has_archive) || (may_complete && (self.has_archive || self.is_preauthorized))
+        let earliest_millis = self.now_millis.saturating_sub(FollowUp::REACH_MILLIS);
+        let has_its_row = |name| self.has_forgotten_row_named(name, earliest_millis) == Some(true);
+        let is_doubtful =
+            || self.is_preauthorized || self.reference.name_of_row(amount).is_some_and(has_its_row);
+        (self.is_repeat && self.has_archive) || (may_complete && (self.has_archive || is_doubtful()))
     }
 
     /// Credits `amount`, unless it is an ISO 8583 refund that quotes nothing, and its row has come first.
@@ -374,7 +401,7 @@ impl LiveAccount<'_> {
     }
 
     pub(super) fn forget(&mut self, id: RequestId, cleared: Hold) {
-        self.note_forgotten(cleared.expires_millis.saturating_sub(REMEMBERED_MILLIS));
+        self.keep_names(cleared, cleared.expires_millis.saturating_sub(REMEMBERED_MILLIS));
         self.remove(id, cleared);
     }
 

@@ -262,6 +262,26 @@ impl Bank {
         self.forget()
     }
 
+    /// Has the card's rows forgotten, and then more of another card's than the ledger keeps names of. Returns the card's age in seconds.
+    pub fn drop_names_of_rows(&mut self) -> u64 {
+        self.wait(8 * u64::from(types::SECONDS_IN_A_DAY));
+        self.statement();
+        let other = AccountId(u64::MAX);
+        assert_eq!(self.apply(Order::open(other, self.new_id(), 0, 0, &[]).request()).outcome(), Outcome::OK);
+        for round in 0..170 {
+            self.wait_for_the_retry_window();
+            let mut commands = Vec::new();
+            for number in round * 100..(round + 1) * 100 {
+                let id = RequestId::new(self.now.millis() + 1, number);
+                let (hold, alias) = (id, types::Alias::of(id));
+                let row = types::ClearedRow { amount: 1, hold, alias, is_refund: false, needs_hold: false };
+                Order::follow_up(other, id, types::FollowUp::Clear(row)).request().encode(&mut commands);
+            }
+            self.apply_frame(&commands);
+        }
+        self.wait(0)
+    }
+
     /// Replaces the ledger as a restore does.
     pub fn restore(&mut self) {
         let (memory, start) = (Memory::default(), self.ledger.applied());

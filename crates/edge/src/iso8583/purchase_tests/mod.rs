@@ -4,6 +4,7 @@ mod bank;
 mod cases;
 mod every_order;
 mod far_repeats;
+mod forgotten_rows;
 mod network;
 mod open_bugs;
 mod retrieval_numbers;

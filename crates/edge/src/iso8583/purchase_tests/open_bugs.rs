@@ -65,11 +65,11 @@ fn an_advice_of_a_hold_may_have_another_amount_and_a_name_of_its_own() {
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_completion_that_quotes_nothing_is_known_without_an_archive_after_its_row_is_forgotten() {
+fn a_completion_that_quotes_nothing_is_known_without_an_archive_after_its_rows_name_is_dropped() {
     let (mut bank, stay) = (Bank::new(), stay().with(37, "700512345678"));
     bank.ask(&stay);
     bank.clear(&stay, 3_000);
-    let later = bank.wait(8 * 86_400);
+    let later = bank.drop_names_of_rows();
     bank.ask(&Wire::new(220, 2, 3_000).with(37, "700512345678").at(later));
     assert_eq!(bank.books().debited, 3_000, "the books are wrong");
 }
@@ -93,10 +93,10 @@ fn an_offline_sale_leaves_the_hold_of_another_purchase_with_its_retrieval_number
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_repeat_with_a_new_time_that_is_held_up_is_known_without_an_archive_after_its_row_is_forgotten() {
+fn a_repeat_with_a_new_time_that_is_held_up_is_known_without_an_archive_after_its_rows_name_is_dropped() {
     let (mut bank, lost) = (Bank::new(), Wire::new(220, 1, 1_000));
     bank.clear_sale(&lost, 1_000);
-    let later = bank.wait(8 * 86_400);
+    let later = bank.drop_names_of_rows();
     bank.wait(15);
     bank.ask(&lost.again(221).at(later));
     assert_eq!(bank.books().debited, 1_000, "the books are wrong");

@@ -1,0 +1,93 @@
+//! Postings that come to an edge with no archive, after the ledger has forgotten a clearing row.
+
+use ledger::Rules;
+
+use super::bank::{Bank, Wire};
+
+const WEEK_AND_A_DAY: u64 = 8 * 86_400;
+
+/// The ways in which a ledger comes to forget the rows that it has. Each returns the card's age in seconds.
+const FORGETTINGS: [fn(&mut Bank) -> u64; 4] = [
+    |bank| bank.wait(WEEK_AND_A_DAY),
+    |bank| {
+        crowd_out(bank);
+        bank.wait(100)
+    },
+    |bank| {
+        crowd_out(bank);
+        bank.restart();
+        bank.wait(100)
+    },
+    |bank| {
+        crowd_out(bank);
+        bank.restore();
+        bank.wait(100)
+    },
+];
+
+fn crowd_out(bank: &mut Bank) {
+    bank.wait(1);
+    (100..230).for_each(|trace| bank.clear_sale(&Wire::new(200, trace, 1), 1));
+}
+
+/// The response code, and what the message has debited.
+fn result(bank: &mut Bank, wire: &Wire) -> (String, i64) {
+    let before = bank.books().debited;
+    (bank.code(wire), bank.books().debited - before)
+}
+
+#[test]
+fn a_repeat_with_a_new_time_that_is_held_up_is_refused_after_its_row_is_forgotten() {
+    let sales = [200, 220].map(|it| Wire::new(it, 1, 1_000));
+    for lost in sales.into_iter().chain([Wire::new(200, 1, 2_000).with(60, "PARTIAL")]) {
+        for forget in FORGETTINGS {
+            let bank = &mut Bank::new();
+            bank.clear_sale(&lost, 1_000);
+            let repeat = lost.again(lost.message_type + 1).at(forget(bank));
+            bank.wait(15);
+            assert_eq!(result(bank, &repeat), ("91".into(), 0));
+        }
+    }
+}
+
+#[test]
+fn the_fresh_repeat_of_another_lost_sale_waits_for_nothing() {
+    for forget in FORGETTINGS {
+        let bank = &mut Bank::new();
+        bank.clear_sale(&Wire::new(200, 1, 1_000), 1_000);
+        let repeat = Wire::new(201, 2, 1_000).at(forget(bank));
+        assert_eq!(result(bank, &repeat), ("00".into(), 1_000));
+    }
+}
+
+#[test]
+fn a_completion_that_quotes_nothing_is_refused_after_its_row_is_forgotten_and_other_sales_are_not() {
+    for forget in FORGETTINGS {
+        let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000).with(37, "700512345678"));
+        bank.ask(&stay);
+        bank.clear(&stay, 3_000);
+        let completion = Wire::new(220, 2, 3_000).with(37, "700512345678").at(forget(bank));
+        assert_eq!(result(bank, &completion), ("94".into(), 0));
+        let other = Wire::new(220, 3, 3_000).with(37, "700512345679").at(completion.second);
+        assert_eq!(result(bank, &other), ("00".into(), 3_000));
+        let other = Wire::new(220, 4, 500).with(37, "700512345678").at(completion.second);
+        assert_eq!(result(bank, &other), ("00".into(), 500));
+    }
+}
+
+#[test]
+fn a_fresh_repeat_is_refused_where_the_name_of_its_row_was_dropped_or_never_kept() {
+    let upgrade: fn(&mut Bank) -> u64 = |bank| {
+        crowd_out(bank);
+        bank.restore();
+        bank.wait(100)
+    };
+    for (rules, forget) in [(Rules::Fifth, upgrade), (Rules::LATEST, Bank::drop_names_of_rows)] {
+        let (bank, lost) = (&mut Bank::new(), Wire::new(200, 1, 1_000));
+        bank.follow(rules);
+        bank.clear_sale(&lost, 1_000);
+        let repeat = lost.again(201).at(forget(bank));
+        bank.restart();
+        assert_eq!(result(bank, &repeat), ("91".into(), 0));
+    }
+}
