@@ -1,12 +1,19 @@
-# The only member replica hears nobody but its witnesses
+# The only member replica heard nobody but its witnesses
 
-Severity: stall. Status: open.
+Severity: stall. Status: fixed.
 
-**How it shows.** The simulator's seed 932000460 of `lasting-faults`, at 65147b3b and at d8cb59c0. One replica is the only member, beside witnesses. A partial cut leaves it those witnesses and the arbiter, but no router and no other replica.
-Another replica has caught up and hears everybody, but no request is decided until the cut heals. That is within f, and breaks P22.
+**How it showed.** The simulator's seed 932000460 of `lasting-faults`, at 65147b3b and at d8cb59c0. One replica was the only member, beside witnesses. A partial cut left it those witnesses and the arbiter, but no router and no other replica.
+Another replica had caught up and heard everybody, but no request was decided until the cut healed. That is within f, and broke P22.
 
-**Cause.** The members all hear each other, so none seals. The member replica does not hear the joiner, and a witness does not seal for one.
+**Cause.** The members all heard each other, so none sealed. The member replica did not hear the joiner, and a witness did not seal for one.
 
-**What was tried.** No fix was built. A witness could seal when a replica that is ready has long gone unheard by the members' only replica, and no router answers that one. The plan would then have to prefer the joiner to the member.
+**Fix.** A replica that only witnesses link to another asks its routers for a sign of life, and reports that it is cut off if it gets none for a second. A witness then seals, if another replica is ready, is not cut off, and
+makes up `min_copies` with the witnesses. Plans shun the replica that was cut off, and one that keeps it waits 1.1 s. What is safe to propose has not changed.
 
-**Test.** The scenario `only-member-replica-hears-only-its-witness`, which is expected to fail.
+**Tests.** The scenarios `only-member-replica-hears-only-its-witness`, `cut-off-only-replica-in-both-directions`, `cut-off-only-replica-is-mute` and `cut-off-only-replica-has-no-better-one`.
+
+**Cost.** A report has a new field, so the datagrams have a new version. The shard is stopped for a little over a second.
+
+**What failed.** At first both replicas waited for the same time. When the router died, the joiner could then seem the better one for a moment, and took over in vain.
+
+**Limit.** A cluster of one shard without routers has no router to ask. Its gateways call the member replica themselves, and no node can see that they do not get through.

@@ -105,6 +105,9 @@ pub enum Reason {
     /// The lists of retired nodes, of recruits or of those that may stand in are out of date.
     #[error("the list of retired nodes, of recruits or of standbys had changed")]
     Upkeep,
+    /// The only member replica is in touch with its witnesses alone, and another replica could serve in its place.
+    #[error("{0} was cut off from the routers and the other replicas")]
+    CutOff(Names),
 }
 
 impl Reason {
@@ -115,6 +118,7 @@ impl Reason {
             | Self::OneWayPartition(names)
             | Self::Absent(names)
             | Self::Slow(names)
+            | Self::CutOff(names)
             | Self::Unhealthy(names, _) => names.replicas,
             _ => ReplicaSet::EMPTY,
         }

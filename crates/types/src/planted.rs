@@ -152,6 +152,8 @@ pub enum Bug {
     OnlyLogsHang,
     /// Any datagram from a router proves that it reaches a replica which misses a member.
     ShortDatagramsProveReach,
+    /// No witness seals for an only member replica that is cut off from the routers and from a replica that is ready.
+    CutOffReplicaStays,
     /// The datagram transport delivers a batch that has come before.
     DeliverPayloadTwice,
     /// The datagram transport does not send a lost batch again.

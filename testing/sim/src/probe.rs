@@ -209,7 +209,7 @@ impl Probe {
             Reason::Silent(_) => Self::SealedForSilence,
             Reason::Restarted(_) => Self::SealedForRestart,
             Reason::Heard(_) => Self::SealedOnHearsay,
-            Reason::OneWayPartition(_) => Self::SealedForOneWayPartition,
+            Reason::OneWayPartition(_) | Reason::CutOff(_) => Self::SealedForOneWayPartition,
             Reason::Absent(_) => Self::SealedForAbsence,
             Reason::Unhealthy(..) => Self::SealedForUnhealthiness,
             Reason::Drained(_) => Self::SealedForDrain,

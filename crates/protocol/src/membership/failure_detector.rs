@@ -107,11 +107,34 @@ impl Evidence<'_> {
         if let Some(cut_off) = some(self.members(cx, |report| !(members - report.hears).is_empty())) {
             return Some(Reason::OneWayPartition(cx.names(cut_off)));
         }
+        if let Some(cut_off) = some(members.replicas()).filter(|_| self.has_better_replica(cx)) {
+            return Some(Reason::CutOff(cx.names(cut_off)));
+        }
         // An unhealthy member is better than none.
         let healthy = some(self.members(cx, |report| report.unhealthy.is_none()))?;
         (members - healthy)
             .iter()
             .find_map(|it| Some(Reason::Unhealthy(cx.name(it), self.report(cx, it)?.unhealthy?)))
+    }
+
+    /// Whether the only member replica is cut off, and one that is not could go on with the witnesses. Only they can see that.
+    fn has_better_replica(&self, cx: &Context) -> bool {
+        let (members, cut_off) =
+            (self.configuration.member_set(), self.members(cx, |report| report.is_cut_off));
+        if members.replicas().len() > 1
+            || members.replicas() != cut_off
+            || Bug::CutOffReplicaStays.is_planted()
+        {
+            return false;
+        }
+        let witnesses = members.witnesses();
+        let ready = self.caught_up_with(cx, witnesses).replicas() - self.caught_up(cx);
+        let reached = self.peers.such_that(ready, self.configuration.epoch, |report| !report.is_cut_off);
+        cx.is_witness()
+            && reached.iter().any(|it| {
+                self.is_eligible(cx, it)
+                    && self.machines(cx, witnesses.with(it)) >= self.configuration.settings.min_copies.into()
+            })
     }
 
     /// Whether the shard would still have `min_copies` if these members left, with the witnesses that are ready.
@@ -162,14 +185,17 @@ impl Evidence<'_> {
 
     /// The replicas and witnesses that have caught up, and that hear and are heard by every member.
     fn caught_up(&self, cx: &Context) -> ReplicaSet {
-        let members = self.configuration.member_set();
+        self.caught_up_with(cx, self.configuration.member_set())
+    }
+
+    fn caught_up_with(&self, cx: &Context, members: ReplicaSet) -> ReplicaSet {
         let is_ready = |report: &Report| {
             let is_healthy = report.unhealthy.is_none() && (members - report.hears).is_empty();
             is_healthy && matches!(report.standing, Standing::Joining { ready: true, .. })
         };
         let welcome = self.configuration.roster(cx.grid().replicas) | self.peers.alive().witnesses();
         let ready = self.peers.such_that(welcome - members, self.configuration.epoch, is_ready);
-        ready.filter(|joiner| self.members(cx, |report| report.hears.contains(joiner)) == members)
+        ready.filter(|joiner| self.members(cx, |report| report.hears.contains(joiner)) & members == members)
     }
 
     fn is_eligible(&self, cx: &Context, joiner: ReplicaId) -> bool {

@@ -352,6 +352,14 @@ impl Reconfiguration {
         }
     }
 
+    /// The replica that a witness has sealed the epoch to replace.
+    fn cut_off(&self, cx: &Context, evidence: Evidence<'_>) -> ReplicaSet {
+        match self.cause.or_else(|| cause_heard(cx, evidence)).map(|it| it.reason) {
+            Some(Reason::CutOff(names)) => names.replicas,
+            _ => ReplicaSet::EMPTY,
+        }
+    }
+
     fn seal(&mut self, cx: &Context, evidence: Evidence<'_>, reason: Reason) -> Step {
         self.cause = cause_heard(cx, evidence).or(Some(Cause { seen_by: cx.me(), reason }));
         self.repeat_offenders = self.back_off.repeat_offenders(cx, self.blamed());
@@ -425,7 +433,7 @@ impl Reconfiguration {
             configuration: evidence.configuration,
             sets: cx.grid().replicas,
             heard,
-            shunned: self.repeat_offenders | self.slow(),
+            shunned: self.repeat_offenders | self.slow() | self.cut_off(cx, evidence),
             overdue: self.absences.overdue() | overdue,
             lost: self.absences.lost() | lost,
             loss_accepted: self.loss_accepted.filter(|_| !self.is_syncing),
@@ -536,6 +544,7 @@ impl Reconfiguration {
             (2 * (old - left_out).len() < old.len(), cx.timing.head_start),
             // And so should the side that has the routers, even if it waits for a hung disk.
             (is_unheard && evidence.own.may_be_unreachable, cx.timing.hung + cx.timing.stall),
+            (!(members & self.cut_off(cx, evidence)).is_empty(), cx.timing.hung + cx.timing.stall),
             // Those that are in the plan know best whether they can reach the arbiter.
             (!members.contains(cx.me()), cx.timing.stall),
         ]

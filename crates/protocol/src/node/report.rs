@@ -83,6 +83,7 @@ impl Node {
         }
         self.report = report;
         self.report.may_be_unreachable = self.may_be_unreachable();
+        self.report.is_cut_off = self.is_cut_off();
         self.report.needs_copies = self.configuration.as_ref().is_some_and(|configuration| {
             self.reconfiguration
                 .needs_copies(cx, Evidence { configuration, peers: &self.peers, own: &self.report })

@@ -1,10 +1,12 @@
 //! A replica's side of its routers: their batches in, and replies and the state of the shard out.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use types::planted::Bug;
 use types::{
-    Digest, IdRoom, Kind, Malformed, Moment, NodeId, Outcome, ReplicaId, ReplicaSet, Request, Requests,
-    TopSenders,
+    Configuration, Digest, IdRoom, Kind, Malformed, Moment, NodeId, Outcome, ReplicaId, ReplicaSet, Request,
+    Requests, TopSenders,
 };
 
 use super::Node;
@@ -165,23 +167,57 @@ impl Node {
     ///
     /// A member that it misses may only have padded its heartbeats, so then it takes a padded datagram to show that.
     pub(super) fn may_be_unreachable(&self) -> bool {
-        let (grid, misses_member) = (self.cx.grid(), self.misses_member());
+        let misses_member = self.misses_member();
         let needs_padding = misses_member && !Bug::ShortDatagramsProveReach.is_planted();
         let reached_at = if needs_padding { self.padding_heard_at } else { self.reached_router_at };
         let is_ending = self.is_member()
             && !self.cx.is_witness()
             && (misses_member || self.report.standing != Standing::Open);
-        let has_routers = (grid.routers > 0 || grid.shards > 1) && !Bug::ProposeUnheardByRouters.is_planted();
+        let has_routers = self.has_routers() && !Bug::ProposeUnheardByRouters.is_planted();
         is_ending && has_routers && reached_at.is_none_or(|at| at <= self.whole_at)
+    }
+
+    /// Whether it is a replica that only witnesses link to another, and that no router elsewhere has answered for long.
+    ///
+    /// A joiner says so first, so that it does not seem the better replica when the routers themselves have died.
+    pub(super) fn is_cut_off(&self) -> bool {
+        self.is_unanswered_for(self.cx.timing.hung / if self.is_member() { 1 } else { 2 })
+    }
+
+    fn is_unanswered_for(&self, span: Duration) -> bool {
+        let is_unanswered = self.cx.since(self.reached_router_at.unwrap_or_default()) > span;
+        is_unanswered && self.has_routers() && !self.cx.is_witness() && self.is_linked_by_witness()
+    }
+
+    /// Whether a member witness hears a replica that this one cannot talk with.
+    fn is_linked_by_witness(&self) -> bool {
+        let Some(members) = self.configuration.as_ref().map(Configuration::member_set) else { return false };
+        let others = self.cx.replicas().without(self.cx.me());
+        let unheard =
+            others - self.peers.such_that(others, self.epoch(), |it| it.hears.contains(self.cx.me()));
+        !self
+            .peers
+            .such_that(members.witnesses(), self.epoch(), |it| !(it.hears & unheard).is_empty())
+            .is_empty()
+    }
+
+    fn has_routers(&self) -> bool {
+        self.cx.grid().routers > 0 || self.cx.grid().shards > 1
     }
 
     fn misses_member(&self) -> bool {
         self.configuration.as_ref().is_some_and(|it| !(it.member_set() - self.report.hears).is_empty())
     }
 
-    /// Such a member asks its routers, until it says that it does not serve. From then on they ask it.
+    /// A member that may be unreachable asks its routers, until it says that it does not serve. From then on they ask it.
+    /// A replica also asks before it takes itself to be cut off, as the routers of a large cluster seldom ask an idle one.
     fn wait_for_routers(&self) -> Wait {
-        if self.report.may_be_unreachable && !self.is_stalled() { Wait::Asking } else { Wait::Idle }
+        let is_in_doubt = self.is_unanswered_for(self.cx.timing.hung / 4);
+        if (self.report.may_be_unreachable && !self.is_stalled()) || is_in_doubt {
+            Wait::Asking
+        } else {
+            Wait::Idle
+        }
     }
 
     fn session_of(&mut self, router: NodeId) -> Option<&mut Session> {

@@ -20,7 +20,7 @@ use crate::transport::link::LinkState;
 use crate::transport::session::SessionHeader;
 use crate::{Cause, Unhealthy};
 
-const VERSION: u8 = 17;
+const VERSION: u8 = 18;
 
 /// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 72;
@@ -135,6 +135,8 @@ pub struct Report {
     pub can_replace: bool,
     /// Whether it is a replica that wants a recruit for its own place, so that it can leave without taking a copy away.
     pub wants_successor: bool,
+    /// Whether it is a replica that only witnesses link to another, and that no router has answered for long.
+    pub is_cut_off: bool,
 }
 
 /// A node's part in an epoch.
@@ -297,6 +299,7 @@ mod tests {
             feed_whole_after: Some(point.slot),
             can_replace: true,
             wants_successor: true,
+            is_cut_off: true,
         };
         let (time, lag) = (UnixTime(most), Some((Incarnation(most), i64::MIN)));
         let clocks = Clocks {
