@@ -437,3 +437,42 @@ although no loss had been accepted. A lineage keeps only 16 epochs, and the shar
 | The others | No breach was seen, as far as these runs try them. No archive or backup was in a bucket, and the runbook was not followed again. |
 
 The README's other known issues were not staged, and stay broken promises. These runs say nothing of later commits, such as bd1e31d1, which changes how a witness drains.
+
+## At d9d9461a
+
+The same 17 runs, once each, with fresh seeds. **No run lost, doubled or contradicted an answer.** Fourteen held, and three met the known stall. The random runs had 2,057 faults and 2,582,135 decided answers.
+
+| Run | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- |
+| Random faults: 2x1, a spare | 653818210 | 248 | 395,013 | Held |
+| 2x2, a spare, two routers | 770847818 | 174 | 213,814 | **L** |
+| 3x1, two spares, etcd | 74733006 | 312 | 319,725 | Held |
+| 2x1, a spare, replaced after 1.5 s | 311262125 | 281 | 372,193 | Held |
+| 3x1, two spares, replaced after 1.5 s | 156668831 | 336 | 355,998 | **L** |
+| 2x2, two spares, two routers, replaced after 1.5 s | 301292743 | 172 | 273,660 | **L** |
+| `old_arbiter`: 2x1, two spares | 1067775040 | 261 | 339,307 | Held |
+| `old_arbiter`: 2x1, two spares, etcd | 969261075 | 273 | 312,425 | Held |
+| Single promises, in six runs | | | | 59 of 59 |
+| testing/audit: spares | 879517110 | | 1,055,619 | 6 of 6 |
+| testing/audit: purchases, APIs, upkeep, clocks and routers | 3599853450 | | 1,199,117 | 6 of 6 |
+| The `power` scripts | 799813 | 55 power cuts and 23 full disks | 553,003 | 7 of 7 |
+
+All three are the [known stall](bugs/restart-beside-the-arbiter-while-f-are-down.md), which **breaks P23 and P31.** In none had a process that vouched, or the arbiter, lost any of its disk, and no pause played a part.
+
+- **770847818.** The members were `r1s0` and the witness `spare0`. The spare and the arbiter were killed. The spare came back, `r0s0` died 0.3 s later, and the arbiter came back 0.1 s after that.
+- **301292743.** The members were `spare0`, which had a replica's place, and the witness `spare1`. The standby `r0s1` died just after the arbiter had restarted, and `spare0` restarted 0.1 s after that.
+- **156668831.** Both spares were dead. Two of the three replicas restarted together with the arbiter. This is the case of that bug's proof.
+
+In 156668831 `clear` and `backup` each failed once, with "no node is serving", and rightly. In all three `status` said that the nodes [could not reach the arbiter](bugs/status-calls-an-arbiter-in-doubt-unreachable.md), which was false and is fixed.
+
+### The checker as it was written for e3b3163
+
+It ran here without any of the changes above, and cannot give a verdict. Each difference is a behaviour that a fix changed on purpose.
+
+| Run | Result | Why |
+| --- | --- | --- |
+| Random faults, 2x1 | Its replay crashed. | It does not know the feed's kind `deduct_hold`. |
+| 2x2 with two routers, seed 809837990, and 3x1 with etcd, seed 272958543 | 190 breaches of P10, and a few of P38, P39 and P55. The changed checker finds none in the same two records. | Those that it printed are changes 1 and 2: a partial reversal that came first reduces its debit, and an edge reverses the hold's ID after a final 0220 that found no hold. |
+| Cards | It crashed. | Change 5. |
+| Security | It stopped after nine checks had held, and one of P85 had not. | Change 6. |
+| The other four runs of single promises | 46 of 46 | |

@@ -342,6 +342,22 @@ fn a_lost_configuration_is_rebuilt_only_with_the_word_of_every_node() {
 }
 
 #[test]
+fn status_does_not_call_an_arbiter_in_doubt_unreachable() {
+    let mut harness = Harness::serving();
+    harness.kill_everything();
+    harness.wipe(Process::Arbiter).unwrap();
+    harness.start(R0S0).unwrap();
+    let has_note = |harness: &Harness, note: &str| {
+        eventually(note, || harness.run("status").stdout.contains(note).then_some(()));
+    };
+    has_note(&harness, "r0s0: it cannot reach the arbiter");
+
+    // The doubt lasts, as r1s0 may have gone on alone.
+    harness.start(Process::Arbiter).unwrap();
+    has_note(&harness, "r0s0: it waits for the arbiter to serve again");
+}
+
+#[test]
 fn each_shards_configuration_is_rebuilt_alone_and_one_that_the_arbiter_has_is_left() {
     let grid = Grid::new(2, 2);
     let mut harness = Harness::started(&Layout::small(grid));

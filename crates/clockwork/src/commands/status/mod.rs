@@ -11,7 +11,7 @@ use std::thread;
 use arbiter::etcd::{MemberError, MemberStatus};
 use arbiter::{ArbiterError, Report};
 use config::{Cluster, EtcdMember};
-use protocol::{Holdup, Progress, State, Status};
+use protocol::{Holdup, Progress, State, Status, Unhealthy};
 use serde_json::{Value, json};
 use server::admin::{self, AdminError, Lineup, ProcessReport};
 use tls::{Credentials, Role};
@@ -415,8 +415,10 @@ impl<'a> Overview<'a> {
             ));
         }
         for Status { shard, stuck, unhealthy, .. } in &report.witnesses {
-            let troubles =
-                [stuck.map(|it| format!("no epoch can begin: {it}")), unhealthy.map(|it| it.to_string())];
+            let troubles = [
+                stuck.map(|it| format!("no epoch can begin: {it}")),
+                unhealthy.map(|it| self.explain(it, *shard)),
+            ];
             remarks.extend(
                 troubles.into_iter().flatten().map(|it| format!("as a witness of shard {}, {it}", shard.0)),
             );
@@ -452,7 +454,7 @@ impl<'a> Overview<'a> {
             // To its peers a full log is a hung disk, but the cure is another.
             unhealthy
                 .filter(|_| status.holdup != Some(Holdup::FullLog))
-                .map(|unhealthy| unhealthy.to_string()),
+                .map(|unhealthy| self.explain(unhealthy, status.shard)),
             status.holdup.map(|holdup| holdup.to_string()),
             status.contradictor.map(|clock| {
                 format!("most clocks would make ledger time leap, but {clock} contradicts them; set the wrong ones right")
@@ -471,6 +473,15 @@ impl<'a> Overview<'a> {
             }),
         ];
         remarks.into_iter().flatten().collect()
+    }
+
+    /// A node reports an arbiter that is in doubt or full just as it does one that it cannot reach.
+    fn explain(&self, unhealthy: Unhealthy, shard: ShardId) -> String {
+        let report = self.arbiter.iter().flatten().nth(shard.0.into());
+        if unhealthy == Unhealthy::Arbiter && report.is_some_and(|it| it.doubt.is_some() || it.is_full) {
+            return "it waits for the arbiter to serve again, or cannot reach it".into();
+        }
+        unhealthy.to_string()
     }
 
     fn describe(&self, progress: Progress) -> String {
