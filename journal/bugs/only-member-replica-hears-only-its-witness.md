@@ -2,7 +2,7 @@
 
 Severity: stall. Status: fixed.
 
-**How it showed.** The simulator's seed 932000460 of `lasting-faults`, at 65147b3b and at d8cb59c0. One replica was the only member, beside witnesses. A partial cut left it those witnesses and the arbiter, but no router and no other replica.
+**How it showed.** A campaign of the simulator found it, with seed 932000460 of `lasting-faults`, at 65147b3b and at d8cb59c0. One replica was the only member, beside witnesses. A partial cut left it those witnesses and the arbiter, but no router and no other replica.
 Another replica had caught up and heard everybody, but no request was decided until the cut healed. That is within f, and broke P22.
 
 **Cause.** The members all heard each other, so none sealed. The member replica did not hear the joiner, and a witness did not seal for one.

@@ -2,7 +2,7 @@
 
 Severity: false report. Status: fixed.
 
-While a shard waited for its restarted arbiter to catch up, `status` said of each of its processes "it cannot reach the arbiter". They all reached it, so that sent the operator to look for a fault of the network.
+While a shard waited for its restarted arbiter to catch up, `status` said of each of its processes "it cannot reach the arbiter". They all reached it, so that sent the operator to look for a fault of the network. The outside check of the promises found it, on real processes.
 
 **Cause.** A node has one word for every arbiter that cannot give it the next epoch, and `status` printed that.
 
