@@ -11,6 +11,9 @@ pub struct ArchiveNotice {
     /// the cluster file]
     #[arg(long, value_name = "DIR")]
     archive: Option<String>,
+    // This lets a recovery go on while the archive is down. It is off because lookups then give wrong answers for a
+    // time. Nothing was measured. Turn it on only if payments cannot wait for the archive. See
+    // journal/bugs/lookups-without-a-cluster-show-lost-changes.md.
     /// Go on although the archive cannot be reached. Those who read its files then see lost changes until the archiver has run
     #[arg(long, conflicts_with = "archive")]
     without_archive: bool,

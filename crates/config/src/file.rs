@@ -123,12 +123,22 @@ keys! {
         checkpoint_bytes_per_s: Size = Size(Tuning::default().checkpoint_bytes_per_s),
         /// How fast a joiner copies a checkpoint.
         copy_bytes_per_s: Size = Size(Tuning::default().copy_bytes_per_s),
+        // The feed gives settlement and the archive every change. It is off unless the file sizes it, as it writes 43%
+        // more to the disk, which is the bottleneck. In one run each at 3 million requests a second, p99 was 8.0 ms
+        // with it and 7.7 ms without. Turn it on wherever anybody reads changes, as `init` and `dev` do. See
+        // journal/feed.md.
         /// Each node's disk for the feed of changes, besides disk_budget: allow 25 bytes for each change in a shard,
         /// for as long as a reader may be away. With 0 there is no feed.
         feed_bytes: Size = Size(0),
+        // With a name here, an archiver that is away leaves no gap in the archive. It is off because that archiver then
+        // stops payments once the feed is seven eighths full. Its cost in speed was not measured. Turn it on in every
+        // cluster that has an archive, as `init --archive` does. See journal/bugs/nodes-drop-what-is-not-archived.md.
         /// The name in the certificate of `clockwork archive`, such as "settlement", if the cluster has an archive. Nodes then keep
         /// the feed until it has archived that, and refuse payments rather than drop any.
         archiver: Option<String> = None,
+        // With a place here, no lookup shows a change that a loss or a restore has undone. It is off because a cluster
+        // need not have an archive. There is no figure, as the gain is not one of speed. Turn it on together with
+        // `archiver`. See journal/bugs/lookups-without-a-cluster-show-lost-changes.md.
         /// Where that archive is: a folder, or s3://BUCKET/PREFIX. `recover accept-loss` and `restore` then stop lookups and queries
         /// in it until it is repaired, and an archiver that writes elsewhere lets the nodes drop nothing.
         archive: Option<String> = None,
@@ -162,9 +172,15 @@ keys! {
         touch_id_memory: bool = true,
         /// Threads that talk to gateways. By default chosen from the number of cores.
         router_threads: Option<usize> = None,
+        // This lets tests inject faults into the very program that is deployed. It is off because it also allows
+        // settings that can lose acknowledged answers. There is no figure, as the gain is not one of speed. Turn it on
+        // only in a cluster whose data may be lost, as `dev` does. See journal/settings.md.
         /// Whether this is a test cluster, which may use `clockwork fault`, the nodes' `faults` tables, and settings that risk
         /// acknowledged answers. Leave it off in production.
         allow_faults: bool = false,
+        // With this, a shard goes on serving when its witness would fill before a spare has replaced the silent
+        // replica. That gain was not measured. It is off because a long pause and one lost disk then lost all 6,000
+        // payments of that time. Turn it on only in tests of that older rule. See journal/bugs/time-ends-a-copy.md.
         /// Whether the disk of a replica that is silent for replace_after_millis stops counting, although no spare has
         /// replaced it. One more failure then loses acknowledged payments. It needs allow_faults.
         give_up_silent_replicas: bool = Tuning::default().give_up_silent_replicas,
@@ -172,6 +188,9 @@ keys! {
         fault_seed: u64 = 0,
         /// Whether a new file, such as the log, takes all its disk space at once, instead of as it is written.
         reserve_disk: bool = true,
+        // With this, a developer meets `too_old` as early as production may give it. That gain was not measured. It is
+        // off because a deployed cluster would lose the first answers that it keeps through an outage of over two
+        // minutes. Turn it on to develop a gateway, as `dev` does. See journal/settings.md.
         /// Whether every ID that is older than the retry window is refused, as it would be once `id_memory` is full.
         enforce_retry_window: bool = Tuning::default().enforce_retry_window,
     }
@@ -188,6 +207,9 @@ pub(crate) struct NodeTable {
     pub data_dir: Option<PathBuf>,
     pub machine: Option<String>,
     pub zone: Option<String>,
+    // This lets a spare run on a machine without a replica's memory and disk. The saving was not measured. It is off
+    // because such a spare never replaces a lost replica, so its log can fill and stop the shard. Turn it on for a
+    // small machine, best beside a spare that has room. See journal/witnesses.md, and docs/spares.md for the sizes.
     #[serde(default)]
     pub witness_only: bool,
     #[serde(default)]

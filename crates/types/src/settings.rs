@@ -91,6 +91,8 @@ pub struct Tuning {
     pub witness_bytes: u64,
     /// When a replica has been away for this long, a spare begins to replace it. Its disk counts until that is done.
     pub replace_after_millis: u32,
+    // The cluster file's key of this name, in crates/config/src/file.rs, says what it gains, why it is off and when to
+    // turn it on. See also journal/bugs/time-ends-a-copy.md.
     /// Whether the disk of a node that is silent for that long stops counting at once. It is for tests, as one more failure
     /// then loses answers.
     pub give_up_silent_replicas: bool,
@@ -106,10 +108,16 @@ pub struct Tuning {
     pub copy_streams: u8,
     /// How fast the files are read again in search of corruption.
     pub scrub_bytes_per_s: u64,
+    // The cluster file's key of this name says what the feed gains, why it is off and when to turn it on. See also
+    // journal/feed.md.
     /// The space for the feed's files. With none, the node keeps no feed.
     pub feed_bytes: u64,
+    // The cluster file's key `archiver` turns this on, and says what it gains, why it is off and when to use it. See
+    // also journal/bugs/nodes-drop-what-is-not-archived.md.
     /// Whether the feed keeps what the archiver has not confirmed, and refuses payments rather than outgrow that space.
     pub feed_awaits_archiver: bool,
+    // The cluster file's key of this name says what it gains, why it is off and when to turn it on. See also
+    // journal/settings.md.
     /// Whether a sequencer refuses every ID that is older than the retry window, even if the horizon has not passed it.
     pub enforce_retry_window: bool,
 }

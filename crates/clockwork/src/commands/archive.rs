@@ -45,9 +45,15 @@ pub struct Args {
     /// Serve /metrics here, as plain HTTP for anybody, such as 0.0.0.0:7406
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,
+    // This lets archiving go on when the nodes no longer have the next changes. It is off because the gap stays for
+    // good. Nothing was measured. Turn it on for one start, once no replica has those changes, or when the feed began
+    // after the cluster did. See journal/archive.md and journal/bugs/another-archive-lets-the-feed-go.md.
     /// Go on although the feed no longer reaches back to where the archive ends
     #[arg(long)]
     accept_gap: bool,
+    // This keeps one archive across a restore. It is off because it moves changes out of the archive, which would be
+    // wrong if the archiver had only been given the wrong cluster. Nothing was measured. Turn it on for the first start
+    // after a restore. See journal/bugs/restore-guesses-what-the-archive-has-lost.md.
     /// Go on with the archive of the cluster from whose backup this one was restored. What that cluster decided after
     /// the backup is moved to lost/
     #[arg(long)]

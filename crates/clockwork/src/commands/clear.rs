@@ -49,6 +49,10 @@ pub struct Args {
     /// Only check the file, against the ledger too
     #[arg(long)]
     dry_run: bool,
+    // This keeps a few bad rows from holding up a whole file. Nothing was measured. It is off because the file is then
+    // posted only in part, and a short file is taken on the operator's word that its rows are new. Turn it on after
+    // reading the errors of a run without it. See journal/clearing.md and
+    // journal/bugs/rows-copied-out-of-a-large-file.md.
     /// Post the lines that are right even if others are malformed or in doubt
     #[arg(long)]
     skip_errors: bool,

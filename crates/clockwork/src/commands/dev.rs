@@ -44,6 +44,9 @@ pub struct Args {
     /// Keep the configurations in the running etcd with these members, in place of the built-in arbiter
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     etcd: Vec<EtcdUrl>,
+    // This gives a development cluster lookups and late requests. It is off because the archive grows for ever, by
+    // about 33 bytes a record. At the peak, an archiver on the nodes' machine added about 1 ms to the median. Turn it
+    // on to develop against either of them. See journal/archive.md.
     /// Also archive the feed in DIR/archive, or where the cluster file says. It grows for ever. The edge then answers lookups and late requests
     #[arg(long)]
     archive: bool,

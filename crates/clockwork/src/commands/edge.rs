@@ -36,14 +36,23 @@ pub struct Args {
     /// Serve /metrics, /healthz and /readyz here, as plain HTTP for anybody, such as 0.0.0.0:7405
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
     metrics: Option<SocketAddr>,
+    // This lets callers on other machines in, each with its own role. It is off so that a caller on the same machine
+    // needs no certificate. TLS costs about 0.9 ms for a handshake and 0.8 µs for a short message, measured without an
+    // edge. Turn it on for any address but loopback. See journal/edge.md and journal/encryption.md.
     /// Speak TLS, and limit each caller to the role in its certificate. Without it, only loopback addresses are
     /// allowed, and callers have the edge's own role
     #[arg(long)]
     tls: bool,
+    // This keeps card numbers off the disks, the backups and the feed. It is off because every card must first be
+    // linked to its account, and each payment takes a second round trip: the median rose from 2.2-2.6 ms to 4.4-5.5 ms.
+    // Turn it on for real card numbers. See journal/card-key.md.
     /// Find each card's account with this key, from `clockwork card new-key` [default: a card's number is its
     /// account's]
     #[arg(long, value_name = "FILE")]
     card_key: Option<PathBuf>,
+    // This settles requests that the ledger has forgotten, and answers lookups, by ID in a median of under 3 ms. It is
+    // off because it needs a running archiver and an issuer's certificate. Turn it on wherever a retry or a reversal
+    // can outlast the retry window. See journal/late-requests.md and journal/archive.md.
     /// Answer lookups, and settle late retries and reversals, from the folder or s3://BUCKET/PREFIX that
     /// `clockwork archive` writes
     #[arg(long, value_name = "DIR")]

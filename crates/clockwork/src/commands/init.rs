@@ -36,6 +36,8 @@ pub struct Args {
     /// A host for each spare, best in a zone that has no replica. To do without, set min_copies to the number of replicas
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "hosts")]
     spares: Vec<String>,
+    // This sets each spare's `witness_only`. Its comment in crates/config/src/file.rs says what it gains, why it is off
+    // and when to turn it on. See also journal/witnesses.md.
     /// The spares' machines are small: they stand in for a replica as witnesses, but never replace it
     #[arg(long, requires = "spares")]
     witness_only: bool,
@@ -70,6 +72,9 @@ pub struct Args {
     /// Only write the file, so that it can be edited before the configurations fix its settings, or for a restore
     #[arg(long)]
     no_configuration: bool,
+    // This lets a company's own authority issue the certificates. It is off because the cluster cannot start until that
+    // has done so. Nothing was measured. Turn it on where such an authority is the rule. See journal/new-user.md, which
+    // tried it with OpenSSL.
     /// Make no certificates, because they will come from an authority of your own (see SECURITY.md)
     #[arg(long, conflicts_with = "configuration")]
     own_authority: bool,

@@ -23,6 +23,9 @@ pub struct Args {
     /// Such as r1s0 or router2, or r1 for a whole replica set
     #[arg(required = true, value_delimiter = ',')]
     nodes: Vec<String>,
+    // With this, a shard keeps all its replicas while a node leaves. It is off because it takes a spare with room and a
+    // whole copy, which a short absence does not need. The time was not measured. Turn it on before a node is moved, or
+    // to give a spare's place back. See journal/bugs/move-drains-before-it-copies.md.
     /// First have a spare copy each one's shard, and take its place for good
     #[arg(long)]
     hand_over: bool,

@@ -18,6 +18,9 @@ use crate::survey::survey;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct OlderFeed {
+    // This lets a node leave without waiting for the others to fetch its feed. The time was not measured. It is off
+    // because the only copy of those changes may go with it. Turn it on once every reader has them. See
+    // journal/bugs/move-gives-up-a-copy-of-the-feed.md.
     /// Go on even if no replica that stays has the older part of the feed
     #[arg(long)]
     lose_older_feed: bool,

@@ -43,6 +43,9 @@ pub struct MoveArgs {
     /// The new host's zone [default: that of the other processes there, or else the node's usual one]
     #[arg(long)]
     zone: Option<String>,
+    // This saves one of a move's two copies, and needs no spare with room. The time was not measured. It is off because
+    // the shard then has a replica fewer until the copy ends. Turn it on if no spare has room, and keep the old disk.
+    // See journal/bugs/move-drains-before-it-copies.md.
     /// Do not have a spare copy the shard first. The old disk is then needed, should a replica fail before the new host has its copy
     #[arg(long)]
     drain_first: bool,

@@ -52,6 +52,9 @@ pub struct Args {
     /// Only let the nodes drop the changes up to this slot, although the archive lacks them. It takes the archiver's certificate
     #[arg(long, value_name = "SLOT")]
     give_up_through: Option<u64>,
+    // This saves reading the whole feed, which takes 7 minutes for 50 GiB at the set rate. It is off because damage
+    // that nobody has read yet then goes unseen. Turn it on for a quick look, but never before a disk is erased. See
+    // journal/feed-integrity.md.
     /// With --reach, answer at once, from the damage that the nodes already know of
     #[arg(long, requires = "reach")]
     no_scrub: bool,

@@ -30,6 +30,8 @@ pub struct Args {
     /// Only these shards. By default, every shard that waits for a lost replica
     #[arg(long, value_delimiter = ',')]
     shard: Vec<u16>,
+    // This ends a stall that nothing else can end. It is off because acknowledged answers may be lost. Nothing was
+    // measured. Turn it on only if the awaited disk is gone for good and its machine stays off. See journal/recover.md.
     /// Go ahead. Without this, the command only says what may be lost
     #[arg(long)]
     lose_acknowledged_answers: bool,

@@ -24,6 +24,9 @@ pub struct Args {
     cluster: ClusterFile,
     /// The node or spare whose disk is gone for good, such as r1s0
     node: String,
+    // This stops a shard from waiting for a disk that will never return. It is off because one more failure may then
+    // lose acknowledged answers. Nothing was measured. Turn it on only if that disk is gone for good and its machine
+    // stays off. See journal/bugs/time-ends-a-copy.md.
     /// Go ahead. Without this, the command only says what is risked
     #[arg(long)]
     risk_acknowledged_answers: bool,
