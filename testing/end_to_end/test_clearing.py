@@ -538,10 +538,55 @@ def test_a_file_is_not_posted_again_once_a_spreadsheet_has_rounded_its_retrieval
     assert clear_both(with_cards, (rows, ""), (saved, "")) == ([0, 1], 0)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/clear-posts-a-rewritten-file-again.md")
 @pytest.mark.parametrize("rewritten", [sales(account=1), [row | {"merchant": ""} for row in sales(card=4111)]])
 def test_a_file_is_not_posted_again_once_a_column_is_rewritten_in_every_row(with_cards, rewritten):
     assert clear_both(with_cards, (sales(card=4111), "--card-key old.key"), (rewritten, "--card-key old.key")) == ([0, 1], 0)
+
+
+@pytest.mark.parametrize(
+    "had, has",
+    [
+        (lambda row: {"retrieval_number": row}, lambda _: {}),
+        (lambda _: {}, lambda row: {"retrieval_number": row}),
+        (lambda _: {"note": "2027-01-05"}, lambda _: {}),
+        (lambda _: {"note": "2027-01-05"}, lambda _: {"note": "1/5/2027", "merchant": "Cafe"}),
+    ],
+)
+def test_the_refusal_of_a_rewritten_file_names_the_earlier_one_and_a_note_overrides_it(cluster, curl, file, had, has):
+    account, copy = curl.open(OPENING), file.with_stem(f"copy-{file.stem}")
+    rows = sales(account=account)
+    assert clear(cluster, str(write(file, [row | had(row["amount"]) for row in rows])))[0] == 0
+    code, _, error = clear(cluster, str(write(copy, [row | has(row["amount"]) for row in rows])))
+    assert (code, file.stem in error, "--note" in error, curl.balance(account)) == (1, True, True, OPENING - 74_850)
+    assert (clear(cluster, f"{copy} --note other")[0], curl.balance(account)) == (0, OPENING - 2 * 74_850)
+
+
+def test_each_days_file_of_standing_charges_is_posted_once_with_its_date_as_the_note(cluster, curl, file):
+    account = curl.open(OPENING)
+    rows = [{"account": account, "amount": 100 + row} for row in range(300)]
+    days = [write(file.with_stem(f"{day}-{file.stem}"), it) for day, it in enumerate([rows, rows, rows[:0:-1], rows[:0:-1]])]
+    assert clear(cluster, str(days[0]))[0] == 0
+    assert "--note" in clear(cluster, str(days[2]))[2]
+    runs = [f"{days[1]} --note 2027-01-02", f"{days[2]} --note 2027-02-01", f"{days[2]} --note 2027-02-01", f"{days[3]} --note 2027-02-01"]
+    assert [clear(cluster, it)[0] for it in [*runs, f"{days[2]} --note 2027-02-02"]] == [0, 0, 0, 0, 1]
+    assert curl.balance(account) == OPENING - 3 * 74_850 + 100
+
+
+def test_a_note_on_the_command_line_does_not_post_rows_with_references_again(with_cards):
+    rows = [row | {"retrieval_number": row["amount"]} for row in sales(account=1)]
+    assert clear_both(with_cards, (rows, "--note monday"), (rows[1:], "--note tuesday")) == ([0, 1], 0)
+
+
+def test_a_file_that_was_declined_whole_is_posted_once_its_column_is_corrected(cluster, curl, file):
+    account = curl.open(OPENING, currency=978)
+    files = [write(file.with_stem(f"{it}-{file.stem}"), sales(account=account, currency=it)) for it in (840, 978)]
+    assert ([clear(cluster, str(it))[0] for it in files], curl.balance(account)) == ([1, 0], OPENING - 74_850)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/clear-posts-a-copy-that-is-like-another-days-file.md")
+def test_a_file_without_references_is_not_posted_again_once_its_merchant_has_another_name(with_cards):
+    renamed = [row | {"merchant": "COFFEE HOUSE"} for row in sales(account=1)]
+    assert clear_both(with_cards, (sales(account=1), ""), (renamed, "")) == ([0, 1], 0)
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/clear-leaves-a-second-refund-in-doubt.md")

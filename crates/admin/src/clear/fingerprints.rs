@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::marker::{Marked, Marker, Markers};
 use super::row_set::RowSet;
-use super::{BATCH_ROWS, Row};
+use super::{BATCH_ROWS, Row, names};
 use crate::bulk::Line;
 
 /// So many rows in a row have one fingerprint.
@@ -27,9 +27,12 @@ const LEAST_SAMPLED: usize = 64;
 /// It has every hash below this, which finds a long stretch of a far longer file.
 const ALWAYS_SAMPLED_BELOW: u128 = u128::MAX / 256;
 /// The rows are dealt into so many groups, once for each number. Few suit a small file, and many outlast more edits.
-const GROUP_COUNTS: [u128; 2] = [4, 16];
+pub const GROUP_COUNTS: [u128; 2] = [4, 16];
 /// A group with fewer different rows than this may recur by chance.
-const LEAST_IN_A_GROUP: usize = 8;
+pub const LEAST_IN_A_GROUP: usize = 8;
+/// What to do about a file that is refused for being like an earlier one, beside finishing that.
+pub const WAY_OUT: &str = "put only corrected or missing lines in a file of their own. If these are other purchases, as \
+    standing charges are, tell them apart by a note, such as --note with the file's date";
 
 /// Where in its file a row is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -155,15 +158,45 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// One with these fingerprints, which are all of the whole `file`.
+    pub fn of_hashes(file: u64, hashes: impl Iterator<Item = u128>) -> Self {
+        let hashes: BTreeSet<_> = hashes.collect();
+        Self {
+            file,
+            fingerprints: hashes
+                .into_iter()
+                .map(|hash| Fingerprint { hash, place: None, key: None })
+                .collect(),
+        }
+    }
+
+    /// The low half of its file's digest.
+    pub fn file(&self) -> u64 {
+        self.file
+    }
+
+    /// Another file that has one of them.
+    pub fn other_owner(&self, ledger: &mut impl Markers) -> anyhow::Result<Option<u64>> {
+        Ok(self
+            .walk(&self.fingerprints, |claims| read(claims, ledger))?
+            .taken
+            .first()
+            .map(|&(_, owner)| owner))
+    }
+
     /// Fails if another file has one of them.
     pub fn check(&self, ledger: &mut impl Markers) -> anyhow::Result<()> {
-        refuse_if_taken(self.walk(&self.fingerprints, |claims| read(claims, ledger))?.taken)
+        refuse_if_taken(self.walk(&self.fingerprints, |claims| read(claims, ledger))?, ledger)
     }
 
     /// Makes them this file's, and fails if another has just been quicker.
     pub fn claim(&self, ledger: &mut impl Markers) -> anyhow::Result<()> {
-        let claim = |claims: &[_]| Ok(ledger.claim_all(claims)?.into_iter().map(Some).collect());
-        refuse_if_taken(self.walk(&self.fingerprints, claim)?.taken)
+        refuse_if_taken(self.walk(&self.fingerprints, |claims| claim(claims, ledger))?, ledger)
+    }
+
+    /// Makes those this file's that no other has.
+    pub fn claim_the_free(&self, ledger: &mut impl Markers) -> anyhow::Result<()> {
+        self.walk(&self.fingerprints, |claims| claim(claims, ledger)).map(drop)
     }
 
     /// Gives up those that end in a `declined` row of the batch that begins at `first_row`.
@@ -208,7 +241,7 @@ impl Sample {
                     None => {}
                     Some(marked) if marked.is_done => left.push(fingerprint),
                     Some(marked) if marked.value == value => owners.own.push(marker),
-                    Some(_) => owners.taken.push(fingerprint),
+                    Some(marked) => owners.taken.push((fingerprint, marked.value)),
                 }
             }
             generation += 1;
@@ -220,30 +253,34 @@ impl Sample {
 #[derive(Default)]
 struct Owners {
     own: Vec<Marker>,
-    taken: Vec<Fingerprint>,
+    /// With the file or the key that has each.
+    taken: Vec<(Fingerprint, u64)>,
 }
 
 fn read(claims: &[(Marker, u64)], ledger: &mut impl Markers) -> anyhow::Result<Vec<Option<Marked>>> {
     ledger.read_all(&claims.iter().map(|&(marker, _)| marker).collect::<Vec<_>>())
 }
 
-fn refuse_if_taken(taken: Vec<Fingerprint>) -> anyhow::Result<()> {
-    taken
-        .first()
-        .map_or(Ok(()), |first| refuse_repeat(first.place.map(|place| place.line), first.key.is_some()))
+fn claim(claims: &[(Marker, u64)], ledger: &mut impl Markers) -> anyhow::Result<Vec<Option<Marked>>> {
+    Ok(ledger.claim_all(claims)?.into_iter().map(Some).collect())
 }
 
-/// Fails, since this `line`, or else the whole file, came before.
-pub fn refuse_repeat(line: Option<Line>, had_other_key: bool) -> anyhow::Result<()> {
+fn refuse_if_taken(owners: Owners, ledger: &mut impl Markers) -> anyhow::Result<()> {
+    let Some(&(first, owner)) = owners.taken.first() else { return Ok(()) };
+    let earlier = if first.key.is_some() { None } else { Some(names::describe(owner, ledger)?) };
+    refuse_repeat(first.place.map(|place| place.line), earlier.as_deref())
+}
+
+/// Fails, since this `line`, or else the whole file, came before in the `earlier` file, or else with another card key.
+pub fn refuse_repeat(line: Option<Line>, earlier: Option<&str>) -> anyhow::Result<()> {
     let rows = line.map_or("its rows".into(), |line| format!("line {}, and perhaps others,", line.0));
-    let (how, finish) = if had_other_key {
-        ("with another --card-key", "with that key")
-    } else {
-        ("in another file", "as it was")
+    let (how, finish) = match earlier {
+        None => ("with another --card-key".into(), "with that key"),
+        Some(earlier) => (format!("in {earlier}"), "as it was"),
     };
     bail!(
-        "nothing was posted, since {rows} came before {how}; finish that run {finish}, and put only corrected or \
-         missing lines in a file of their own. If these are other purchases, tell them apart by a note"
+        "nothing was posted, since {rows} came before {how}; finish that run {finish}, and {WAY_OUT}. A row with a hold \
+         or a retrieval number needs it in the note column"
     )
 }
 
@@ -253,7 +290,7 @@ pub fn hash_of(kind: &str, words: &[u128]) -> u128 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::ops::Range;
 
     use types::{CardId, UnixTime};
@@ -261,7 +298,7 @@ mod tests {
     use super::*;
     use crate::clear::Rows;
 
-    type Ledger = BTreeMap<CardId, Marked>;
+    pub type Ledger = BTreeMap<CardId, Marked>;
 
     impl Markers for Ledger {
         fn read_all(&mut self, markers: &[Marker]) -> anyhow::Result<Vec<Option<Marked>>> {

@@ -46,6 +46,11 @@ impl Marker {
         Self::called(&format!("name {name}"))
     }
 
+    /// Its value is a part of the name of the `file`, which is the low half of a digest.
+    pub fn of_part_of_name(file: u64, index: usize) -> Self {
+        Self::called(&format!("part of name {file:016x} {index}"))
+    }
+
     /// Its value has the time in the batch's IDs. It is done once each row has had its answer.
     pub fn of_batch(digest: u128, first_row: u64) -> Self {
         Self::called(&format!("batch {digest:032x} {first_row}"))

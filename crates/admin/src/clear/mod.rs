@@ -9,7 +9,7 @@
 //! the markers bear it out.
 //!
 //! A file with other rows has other IDs. So that it cannot repeat the rows of an earlier one, each file also claims its name,
-//! and the `fingerprints` of a sample of its rows. Where the ledger's history can be read, it is searched for `repeats` too.
+//! the `fingerprints` of a sample of its rows, and its `outline`. Where the ledger's history can be read, it is searched for `repeats` too.
 //!
 //! The file is read up to four times. The first pass checks every row. The next two find the `repeats`, and the `completions` among
 //! the rows that name holds. Only the last changes anything. Each row says up to which slot those checks hold, and the
@@ -23,12 +23,15 @@ mod history;
 mod layouts;
 mod marker;
 mod matches;
+mod names;
+mod outline;
 mod passes;
 mod poster;
 mod repeats;
 mod report;
 mod row_set;
 mod rows;
+mod spelling;
 mod standing;
 mod summary;
 

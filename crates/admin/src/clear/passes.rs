@@ -16,11 +16,12 @@ use super::batch::{Batch, Claim, Stage};
 use super::completions::{Completion, Completions};
 use super::fingerprints::{Place, SHORT_FILE_ROWS, Sample, Sampler, refuse_repeat};
 use super::marker::{Marked, Marker, Markers};
+use super::outline::{self, Outline};
 use super::repeats::Repeats;
 use super::report::{DONE_BEFORE, Entry, Report};
 use super::row_set::RowSet;
 use super::rows::add_to_digest;
-use super::{BATCH_ROWS, Poster, RowType, Rows, Summary, now};
+use super::{BATCH_ROWS, Poster, RowType, Rows, Summary, names, now};
 use crate::bulk::{Observer, Pass, Source};
 
 /// While the shards' clocks are apart, up to so many batches share each wait for the slowest.
@@ -35,11 +36,15 @@ const QUIET: Duration = Duration::from_secs(2);
 pub struct Clearing<'a, O> {
     source: Source<'a>,
     card_key: Option<&'a CardKey>,
+    note: &'a str,
     observer: O,
     digest: u128,
     /// The digest under which earlier versions cleared it.
     text_digest: u128,
     sample: Sample,
+    /// That of all its rows, if it is new, and that of those which have been declined.
+    outline: Outline,
+    declined: Outline,
     row_count: u64,
     malformed: u64,
     total: u128,
@@ -64,10 +69,15 @@ struct Answered<'a> {
 }
 
 impl<'a, O: Observer> Clearing<'a, O> {
-    /// Makes the first pass, which needs no cluster.
-    pub fn read(file: &'a Path, card_key: Option<&'a CardKey>, mut observer: O) -> anyhow::Result<Self> {
+    /// Makes the first pass, which needs no cluster. See [`Rows::with_note`] for the `note`.
+    pub fn read(
+        file: &'a Path,
+        card_key: Option<&'a CardKey>,
+        note: &'a str,
+        mut observer: O,
+    ) -> anyhow::Result<Self> {
         let source = Source::at(file)?;
-        let mut rows = Rows::new(source.open()?, card_key, now())?;
+        let mut rows = Rows::new(source.open()?, card_key, now())?.with_note(note);
         let (mut digest, mut text_digest) = (Xxh3Default::new(), Xxh3Default::new());
         let (mut sampler, mut index, mut malformed, mut total) = (Sampler::new(rows.card_key), 0, 0, 0);
         let (mut names_holds, mut parted_holds) = (false, BTreeSet::new());
@@ -98,10 +108,13 @@ impl<'a, O: Observer> Clearing<'a, O> {
         Ok(Self {
             source,
             card_key,
+            note,
             observer,
             digest,
             text_digest,
             sample,
+            outline: Outline::default(),
+            declined: Outline::default(),
             row_count: index,
             checked: CheckedRow::default(),
             open_batches: BTreeMap::new(),
@@ -174,6 +187,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         if self.summary.errors == self.summary.rows {
             self.sample.give_up_file(&mut poster.sender)?;
         }
+        self.declined.give_up(self.sample.file(), &mut poster.sender)?;
         Ok(self.summary)
     }
 
@@ -231,16 +245,10 @@ impl<'a, O: Observer> Clearing<'a, O> {
         may_leave_doubts: bool,
         poster: &mut Poster,
     ) -> anyhow::Result<()> {
-        let (mut rows, mut first_row, mut repeats) = (self.rows()?, 0, Repeats::new(self.digest));
         let is_new_and_short = !is_begun && self.row_count <= SHORT_FILE_ROWS;
-        while (poster.has_history() || is_new_and_short)
-            && let Some(batch) = self.next_batch(&mut rows, first_row)?
-        {
-            for ((line, row), account) in batch.rows.iter().zip(poster.accounts_of(&batch)?) {
-                repeats.add(*line, row.as_ref().ok().zip(account));
-            }
-            first_row += BATCH_ROWS as u64;
-            self.observer.advanced(Pass::Checking, self.source.share(&rows.records));
+        let mut repeats = self.find_accounts(!is_begun, poster.has_history() || is_new_and_short, poster)?;
+        if !is_begun {
+            self.outline.check(self.sample.file(), &mut poster.sender)?;
         }
         if repeats.is_empty() {
             return Ok(());
@@ -249,7 +257,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         let repeated = repeats.repeated();
         self.completions.extend(repeated.keys().map(|&index| (index, Completion::Disputed)));
         if let Some(line) = repeated.into_values().next().filter(|_| !is_begun) {
-            return refuse_repeat(Some(line), false);
+            return refuse_repeat(Some(line), Some("another file"));
         }
         // Rows are copied by hand into short files, and a sample all but surely misses so few.
         ensure!(
@@ -259,6 +267,32 @@ impl<'a, O: Observer> Clearing<'a, O> {
              earlier reports show that they were declined or are new, add --skip-errors"
         );
         Ok(())
+    }
+
+    /// Takes the outline of a file that `is_new`. Returns its rows if they are `to_be_sought` in history.
+    fn find_accounts(
+        &mut self,
+        is_new: bool,
+        to_be_sought: bool,
+        poster: &mut Poster,
+    ) -> anyhow::Result<Repeats> {
+        let (mut rows, mut first_row, mut repeats) = (self.rows()?, 0, Repeats::new(self.digest));
+        while (is_new || to_be_sought)
+            && let Some(batch) = self.next_batch(&mut rows, first_row)?
+        {
+            for ((line, row), account) in batch.rows.iter().zip(poster.accounts_of(&batch)?) {
+                let row = row.as_ref().ok().zip(account);
+                if let Some((row, account)) = row.filter(|_| is_new) {
+                    self.outline.add(account, row);
+                }
+                if to_be_sought {
+                    repeats.add(*line, row);
+                }
+            }
+            first_row += BATCH_ROWS as u64;
+            self.observer.advanced(Pass::Checking, self.source.share(&rows.records));
+        }
+        Ok(repeats)
     }
 
     /// Looks up the rows that name holds.
@@ -350,7 +384,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
     fn claim_file(&self, name: &str, is_begun: bool, poster: &mut Poster) -> anyhow::Result<()> {
         self.check_name(name, Some(poster.sender.claim(Marker::of_name(name), self.digest as u64)?))?;
         if !is_begun {
-            self.sample.claim(&mut poster.sender)?;
+            self.claim_rows(name, &mut poster.sender)?;
         }
         if self.row_count > SHORT_FILE_ROWS {
             poster.sender.claim(Marker::of_first_long_file(), now().millis())?;
@@ -359,12 +393,23 @@ impl<'a, O: Observer> Clearing<'a, O> {
         poster.pass_barrier().map(drop)
     }
 
+    /// The outline is checked again once it is claimed, so that of two copies that begin at once, one at least sees the other.
+    fn claim_rows(&self, name: &str, ledger: &mut impl Markers) -> anyhow::Result<()> {
+        let file = self.sample.file();
+        if self.row_count >= outline::LEAST_ROWS {
+            names::claim(file, name, ledger)?;
+        }
+        self.sample.claim(ledger)?;
+        self.outline.claim(file, ledger)?;
+        self.outline.check(file, ledger)
+    }
+
     /// A file that is corrected has other IDs, so all that the first version posted would be posted again.
     fn check_name(&self, name: &str, marked: Option<Marked>) -> anyhow::Result<()> {
         ensure!(
             marked.is_none_or(|marked| marked.value == self.digest as u64),
             "nothing was posted, since a file with other rows has been cleared as `{name}`, or these rows with another \
-             --card-key; finish that one as it was, and put corrected lines in a file of their own. Only a file of \
+             --card-key or --note; finish that one as it was, and put corrected lines in a file of their own. Only a file of \
              other purchases should get a --name of its own"
         );
         Ok(())
@@ -391,6 +436,10 @@ impl<'a, O: Observer> Clearing<'a, O> {
         if let Err(loss) = poster.confirm_answers() {
             return claim_again(batches, &stages, poster).and(Err(loss));
         }
+        batches
+            .iter()
+            .zip(&results)
+            .try_for_each(|(batch, entries)| self.note_declined(batch, entries, poster))?;
         let reported = results.into_iter().try_for_each(|entries| {
             if !may_leave_doubts {
                 check_for_doubts(&entries)?;
@@ -399,6 +448,19 @@ impl<'a, O: Observer> Clearing<'a, O> {
         });
         waited += self.finish(&answered, poster)?;
         reported.map(|()| waited)
+    }
+
+    /// The entries of a batch that an earlier run has finished may lack their accounts, so those are looked up.
+    fn note_declined(&mut self, batch: &Batch, entries: &[Entry], poster: &mut Poster) -> anyhow::Result<()> {
+        let rows = batch.rows.iter().zip(entries).filter(|(_, entry)| entry.is_declined());
+        let batch =
+            Batch { rows: rows.map(|(row, _)| row.clone()).collect(), ..self.batch_from(batch.first_row) };
+        for ((_, row), account) in batch.rows.iter().zip(poster.accounts_of(&batch)?) {
+            if let Some((row, account)) = row.as_ref().ok().zip(account) {
+                self.declined.add(account, row);
+            }
+        }
+        Ok(())
     }
 
     /// Returns each batch's entries, and the batches that can be finished.
@@ -461,7 +523,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
     }
 
     fn rows(&self) -> anyhow::Result<Rows<'a, File>> {
-        Rows::new(self.source.open()?, self.card_key, now())
+        Ok(Rows::new(self.source.open()?, self.card_key, now())?.with_note(self.note))
     }
 
     fn batch_from(&self, first_row: u64) -> Batch {

@@ -1,5 +1,6 @@
 //! Reading the file. It may have card numbers, so no message repeats a field.
 
+use std::borrow::Cow;
 use std::io::Read;
 use std::str::FromStr;
 
@@ -14,6 +15,8 @@ use types::{
 };
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
+use super::outline::Marks;
+use super::spelling::words_of;
 use crate::bulk::{Line, Records};
 
 /// The columns beside `account` or `card`, and `amount`. A file's digest goes by this order, so add only at the end.
@@ -84,6 +87,7 @@ pub struct Row {
     pub(super) financial_id: Option<RequestId>,
     pub(super) annotations: EncodedAnnotations,
     pub(super) hashes: Hashes,
+    pub(super) marks: Marks,
 }
 
 /// What a row says apart from its holder, however the file spells it. Every version must agree on these.
@@ -173,6 +177,8 @@ pub struct Rows<'a, R> {
     pub(super) records: Records<R>,
     /// Only if the file names cards.
     pub(super) card_key: Option<&'a CardKey>,
+    /// What the operator has said of the whole file.
+    note: &'a str,
     now: UnixTime,
 }
 
@@ -191,7 +197,12 @@ impl<'a, R: Read> Rows<'a, R> {
             !has_cards || card_key.is_some(),
             "the file has a card column, so give --card-key; if the edges have no key, name that column account"
         );
-        Ok(Self { records, card_key: card_key.filter(|_| has_cards), now })
+        Ok(Self { records, card_key: card_key.filter(|_| has_cards), note: "", now })
+    }
+
+    /// Adds this to the notes of the rows. One with a reference stays the same row, so that it is never posted twice.
+    pub fn with_note(self, note: &'a str) -> Self {
+        Self { note: note.trim_ascii(), ..self }
     }
 
     /// Moves to the next row that is not blank, and returns the line on which it starts.
@@ -219,8 +230,30 @@ impl<'a, R: Read> Rows<'a, R> {
             _ => return Err(Flaw::Type),
         };
         let (amount, annotations) = (amount.cast_unsigned(), self.annotations()?);
-        let hashes = self.hashes(row_type, amount, hold);
-        Ok(Row { holder, row_type, amount, hold, financial_id, annotations, hashes })
+        let (hashes, marks) = (self.hashes(row_type, amount, hold), self.marks(hold.is_some()));
+        Ok(Row { holder, row_type, amount, hold, financial_id, annotations, hashes, marks })
+    }
+
+    /// A field of the present row, as the file would have it if the operator's note were written in.
+    fn noted_field(&self, column: &str, is_unique: bool) -> Cow<'_, [u8]> {
+        let field = self.records.field(column);
+        if column != "note" || is_unique || self.note.is_empty() {
+            return field.into();
+        }
+        [field, b" ", self.note.as_bytes()].concat().trim_ascii().to_vec().into()
+    }
+
+    /// The other fields of an authorization add little to its time and trace number, and may have been dropped.
+    fn marks(&self, names_hold: bool) -> Marks {
+        let mark = |columns: &[&str]| {
+            let texts: Vec<_> = columns.iter().map(|column| self.noted_field(column, false)).collect();
+            let words: Vec<_> = texts.iter().flat_map(|text| words_of(text)).collect();
+            let is_filled = texts.iter().any(|text| !text.is_empty());
+            is_filled.then(|| hash_of_fields(words.iter().map(Vec::as_slice)) as u64)
+        };
+        let authorization: &[_] =
+            if names_hold { &["hold", "sent_at", "trace"] } else { &["acquirer", "terminal"] };
+        [authorization, &["retrieval_number"], &["merchant"], &["note"]].map(mark)
     }
 
     /// Those of the present row, which is well-formed.
@@ -233,12 +266,13 @@ impl<'a, R: Read> Rows<'a, R> {
         let authorization = [&id[..], &number("sent_at"), &number("trace"), &acquirer].concat();
         let money = [row_type.name().as_bytes(), &amount.to_le_bytes()].concat();
         let codes = [number("currency"), number("category")].concat();
-        let texts = ["terminal", "retrieval_number", "merchant", "note"].map(text);
-
-        let [terminal, retrieval_number, merchant, note] = texts.map(without_leading_zeros);
         let has_retrieval_number = !text("retrieval_number").is_empty();
         // Two parts of one hold may well be equal.
         let is_unique = has_retrieval_number || hold.is_some() && row_type != RowType::Partial;
+        let note = self.noted_field("note", is_unique);
+        let texts = [text("terminal"), text("retrieval_number"), text("merchant"), &note];
+
+        let [terminal, retrieval_number, merchant, note] = texts.map(without_leading_zeros);
         let reference = if is_unique { retrieval_number } else { merchant };
         Hashes {
             exact: hash_of_fields([&money[..], &authorization, &codes].into_iter().chain(texts)),
@@ -290,10 +324,11 @@ impl<'a, R: Read> Rows<'a, R> {
         digest.update(&[row.is_ok().into()]);
         let Ok(row) = row else { return };
         digest.update([row.holder.number(), row.amount.into()].map(u128::to_le_bytes).as_flattened());
-        for (field, column) in OPTIONAL.iter().map(|name| self.records.field(name)).zip(2_u64..) {
+        let fields = OPTIONAL.iter().map(|name| self.noted_field(name, row.hashes.is_unique));
+        for (field, column) in fields.zip(2_u64..) {
             if !field.is_empty() {
                 digest.update([column, field.len() as u64].map(u64::to_le_bytes).as_flattened());
-                digest.update(field);
+                digest.update(&field);
             }
         }
     }

@@ -39,6 +39,10 @@ pub struct Args {
     /// The ledger takes only one file under each name [default: the file's name, without its folder]
     #[arg(long)]
     name: Option<String>,
+    /// A note for the rows, such as the file's date, which says that they are other purchases than equal rows of
+    /// earlier files. It does not change a row that has a hold or a retrieval number
+    #[arg(long, value_name = "TEXT")]
+    note: Option<String>,
     /// Where to write each row's result [default: FILE.csv.report]
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -67,7 +71,8 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let poster = poster(args)?;
     let card_key = args.card_key.as_deref().map(load_key).transpose()?;
-    let clearing = Clearing::read(&args.file, card_key.as_ref(), Progress::new(&args.file))?;
+    let note = args.note.as_deref().unwrap_or_default();
+    let clearing = Clearing::read(&args.file, card_key.as_ref(), note, Progress::new(&args.file))?;
     let malformed = clearing.malformed();
     let may_go_on = malformed == 0 || args.skip_errors || args.dry_run;
     ensure!(may_go_on, "nothing was posted; correct those lines, or add --skip-errors");
