@@ -1,6 +1,7 @@
 //! The archive's part in a completion that the ledger has refused as `history_needed`, since it has forgotten a clearing
 //! row that may have posted the same purchase.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use client::Reply;
@@ -15,6 +16,10 @@ use crate::{Archive, Result};
 
 /// A completion may quote the last message of a hold, and its row the first.
 const HOLD_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
+
+thread_local! {
+    static COMPARISONS: Cell<u64> = const { Cell::new(0) };
+}
 
 /// Money that has moved for a purchase, less what was reversed.
 #[derive(Clone, Copy, Debug)]
@@ -136,7 +141,13 @@ impl Purchase {
 
     /// Whether `change` is about it.
     pub fn has(&self, change: &Change) -> bool {
+        COMPARISONS.set(COMPARISONS.get() + 1);
         self.0.contains(&change.id) || change.hold.is_some_and(|hold| self.0.contains(&hold))
+    }
+
+    /// How often this thread has asked [`Self::has`]. Every search spends its time there, so tests can bound that without a clock.
+    pub fn comparisons() -> u64 {
+        COMPARISONS.get()
     }
 
     /// Its debits, or else its refunds.

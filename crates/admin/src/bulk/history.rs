@@ -5,10 +5,31 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::ensure;
-use types::{AccountId, Branch, Lineage, Position, ShardId};
+use anyhow::{bail, ensure};
+use types::{AccountId, Branch, Lineage, Position, ShardId, Slot};
 
 use super::Sender;
+
+/// How often a tool begins again by itself.
+const MOST_RESTARTS: usize = 16;
+
+/// A shard has had more epochs since the last look than its lineage keeps, so nothing shows whether it has lost anything.
+#[derive(Debug, thiserror::Error)]
+#[error("shard {0} has changed its epoch too often to confirm what this run has done; run this again")]
+struct Outrun(u16);
+
+/// Makes the whole `run` again if that is why it failed. A new run relies on no answer of the last, so it is right after a loss too.
+pub fn again_if_outrun<T>(mut run: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    for _ in 0..MOST_RESTARTS {
+        match run() {
+            Err(error) if error.is::<Outrun>() => {
+                tracing::warn!("a shard has changed its epoch many times, so this run begins again");
+            }
+            ended => return ended,
+        }
+    }
+    run()
+}
 
 /// How far each shard's log went after the latest answers, by the shard's number.
 pub type Branches = BTreeMap<u16, Branch>;
@@ -49,8 +70,14 @@ impl History {
         let has_branch = branches.get(&shard.0).is_some_and(|&branch| lineage.has(branch));
         let has_slot = |slot| lineage.branches().any(|it| (it.first.slot..=it.through).contains(&slot));
         let has_answers = answers.iter().all(|(_, it)| it.shard() != shard || has_slot(it.slot));
+        let has_kept_all = has_answers && (has_branch || !self.0.contains_key(&shard));
+        let slots = answers.iter().filter(|(_, it)| it.shard() == shard).map(|(_, it)| it.slot);
+        let mut seen = slots.chain(branches.get(&shard.0).map(|branch| branch.first.slot));
+        if !has_kept_all && seen.any(|slot| has_forgotten(lineage, slot)) {
+            bail!(Outrun(shard.0));
+        }
         ensure!(
-            has_answers && (has_branch || !self.0.contains_key(&shard)),
+            has_kept_all,
             "shard {} may have given up some of what this run has done; run this again",
             shard.0
         );
@@ -60,31 +87,44 @@ impl History {
     }
 }
 
+fn has_forgotten(lineage: &Lineage, slot: Slot) -> bool {
+    lineage.branches().filter(|branch| slot < branch.first.slot).count() == Lineage::BRANCHES
+}
+
 #[cfg(test)]
 mod tests {
-    use types::{Point, Slot};
+    use types::Point;
 
     use super::*;
 
-    /// Looks at a shard that loses nothing, and again after so many further epochs.
-    fn look_again_after(epochs: usize) {
-        let branch =
-            |slot| Branch { first: Point { slot: Slot(slot), ..Point::default() }, through: Slot(slot) };
-        let (mut history, mut branches) = (History::default(), Branches::new());
-        for last in [1, 1 + epochs as u64] {
-            history.compare(ShardId(0), &(1..=last).map(branch).collect(), &[], &mut branches).unwrap();
-        }
+    /// Looks at a shard in its first epoch, and from then on when it has these `epochs`. Returns how many runs that took.
+    fn look_again(epochs: impl Iterator<Item = usize>) -> anyhow::Result<usize> {
+        let branch = |epoch| {
+            let slot = Slot(epoch as u64);
+            Branch { first: Point { slot, ..Point::default() }, through: slot }
+        };
+        let (mut lineage, later, mut runs) =
+            (Lineage::from_iter([branch(1)]), epochs.map(branch).collect(), 0);
+        again_if_outrun(|| {
+            runs += 1;
+            let (mut history, mut branches) = (History::default(), Branches::new());
+            history.compare(ShardId(0), &std::mem::replace(&mut lineage, later), &[], &mut branches)?;
+            history.compare(ShardId(0), &lineage, &[], &mut branches).map(|()| runs)
+        })
     }
 
     #[test]
     fn a_run_goes_on_through_the_epochs_that_a_lineage_keeps() {
-        look_again_after(Lineage::BRANCHES - 1);
+        assert_eq!(look_again(1..=Lineage::BRANCHES).unwrap(), 1);
     }
 
-    /// This is in the README's known issues.
     #[test]
-    #[should_panic(expected = "may have given up")]
     fn a_run_goes_on_through_more_epochs_than_a_lineage_keeps() {
-        look_again_after(Lineage::BRANCHES);
+        assert_eq!(look_again(1..=Lineage::BRANCHES + 1).unwrap(), 2);
+    }
+
+    #[test]
+    fn a_run_stops_where_the_lineage_shows_a_loss() {
+        assert!(look_again(2..=3).unwrap_err().to_string().contains("may have given up"));
     }
 }

@@ -6,6 +6,7 @@ mod records;
 mod sender;
 mod source;
 
+pub use history::again_if_outrun;
 pub(crate) use history::{Branches, History};
 pub use observer::{Observer, Pass};
 pub use records::Line;

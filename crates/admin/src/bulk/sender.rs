@@ -18,7 +18,6 @@ const LONGEST_BURST: Duration = Duration::from_millis(1);
 const BYTES_FOR_A_REQUEST: usize = 128;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
-const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How a request ended.
 #[derive(Debug)]
@@ -54,6 +53,9 @@ pub struct Sender {
 }
 
 impl Sender {
+    /// How long a tool goes on without an answer.
+    pub const TIMEOUT: Duration = Duration::from_secs(60);
+
     /// Sends at most `rate` requests a second to a ledger with this `retry_window`.
     pub fn new(client: Client, rate: NonZero<u32>, retry_window: Duration) -> Self {
         let between_requests = Duration::from_secs(1) / rate.get();
@@ -207,8 +209,9 @@ fn check_for_hope(outcome: Outcome, waited: Duration) -> anyhow::Result<()> {
         Outcome::FORBIDDEN => bail!("only an issuer may do this; give its certificate with --identity"),
         Outcome::INVALID => bail!("the cluster finds the requests' IDs too new; set this machine's clock"),
         _ => ensure!(
-            waited < TIMEOUT,
-            "requests have ended as `{outcome}` for {TIMEOUT:?}; see `clockwork status`, and run this again"
+            waited < Sender::TIMEOUT,
+            "requests have ended as `{outcome}` for {:?}; see `clockwork status`, and run this again",
+            Sender::TIMEOUT
         ),
     }
     Ok(())

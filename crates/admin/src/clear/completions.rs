@@ -224,6 +224,7 @@ impl Suspect {
 #[cfg(test)]
 mod tests {
     use client::feed::FeedPosition;
+    use types::{Annotations, EncodedAnnotations};
 
     use super::*;
 
@@ -250,6 +251,48 @@ mod tests {
             hold,
             annotations: Default::default(),
         }
+    }
+
+    fn suspect(row_type: RowType) -> Suspect {
+        Suspect {
+            index: 0,
+            row_id: RowId::new(0, 0, 0),
+            retrieval_number: "".into(),
+            account: AccountId(1),
+            names: [HOLD, FINANCIAL],
+            row_type,
+            amount: 46,
+            may_be_pending: false,
+        }
+    }
+
+    /// What it takes to judge one row beside so many other `purchases`, each of which has a change of these `kinds`.
+    fn comparisons(purchases: u64, kinds: &[Kind]) -> u64 {
+        let mut changes = Vec::new();
+        for (purchase, &kind) in (1..=purchases).flat_map(|it| kinds.iter().map(move |kind| (it, kind))) {
+            let (slot, number) = (changes.len() as u64 + 1, purchase.to_string());
+            let annotations = Annotations { retrieval_number: &number, ..Annotations::default() };
+            let posted = if kind == Kind::POST { -46 } else { 0 };
+            changes.push(Change {
+                position: FeedPosition::start_of(Slot(slot)),
+                annotations: EncodedAnnotations::new(&annotations),
+                ..change(kind, LATER + 16 * u128::from(slot), None, posted)
+            });
+        }
+        let before = Purchase::comparisons();
+        assert_eq!(suspect(RowType::Purchase).judge(&changes, true, &mut Matches::default()), None);
+        Purchase::comparisons() - before
+    }
+
+    #[test]
+    fn a_row_takes_no_pass_for_each_posting_with_a_retrieval_number() {
+        assert!(comparisons(400, &[Kind::POST]) <= 2 * comparisons(200, &[Kind::POST]));
+    }
+
+    #[test]
+    fn a_row_takes_no_pass_for_each_hold_that_a_completion_has_ended() {
+        let kinds = [Kind::PLACE_HOLD, Kind::END_PURCHASE];
+        assert!(comparisons(400, &kinds) <= 2 * comparisons(200, &kinds));
     }
 
     #[test]
@@ -282,17 +325,7 @@ mod tests {
             (Refund, vec![post(-46)], None),
             (Refund, vec![change(Kind::POST_REFUND, 7, Some(HOLD), 46)], Some(Same)),
         ] {
-            let names = [HOLD, FINANCIAL];
-            let suspect = Suspect {
-                index: 0,
-                row_id: RowId::new(0, 0, 0),
-                retrieval_number: "".into(),
-                account: AccountId(1),
-                names,
-                row_type,
-                amount: 46,
-                may_be_pending: false,
-            };
+            let suspect = suspect(row_type);
             assert_eq!(
                 suspect.judge(&changes, true, &mut Matches::default()),
                 expected,

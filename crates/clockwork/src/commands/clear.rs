@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use admin::bulk::Sender;
+use admin::bulk::{Sender, again_if_outrun};
 use admin::clear::{BATCH_ROWS, Clearing, Poster, RowType, Summary};
 use anyhow::ensure;
 use archive::{Archive, Place};
@@ -13,7 +13,7 @@ use client::feed::Sources;
 use config::Cluster;
 
 use super::request::cards::load_key;
-use super::request::connect;
+use super::request::connect_for_a_file;
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say, table};
 use crate::progress::Progress;
@@ -69,6 +69,10 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    again_if_outrun(|| run_once(args))
+}
+
+fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let poster = poster(args)?;
     let card_key = args.card_key.as_deref().map(load_key).transpose()?;
     let note = args.note.as_deref().unwrap_or_default();
@@ -118,7 +122,7 @@ fn poster(args: &Args) -> anyhow::Result<Poster> {
     );
     let place = args.archive.as_deref().map(Place::at).transpose()?;
     let archive = place.map(|place| Archive::at(place).of_cluster(cluster.id));
-    let client = connect(&cluster, cluster.credentials_for(Role::Issuer)?.watch()?)?;
+    let client = connect_for_a_file(&cluster)?;
     Ok(Poster::new(Sender::new(client, args.rate, window), &cluster, archive, feed(&cluster)))
 }
 

@@ -4,12 +4,11 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use admin::bulk::Sender;
+use admin::bulk::{Sender, again_if_outrun};
 use admin::import::{Import, Tally};
 use anyhow::ensure;
-use client::Role;
 
-use super::request::connect;
+use super::request::connect_for_a_file;
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say, size};
 use crate::progress::Progress;
@@ -45,8 +44,12 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    again_if_outrun(|| run_once(args))
+}
+
+fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
-    let client = connect(&cluster, cluster.credentials_for(Role::Issuer)?.watch()?)?;
+    let client = connect_for_a_file(&cluster)?;
     let sender = Sender::new(client, args.rate, cluster.settings.retry_window());
     let bookmark = args.bookmark.clone().unwrap_or_else(|| args.file.with_added_extension("bookmark"));
     let import = Import::check(&args.file, &bookmark, cluster.id, sender, Progress::new(&args.file))?;

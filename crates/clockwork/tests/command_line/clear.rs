@@ -12,7 +12,7 @@ use harness::Layout;
 use harness::rig::Harness;
 use rustix::process::Signal;
 use serde_json::Value;
-use types::Grid;
+use types::{Grid, Lineage};
 
 use crate::backup::SMALL;
 use crate::support::{Background, CommandLine, PAIR, command, eventually, signal};
@@ -182,6 +182,36 @@ fn a_run_posts_no_row_after_a_loss_that_a_kill_would_leave_without_its_marker() 
     drop(run);
     harness.run("clear day.csv").exits(0);
     assert_eq!(taken(&harness, 1), 20_000);
+}
+
+#[test]
+fn a_run_outlasts_more_epochs_than_a_lineage_keeps() {
+    let mut harness =
+        with_accounts(Harness::started(&Layout::small(PAIR).set("retry_window_millis", 2_048_000)), 1);
+    write(&harness, "day.csv", sales(3_000, 1));
+    let mut run = paused_run(&harness, "day.csv --rate 400");
+    // Each round has two epochs, and a lineage counts only those with entries.
+    for _ in 0..=Lineage::BRANCHES / 2 {
+        harness.kill("r1s0");
+        harness.decide("credit --account 1 --amount 1").exits(0);
+        harness.start("r1s0").unwrap();
+        harness.wait_until_all_serve().unwrap();
+        harness.decide("authorize --account 1 --amount 1").exits(0);
+    }
+    run.signal(Signal::CONT);
+    assert!(run.wait_for("3,000 rows: ").contains("begins again"));
+    assert_eq!(taken(&harness, 1), 3_000);
+}
+
+#[test]
+fn a_run_that_begins_in_an_outage_waits_longer_than_a_gateway_does() {
+    let mut harness = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
+    write(&harness, "day.csv", sales(100, 1));
+    harness.kill_together(["r0s0", "r1s0"]);
+    let mut run = Background::start(harness.path(), "clear day.csv");
+    thread::sleep(Duration::from_secs(12));
+    harness.start_all().unwrap();
+    run.wait_for("100 rows: 100 posted");
 }
 
 /// The changes of this kind that the feed has, and that were not declined.

@@ -7,10 +7,9 @@ use std::process::ExitCode;
 use admin::bulk::Sender;
 use admin::link::{Tally, link_cards};
 use anyhow::ensure;
-use client::Role;
 
 use super::cards::load_key;
-use super::connect;
+use super::connect_for_a_file;
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say};
 use crate::progress::Progress;
@@ -36,7 +35,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (cluster, key) = (args.cluster.load()?, load_key(&args.card_key)?);
-    let client = connect(&cluster, cluster.credentials_for(Role::Issuer)?.watch()?)?;
+    let client = connect_for_a_file(&cluster)?;
     let sender = Sender::new(client, args.rate, cluster.settings.retry_window());
     let tally @ Tally { rows, linked, done_before, errors } =
         link_cards(&args.file, &key, sender, Progress::new(&args.file))?;

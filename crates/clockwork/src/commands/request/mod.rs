@@ -284,6 +284,13 @@ pub fn connect(cluster: &Cluster, credentials: Credentials) -> Result<Client, cl
     Client::connect(Endpoints::follow(credentials, cluster.follow_gateways())?, Options::default())
 }
 
+/// An issuer's gateway for a tool that sends a file, which waits for a node as long as it does for an answer.
+pub fn connect_for_a_file(cluster: &Cluster) -> anyhow::Result<Client> {
+    let credentials = cluster.credentials_for(Role::Issuer)?.watch()?;
+    let endpoints = Endpoints::follow(credentials, cluster.follow_gateways())?;
+    Ok(Client::connect_within(endpoints, Options::default(), admin::bulk::Sender::TIMEOUT)?)
+}
+
 fn prepare(command: &Command) -> anyhow::Result<Ready<'_>> {
     Ok(match command {
         Command::Open { target, balance, limit, currency, profile, retry } => {
