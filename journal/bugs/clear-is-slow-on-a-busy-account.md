@@ -12,6 +12,6 @@ Each was run once, on a busy machine. The time still grows with the square.
 The searches for a completion that had overtaken or ended a hold did the same for each 0220. They now go through the purchase's own holds (`archive/src/purchase.rs`). A file of 2,000 rows, half of them completed by 0220s,
 took 25 s before that and 1.7 s after, against 0.7 s at 422b011c.
 
-**Test.** None for the time, which a test must not assert. The work is passes over a slice, which cannot be counted without a counter in the code itself. `testing/end_to_end/test_clearing.py` has the results.
+**Test.** The two tests in `clear/completions.rs` whose names begin with `a_row_takes_no_pass`. They count how often a change is compared with a purchase, which may only double when the changes do.
 
-**Cost.** None.
+**Cost.** A counter in that comparison.

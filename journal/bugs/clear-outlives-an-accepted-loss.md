@@ -15,4 +15,4 @@ again, and goes on. [The same now holds for the end of a batch](clear-finishes-a
 
 **Test.** The two tests that call `outlive_a_loss`, and the one after them, in `command_line/clear.rs`.
 
-**Cost.** Five more reads of each shard for each batch. After a failover the batch under way is sent again. A run also stops if a shard has over 16 epochs between two checks.
+**Cost.** Five more reads of each shard for each batch. After a failover the batch under way is sent again. A run [begins again](clear-stops-after-sixteen-epochs.md) if a shard has over 16 epochs between two checks.

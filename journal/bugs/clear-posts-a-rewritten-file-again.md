@@ -1,18 +1,18 @@
-# A clearing file is posted again once a column is rewritten in every row
+# A clearing file was posted again once a column was rewritten in every row
 
-Severity: wrong money. Status: open.
+Severity: wrong money. Status: fixed.
 
-**How it shows.** A cleared file of 300 rows that name no holds comes again under another name, and is posted in full with exit code 0, in these cases.
+**How it showed.** A cleared file of 300 rows came again under another name, and was posted in full with exit code 0. Its `merchant` column had been dropped, or its cards had been replaced by their accounts
+and the run could read no history. The same happened where retrieval numbers were dropped or added, and where a date in the notes was dropped or respelled.
 
-- Its rows have no retrieval numbers, and its `merchant` column was dropped.
-- Its cards were replaced by their accounts, and the run can read neither the feed nor an archive.
+**Cause.** Every fingerprint had a row's holder and its reference, so none was left.
 
-By reading, so is a file without references that was sorted and has an edit in each of its [groups](clear-posts-a-sorted-and-corrected-file-again.md), or is too small to have any, and one whose notes a
-spreadsheet has respelled, as it does with dates.
+**Fix.** A file also leaves its *outline*: the types and amounts on each account, whole and in 20 groups (`clear/outline.rs`). A file with an earlier one's outline is refused, unless a column that both have differs,
+or it adds a note. Case, punctuation, leading zeros and the order of a date's parts do not count as a difference (`clear/spelling.rs`). The refusal names the earlier file, and
+[`--note` overrides it](clear-refuses-standing-charges.md). Groups whose rows were all declined may come again.
 
-**Cause.** A row has no identity but its fields, and none of the fingerprints is left.
+**Test.** `clear/outline.rs`, `clear/spelling.rs`, and in `testing/end_to_end/test_clearing.py` `test_a_file_is_not_posted_again_once_a_column_is_rewritten_in_every_row` and the test after it.
 
-**What was tried.** Groups fixed a file that is sorted and has a few corrections, and rounded retrieval numbers are refused. Fingerprints without the merchant, or that files of accounts and of cards share, were considered
-and not built: they would refuse ordinary files with the same fixed prices. There is no proof that a fix is impossible.
-
-**Test.** `test_a_file_is_not_posted_again_once_a_column_is_rewritten_in_every_row`, in `testing/end_to_end/test_clearing.py`, which is expected to fail.
+**Cost.** Up to 21 more markers for a file, and twice as many for each of its authorizations, retrieval numbers, merchants and notes that are filled, so 336 at most. Up to 8 more keep its name.
+A new file's cards are read once more if there is no history. A file with the very amounts of an earlier one that had no references needs `--note`, even if it has references itself.
+Files that earlier builds cleared have no outline. [Some copies cannot be told from another day's file](clear-posts-a-copy-that-is-like-another-days-file.md).

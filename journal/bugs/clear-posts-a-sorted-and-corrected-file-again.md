@@ -11,5 +11,5 @@ although the feed had them. Without history, so was a corrected file that was re
 
 **Test.** `clear/fingerprints.rs`, and `test_a_file_without_references_is_not_posted_again_once_it_is_sorted_and_corrected` in `testing/end_to_end/test_clearing.py`.
 
-**Cost.** Up to 20 more markers for such a file, or 40 with cards. A file of standing charges that is nearly the same as an earlier one needs a `note` in any order of its rows, and not only in the same.
-[Edits that reach every group](clear-posts-a-rewritten-file-again.md) still pass.
+**Cost.** Up to 20 more markers for such a file, or 40 with cards. A file of standing charges that is nearly the same as an earlier one [needs a note](clear-refuses-standing-charges.md) in any order of its rows, and not only in the same.
+[Edits that reach every group](clear-posts-a-copy-that-is-like-another-days-file.md) still pass.
