@@ -12,6 +12,8 @@ It is what is left of [a wider bug](clear-posts-a-rewritten-file-again.md), and 
 
 A file with references passes too if the references themselves, or the amounts, are replaced.
 
+The developer of the outline found it by trying to get round that.
+
 **Cause.** Nothing in such a row says which purchase it is.
 
 **Why no fix is possible.** Take the earlier file and the later one. In one past the later is a copy. In another it has new purchases: the same members pay a second club, the note has the next date, or some subscribers have come and gone.

@@ -561,6 +561,17 @@ def test_the_refusal_of_a_rewritten_file_names_the_earlier_one_and_a_note_overri
     assert (clear(cluster, f"{copy} --note other")[0], curl.balance(account)) == (0, OPENING - 2 * 74_850)
 
 
+@pytest.mark.parametrize("dropped", [("sent_at", "trace"), ("acquirer",), ("terminal",)])
+def test_a_file_is_not_posted_again_without_a_part_of_what_names_its_authorizations(cluster, curl, file, dropped):
+    account, copy = curl.open(OPENING), file.with_stem(f"copy-{file.stem}")
+    quoted = {"sent_at": time.strftime("%m%d%H%M%S", time.gmtime()), "trace": 1} if "trace" in dropped else {}
+    rows = [row | quoted | {"acquirer": 7, "terminal": f"T{row['amount']}"} for row in sales(account=account)]
+    assert clear(cluster, str(write(file, rows)))[0] == 0
+    code, _, error = clear(cluster, str(write(copy, [row | dict.fromkeys(dropped, "") for row in rows])))
+    assert (code, curl.balance(account)) == (1, OPENING - 74_850)
+    assert file.stem in error
+
+
 def test_each_days_file_of_standing_charges_is_posted_once_with_its_date_as_the_note(cluster, curl, file):
     account = curl.open(OPENING)
     rows = [{"account": account, "amount": 100 + row} for row in range(300)]

@@ -59,8 +59,8 @@ impl Outline {
         let sample = Sample::of_hashes(file, self.groups().flat_map(Group::sought));
         let Some(earlier) = sample.other_owner(ledger)? else { return Ok(()) };
         bail!(
-            "nothing was posted, since many of its amounts came before in {}, for the same accounts, and no column that \
-             both have tells them apart; finish that run as it was, and {WAY_OUT}",
+            "nothing was posted, since many of its amounts came before in {}, for the same accounts, and no hold, \
+             retrieval number, merchant or note that both have tells them apart; finish that run as it was, and {WAY_OUT}",
             names::describe(earlier, ledger)?
         )
     }

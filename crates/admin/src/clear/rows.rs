@@ -230,7 +230,7 @@ impl<'a, R: Read> Rows<'a, R> {
             _ => return Err(Flaw::Type),
         };
         let (amount, annotations) = (amount.cast_unsigned(), self.annotations()?);
-        let (hashes, marks) = (self.hashes(row_type, amount, hold), self.marks(hold.is_some()));
+        let (hashes, marks) = (self.hashes(row_type, amount, hold), self.marks());
         Ok(Row { holder, row_type, amount, hold, financial_id, annotations, hashes, marks })
     }
 
@@ -243,17 +243,15 @@ impl<'a, R: Read> Rows<'a, R> {
         [field, b" ", self.note.as_bytes()].concat().trim_ascii().to_vec().into()
     }
 
-    /// The other fields of an authorization add little to its time and trace number, and may have been dropped.
-    fn marks(&self, names_hold: bool) -> Marks {
+    /// A copy may have kept or dropped the acquirer and the terminal whatever became of the other fields, so they count for nothing.
+    fn marks(&self) -> Marks {
         let mark = |columns: &[&str]| {
             let texts: Vec<_> = columns.iter().map(|column| self.noted_field(column, false)).collect();
             let words: Vec<_> = texts.iter().flat_map(|text| words_of(text)).collect();
             let is_filled = texts.iter().any(|text| !text.is_empty());
             is_filled.then(|| hash_of_fields(words.iter().map(Vec::as_slice)) as u64)
         };
-        let authorization: &[_] =
-            if names_hold { &["hold", "sent_at", "trace"] } else { &["acquirer", "terminal"] };
-        [authorization, &["retrieval_number"], &["merchant"], &["note"]].map(mark)
+        [&["hold", "sent_at", "trace"][..], &["retrieval_number"], &["merchant"], &["note"]].map(mark)
     }
 
     /// Those of the present row, which is well-formed.
