@@ -2,7 +2,8 @@
 
 Severity: wrong money. Status: open.
 
-**How it shows.** A sale's 0220 is lost. Its row is posted and forgotten, and so are over 8,000 later rows of its shard. Its 0221 then comes with a new field 7 to an edge with no archive, over 10 s after that time, and is posted too.
+**How it shows.** A sale's 0220 is lost. Its row is posted and forgotten, and so are over 5,000 later rows of its shard. Its 0221 then comes with a new field 7 to an edge with no archive, over 10 s after that time, and is posted too.
+With an archive, the same goes for any such repeat whose row is [older than the archive](iso-posting-after-a-row-older-than-the-archive.md).
 
 **What was tried.** It is fixed [for one that comes sooner](iso-fresh-repeat-after-its-forgotten-row.md), [while the row is remembered](iso-repeat-with-a-new-time-after-its-row.md),
 [while its name is kept](iso-posting-after-its-forgotten-row-without-an-archive.md), and [with an archive](iso-repeat-after-its-row-in-part-or-late.md).

@@ -12,4 +12,4 @@ Severity: wrong money. Status: fixed.
 **Test.** `the_repeat_of_a_sale_that_was_approved_in_part_is_declined_after_its_row`, `a_repeat_is_declined_after_its_row_if_it_is_late_or_a_partial_reversal_has_overtaken_it`, and
 `test_the_archive_knows_a_forgotten_row_by_its_holds_retrieval_number_or_as_that_of_a_repeats_lost_original`.
 
-**Cost.** A repeat whose first copy was lost reads the archive once more on an account that has forgotten a row. History does not have a row's trace number, so the repeat of another lost sale of that amount gets `94` too.
+**Cost.** A repeat whose first copy was lost reads the archive once more on an account that has forgotten a row. The repeat of another lost sale of that amount got `94` too, [which is fixed](iso-sale-taken-for-any-row-of-its-second.md).

@@ -201,6 +201,17 @@ def test_the_repeat_of_a_lost_sale_is_posted_although_a_forgotten_row_with_anoth
         assert ([line.ask(each)["39"] for each in repeats], curl.balance(account)) == (["94", "00"], 9_400)
 
 
+def test_a_sale_is_posted_although_a_forgotten_row_had_its_second_and_its_amount(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        curl, line = Curl(cluster.http), Line(cluster.iso8583)
+        account = curl.open(10_000)
+        fare = message("0220", account, 250)
+        clear(cluster, str(write(tmp_path / "a.csv", [row_of(fare)])))
+        clear(cluster, str(write(tmp_path / "b.csv", [{"account": account, "amount": 1, "hold": new_key()} for _ in range(100)])))
+        others = [message(kind, account, 250) | {"7": fare["7"]} for kind in ("0220", "0221")] + [message("0221", account, 250, 30)]
+        assert ([line.ask(each)["39"] for each in [*others, fare]], curl.balance(account)) == (["00", "00", "00", "94"], 8_900)
+
+
 def test_a_refund_is_not_credited_again_for_the_sake_of_another_that_is_pending(tmp_path):
     with Cluster(tmp_path, crash_after=5000) as cluster:
         curl, shoes, hat = Curl(cluster.http), new_key(), new_key()

@@ -11,6 +11,7 @@
 //! Lookups need more: changes that are too recent to fill a file, and few files to look in. So they go by the
 //! manifest, which also lists runs of the writer's own. Replacing the manifest is the writer's only commit.
 
+mod clues;
 mod error;
 mod late;
 mod long_search;
@@ -28,7 +29,7 @@ pub use late::Settlement;
 pub use lookup::{Archive, Coverage, History, Query, Transactions};
 pub use notice::{BackupHistory, Notice};
 pub use place::Place;
-pub use purchase::{Posted, Purchase, Span};
+pub use purchase::{NoRow, Posted, Purchase, Span};
 pub use time::{format_time, parse_time};
 pub use writer::{Batcher, Limits, Options, Writer, follow};
 

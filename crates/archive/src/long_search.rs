@@ -17,7 +17,7 @@ use crate::table::{Filter, MOST_NAMESAKES};
 use crate::{Archive, ArchiveError, Result};
 
 /// How many of an account's changes are kept in memory for one search, and for all that wait. A forged archive may have any number.
-const MOST_CHANGES: usize = 1 << 18;
+pub(crate) const MOST_CHANGES: usize = 1 << 18;
 const MOST_SEARCHES: usize = 4_096;
 /// Every try reads again what was added after the first.
 const LIFETIME: Duration = Duration::from_secs(SECONDS_IN_A_DAY as u64);
@@ -27,8 +27,8 @@ const LIFETIME: Duration = Duration::from_secs(SECONDS_IN_A_DAY as u64);
 pub enum Sought {
     /// The ID has no time, since each repeat may have a new one.
     Name(AccountId, RequestId),
-    /// By the bytes of its request.
-    Completion(Vec<u8>),
+    /// By the bytes of its request, and a hash of its [clues](crate::clues) if it goes by those.
+    Completion(Vec<u8>, Option<u64>),
 }
 
 /// It has read the changes from `before` up to `through`.
@@ -133,15 +133,16 @@ impl Archive {
         Ok(search.found)
     }
 
-    /// Those changes of an account `from` some time on that are `wanted`, oldest first.
+    /// Those changes of an account `from` some time on that are `wanted`, oldest first. They must be fewer than `most`, and the
+    /// try that needs them `began` at this time.
     pub(crate) fn wanted_transactions(
         &self,
         sought: &Sought,
         lineage: &Decision,
         (account, from): (AccountId, UnixTime),
+        (most, began): (usize, Instant),
         wanted: impl Fn(&Change) -> bool,
     ) -> Result<(Vec<Change>, Coverage)> {
-        let began = Instant::now();
         let resume = |manifest: &Manifest| {
             Ok((self.searches.resume(sought, manifest, lineage, from.millis())?, Coverage::of(manifest)?))
         };
@@ -149,7 +150,7 @@ impl Archive {
         let read_page = |search: &mut Search, from, before| {
             let query = Query::new(Some(from), None, before, Some(1_000)).expect("that limit is allowed");
             let page = self.transactions(account, &query)?;
-            search.add(page.changes.into_iter().filter(&wanted), MOST_CHANGES).map(|()| page.next)
+            search.add(page.changes.into_iter().filter(&wanted), most).map(|()| page.next)
         };
         if search.through.slot < coverage.through.slot {
             let (since, mut before) = (from.max(search.through.time), None);
@@ -169,7 +170,7 @@ impl Archive {
 
     /// A search is kept well before its time is up, since its caller has waited for other things too, and may miss its end.
     fn pause_if_slow(&self, sought: &Sought, search: &Search, began: Instant) -> Result<()> {
-        if search.began.elapsed() >= self.patience / 4 {
+        if search.began.min(began).elapsed() >= self.patience / 4 {
             self.searches.keep(sought, search);
         }
         self.check_patience(began)

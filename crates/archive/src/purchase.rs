@@ -7,11 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use client::Reply;
 use client::feed::Change;
 use types::{
-    Annotations, Checked, FollowUp, Kind, Outcome, Request, RequestId, RowId, SECONDS_IN_A_DAY, UnixTime,
-    Unwrapped,
+    Annotations, FollowUp, Kind, Outcome, Request, RequestId, RowId, SECONDS_IN_A_DAY, UnixTime, Unwrapped,
 };
 
-use crate::long_search::Sought;
 use crate::{Archive, Result};
 
 /// A completion may quote the last message of a hold, and its row the first.
@@ -184,66 +182,128 @@ fn namesakes(name: RequestId, span: Span, changes: &[Change]) -> BTreeSet<Reques
     changes.iter().flat_map(|it| [Some(it.id), it.hold]).flatten().filter(is_repeat).collect()
 }
 
+/// An archive's word that it has no row for a completion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NoRow {
+    /// It has every row from before this ledger time, since it began.
+    pub before_millis: u64,
+    /// Whether it began within the half year before the completion, whose row may be older.
+    pub is_young: bool,
+}
+
 impl Archive {
     /// The word with which to send `completion` again, or else its refusal. `lineage` is as for [`Self::settle`].
+    ///
+    /// The row of a message that quotes nothing names the 0100 that has its fields, which is `id_in_rows`. Without that, a row
+    /// is told only by its time and its amount.
     pub fn check_completion(
         &self,
         completion: &Request,
+        id_in_rows: Option<RequestId>,
         lineage: &Reply,
-    ) -> Result<Result<Checked, Outcome>> {
+    ) -> Result<Result<NoRow, Outcome>> {
         let Reply::Decided(lineage) = lineage else { return Ok(Err(Outcome::ARCHIVE_BEHIND)) };
-        let mut bytes = Vec::new();
-        completion.encode(&mut bytes);
-        let Some(Unwrapped { request: completion, annotations, .. }) = completion.unwrapped() else {
+        let Some(Unwrapped { request, annotations, .. }) = completion.unwrapped() else {
             return Ok(Err(Outcome::INVALID));
         };
         self.expect_history(lineage)?;
-        let name = completion.hold().unwrap_or(completion.id);
-        let has_number = completion.kind == Kind::POST
-            && completion.id.has_whole_second()
-            && annotations.names_a_purchase();
-        let reach = if (has_number || annotations.is_repeat) && completion.hold().is_none() {
-            FollowUp::REACH_MILLIS
-        } else {
-            HOLD_MILLIS
-        };
-        let from = UnixTime(name.millis().saturating_sub(reach).saturating_mul(1_000_000));
-        let may_matter = |change: &Change| reach > HOLD_MILLIS || is_hold_of(&annotations, change);
-        // Most are plain payments, which no row can be.
-        let is_kept = |change: &Change| {
-            change.hold.is_some()
-                || change.id == name
-                || RowId::of(change.id).is_some()
-                || (change.kind.opens_hold() && may_matter(change))
-        };
-        let (changes, coverage) = self.wanted_transactions(
-            &Sought::Completion(bytes),
-            lineage,
-            (completion.account, from),
-            is_kept,
-        )?;
-        Ok(match objection_to(&completion, &changes) {
+        let posting = Posting { request, annotations, id_in_rows };
+        let (name, from) = (posting.name(), UnixTime(posting.earliest_millis().saturating_mul(1_000_000)));
+        let (may_matter, may_be_its) =
+            (|it: &Change| posting.may_matter(it), |it: &Change| posting.may_be_its(it));
+        let (changes, coverage) =
+            self.changes_around((completion, id_in_rows), lineage, from, may_matter, may_be_its)?;
+        Ok(match objection_to(&posting, &changes) {
             Some(decline) => Err(decline),
-            None if has_number && has_row_by_number(&completion, &annotations, &changes) => {
+            None if posting.has_number() && has_row_by_number(&request, &annotations, &changes) => {
                 Err(Outcome::POSTED_OTHERWISE)
             }
-            None if annotations.is_repeat
-                && may_repeat_a_row(&completion, annotations.retrieval_number, &changes) =>
-            {
+            None if annotations.is_repeat && may_repeat_a_row(&posting, &changes) => {
                 Err(Outcome::POSTED_OTHERWISE)
             }
             None if coverage.begins_too_late_for(name) => Err(Outcome::HISTORY_NEEDED),
-            None => Ok(Checked::Completion { before_millis: coverage.through.time.millis() }),
+            None => Ok(NoRow {
+                before_millis: coverage.through.time.millis(),
+                is_young: coverage.begins_too_late_for(RequestId::new(posting.earliest_millis(), 0)),
+            }),
         })
     }
 }
 
+/// A completion whose row is looked for.
+struct Posting<'a> {
+    request: Request<'a>,
+    annotations: Annotations<'a>,
+    id_in_rows: Option<RequestId>,
+}
+
+impl Posting<'_> {
+    fn name(&self) -> RequestId {
+        self.request.hold().unwrap_or(self.request.id)
+    }
+
+    fn has_number(&self) -> bool {
+        self.request.kind == Kind::POST
+            && self.request.id.has_whole_second()
+            && self.annotations.names_a_purchase()
+    }
+
+    /// Whether its row may be much older than its name.
+    fn reaches_far(&self) -> bool {
+        (self.has_number() || self.annotations.is_repeat) && self.request.hold().is_none()
+    }
+
+    fn earliest_millis(&self) -> u64 {
+        self.name().millis().saturating_sub(if self.reaches_far() {
+            FollowUp::REACH_MILLIS
+        } else {
+            HOLD_MILLIS
+        })
+    }
+
+    /// Whether a row that names this `hold` may be of a copy of this message, at any time.
+    fn may_go_by(&self, hold: RequestId) -> bool {
+        self.id_in_rows.is_none_or(|own| hold.has_name_of(own) || hold.has_name_of(self.request.id))
+    }
+
+    /// Whether `change` has its retrieval number. `None` if either has none.
+    fn shares_number_with(&self, change: &Change) -> Option<bool> {
+        Some(Purchase::significant(self.annotations.retrieval_number)? == Purchase::number_of(change)?)
+    }
+
+    /// Whether it quotes nothing, and `change` is a row with its name or its retrieval number.
+    fn may_have_row(&self, change: &Change) -> bool {
+        let is_alike = |hold| self.may_go_by(hold) || self.shares_number_with(change) == Some(true);
+        self.request.hold().is_none() && RowId::of(change.id).is_some() && change.hold.is_some_and(is_alike)
+    }
+
+    /// Most changes are plain payments, which no row can be.
+    fn may_matter(&self, change: &Change) -> bool {
+        change.hold.is_some()
+            || change.id == self.name()
+            || RowId::of(change.id).is_some()
+            || (change.kind.opens_hold() && (self.reaches_far() || is_hold_of(&self.annotations, change)))
+    }
+
+    /// Whether one of the tests below begins at `change`, and does not come to it by a link.
+    fn may_be_its(&self, change: &Change) -> bool {
+        let name = self.name();
+        let is_namesake = |other: RequestId| RequestId::new(name.millis(), other.0) == name;
+        let is_near = change.hold.is_some_and(|hold| Span::Near.joins(name, hold));
+        is_namesake(change.id)
+            || change.hold.is_some_and(is_namesake)
+            || (self.may_have_row(change) && (self.annotations.is_repeat || is_near))
+            || (self.has_number() && is_hold_of(&self.annotations, change))
+            || may_exceed_by(change, &self.request)
+    }
+}
+
 /// What the ledger would have answered, had it remembered the rows among the account's `changes`.
-fn objection_to(completion: &Request, changes: &[Change]) -> Option<Outcome> {
+fn objection_to(posting: &Posting, changes: &[Change]) -> Option<Outcome> {
+    let completion = &posting.request;
     let (amount, is_refund) =
         (i128::from(completion.amount), matches!(completion.kind, Kind::POST_REFUND | Kind::CREDIT));
-    let name = completion.hold().unwrap_or(completion.id);
-    let purchase = Purchase::named(&[name], "", Span::Near, changes);
+    let purchase = Purchase::named(&[posting.name()], "", Span::Near, changes);
     let mut rows = purchase.postings(changes, is_refund);
     rows.retain(|it| RowId::of(it.id).is_some());
     // A refund that names a purchase may be one of several.
@@ -254,34 +314,40 @@ fn objection_to(completion: &Request, changes: &[Change]) -> Option<Outcome> {
     let parts: i128 = rows.iter().map(|it| it.amount).sum();
     let repeats_parts = if completion.kind == Kind::POST { amount == parts } else { amount <= parts };
     let may_be_lost = !is_refund && may_be_lost_increment(completion, changes);
-    (repeats_parts || may_be_lost || may_be_quoted_by_a_row(completion, changes, is_refund))
+    (repeats_parts || may_be_lost || may_be_quoted_by_a_row(posting, changes, is_refund))
         .then_some(Outcome::POSTED_OTHERWISE)
 }
 
 /// Whether it quotes something unknown, from between a hold and a final row of its amount which exceeded that hold.
 fn may_be_lost_increment(completion: &Request, changes: &[Change]) -> bool {
-    let is_unknown = |name: &RequestId| name.has_whole_second() && changes.iter().all(|it| it.id != *name);
-    let Some(name) = completion.hold().filter(is_unknown) else { return false };
-    let mut rows = changes.iter().filter(|it| RowId::of(it.id).is_some() && it.kind != Kind::POST_PART);
-    rows.any(|row| {
-        let posted = -i128::from(row.posted_change);
-        let beyond_hold = i128::from(row.arrears_change) - i128::from(row.available_change);
-        let latest_millis = row.time.millis() + RequestId::MOST_MILLIS_AHEAD;
-        posted == completion.amount.into()
-            && (1..posted).contains(&beyond_hold)
-            && row.hold.is_some_and(|hold| (hold.millis()..=latest_millis).contains(&name.millis()))
-    })
+    let is_unknown = |name: RequestId| name.has_whole_second() && changes.iter().all(|it| it.id != name);
+    completion.hold().is_some_and(is_unknown) && changes.iter().any(|row| may_exceed_by(row, completion))
 }
 
-/// The row of a message that quotes nothing names the 0100 that has its fields. Of those, history has only the time.
-fn may_be_quoted_by_a_row(completion: &Request, changes: &[Change], is_refund: bool) -> bool {
-    let may_quote = |row: &Posted| match row.hold.map(|hold| hold.millis().abs_diff(completion.id.millis())) {
-        None => false,
-        Some(0) => true,
-        Some(apart) => apart <= FollowUp::REPEAT_SECONDS * 1_000 && row.amount == completion.amount.into(),
+/// Whether `row` is such a row, for what the `completion` quotes.
+fn may_exceed_by(row: &Change, completion: &Request) -> bool {
+    let posted = -i128::from(row.posted_change);
+    let beyond_hold = i128::from(row.arrears_change) - i128::from(row.available_change);
+    let latest_millis = row.time.millis() + RequestId::MOST_MILLIS_AHEAD;
+    let is_between =
+        |(hold, name): (RequestId, RequestId)| (hold.millis()..=latest_millis).contains(&name.millis());
+    RowId::of(row.id).is_some()
+        && row.kind != Kind::POST_PART
+        && posted == completion.amount.into()
+        && (1..posted).contains(&beyond_hold)
+        && row.hold.zip(completion.hold()).is_some_and(is_between)
+}
+
+/// Whether a row that is like it has named its second, or a near one and has its amount.
+fn may_be_quoted_by_a_row(posting: &Posting, changes: &[Change], is_refund: bool) -> bool {
+    let Request { id, amount, .. } = posting.request;
+    let rows = BTreeSet::from_iter(changes.iter().filter(|it| posting.may_have_row(it)).map(|row| row.id));
+    let may_quote = |row: &Posted| {
+        row.hold.is_some_and(|hold| {
+            hold.millis() == id.millis() || (Span::Near.joins(id, hold) && row.amount == amount.into())
+        })
     };
-    let rows = changes.iter().filter(|it| RowId::of(it.id).is_some());
-    completion.hold().is_none() && postings(rows, is_refund).iter().any(may_quote)
+    postings(changes.iter().filter(|it| rows.contains(&it.id)), is_refund).iter().any(may_quote)
 }
 
 /// Whether `change` asks for a card network's hold with the retrieval number and the merchant of these `annotations`.
@@ -308,22 +374,21 @@ fn has_row_by_number(completion: &Request, annotations: &Annotations, changes: &
     })
 }
 
-/// Whether a row of its amount has named an earlier message that never came. History does not have that one's trace number,
-/// so only another `retrieval_number` tells them apart.
-fn may_repeat_a_row(repeat: &Request, retrieval_number: &str, changes: &[Change]) -> bool {
+/// Whether a row of its amount, and of no other retrieval number, has named an earlier message: one with its name, or one with its
+/// retrieval number that never came.
+fn may_repeat_a_row(posting: &Posting, changes: &[Change]) -> bool {
+    let repeat = posting.request;
     let least = if repeat.kind == Kind::AUTHORIZE_UP_TO { 1 } else { repeat.amount };
-    let is_lost = |name: RequestId| {
+    let arrived = BTreeSet::from_iter(changes.iter().map(|it| it.id));
+    let may_be_its_original = |name: RequestId| {
         name.has_whole_second()
             && name.millis() < repeat.id.millis()
-            && changes.iter().all(|it| it.id != name)
+            && (posting.may_go_by(name) || !arrived.contains(&name))
     };
-    let own = Purchase::significant(retrieval_number);
-    let is_alike =
-        |row: &&Change| own.zip(Purchase::number_of(row)).is_none_or(|(own, theirs)| own == theirs);
     let rows = changes
         .iter()
-        .filter(|it| RowId::of(it.id).is_some() && it.hold.is_some_and(is_lost))
-        .filter(is_alike);
+        .filter(|it| posting.may_have_row(it) && posting.shares_number_with(it) != Some(false))
+        .filter(|it| it.hold.is_some_and(may_be_its_original));
     let has_its_amount = |row: &Posted| (least.into()..=repeat.amount.into()).contains(&row.amount);
-    repeat.hold().is_none() && postings(rows, repeat.kind == Kind::CREDIT).iter().any(has_its_amount)
+    postings(rows, repeat.kind == Kind::CREDIT).iter().any(has_its_amount)
 }

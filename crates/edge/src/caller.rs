@@ -6,7 +6,7 @@ use std::time::Instant;
 use archive::{Archive, ArchiveError, Settlement};
 use client::{Annotations, CardKey, Client, Kind, Outcome, Reply, Request, Role};
 use tokio::sync::oneshot;
-use types::{AccountId, Lineage};
+use types::{AccountId, Lineage, RequestId};
 
 use crate::archived::{Archived, Unanswered};
 use crate::metrics::Metrics;
@@ -25,6 +25,8 @@ pub struct Caller {
     name: Option<Arc<str>>,
     card_key: Option<Arc<CardKey>>,
     archive: Option<Arc<Archived>>,
+    /// How a clearing row would name the ISO 8583 posting that it sends for.
+    id_in_rows: Option<RequestId>,
 }
 
 impl Caller {
@@ -35,7 +37,17 @@ impl Caller {
         listener_kind: ListenerKind,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self { client, role, share, listener_kind, metrics, name: None, card_key: None, archive: None }
+        Self {
+            client,
+            role,
+            share,
+            listener_kind,
+            metrics,
+            name: None,
+            card_key: None,
+            archive: None,
+            id_in_rows: None,
+        }
     }
 
     pub fn with_name(self, name: Option<&str>) -> Self {
@@ -52,6 +64,10 @@ impl Caller {
 
     pub fn with_archive(self, archive: Option<Arc<Archived>>) -> Self {
         Self { archive, ..self }
+    }
+
+    pub(crate) fn with_id_in_rows(self, id_in_rows: Option<RequestId>) -> Self {
+        Self { id_in_rows, ..self }
     }
 
     pub fn archive(&self) -> Option<&Arc<Archived>> {
@@ -112,12 +128,14 @@ impl Caller {
         if reply != Reply::Refused(Outcome::HISTORY_NEEDED) {
             return reply;
         }
-        let checked = match self.consult(&order, Archive::check_completion).await.flatten() {
-            Ok(checked) => Some(checked),
+        let id_in_rows = self.id_in_rows;
+        let checked = self.consult(&order, move |archive, completion, lineage| {
+            archive.check_completion(completion, id_in_rows, lineage)
+        });
+        let order = match checked.await.flatten() {
+            Ok(finding) => order.checked(finding),
             Err(refusal) => return Reply::Refused(refusal),
         };
-        let annotations = order.request().split().map(|(_, it)| it).unwrap_or_default();
-        let order = order.clone().annotated(&Annotations { checked, ..annotations });
         let reply = self.send_in_own_role(order.request()).await;
         match self.settle_if_late(&order, reply).await {
             Reply::Refused(Outcome::HISTORY_NEEDED) => Reply::Refused(Outcome::ARCHIVE_BEHIND),
@@ -142,7 +160,7 @@ impl Caller {
     async fn consult<T: Send + 'static>(
         &self,
         order: &Order,
-        look: fn(&Archive, &Request, &Reply) -> Result<T, ArchiveError>,
+        look: impl FnOnce(&Archive, &Request, &Reply) -> Result<T, ArchiveError> + Send + 'static,
     ) -> Result<T, Outcome> {
         let (archive, asked) = (self.archive.as_ref().expect("the edge has one"), order.clone());
         let lineage = self.read_lineage(order.request().account).await;

@@ -1,7 +1,9 @@
 //! What a listener or the command line makes of its input.
 
+use archive::NoRow;
 use types::{
-    AccountId, Annotations, CardId, CardRequest, FollowUp, Instruction, Kind, Outcome, Request, RequestId,
+    AccountId, Annotations, CardId, CardRequest, Checked, FollowUp, Instruction, Kind, Outcome, Request,
+    RequestId,
 };
 
 /// How long a hold lasts unless its caller says otherwise: a week.
@@ -62,6 +64,14 @@ impl Order {
     pub(crate) fn needs_archive(&self, refusal: Outcome) -> bool {
         refusal == Outcome::TOO_OLD
             || (refusal, self.head.kind.base()) == (Outcome::ARCHIVE_BEHIND, Kind::FIND_ORIGINAL)
+    }
+
+    /// The same completion, with an archive's word that it has no row for it.
+    pub(crate) fn checked(&self, NoRow { before_millis, is_young }: NoRow) -> Self {
+        let own = self.request().split().map(|(_, it)| it).unwrap_or_default();
+        let (checked, has_archive) =
+            (Some(Checked::Completion { before_millis }), own.has_archive && !is_young);
+        self.clone().annotated(&Annotations { checked, has_archive, ..own })
     }
 
     /// The same under another ID.

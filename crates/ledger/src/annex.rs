@@ -169,9 +169,9 @@ impl Reference {
         self.with_amount(0)
     }
 
-    /// The name that is kept of a forgotten row which has posted this `amount` for one of its holds.
-    pub fn name_of_row(self, amount: u64) -> Option<Name> {
-        (self != Self::NONE).then(|| self.with_amount(amount).0)
+    /// The name that is kept of a forgotten row which has posted one of its holds.
+    pub fn name(self) -> Option<Name> {
+        (self != Self::NONE).then_some(self.0)
     }
 
     /// The ID under which a completion of this time is noted for its holds, which may be yet to come.

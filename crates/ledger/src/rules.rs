@@ -562,9 +562,14 @@ impl State {
         let reference = Likeness::reference_of(valid.retrieval_number);
         match Change::parse(&request, self.rules) {
             Some(change @ (Change::Authorize(_) | Change::Credit(_) | Change::Instruction(_))) => {
-                Likeness { request: Some((request.kind, change.terms(&self.hash_key, &request))), reference }
+                let earlier_hold = request.earlier_hold().filter(|_| self.rules >= Rules::Sixth);
+                Likeness {
+                    request: Some((request.kind, change.terms(&self.hash_key, &request))),
+                    reference,
+                    earlier_hold,
+                }
             }
-            Some(Change::FollowUp(FollowUp::FindOriginal)) => Likeness { request: None, reference },
+            Some(Change::FollowUp(FollowUp::FindOriginal)) => Likeness { reference, ..Likeness::default() },
             _ => Likeness::default(),
         }
     }

@@ -63,7 +63,8 @@ pub struct Annotations<'a> {
     pub pricing: Option<Pricing>,
     /// Whether a card network's posting says that it was authorized before, and so is no offline sale. It is not in the feed.
     pub is_preauthorized: bool,
-    /// Whether the sender of such a posting has an archive, in which to look for its row. It is not in the feed.
+    /// Whether the sender of such a posting has an archive, in which to look for its row. One that has looked, and found that
+    /// the archive began within half a year, no longer says so. It is not in the feed.
     pub has_archive: bool,
     /// Whether such a posting is marked as a repeat, and so may have another time than its row gives. It is not in the feed.
     pub is_repeat: bool,

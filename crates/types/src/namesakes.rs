@@ -18,6 +18,14 @@ impl RequestId {
     }
 }
 
+impl Request<'_> {
+    /// The hold that it quotes, which was asked for before any copy of this message was sent. One with the message's own name
+    /// does not count, as that may be a copy itself.
+    pub fn earlier_hold(&self) -> Option<RequestId> {
+        self.hold().filter(|hold| hold.has_whole_second() && !hold.has_name_of(self.id))
+    }
+}
+
 /// The ID that `request` belongs under, by the `changes` of its namesakes. `None` if that cannot be told.
 ///
 /// A later namesake may be a repeat that has overtaken it, or a new payment. The feed does not say which.
@@ -31,8 +39,12 @@ pub(crate) fn original_of(
         return Some(own);
     }
     let sought = FollowUp::sought_by(request).unwrap_or(*request);
-    let is_another = |id| {
-        changes.iter().any(|change| change.id == id && belongs_to_another(change, &sought, retrieval_number))
+    let is_another = |id: RequestId| {
+        let mut its_own = changes.iter().filter(|change| change.id == id);
+        let is_before =
+            |hold: RequestId| id.millis() < hold.millis() && its_own.clone().all(|it| it.hold != Some(hold));
+        sought.earlier_hold().is_some_and(is_before)
+            || its_own.any(|change| belongs_to_another(change, &sought, retrieval_number))
     };
     match changes.iter().map(|change| change.id).filter(|&id| !is_another(id)).max() {
         None => Some(own),

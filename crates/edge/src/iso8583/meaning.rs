@@ -41,6 +41,8 @@ pub struct Task {
     pub has_own_id: bool,
     /// The ID that a posting with that name may have in a ledger that was restored from an earlier release's backup.
     pub former_id: Option<RequestId>,
+    /// The hold that a clearing row names if it has this posting's fields 7, 11, 32 and 41.
+    pub id_in_rows: Option<RequestId>,
     /// Whether it is a final completion with a retrieval number, which may name holds that it does not quote.
     pub ends_purchase: bool,
     /// Its field 38, as [`types::Paid`] has that.
@@ -95,6 +97,7 @@ impl Meaning {
             Action::Post { .. } | Action::Reverse { .. } => named()?.former_id(),
             _ => None,
         };
+        let id_in_rows = if action.is_posting() { Some(named()?.id_in_rows()) } else { None };
         let ends_purchase = names_holds && message.get(Field::OPTIONS) != Some(PARTIAL);
         Ok(Self::Task(Task {
             card,
@@ -102,6 +105,7 @@ impl Meaning {
             is_repeat,
             has_own_id,
             former_id,
+            id_in_rows,
             ends_purchase,
             approval_code,
             is_marked,

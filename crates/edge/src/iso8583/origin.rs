@@ -68,6 +68,11 @@ impl<'a> Origin<'a> {
         (naming_type(self.message_type) == MessageType(200)).then(|| self.id_as(MessageType(220)))
     }
 
+    /// The ID of the 0100 that has its fields, which is how a clearing row names any message.
+    pub(super) fn id_in_rows(&self) -> RequestId {
+        self.id_as(MessageType(100))
+    }
+
     /// Edges of different versions must agree on this, so it can never change.
     fn id_as(&self, message_type: MessageType) -> RequestId {
         let Self { trace, sent_millis, acquirer, terminal, .. } = self;

@@ -231,6 +231,19 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         }
     }
 
+    /// Whether a request has had the name of the advice `id`. The error is the refusal that the advice is to get, which must
+    /// be known before anything is placed under the name that it quotes.
+    async fn is_name_used(&self, id: RequestId) -> Result<bool, Reply> {
+        // No debit has the name of an 0100, so this moves no money.
+        let probe = FollowUp::OverruleDebit { amount: 1, hold: None };
+        match (self.send)(Order::follow_up(self.account, id, probe)).await {
+            Reply::Refused(Outcome::ID_CONFLICT) => Ok(true),
+            Reply::Refused(Outcome::TOO_EARLY | Outcome::RENAMED) | Reply::Decided(_) => Ok(false),
+            Reply::Unknown => Err(Reply::Refused(Outcome::UNAVAILABLE)),
+            refused => Err(refused),
+        }
+    }
+
     async fn reverse_under_either_id(&self, id: RequestId, part: Option<Part>) -> Reply {
         let reversed = self.give_back(id, part).await;
         if reversed.outcome() != Outcome::NOTHING_TO_REVERSE {
@@ -283,6 +296,9 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
 
     /// The quoted hold is placed first if it is missing, under its own name, so that its 0100 cannot place it again.
     async fn stand_in_quoting(&self, id: RequestId, amount: u64, quoted: RequestId, advice: Advice) -> Reply {
+        if let Err(refusal) = self.is_name_used(id).await {
+            return refusal;
+        }
         let stand_in = FollowUp::StandIn { amount, lifetime_millis: HOLD_MILLIS, alias: Alias::of(id) };
         let placed = self.follow_up(quoted, stand_in).await;
         if !matches!(
@@ -293,7 +309,7 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         }
         let matched = self.overrule_hold(id, amount, Some(quoted), advice).await;
         match (placed.outcome(), matched.outcome()) {
-            (Outcome::OK, _) => after_an_effect(matched),
+            (Outcome::OK, _) => after_placing(placed, matched),
             (Outcome::TOO_OLD, Outcome::UNKNOWN_HOLD) => placed,
             // It quotes an increment, and its own reversal has overtaken it.
             (_, Outcome::NOTHING_TO_REVERSE) => unless_unfinished(matched, &self.reverse(quoted).await),
@@ -348,13 +364,20 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
     }
 
     async fn advise_refund(&self, id: RequestId, amount: u64, quoted: RequestId, is_declined: bool) -> Reply {
+        let pending = Instruction::AuthorizeRefund { amount, lifetime_millis: HOLD_MILLIS };
         if is_declined {
             let own = self.reverse(id).await;
             if own.outcome() != Outcome::NOTHING_TO_REVERSE {
                 return own;
             }
+        } else {
+            match self.is_name_used(id).await {
+                // Its 0100 had its name, so both quote a purchase.
+                Ok(true) => return self.instruct(id, pending).await,
+                Ok(false) => {}
+                Err(refusal) => return refusal,
+            }
         }
-        let pending = Instruction::AuthorizeRefund { amount, lifetime_millis: HOLD_MILLIS };
         let noted = self.instruct(quoted, pending).await;
         let is_noted = match noted.outcome() {
             Outcome::OK | Outcome::ALREADY_REVERSED => true,
@@ -364,11 +387,12 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         let matched = self.overrule_hold(id, amount, Some(quoted), Advice::Refund).await;
         match (matched.outcome(), is_noted) {
             (Outcome::UNKNOWN_HOLD, true) => noted,
-            // Its 0100 had its name, so both quote a purchase that never reached us.
+            // Its 0100 has just come, with its name. So both quote a purchase that never reached us.
             (Outcome::ID_CONFLICT, true) => {
                 unless_unfinished(self.instruct(id, pending).await, &self.reverse(quoted).await)
             }
             (Outcome::UNKNOWN_HOLD | Outcome::ID_CONFLICT, false) => self.instruct(id, pending).await,
+            (_, true) => after_placing(noted, matched),
             _ => after_an_effect(matched),
         }
     }
@@ -453,6 +477,11 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
 /// The reply to a request that follows one which had an effect. A refusal that may pass would say that nothing happened.
 fn after_an_effect(reply: Reply) -> Reply {
     if is_unfinished(&reply) { Reply::Unknown } else { reply }
+}
+
+/// The reply to an advice whose hold is `placed` under the name that it quotes. That stands even if its own name cannot be `matched`.
+fn after_placing(placed: Reply, matched: Reply) -> Reply {
+    if let Reply::Decided(_) = matched { matched } else { unless_unfinished(placed, &matched) }
 }
 
 /// The reply to a message's main request, unless the message must be repeated for the sake of the `rest`.

@@ -69,6 +69,8 @@ pub struct Likeness {
     pub request: Option<(Kind, u64)>,
     /// See [`Detail::reference`].
     pub reference: u16,
+    /// See [`types::Request::earlier_hold`].
+    pub earlier_hold: Option<RequestId>,
 }
 
 impl Likeness {
@@ -89,7 +91,14 @@ impl Likeness {
 impl IdempotencyTable {
     /// Whether the request that has the name of `key`, but this time, belongs to another payment.
     fn is_another(&self, hash_key: &HashKey, key: &RequestKey, millis: u64, likeness: Likeness) -> bool {
-        self.original_at(hash_key, key, millis).is_some_and(|original| likeness.rules_out(original))
+        let original = self.original_at(hash_key, key, millis);
+        // A sender whose clock has gone back may quote a later time, and then does so in every copy.
+        let is_before = |hold: RequestId| {
+            let has_its_terms = original.is_some_and(|it| likeness.request == Some((it.kind, it.terms)));
+            let has_its_hold = original.and_then(|it| it.detail).is_some_and(|it| it.hold == hold);
+            millis < hold.millis() && !has_its_terms && !has_its_hold
+        };
+        likeness.earlier_hold.is_some_and(is_before) || original.is_some_and(|it| likeness.rules_out(it))
     }
 
     fn original_at(&self, hash_key: &HashKey, key: &RequestKey, millis: u64) -> Option<StoredResponse> {

@@ -187,8 +187,8 @@ impl LiveAccount<'_> {
     fn keep_names(&mut self, cleared: Hold, posted_millis: u64) {
         self.note_forgotten(posted_millis);
         let Provenance { alias, reference, .. } = cleared.provenance;
-        let is_final = cleared.captured == 0 && !cleared.is_refund;
-        let names = [alias.low_bits(), reference.name_of_row(cleared.remaining).filter(|_| is_final)];
+        let reference = if cleared.captured == 0 && !cleared.is_refund { reference } else { Reference::NONE };
+        let names = [alias.low_bits(), reference.name(), reference.with_amount(cleared.remaining).name()];
         for name in names.into_iter().flatten().filter(|_| self.rules >= Rules::Sixth) {
             self.annexes.forgotten_rows.insert(self.account.number(), name, second_of(posted_millis));
         }
@@ -234,6 +234,9 @@ impl LiveAccount<'_> {
         {
             return Err(Outcome::POSTED_OTHERWISE);
         }
+        if hold.is_none() && !is_refund && self.has_young_archive() {
+            self.check_reference_not_forgotten(amount)?;
+        }
         // No row comes long before the time in a name of its purchase.
         let mut known_millis = name.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD);
         if hold.is_none() && self.may_have_an_earlier_row(amount, is_refund) {
@@ -251,16 +254,36 @@ impl LiveAccount<'_> {
         }
     }
 
-    /// Refuses a repeat that may have a forgotten row, if there is no archive to ask. Where the names of such rows have been
-    /// dropped, it is refused only while it seems to have a new time.
+    /// Whether the sender has asked an archive, and does not say that it reaches back half a year.
+    fn has_young_archive(&self) -> bool {
+        let has_asked = matches!(self.checked, Some(Checked::Completion { .. }));
+        self.rules >= Rules::Sixth && has_asked && !self.has_archive
+    }
+
+    /// Declines a completion that quotes nothing, if it would have been declined while a row with its reference was remembered.
+    fn check_reference_not_forgotten(&self, amount: u64) -> Result<(), Outcome> {
+        let reference =
+            if self.is_preauthorized { self.reference } else { self.reference.with_amount(amount) };
+        let is_declined = self.has_forgotten_row_of(reference) && !self.may_complete_an_open_hold(amount);
+        if is_declined { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
+    }
+
+    fn has_forgotten_row_of(&self, reference: Reference) -> bool {
+        let earliest_millis = self.now_millis.saturating_sub(FollowUp::REACH_MILLIS);
+        reference.name().and_then(|name| self.has_forgotten_row_named(name, earliest_millis)) == Some(true)
+    }
+
+    /// Refuses a repeat that may have a forgotten row, if no archive is sure to have that. Where the names of such rows have been
+    /// dropped, it is refused only while it seems to have a new time, and there is no archive at all.
     fn check_time_is_kept(&self, id: RequestId) -> Result<(), Outcome> {
         let earliest_millis = id.millis().saturating_sub(FollowUp::REACH_MILLIS);
         let may_have_new_time = self.has_new_time || !seems_to_keep_its_time(id, self.now_millis);
+        let is_doubtful = may_have_new_time && !self.has_young_archive();
         let may_have_a_row = self.rules >= Rules::Fifth
             && self.is_repeat
             && !self.has_archive
             && self.account.has_forgotten_row_since(earliest_millis)
-            && self.has_forgotten_row_named(id.0 as Name, earliest_millis).unwrap_or(may_have_new_time);
+            && self.has_forgotten_row_named(id.0 as Name, earliest_millis).unwrap_or(is_doubtful);
         if may_have_a_row { Err(Outcome::ARCHIVE_BEHIND) } else { Ok(()) }
     }
 
@@ -307,11 +330,10 @@ impl LiveAccount<'_> {
     fn may_have_an_earlier_row(&self, amount: u64, is_refund: bool) -> bool {
         let may_complete =
             !is_refund && self.reference != Reference::NONE && !self.may_complete_an_open_hold(amount);
-        let earliest_millis = self.now_millis.saturating_sub(FollowUp::REACH_MILLIS);
-        let has_its_row = |name| self.has_forgotten_row_named(name, earliest_millis) == Some(true);
+        let has_archive = self.has_archive || self.has_young_archive();
         let is_doubtful =
-            || self.is_preauthorized || self.reference.name_of_row(amount).is_some_and(has_its_row);
-        (self.is_repeat && self.has_archive) || (may_complete && (self.has_archive || is_doubtful()))
+            || self.is_preauthorized || self.has_forgotten_row_of(self.reference.with_amount(amount));
+        (self.is_repeat && has_archive) || (may_complete && (has_archive || is_doubtful()))
     }
 
     /// Credits `amount`, unless it is an ISO 8583 refund that quotes nothing, and its row has come first.

@@ -1,8 +1,9 @@
 //! An archive without patience reads one batch of runs in each try, as a large one does in the edge's 3 s.
 
-use types::{Checked, RowId};
+use types::RowId;
 
 use super::*;
+use crate::NoRow;
 
 const TRIES: u64 = 40;
 
@@ -45,12 +46,16 @@ impl Large {
         word.is_ambiguous
     }
 
-    fn check_sale(&self) -> Result<Result<Checked, Outcome>> {
+    fn check_sale(&self) -> Result<Result<NoRow, Outcome>> {
         let (id, account) = (RequestId::new(FIRST_SLOT + 30 * DAY_MILLIS, 9), AccountId(1));
         let sale = Request { kind: Kind::AUTHORIZE, id, account, amount: 1_000, payload: &[] };
         let (annotations, mut buffer) =
             (Annotations { is_repeat: true, ..Annotations::default() }, Vec::new());
-        self.hurried.check_completion(&sale.annotate(&annotations, &mut buffer), &lineage_with(self.branch))
+        self.hurried.check_completion(
+            &sale.annotate(&annotations, &mut buffer),
+            None,
+            &lineage_with(self.branch),
+        )
     }
 }
 

@@ -338,6 +338,13 @@ impl Bank {
             Reply::Refused(refusal) if self.has_archive && order.needs_archive(refusal) => {
                 self.settle(order.request())
             }
+            // It began after all of the card's changes, and so has no row.
+            Reply::Refused(Outcome::HISTORY_NEEDED)
+                if self.unarchived == self.changes.len() && self.has_archive =>
+            {
+                let no_row = archive::NoRow { before_millis: self.now.millis(), is_young: true };
+                self.apply(order.checked(no_row).request())
+            }
             reply => reply,
         }
     }

@@ -370,3 +370,16 @@ fn increments_are_held_in_full_unless_they_come_to_what_a_partial_reversal_has_c
     assert_eq!(bank.books(), books(0, 3_800));
     assert_eq!((bank.code(&last), bank.books()), ("00".into(), books(0, 2_600)));
 }
+
+#[test]
+fn an_advice_that_quotes_a_lost_request_and_is_refused_has_no_effect() {
+    for processing_code in ["000000", "200000"] {
+        let (bank, lost) = (&mut Bank::new(), Wire::new(100, 1, 1_000).with(3, processing_code));
+        assert_eq!((bank.code(&lost.quoted_by(120, 2).at(90)), bank.books()), ("12".into(), books(0, 0)));
+        assert_eq!(bank.code(&Wire::new(100, 3, 0)), "85");
+        // It has the name of that verification.
+        let (code, effect) = (bank.code(&lost.quoted_by(120, 3)), bank.books());
+        let expected = if processing_code == "000000" { ("00", 1_000) } else { ("94", 0) };
+        assert_eq!((code.as_str(), effect.held + effect.pending), expected);
+    }
+}

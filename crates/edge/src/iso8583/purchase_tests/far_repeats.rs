@@ -394,11 +394,12 @@ fn an_0121_of_another_amount_is_not_approved_as_an_earlier_advice_with_its_trace
             history.iter().for_each(|wire| _ = bank.ask(&wire.clone().with(37, "700512345678")));
             let repeat = if is_quoting { stay.quoted_by(121, 1) } else { advice.again(121) };
             let repeat = repeat.of(2_000).with(37, "700512345678").at(bank.wait(gap));
-            // The hold that it quotes is placed first, if that is missing.
+            // The hold that it quotes is placed first, if that is missing. Only an advice that has held nothing is refused.
             let placed = if is_quoting && !history[0].has_name_of(&stay) { 2_000 } else { 0 };
             let before = bank.books();
             let expected = Books { held: before.held + placed, ..before };
-            assert_eq!((bank.code(&repeat), bank.books()), ("94".into(), expected), "{history:?} {repeat:?}");
+            let code = if placed > 0 { "00" } else { "94" };
+            assert_eq!((bank.code(&repeat), bank.books()), (code.into(), expected), "{history:?} {repeat:?}");
         }
     }
 }

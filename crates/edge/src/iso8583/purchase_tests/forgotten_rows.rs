@@ -91,3 +91,38 @@ fn a_fresh_repeat_is_refused_where_the_name_of_its_row_was_dropped_or_never_kept
         assert_eq!(result(bank, &repeat), ("91".into(), 0));
     }
 }
+
+#[test]
+fn a_posting_is_refused_after_a_row_that_is_forgotten_and_older_than_the_archive() {
+    let numbered = |wire: Wire| wire.with(37, "700512345678");
+    let (stay, lost) = (numbered(Wire::new(100, 1, 3_000)), Wire::new(220, 2, 1_000));
+    for (posting, code, debited) in [
+        (lost.again(221), "91", 0),
+        (lost.again(201), "91", 0),
+        (numbered(Wire::new(220, 3, 3_000)), "94", 0),
+        (numbered(Wire::new(220, 3, 3_300)).with(25, "06"), "94", 0),
+        (Wire::new(221, 3, 1_000), "00", 1_000),
+        (numbered(Wire::new(220, 3, 500)), "00", 500),
+        (Wire::new(220, 3, 3_000).with(37, "700512345679").with(25, "06"), "00", 3_000),
+    ] {
+        for forget in FORGETTINGS {
+            let bank = &mut Bank::new();
+            bank.ask(&stay);
+            bank.clear(&stay, 3_000);
+            bank.clear_sale(&lost, 1_000);
+            let posting = posting.clone().at(forget(bank));
+            bank.books();
+            bank.begin_archive();
+            assert_eq!(result(bank, &posting), (code.into(), debited), "{posting:?}");
+        }
+    }
+}
+
+#[test]
+fn a_young_archive_is_enough_for_a_fresh_repeat_where_names_have_been_dropped() {
+    let bank = &mut Bank::new();
+    bank.clear_sale(&Wire::new(200, 1, 1_000), 1_000);
+    let repeat = Wire::new(201, 2, 1_000).at(bank.drop_names_of_rows());
+    bank.begin_archive();
+    assert_eq!(result(bank, &repeat), ("00".into(), 1_000));
+}

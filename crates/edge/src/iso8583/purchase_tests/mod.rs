@@ -2,6 +2,7 @@
 
 mod bank;
 mod cases;
+mod constant_numbers;
 mod every_order;
 mod far_repeats;
 mod forgotten_rows;
