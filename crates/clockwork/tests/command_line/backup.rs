@@ -386,6 +386,17 @@ fn a_backup_says_which_shard_it_waits_for_and_waits_only_so_long() {
 }
 
 #[test]
+fn a_backup_that_begins_while_no_node_serves_waits_as_long() {
+    let mut harness = Harness::started(&Layout::small(Grid::new(2, 1)));
+    harness.kill("r0s0");
+    harness.kill("r1s0");
+    let mut backup = Background::start(harness.path(), "backup --to saved --wait-seconds 600");
+    backup.wait_for("waiting for every shard");
+    harness.heal().unwrap();
+    backup.wait_for("The backup has cluster");
+}
+
+#[test]
 fn a_backup_has_the_clusters_settings_whatever_its_own_file_says() {
     let harness = Harness::serving();
     let file = fs::read_to_string(harness.path().join("cluster.toml")).unwrap();

@@ -14,7 +14,7 @@ mod outage;
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::{Client, Endpoints, Options, Reply};
 use config::Cluster;
@@ -29,6 +29,7 @@ use crate::backup::{BackupError, Manifest, Place};
 
 /// The pause before asking again for what was not there.
 const PAUSE: Duration = Duration::from_millis(20);
+const TRY_TO_CONNECT: Duration = Duration::from_secs(10);
 
 /// What a backup allows for each shard.
 #[derive(Clone, Copy, Debug)]
@@ -50,10 +51,7 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
         return Err(BackupError::NotEmpty(place.to_string()));
     }
     let addresses = cluster.gateway_addresses();
-    let client = Client::connect(
-        Endpoints::resolve(credentials.clone(), cluster.grid, addresses)?,
-        Options::default(),
-    )?;
+    let client = connect(&Endpoints::resolve(credentials.clone(), cluster.grid, addresses)?, limits)?;
     let copier = |shard| {
         Copier::new(
             BackupSources::of(cluster, shard, &credentials, limits),
@@ -82,6 +80,26 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
     let manifest = Manifest { cluster: cluster.id, settings, slot, time, shards, hash_key, format };
     manifest.write_to(place)?;
     Ok(manifest)
+}
+
+/// An outage that has begun before the backup is waited for like a later one.
+fn connect(endpoints: &Endpoints, limits: Limits) -> Result<Client, client::Error> {
+    let began = Instant::now();
+    loop {
+        let tried = Instant::now();
+        match Client::connect_within(endpoints.clone(), Options::default(), TRY_TO_CONNECT) {
+            // A try ends early if waiting cannot help, as when the certificate is refused.
+            Err(client::Error::NoNodeServes(troubles))
+                if tried.elapsed() >= TRY_TO_CONNECT && began.elapsed() < limits.longest_outage =>
+            {
+                let (lasted, longest) = (began.elapsed().as_secs(), limits.longest_outage.as_secs());
+                tracing::warn!(
+                    "waiting for every shard, as no node serves: {lasted} s of {longest} s{troubles}"
+                );
+            }
+            connected => return connected,
+        }
+    }
 }
 
 /// Those that are done go on following their logs until the last one is.
