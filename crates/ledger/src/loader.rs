@@ -4,7 +4,7 @@ use types::{AccountId, Budgets, Digest, HashKey, Malformed, Reader, Settings, Sh
 
 use crate::accounts::AccountKey;
 use crate::fence::Fence;
-use crate::image::Sums;
+use crate::image::{Sums, Totals};
 use crate::region::{BATCH, prefetch_batch};
 use crate::rules::State;
 use crate::{Image, Ledger, Memory, OutOfMemory, PartKey};
@@ -38,18 +38,36 @@ impl Loader {
         memory: &Memory,
         image: &Image,
     ) -> Result<Self, LoadError> {
-        let mut ledger = Ledger::at(image, shard, settings, hash_key, memory)?;
-        let State { accounts, profiles, idempotency_table, .. } = &mut ledger.state;
+        let mut loader = Self::untrusting(shard, settings, hash_key, memory, image)?;
         let pages = image.parts.iter().filter(|key| matches!(key, PartKey::IdempotencyTable(_))).count();
-        accounts.expect(image.totals.accounts as usize);
-        profiles.expect(image.totals.profiles as usize, image.totals.profile_size as usize)?;
-        idempotency_table.expect(pages, image.totals.horizon_millis);
-        Ok(Self {
-            ledger,
+        loader.expect(image.totals, pages)?;
+        Ok(loader)
+    }
+
+    /// The same for an image whose sizes and budgets may be made up. It takes memory only as the parts come.
+    pub fn untrusting(
+        shard: ShardId,
+        settings: &Settings,
+        hash_key: HashKey,
+        memory: &Memory,
+        image: &Image,
+    ) -> Result<Self, LoadError> {
+        let mut loader = Self {
+            ledger: Ledger::at(image, shard, settings, hash_key, memory)?,
             awaited: image.parts.clone().into_iter(),
             digest: image.digest,
             sums: Sums::default(),
-        })
+        };
+        loader.expect(Totals { accounts: 0, profiles: image.totals.profiles.min(1), ..image.totals }, 0)?;
+        Ok(loader)
+    }
+
+    fn expect(&mut self, totals: Totals, pages: usize) -> Result<(), Malformed> {
+        let State { accounts, profiles, idempotency_table, .. } = &mut self.ledger.state;
+        accounts.expect(totals.accounts as usize);
+        profiles.expect(totals.profiles as usize, totals.profile_size as usize)?;
+        idempotency_table.expect(pages, totals.horizon_millis);
+        Ok(())
     }
 
     /// Takes the next part, in the order of [`Image::parts`].
@@ -119,4 +137,22 @@ fn load_profiles(state: &mut State, part: u32, bytes: &[u8]) -> Result<(), Malfo
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_untrusting_loader_takes_no_memory_on_the_word_of_an_image() {
+        let settings = Settings { account_memory: 4 << 30, ..Settings::default() };
+        let pages_warmed_for = |totals| {
+            let ((memory, _warmer), image) = (Memory::warmed(), Image { totals, ..Image::empty() });
+            let _loader = Loader::untrusting(ShardId(0), &settings, HashKey::NONE, &memory, &image).unwrap();
+            memory.waiting_pages()
+        };
+        let claiming =
+            |count| Totals { accounts: count, profiles: count, profile_size: 8, ..Totals::default() };
+        assert_eq!(pages_warmed_for(claiming(1 << 30)), pages_warmed_for(claiming(1)));
+    }
 }

@@ -80,6 +80,11 @@ impl Memory {
         _ = pages.try_for_each(|page| spare_time.try_send(page));
     }
 
+    #[cfg(test)]
+    pub(crate) fn waiting_pages(&self) -> usize {
+        self.warmer.as_ref().map_or(0, Sender::len)
+    }
+
     pub(crate) fn is_warmed(&self) -> bool {
         self.warmer.is_some()
     }

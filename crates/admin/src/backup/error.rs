@@ -53,6 +53,9 @@ pub enum BackupError {
     /// This machine lacks the memory for one old shard.
     #[error("shard {} of the backup takes over {} of memory; use a machine with more", .0.0, .1)]
     TooLittleMemory(ShardId, Size),
+    /// This machine might lack the memory to decode it.
+    #[error("the backup's manifest has over {0}; unless it is damaged, use a machine with more memory")]
+    LongManifest(Size),
     /// The address space for a budget was refused.
     #[error(transparent)]
     OutOfMemory(#[from] OutOfMemory),

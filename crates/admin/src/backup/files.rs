@@ -13,6 +13,12 @@ use crate::backup::{BackupError, Place};
 
 const IN_FLIGHT: usize = 8;
 
+// Whoever can write to the place can forge these files. No backup comes near these bounds.
+/// A part or an entry comes from a node in one message of at most 64 MiB, and a segment has 2 MiB besides.
+const MOST_FILE_BYTES: u64 = 80 << 20;
+/// A segment ends when its entries take 2 MiB of memory, which is over 16 bytes for each.
+const MOST_ENTRIES: usize = 1 << 17;
+
 type Transfer<T> = JoinHandle<Result<T, BackupError>>;
 
 fn file_name(shard: ShardId, id: PartId) -> String {
@@ -41,7 +47,11 @@ pub(crate) fn read_all(
 }
 
 fn read(place: &Place, name: &str, id: PartId) -> Result<Bytes, BackupError> {
-    match place.read(name)? {
+    if id.bytes() > MOST_FILE_BYTES {
+        return Err(BackupError::Damaged(format!("{name} is larger than any file of a backup")));
+    }
+    // One more byte shows that the file is too long.
+    match place.read_tail(name, Some(id.bytes() + 1))?.map(|tail| tail.bytes) {
         Some(bytes) if PartId::in_earlier_formats(&bytes) == id || PartId::of(&bytes) == id => Ok(bytes),
         Some(_) => Err(BackupError::Damaged(format!("{name} has been altered"))),
         None => Err(BackupError::Damaged(format!("{name} is missing"))),
@@ -50,7 +60,9 @@ fn read(place: &Place, name: &str, id: PartId) -> Result<Bytes, BackupError> {
 
 /// The entries in one file of a shard's log.
 pub fn decode_segment(file: &[u8]) -> Result<Vec<Entry>, Malformed> {
-    postcard::from_bytes(file).or(Err(Malformed("a file of the log holds no entries")))
+    let has_few = postcard::from_bytes(file).is_ok_and(|count: usize| count <= MOST_ENTRIES);
+    let entries = has_few.then(|| postcard::from_bytes(file).ok()).flatten();
+    entries.ok_or(Malformed("a file of the log holds no entries"))
 }
 
 /// Writes a shard's files, each once.

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use config::Size;
 use ledger::{PartKey, Places, Rules};
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, PartId};
@@ -29,6 +30,9 @@ const FORMAT_NODE_FIRST: u32 = 2;
 const FORMAT_WITHOUT_KEY: u32 = 1;
 /// What a cluster file allows.
 const BUDGETS: RangeInclusive<u64> = 1 << 20..=1 << 40;
+/// A manifest may be this part of the machine's memory. An honest one has 30 bytes for each part, and a forged one may grow
+/// thirtyfold as it is decoded.
+const PART_OF_MEMORY: u64 = 128;
 
 /// What a backup contains.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,7 +115,13 @@ impl Manifest {
     }
 
     pub(crate) fn read_from(place: &Place) -> Result<Self, BackupError> {
-        Self::decode(&place.read(FILE_NAME)?.ok_or_else(|| BackupError::Unfinished(place.to_string()))?)
+        let most = net::host::usable_memory() / PART_OF_MEMORY;
+        let file = place.read_tail(FILE_NAME, Some(most + 1))?;
+        let file = file.ok_or_else(|| BackupError::Unfinished(place.to_string()))?.bytes;
+        if file.len() as u64 > most {
+            return Err(BackupError::LongManifest(Size(most >> 20 << 20)));
+        }
+        Self::decode(&file)
     }
 
     /// The file's contents.

@@ -9,6 +9,8 @@
 
 mod error;
 mod files;
+#[cfg(test)]
+mod forgeries;
 mod manifest;
 mod replay;
 mod restore;

@@ -11,12 +11,17 @@ use types::{Digest, Entry, Lineage, Malformed, ShardId};
 use crate::backup::files::{decode_segment, read_all};
 use crate::backup::{BackupError, Manifest, Place, ShardFiles};
 
+/// This part of the machine's memory is left for the files on their way, and for whatever else runs there.
+const SPARED_PART: u64 = 16;
+
 /// A finished backup, of which only the manifest has been checked.
 #[derive(Debug)]
 pub struct Backup {
     place: Place,
     manifest: Manifest,
     pub(crate) memory: Memory,
+    /// How many bytes the process may take.
+    pub(crate) most_memory: u64,
 }
 
 /// What a shard turned out to contain.
@@ -35,7 +40,8 @@ impl Backup {
         let manifest = Manifest::read_from(&place)?;
         let (memory, warmer) = Memory::warmed();
         thread::spawn(|| warmer.run());
-        Ok(Self { place, manifest, memory })
+        let usable = net::host::usable_memory();
+        Ok(Self { place, manifest, memory, most_memory: usable - usable / SPARED_PART })
     }
 
     /// What it contains.
@@ -73,8 +79,18 @@ impl Backup {
     ) -> Result<(), BackupError> {
         read_all(&self.place, shard, &self.manifest.shards[shard.index()].segments).try_for_each(|segment| {
             let entries = decode_segment(&segment?).map_err(|Malformed(what)| damaged(shard, what))?;
-            entries.iter().try_for_each(&mut take)
+            entries.iter().try_for_each(&mut take)?;
+            self.check_memory(shard, net::host::resident_memory())
         })
+    }
+
+    /// A small file can stand for much memory, and the budgets are only the backup's own word. So what the process has taken is
+    /// checked after each file, or else the kernel would end it, or a node on the same machine.
+    fn check_memory(&self, shard: ShardId, bytes: u64) -> Result<(), BackupError> {
+        if bytes > self.most_memory {
+            return Err(BackupError::TooLittleMemory(shard, Size(bytes >> 20 << 20)));
+        }
+        Ok(())
     }
 
     /// The shard as it was at the backup's slot.
@@ -103,10 +119,7 @@ impl Backup {
     }
 
     fn load(&self, shard: ShardId, checkpoint: &Checkpoint) -> Result<Ledger, BackupError> {
-        let bytes = checkpoint.bytes();
-        if bytes > net::host::usable_memory() {
-            return Err(BackupError::TooLittleMemory(shard, Size(bytes >> 20 << 20)));
-        }
+        self.check_memory(shard, checkpoint.bytes())?;
         tracing::info!("rebuilding shard {} of the backup", shard.0);
         let failed = |error| match error {
             LoadError::OutOfMemory(error) => error.into(),
@@ -114,11 +127,12 @@ impl Backup {
         };
         let settings = &self.manifest.settings;
         let mut loader =
-            Loader::new(shard, settings, self.manifest.hash_key, &self.memory, &checkpoint.image)
+            Loader::untrusting(shard, settings, self.manifest.hash_key, &self.memory, &checkpoint.image)
                 .map_err(failed)?;
         let parts = read_all(&self.place, shard, &checkpoint.parts);
         for (&key, part) in checkpoint.image.parts.iter().zip(parts) {
             loader.add(key, &part?).map_err(failed)?;
+            self.check_memory(shard, net::host::resident_memory())?;
         }
         loader.finish().map_err(failed)
     }

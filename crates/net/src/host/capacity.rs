@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 use std::path::Path;
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
@@ -16,6 +16,13 @@ pub fn usable_cores() -> usize {
 pub fn usable_memory() -> u64 {
     let host = rustix::system::sysinfo();
     (host.totalram * u64::from(host.mem_unit)).min(control_group_memory().unwrap_or(u64::MAX))
+}
+
+/// The bytes of memory that this process has, or zero if the kernel does not say.
+pub fn resident_memory() -> u64 {
+    let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages: u64 = sizes.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0);
+    pages * rustix::param::page_size() as u64
 }
 
 fn control_group_memory() -> Option<u64> {
