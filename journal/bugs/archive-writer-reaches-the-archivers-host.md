@@ -13,4 +13,4 @@ symbolic link, it deleted every file in the folder that the link led to. A page 
 
 **Cost.** Nothing *within* the folder of an archive or a backup may be a symbolic link. The folder itself may.
 
-**What remains.** [A forged run ends the process that reads it](forged-run-ends-its-reader.md).
+[A forged run](forged-run-ends-its-reader.md) needed a fix of its own.

@@ -12,6 +12,7 @@
 //! manifest, which also lists runs of the writer's own. Replacing the manifest is the writer's only commit.
 
 mod clues;
+mod deadline;
 mod error;
 mod late;
 mod long_search;

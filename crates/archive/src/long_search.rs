@@ -118,12 +118,15 @@ impl Archive {
         let may_have = |extent: &Extent| extent.id_millis.is_some_and(|span| earliest_millis <= span.1);
         let is_unread =
             |it: &Extent| it.slots.1 > through.slot || FeedPosition::start_of(it.slots.0) < before;
-        let mut runs = manifest::runs(&self.place, &manifest.entries, |it| may_have(it) && is_unread(it));
+        let deadline = self.deadline();
+        let mut runs = manifest::runs_until(deadline, &self.place, &manifest.entries, |it| {
+            may_have(it) && is_unread(it)
+        });
         let began = Instant::now();
         loop {
             let wave: Vec<_> = runs.by_ref().take(THREADS).collect::<Result<_>>()?;
             let Some(oldest) = wave.last() else { break };
-            search.add(self.find(&wave, account, &filter)?, MOST_NAMESAKES)?;
+            search.add(self.find(&wave, account, &filter, deadline)?, MOST_NAMESAKES)?;
             search.before = search.before.min(FeedPosition::start_of(oldest.extent.slots.0));
             self.pause_if_slow(&sought, &search, began)?;
         }

@@ -12,6 +12,7 @@ use types::{
     AccountId, Branch, ClusterId, FollowUp, Kind, Lineage, Outcome, RequestId, ShardId, Slot, UnixTime,
 };
 
+use crate::deadline::Deadline;
 use crate::long_search::Searches;
 use crate::manifest::{self, Entry, Extent, Manifest};
 use crate::table::{Filter, MOST_NAMESAKES, Table};
@@ -28,6 +29,8 @@ const RUNS_FOR_A_PAGE: usize = 256;
 const ATTEMPTS: usize = 3;
 /// How long a shard that answers may take to get as far as the archive.
 const TIME_TO_CATCH_UP: Duration = Duration::from_secs(2);
+/// How long a step may go on when the patience is over. The next try of a long search gains only by the steps that have ended.
+const GRACE: Duration = Duration::from_secs(60);
 
 /// An archive to look things up in, which a writer may be adding to. Its methods block, and may be called from several
 /// threads at once.
@@ -37,6 +40,9 @@ pub struct Archive {
     cluster: Option<ClusterId>,
     heeds_notices: bool,
     pub(crate) patience: Duration,
+    pub(crate) grace: Duration,
+    /// A page of transactions ends after this long, well before its deadline, at which all that it had read would be lost.
+    pub(crate) time_for_a_page: Duration,
     pub(crate) searches: Searches,
     /// A published name recurs if the archive is written anew or repaired, so each is kept with what its file had then.
     tables: Mutex<HashMap<String, (Extent, Arc<Table>)>>,
@@ -144,6 +150,8 @@ impl Archive {
             cluster: None,
             heeds_notices: true,
             patience: Duration::MAX,
+            grace: GRACE,
+            time_for_a_page: Duration::MAX,
             searches: Searches::default(),
             tables: Mutex::default(),
             threads,
@@ -165,11 +173,16 @@ impl Archive {
     /// Has a search of many runs end after this long. One that nobody waits for would keep the threads from those that are short.
     #[must_use]
     pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+        Self { patience, time_for_a_page: patience.saturating_add(GRACE / 4), ..self }
     }
 
     pub(crate) fn check_patience(&self, began: Instant) -> Result<()> {
         if began.elapsed() < self.patience { Ok(()) } else { Err(ArchiveError::TooSlow) }
+    }
+
+    /// That of a search which begins now.
+    pub(crate) fn deadline(&self) -> Deadline {
+        Deadline::after(self.patience.saturating_add(self.grace))
     }
 
     /// How far it has every change of every shard.
@@ -237,13 +250,14 @@ impl Archive {
         filter: &Filter,
         may_have: impl Fn(&Extent) -> bool + Copy,
     ) -> Result<Vec<Change>> {
-        let runs = lists.iter().flat_map(|list| manifest::runs(&self.place, list, may_have));
+        let deadline = self.deadline();
+        let runs = lists.iter().flat_map(|list| manifest::runs_until(deadline, &self.place, list, may_have));
         let (mut runs, mut changes) = (runs.peekable(), Vec::new());
         let began = Instant::now();
         while runs.peek().is_some() {
             self.check_patience(began)?;
             let wave: Vec<_> = runs.by_ref().take(THREADS).collect::<Result<_>>()?;
-            changes.extend(self.find(&wave, account, filter)?);
+            changes.extend(self.find(&wave, account, filter, deadline)?);
             if changes.len() > MOST_NAMESAKES {
                 return Err(ArchiveError::TooMany);
             }
@@ -263,8 +277,10 @@ impl Archive {
                 && extent.times.0 < times.end
                 && times.start <= extent.times.1
         };
+        let (began, deadline) = (Instant::now(), self.deadline());
         self.with_manifest(|manifest| {
-            let mut runs = manifest::runs(&self.place, &manifest.entries, is_wanted).peekable();
+            let mut runs =
+                manifest::runs_until(deadline, &self.place, &manifest.entries, is_wanted).peekable();
             let (mut changes, mut searched) = (Vec::new(), 0);
             let next = loop {
                 let wave: Vec<_> = runs.by_ref().take(THREADS).collect::<Result<_>>()?;
@@ -274,6 +290,7 @@ impl Archive {
                     &wave,
                     account,
                     &Filter::Latest { before, times: times.clone(), count, lost: Vec::new() },
+                    deadline,
                 )?);
                 searched += wave.len();
                 if changes.len() > limit {
@@ -281,7 +298,7 @@ impl Archive {
                     break changes.last().map(|last| last.position);
                 } else if runs.peek().is_none() {
                     break None;
-                } else if searched >= RUNS_FOR_A_PAGE {
+                } else if searched >= RUNS_FOR_A_PAGE || began.elapsed() >= self.time_for_a_page {
                     break wave.last().map(|run| FeedPosition::start_of(run.extent.slots.0));
                 }
             };
@@ -372,8 +389,14 @@ impl Archive {
     }
 
     /// What each of `runs` has, in their order.
-    pub(crate) fn find(&self, runs: &[Entry], account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
-        let find = |run| self.find_in(run, account, filter);
+    pub(crate) fn find(
+        &self,
+        runs: &[Entry],
+        account: AccountId,
+        filter: &Filter,
+        deadline: Deadline,
+    ) -> Result<Vec<Change>> {
+        let find = |run| self.find_in(run, account, filter, deadline);
         let found: Result<Vec<_>> = match &self.threads {
             Some(threads) => threads.install(|| runs.par_iter().map(find).collect()),
             None => runs.iter().map(find).collect(),
@@ -381,12 +404,18 @@ impl Archive {
         Ok(found?.concat())
     }
 
-    fn find_in(&self, run: &Entry, account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
+    fn find_in(
+        &self,
+        run: &Entry,
+        account: AccountId,
+        filter: &Filter,
+        deadline: Deadline,
+    ) -> Result<Vec<Change>> {
         let filter = &filter.with_losses(&run.losses);
         let cached =
             self.tables.lock().unwrap().get(&run.name).cloned().filter(|(extent, _)| *extent == run.extent);
-        let mut found = match cached.map(|(_, table)| table.find(account, filter)) {
-            None | Some(Err(ArchiveError::Missing(_))) => self.open(run)?.find(account, filter)?,
+        let mut found = match cached.map(|(_, table)| table.find(account, filter, deadline)) {
+            None | Some(Err(ArchiveError::Missing(_))) => self.open(run)?.find(account, filter, deadline)?,
             Some(found) => found?,
         };
         found.retain(|change| !run.losses.iter().any(|loss| loss.covers(change)));

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::deadline::Deadline;
 use crate::error::damaged;
 use crate::{ArchiveError, Result, format_time};
 
@@ -334,11 +335,21 @@ pub fn runs<'a>(
     entries: &[Entry],
     wanted: impl Fn(&Extent) -> bool + 'a,
 ) -> impl Iterator<Item = Result<Entry>> + 'a {
+    runs_until(Deadline::NEVER, place, entries, wanted)
+}
+
+/// The same, but it reads no page after the `deadline`. Forged ones may lead to any number of others, and to no run.
+pub fn runs_until<'a>(
+    deadline: Deadline,
+    place: &'a Place,
+    entries: &[Entry],
+    wanted: impl Fn(&Extent) -> bool + 'a,
+) -> impl Iterator<Item = Result<Entry>> + 'a {
     let mut stack: Vec<_> = entries.iter().filter(|entry| wanted(&entry.extent)).cloned().collect();
     let mut walk = Walk::default();
     std::iter::from_fn(move || {
         while let Some(page) = stack.pop_if(|entry| entry.level() > 0) {
-            match walk.read_page(place, &page) {
+            match deadline.check().and_then(|()| walk.read_page(place, &page)) {
                 Ok(listed) => stack.extend(listed.into_iter().filter(|entry| wanted(&entry.extent))),
                 Err(error) => return Some(Err(error)),
             }

@@ -12,6 +12,7 @@ use types::{AccountId, Annotations, Currency, EncodedAnnotations, Kind, Outcome,
 
 use super::checksums::{self, Checksums, Opened};
 use super::{Filter, GROUP_ROWS, MOST_NAMESAKES, Table, columns, encode};
+use crate::deadline::Deadline;
 use crate::{ArchiveError, Result};
 
 /// They are sorted by account, and their values have every width, and gaps of every length.
@@ -68,7 +69,10 @@ fn what_the_library_writes_is_read_back() {
         let table = open(&folder, &encode(&changes)).unwrap();
         assert!(table.read_all(usize::MAX).unwrap() == changes, "{count}");
         for rows in changes.chunks(4).step_by(61) {
-            assert!(table.find(rows[0].account, &latest(4)).unwrap().iter().rev().eq(rows), "{count}");
+            assert!(
+                table.find(rows[0].account, &latest(4), Deadline::NEVER).unwrap().iter().rev().eq(rows),
+                "{count}"
+            );
         }
     }
 }
@@ -83,7 +87,7 @@ fn a_run_with_any_byte_forged_is_read_or_refused() {
             let mut forged = plain.clone();
             forged[at..plain.len() - 8].iter_mut().zip(bytes).for_each(|(old, new)| *old = *new);
             if let Ok(table) = open(&folder, &checksums::insert(forged)) {
-                _ = table.find(AccountId(5), &latest(2));
+                _ = table.find(AccountId(5), &latest(2), Deadline::NEVER);
                 _ = table.for_each(drop);
             }
         }
@@ -94,7 +98,10 @@ fn a_run_with_any_byte_forged_is_read_or_refused() {
 fn a_small_file_with_very_many_changes_is_not_taken_into_memory() {
     let (folder, change) = (TempDir::new().unwrap(), &changes(1)[0]);
     let table = open(&folder, &encode(std::iter::repeat_n(change, MOST_NAMESAKES + 1))).unwrap();
-    assert!(matches!(table.find(change.account, &Filter::Id(change.id)), Err(ArchiveError::TooMany)));
+    assert!(matches!(
+        table.find(change.account, &Filter::Id(change.id), Deadline::NEVER),
+        Err(ArchiveError::TooMany)
+    ));
     assert!(matches!(table.read_all(MOST_NAMESAKES), Err(ArchiveError::TooLong(_))));
 }
 

@@ -16,6 +16,8 @@ mod read;
 mod thrift;
 mod write;
 
+#[cfg(test)]
+pub use columns::blank;
 pub use read::{Filter, MOST_NAMESAKES, Table};
 pub use write::encode;
 

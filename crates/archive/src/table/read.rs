@@ -14,6 +14,7 @@ use super::checksums::{Checksums, Opened};
 use super::columns::{self, ACCOUNT, COLUMNS, ID, PLACE, SLOT, TIME};
 use super::metadata::{self, Group, Location};
 use super::page::Page;
+use crate::deadline::Deadline;
 use crate::error::damaged;
 use crate::manifest::Loss;
 use crate::{ArchiveError, Result};
@@ -122,13 +123,14 @@ impl Table {
     }
 
     /// The rows of `account` that `filter` takes, newest first.
-    pub fn find(&self, account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
+    pub fn find(&self, account: AccountId, filter: &Filter, deadline: Deadline) -> Result<Vec<Change>> {
         let mut found = Vec::new();
         for group in self.groups.iter().rev().filter(|group| may_have(group, account)) {
+            deadline.check()?;
             let index = self.read_index(group)?;
             let rows = index.rows_near(account);
             // Most runs have nothing, so the other columns wait until these have shown that this one does.
-            let keys = self.read(&index, filter.columns().iter().copied(), rows.clone())?;
+            let keys = self.read(&index, filter.columns().iter().copied(), rows.clone(), deadline)?;
             let wanted = rows.zip(keys).rev().filter(|(_, key)| key.account == account && filter.takes(key));
             let wanted: Vec<_> = wanted.map(|(row, _)| row).take(filter.most() - found.len()).collect();
             if found.len() + wanted.len() > MOST_NAMESAKES {
@@ -136,7 +138,7 @@ impl Table {
             }
             for adjacent in wanted.chunk_by(|row, next| *row == next + 1) {
                 let rows = adjacent[adjacent.len() - 1]..adjacent[0] + 1;
-                found.extend(self.read(&index, 0..group.chunks.len(), rows)?.into_iter().rev());
+                found.extend(self.read(&index, 0..group.chunks.len(), rows, deadline)?.into_iter().rev());
             }
             if found.len() == filter.most() {
                 break;
@@ -148,7 +150,8 @@ impl Table {
     /// Gives every row to `take`, sorted by account, with only one group in memory at a time.
     pub fn for_each(&self, mut take: impl FnMut(Change)) -> Result<()> {
         for group in &self.groups {
-            let rows = self.read(&self.read_index(group)?, 0..group.chunks.len(), 0..group.rows)?;
+            let rows =
+                self.read(&self.read_index(group)?, 0..group.chunks.len(), 0..group.rows, Deadline::NEVER)?;
             rows.into_iter().for_each(&mut take);
         }
         Ok(())
@@ -169,6 +172,7 @@ impl Table {
         index: &Index,
         columns: impl Iterator<Item = usize> + Clone,
         rows: Range<usize>,
+        deadline: Deadline,
     ) -> Result<Vec<Change>> {
         if rows.is_empty() {
             return Ok(Vec::new());
@@ -176,7 +180,21 @@ impl Table {
         let fetched = self.fetch(columns.clone().flat_map(|column| index.byte_ranges(column, &rows)))?;
         let mut changes = vec![columns::blank(); rows.len()];
         for column in columns {
-            index.fill(column, &rows, &fetched, &mut changes).map_err(damaged(&self.name))?;
+            let open = |bytes: &_| Page::open(fetched.get(bytes)?, index.group.chunks[column].is_compressed);
+            let dictionary = index.dictionary_of(column).map(|bytes| open(&bytes));
+            let dictionary = dictionary.transpose().map_err(damaged(&self.name))?;
+            let words = dictionary.as_ref().map_or(Ok(Vec::new()), |it| it.words(&COLUMNS[column]));
+            let words = words.map_err(damaged(&self.name))?;
+            for page in index.pages_of(column, &rows) {
+                deadline.check()?;
+                let (start, end) = (rows.start.max(page.rows.start), rows.end.min(page.rows.end));
+                let [of_page, of_changes] =
+                    [page.rows.start, rows.start].map(|first| start - first..end - first);
+                let (rows, changes) = ((page.rows.len(), of_page), &mut changes[of_changes]);
+                let filled =
+                    open(&page.bytes).and_then(|it| it.fill(&COLUMNS[column], &words, rows, changes));
+                filled.map_err(damaged(&self.name))?;
+            }
         }
         Ok(changes)
     }
@@ -252,25 +270,6 @@ impl Index<'_> {
 
     fn byte_ranges(&self, column: usize, rows: &Range<usize>) -> impl Iterator<Item = Range<u64>> {
         self.dictionary_of(column).into_iter().chain(self.pages_of(column, rows).map(|it| it.bytes.clone()))
-    }
-
-    /// Puts one column's values of some `rows` into as many `changes`.
-    fn fill(
-        &self,
-        column: usize,
-        rows: &Range<usize>,
-        fetched: &Fetched,
-        changes: &mut [Change],
-    ) -> Result<(), Malformed> {
-        let open = |bytes: &_| Page::open(fetched.get(bytes)?, self.group.chunks[column].is_compressed);
-        let dictionary = self.dictionary_of(column).map(|bytes| open(&bytes)).transpose()?;
-        let words = dictionary.as_ref().map_or(Ok(Vec::new()), |it| it.words(&COLUMNS[column]))?;
-        self.pages_of(column, rows).try_for_each(|page| {
-            let (start, end) = (rows.start.max(page.rows.start), rows.end.min(page.rows.end));
-            let [of_page, of_changes] = [page.rows.start, rows.start].map(|first| start - first..end - first);
-            let rows = (page.rows.len(), of_page);
-            open(&page.bytes)?.fill(&COLUMNS[column], &words, rows, &mut changes[of_changes])
-        })
     }
 }
 

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use place::Place;
 use tempfile::TempDir;
-use types::{ClusterId, Slot, UnixTime};
+use types::{AccountId, ClusterId, Kind, Outcome, Slot, UnixTime};
 
 use super::{Limits, Writer};
 use crate::manifest::{self, Entry, Extent, Manifest, PRIVATE, Role, Span, Walk};
+use crate::table::{self, blank};
+use crate::{Archive, ArchiveError, Change, Query};
 
 const EXTENT: Extent = Extent {
     records: 1,
@@ -121,4 +123,26 @@ fn a_manifest_of_any_length_or_with_any_number_is_an_error() {
     // A hole takes no disk.
     fs::File::create(host.path("archive").join(manifest::NAME)).unwrap().set_len(1 << 40).unwrap();
     assert!(Manifest::read(&host.place()).is_err());
+}
+
+/// One forged run, or forged pages that lead to no run, could take hours. The step ends when the edge's time for it is over.
+#[test]
+fn a_lookup_is_given_up_in_the_middle_of_a_run_or_between_pages() {
+    let (host, staged_as, losses) = (Host::new(), None, Vec::new());
+    let change = Change { kind: Kind::AUTHORIZE, outcome: Outcome::OK, ..blank() };
+    host.place().write("run", &table::encode(&[change])).unwrap();
+    let run = Entry { name: "run".into(), role: Role::Merged, staged_as, extent: EXTENT, losses };
+    let never = Extent { times: Span(UnixTime(u64::MAX), UnixTime(u64::MAX)), ..EXTENT };
+    let page = Entry::of_page(&host.place(), 1, &[Entry { extent: never, ..run.clone() }]).unwrap();
+    for entry in [run, Entry { extent: EXTENT, ..page }] {
+        let mut forged = Manifest::new(ClusterId(1));
+        (forged.entries, forged.complete_time, forged.gapless_since) =
+            (vec![entry], UnixTime(1), Some(UnixTime(0)));
+        forged.swap(&host.place(), None).unwrap();
+        let mut archive = Archive::at(host.place()).with_patience(Duration::ZERO);
+        let query = Query::new(None, None, None, None).unwrap();
+        archive.transactions(AccountId(0), &query).unwrap();
+        archive.grace = Duration::ZERO;
+        assert!(matches!(archive.transactions(AccountId(0), &query), Err(ArchiveError::TooSlow)));
+    }
 }

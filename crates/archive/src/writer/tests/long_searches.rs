@@ -93,6 +93,28 @@ fn the_search_for_a_sales_row_ends_after_some_tries_and_finds_the_oldest() {
 }
 
 #[test]
+fn a_page_that_is_slow_ends_early_and_the_search_goes_on_from_there() {
+    let mut large = Large::new(row);
+    large.hurried.time_for_a_page = Duration::ZERO;
+    let query = crate::Query::new(None, None, None, Some(1_000)).unwrap();
+    let page = large.hurried.transactions(AccountId(1), &query).unwrap();
+    assert!(page.changes.len() <= crate::lookup::THREADS && page.next.is_some());
+    assert_eq!(until_done(|_| large.check_sale()), Err(Outcome::POSTED_OTHERWISE));
+}
+
+#[test]
+fn a_search_whose_deadline_has_passed_fails_and_takes_nothing_for_read() {
+    let mut large = Large::new(row);
+    let grace = std::mem::take(&mut large.hurried.grace);
+    for _ in 0..TRIES {
+        assert!(matches!(large.check_sale(), Err(ArchiveError::TooSlow)));
+        assert!(matches!(search(&large.hurried, large.branch, 30, 1_007), Err(ArchiveError::TooSlow)));
+    }
+    large.hurried.grace = grace;
+    assert_eq!(until_done(|_| large.check_sale()), Err(Outcome::POSTED_OTHERWISE));
+}
+
+#[test]
 fn a_row_that_comes_between_two_tries_is_found_unless_the_shard_has_lost_it_since() {
     let mut large = Large::new(|it| it);
     assert!(until_done(|_| large.check_sale()).is_ok());
