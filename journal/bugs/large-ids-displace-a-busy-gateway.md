@@ -11,4 +11,4 @@ next 1,000 payments were refused as `overloaded`. After a flood of plain payment
 
 **Test.** `nor_does_a_flood_of_large_ids_or_of_ids_from_the_future` in `id_share/tests.rs`. `security/one_gateway_floods_with_large_ids.py` has real processes.
 
-**Cost.** A sender of holds or postings, or one with a fast clock, is held back a little sooner. Alone, it still gets nine tenths. [A very busy gateway](new-flood-displaces-a-very-busy-gateway.md) can still be displaced by any flood.
+**Cost.** A sender of holds or postings, or one with a fast clock, is held back a little sooner. Alone, it still gets nine tenths. [A very busy gateway](new-flood-displaces-a-very-busy-gateway.md) needed a fix of its own.

@@ -1,7 +1,7 @@
 //! How a shard's memory for request IDs is divided among holders.
 //!
 //! An ID must be kept for the retry window, so holding a flood back once the memory is full would free nothing. Instead each holder
-//! must leave some of it free, and the more it has sent of late, the more. The one who sends most is thus stopped first, and what is freed
+//! must leave some of it free, and the more it has there, the more. The one who sends most is thus stopped first, and what is freed
 //! goes to the others for as long as they send less. A holder that is alone gets over nine tenths. A large ID, or one from the future,
 //! counts for more than a payment's, or a few of them would fill the memory while a busy gateway seemed to send most.
 //!
@@ -25,8 +25,8 @@ use std::sync::{Mutex, MutexGuard, RwLock};
 
 use types::{IdRoom, SenderKey, ShardId, TopSenders};
 
-use self::counts::{Counts, longest_life};
-pub use self::counts::{Period, bytes_to_count};
+use self::counts::{Counts, Sent};
+pub use self::counts::{Period, bytes_to_count, may_be_early};
 use crate::RouterConfig;
 
 /// The reserve is this part of the memory.
@@ -56,6 +56,8 @@ pub struct Claim<'a> {
     pub caller: &'a str,
     /// See [`bytes_to_count`].
     pub bytes: u64,
+    /// See [`may_be_early`].
+    pub is_early: bool,
 }
 
 /// Where such a place would come from.
@@ -72,18 +74,19 @@ pub enum Share {
 pub struct SentIds {
     holder: SenderKey,
     /// By I/O thread, and then by shard.
-    counts: Box<[Box<[Counts]>]>,
+    counts: Box<[Box<[Sent]>]>,
     callers: Mutex<Callers>,
 }
 
 #[derive(Debug, Default)]
 struct Callers {
-    each: BTreeMap<(ShardId, SenderKey), Counts>,
+    each: BTreeMap<(ShardId, SenderKey), Sent>,
     /// What they have had of the reserve together.
     in_reserve: BTreeMap<ShardId, Counts>,
     /// What the holder has had for keeping its pace, with or without a caller's name.
     at_pace: BTreeMap<ShardId, Counts>,
-    tidied_in: Period,
+    /// The number of a period.
+    tidied_in: u32,
 }
 
 impl Claim<'_> {
@@ -94,7 +97,7 @@ impl Claim<'_> {
 
 impl SentIds {
     pub fn new(holder: SenderKey, config: &RouterConfig) -> Self {
-        let by_shard = |_| config.grid.shard_ids().map(|_| Counts::default()).collect();
+        let by_shard = |_| config.grid.shard_ids().map(|_| Sent::default()).collect();
         Self { holder, counts: (0..config.threads).map(by_shard).collect(), callers: Mutex::default() }
     }
 
@@ -108,7 +111,7 @@ impl SentIds {
         config: &RouterConfig,
     ) -> Share {
         let bytes = |ids: u64| ids.saturating_mul(IdRoom::BYTES_FOR_AN_ID);
-        let graded = |ids: u64| graded(bytes(ids), room.budget_bytes, config);
+        let graded = |ids: u64| graded(bytes(ids), room.budget_bytes);
         let here = self.to(claim.shard, claim.period);
         let of_holder = here.max(senders.ids_of(self.holder));
         let is_light = |ids: u64| bytes(ids).saturating_mul(WORST_SIZE) <= room.free_bytes();
@@ -125,7 +128,7 @@ impl SentIds {
         if is_free(reserve + besides) {
             Share::Own
         } else if is_free(reserve / 2 + besides / PART_AT_PACE)
-            && in_a_window(bytes(of_holder), config) <= u128::from(room.budget_bytes / 2)
+            && bytes(of_holder) <= room.budget_bytes / 2
             && self.keeps_pace(claim, most_at_pace(room.budget_bytes, routers, config))
         {
             Share::AtPace
@@ -141,7 +144,7 @@ impl SentIds {
         let callers = self.callers(now);
         let of_shard =
             callers.each.range((shard, SenderKey::default())..).take_while(|(key, _)| key.0 == shard);
-        let each = of_shard.map(|(&(_, caller), counts)| (caller, counts.recent(now)));
+        let each = of_shard.map(|(&(_, caller), counts)| (caller, counts.kept(now)));
         [(self.holder, self.to(shard, now))].into_iter().chain(each).collect()
     }
 
@@ -149,7 +152,11 @@ impl SentIds {
     #[inline]
     pub fn count(&self, io_thread: u8, claim: Claim, share: Share) {
         if share != Share::Beyond {
-            self.counts[usize::from(io_thread)][claim.shard.index()].add(claim.period, claim.bytes);
+            self.counts[usize::from(io_thread)][claim.shard.index()].add(
+                claim.period,
+                claim.bytes,
+                claim.is_early,
+            );
             if !claim.caller.is_empty() {
                 self.count_for_caller(claim, share);
             }
@@ -164,11 +171,11 @@ impl SentIds {
     }
 
     pub fn is_empty(&self, now: Period) -> bool {
-        self.counts.iter().flatten().all(|counts| counts.recent(now) == 0)
+        self.counts.iter().flatten().all(|counts| counts.is_empty(now))
     }
 
     fn to(&self, shard: ShardId, now: Period) -> u64 {
-        self.counts.iter().map(|by_shard| by_shard[shard.index()].recent(now)).sum()
+        self.counts.iter().map(|by_shard| by_shard[shard.index()].kept(now)).sum()
     }
 
     /// Whether the claim's sender has sent hardly more than it used to. Neither it nor its holder may have more than the `most` in a period.
@@ -176,8 +183,12 @@ impl SentIds {
         let Callers { each, at_pace, .. } = &*self.callers(claim.period);
         let of = |counts: Option<&Counts>, ago| counts.map_or(0, |it| it.in_period(claim.period, ago));
         let sent = |ago| match claim.caller {
-            "" => self.counts.iter().map(|by_shard| of(by_shard.get(claim.shard.index()), ago)).sum(),
-            _ => of(each.get(&claim.key()), ago),
+            "" => self
+                .counts
+                .iter()
+                .map(|by_shard| of(Some(&by_shard[claim.shard.index()].by_period), ago))
+                .sum(),
+            _ => of(each.get(&claim.key()).map(|it| &it.by_period), ago),
         };
         // One burst makes no pace.
         let (least, greatest): (u64, u64) = (sent(1).min(sent(2)), sent(1).max(sent(2)));
@@ -188,17 +199,16 @@ impl SentIds {
     fn of_caller(&self, claim: Claim, all: u64) -> Option<(u64, u64)> {
         let callers = (!claim.caller.is_empty()).then(|| self.callers(claim.period))?;
         let unknown = if callers.each.len() < MOST_CALLERS { 0 } else { all };
-        let recent = |counts: &Counts| counts.recent(claim.period);
         Some((
-            callers.each.get(&claim.key()).map_or(unknown, recent),
-            callers.in_reserve.get(&claim.shard).map_or(0, recent),
+            callers.each.get(&claim.key()).map_or(unknown, |it| it.kept(claim.period)),
+            callers.in_reserve.get(&claim.shard).map_or(0, |it| it.recent(claim.period)),
         ))
     }
 
     fn count_for_caller(&self, claim: Claim, share: Share) {
         let Callers { each, in_reserve, .. } = &mut *self.callers(claim.period);
         if each.len() < MOST_CALLERS || each.contains_key(&claim.key()) {
-            each.entry(claim.key()).or_default().add(claim.period, claim.bytes);
+            each.entry(claim.key()).or_default().add(claim.period, claim.bytes, claim.is_early);
         }
         if share == Share::Reserve {
             in_reserve.entry(claim.shard).or_default().add(claim.period, claim.bytes);
@@ -207,23 +217,17 @@ impl SentIds {
 
     fn callers(&self, now: Period) -> MutexGuard<'_, Callers> {
         let mut callers = self.callers.lock().expect("nothing panics while it holds the callers");
-        if std::mem::replace(&mut callers.tidied_in, now) != now {
-            callers.each.retain(|_, counts| counts.recent(now) > 0);
+        if std::mem::replace(&mut callers.tidied_in, now.number) != now.number {
+            callers.each.retain(|_, counts| !counts.is_empty(now));
         }
         callers
     }
 }
 
-/// How much of the `budget` a sender must leave free for having `sent` IDs that take so many bytes.
-fn graded(sent: u64, budget: u64, config: &RouterConfig) -> u64 {
-    let in_a_window = in_a_window(sent, config);
-    (u128::from(budget / GRADED_PART) * in_a_window / (in_a_window + u128::from(budget * FILLS_FOR_HALF)))
-        as u64
-}
-
-/// The part of what was `sent` that falls in one retry window, at a steady rate.
-fn in_a_window(sent: u64, config: &RouterConfig) -> u128 {
-    u128::from(sent) * config.retry_window.as_nanos() / longest_life(config).as_nanos()
+/// How much of the `budget` a sender must leave free while the shard keeps so many bytes of its IDs.
+fn graded(kept: u64, budget: u64) -> u64 {
+    let kept = u128::from(kept);
+    (u128::from(budget / GRADED_PART) * kept / (kept + u128::from(budget * FILLS_FOR_HALF))) as u64
 }
 
 /// How many IDs a holder may have in a period for keeping its pace. Through all routers, that comes to half of the `budget` in a

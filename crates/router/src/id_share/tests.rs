@@ -66,6 +66,11 @@ fn admitted(senders: &[Sender], seconds: u64) -> u64 {
 }
 
 fn admitted_through(routers: u64, senders: &[Sender], seconds: u64) -> u64 {
+    admitted_despite(TopSenders::default(), routers, senders, seconds)
+}
+
+/// One more router tells the replicas this `lie`.
+fn admitted_despite(lie: TopSenders, routers: u64, senders: &[Sender], seconds: u64) -> u64 {
     let (config, mut kept, mut total) = (config(), BTreeMap::new(), 0);
     let mut free = CAPACITY;
     let key = |number: usize| {
@@ -77,11 +82,20 @@ fn admitted_through(routers: u64, senders: &[Sender], seconds: u64) -> u64 {
         free += kept.remove(&second).unwrap_or(0);
         let period = Period::at(Moment(0) + Duration::from_secs(second), &config);
         // The routers hear of each other a second late.
-        let top = TopSenders::sum(holders.iter().map(|it| it.top_senders(ShardId(0), period))).rounded(0);
+        let top = TopSenders::sum(holders.iter().map(|it| it.top_senders(ShardId(0), period)).chain([lie]))
+            .rounded(0);
         for (place, sender) in (1..).zip(senders).filter(|(_, it)| second >= it.from_second) {
             let (bytes, size) = (sender.bytes_to_count(second), 1 + u64::from(sender.is_large));
-            let (sent, claim) =
-                (&holders[sender.holder], Claim { shard: ShardId(0), period, caller: sender.caller, bytes });
+            let (sent, claim) = (
+                &holders[sender.holder],
+                Claim {
+                    shard: ShardId(0),
+                    period,
+                    caller: sender.caller,
+                    bytes,
+                    is_early: sender.lead_s > 0,
+                },
+            );
             for _ in 0..sender.per_second {
                 let room = IdRoom::new(CAPACITY * IdRoom::BYTES_FOR_AN_ID, free * IdRoom::PARTS / CAPACITY);
                 let share = room.map_or(Share::Own, |room| {
@@ -140,12 +154,29 @@ fn nor_does_one_through_an_edge_from_its_other_callers() {
     assert_eq!(admitted(&senders, 1_000), rate * 1_000);
 }
 
-/// See `journal/bugs/new-flood-displaces-a-very-busy-gateway.md`.
 #[test]
-#[should_panic = "it is displaced"]
 fn a_flood_takes_nothing_from_a_holder_that_needs_almost_half() {
     let rate = CAPACITY * 2 / 5 / WINDOW_S;
-    assert_eq!(admitted(&[flood(1, 200), steady(rate)], 1_000), rate * 1_000, "it is displaced");
+    for from_second in (200..260).step_by(7) {
+        for (is_large, lead_s) in [(false, 0), (true, 0), (false, 4), (false, 60)] {
+            let flood = Sender { is_large, lead_s, ..flood(1, from_second) };
+            assert_eq!(
+                admitted(&[flood, steady(rate)], 1_000),
+                rate * 1_000,
+                "{from_second}, {is_large}, {lead_s}"
+            );
+        }
+    }
+}
+
+/// See `journal/bugs/routers-key-gets-holders-refused.md`.
+#[test]
+#[should_panic = "it is displaced"]
+fn a_router_that_lies_takes_nothing_from_a_holder_at_another_router() {
+    let rate = CAPACITY / 50 / WINDOW_S;
+    let lie = [(SenderKey::of_holder("modest"), u64::MAX)].into_iter().collect();
+    let senders = [flood(1, 200), Sender { identity: Some("modest"), ..steady(rate) }];
+    assert_eq!(admitted_despite(lie, ROUTERS, &senders, 1_000), rate * 1_000, "it is displaced");
 }
 
 #[test]
@@ -243,7 +274,7 @@ fn a_holder_that_connects_again_is_known_for_as_long_as_its_ids_may_be_kept() {
         let (holder, period) = (holders.enter(name.into(), name, now, &config), Period::at(now, &config));
         holder.sent_ids.count(
             0,
-            Claim { shard: ShardId(0), period, caller: "", bytes: IdRoom::BYTES_FOR_AN_ID },
+            Claim { shard: ShardId(0), period, caller: "", bytes: IdRoom::BYTES_FOR_AN_ID, is_early: true },
             Share::Own,
         );
         holder.sent_ids.to(ShardId(0), period)
