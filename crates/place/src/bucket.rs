@@ -13,7 +13,7 @@ use object_store::{
 };
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{PlaceError, Tail, Version};
+use crate::{PlaceError, Tail, TooLong, Version};
 
 /// The callers' threads do the hashing and the copying. These only drive the sockets.
 const THREADS: usize = 2;
@@ -94,6 +94,12 @@ impl Bucket {
                 _ => tries += 1,
             }
         }
+    }
+
+    pub async fn read_within(&self, name: &str, most: u64) -> Result<Option<Result<Bytes, TooLong>>> {
+        let found = self.store.get_opts(&self.key(name), GetOptions::new()).await;
+        let Some(found) = if_found(found)? else { return Ok(None) };
+        Ok(Some(if found.meta.size > most { Err(TooLong) } else { Ok(found.bytes().await?) }))
     }
 
     pub async fn read_tail(&self, name: &str, length: Option<u64>) -> Result<Option<Tail>> {

@@ -15,7 +15,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, unlinkat
 use rustix::io::Errno;
 use tempfile::Builder;
 
-use crate::{Tail, Version};
+use crate::{Tail, TooLong, Version};
 
 /// How the name of a file begins until it is whole.
 const UNFINISHED: &str = ".unfinished-";
@@ -86,6 +86,12 @@ impl Folder {
         // Only root may, and only root gets into another's private folder.
         _ = fchown(created, Some(owner.uid()), Some(owner.gid()));
         Ok(())
+    }
+
+    pub fn read_within(&self, name: &str, most: u64) -> io::Result<Option<Result<Bytes, TooLong>>> {
+        let Some(file) = if_found(self.open(name))? else { return Ok(None) };
+        let length = file.metadata()?.len();
+        Ok(Some(if length > most { Err(TooLong) } else { Ok(read(&file, 0..length)?) }))
     }
 
     pub fn read_tail(&self, name: &str, length: Option<u64>) -> io::Result<Option<Tail>> {

@@ -34,7 +34,7 @@ pub enum PlaceError {
     Contended(String),
 }
 
-type Result<T> = std::result::Result<T, PlaceError>;
+type Result<T, E = PlaceError> = std::result::Result<T, E>;
 
 /// Tells a file from any that has had its name before, or will.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +68,10 @@ impl fmt::Display for Place {
         f.write_str(&self.name)
     }
 }
+
+/// A file was not read, as it has more bytes than its reader allows.
+#[derive(Clone, Copy, Debug)]
+pub struct TooLong;
 
 impl Place {
     /// A folder's path, or `s3://BUCKET/PREFIX` with the endpoint and keys in the usual `AWS_` variables.
@@ -135,6 +139,16 @@ impl Place {
     /// `None` if there is no such file.
     pub fn read(&self, name: &str) -> Result<Option<Bytes>> {
         Ok(self.read_tail(name, None)?.map(|tail| tail.bytes))
+    }
+
+    /// A whole file, unless it has more than the `most` bytes. `None` if there is no such file.
+    ///
+    /// It asks for no range, since some servers refuse one that is longer than the file.
+    pub fn read_within(&self, name: &str, most: u64) -> Result<Option<Result<Bytes, TooLong>>> {
+        self.either(
+            |folder| folder.read_within(name, most),
+            async |bucket| bucket.read_within(name, most).await,
+        )
     }
 
     /// The last `length` bytes of a file, or else all of it. `None` if there is no such file.

@@ -50,9 +50,8 @@ fn read(place: &Place, name: &str, id: PartId) -> Result<Bytes, BackupError> {
     if id.bytes() > MOST_FILE_BYTES {
         return Err(BackupError::Damaged(format!("{name} is larger than any file of a backup")));
     }
-    // One more byte shows that the file is too long.
-    match place.read_tail(name, Some(id.bytes() + 1))?.map(|tail| tail.bytes) {
-        Some(bytes) if PartId::in_earlier_formats(&bytes) == id || PartId::of(&bytes) == id => Ok(bytes),
+    match place.read_within(name, id.bytes())? {
+        Some(Ok(bytes)) if PartId::in_earlier_formats(&bytes) == id || PartId::of(&bytes) == id => Ok(bytes),
         Some(_) => Err(BackupError::Damaged(format!("{name} has been altered"))),
         None => Err(BackupError::Damaged(format!("{name} is missing"))),
     }

@@ -116,12 +116,9 @@ impl Manifest {
 
     pub(crate) fn read_from(place: &Place) -> Result<Self, BackupError> {
         let most = net::host::usable_memory() / PART_OF_MEMORY;
-        let file = place.read_tail(FILE_NAME, Some(most + 1))?;
-        let file = file.ok_or_else(|| BackupError::Unfinished(place.to_string()))?.bytes;
-        if file.len() as u64 > most {
-            return Err(BackupError::LongManifest(Size(most >> 20 << 20)));
-        }
-        Self::decode(&file)
+        let file = place.read_within(FILE_NAME, most)?;
+        let file = file.ok_or_else(|| BackupError::Unfinished(place.to_string()))?;
+        Self::decode(&file.or(Err(BackupError::LongManifest(Size(most >> 20 << 20))))?)
     }
 
     /// The file's contents.
