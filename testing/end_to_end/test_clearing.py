@@ -11,7 +11,7 @@ from collections import Counter
 
 import duckdb
 import pytest
-from clients import Curl, Line, about, message, new_key
+from clients import Curl, Line, about, balances, message, new_key
 from processes import Cluster, eventually
 
 ACCOUNTS, OPENING = 200, 10**6
@@ -330,6 +330,107 @@ def results_of(file):
     return [result for (result,) in query(f"{file}.report", "result")]
 
 
+@pytest.fixture(scope="module")
+def archived(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("archived"), crash_after=5000, options="--archive") as cluster:
+        yield cluster
+
+
+class Card:
+    """An account of 100.00 in a cluster with an archive, whose ledger forgets each row at once if it `forgets`."""
+
+    def __init__(self, cluster, forgets=False):
+        self.cluster, self.forgets, self.curl, self.line = cluster, forgets, Curl(cluster.http), Line(cluster.iso8583)
+        self.account = self.curl.open(10_000)
+
+    def clear(self, *rows):
+        """Returns their results."""
+        file, crowd = (self.cluster.folder / f"{secrets.token_hex()}.csv" for _ in range(2))
+        clear(self.cluster, str(write(file, rows)))
+        if self.forgets:
+            pair = [{"account": self.account, "amount": 1, "type": it} for it in ("purchase", "refund")]
+            assert clear(self.cluster, str(write(crowd, [it | {"hold": new_key()} for it in pair * 55])))[0] == 0
+        return results_of(file)
+
+    def send(self, *messages):
+        """Returns the response code of the last."""
+        return [eventually("an answer", lambda: {self.line.ask(it)["39"]} - {"91", "68"}).pop() for it in messages][-1]
+
+    def books(self):
+        """What it has paid, and what is held."""
+        both = balances(self.line.ask(message("0100", self.account, 0, f3="310000")))
+        return 10_000 - both["01"], both["01"] - both["02"]
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+@pytest.mark.parametrize("late", [{"t": "0200"}, {"t": "0201"}, {"t": "0220"}, {"t": "0221", "seconds": 20}, {"t": "0201", "seconds": 20}])
+@pytest.mark.parametrize("row_type, code, paid", [("purchase", "000000", 400), ("partial", "000000", 400), ("refund", "200000", -400)])
+def test_a_completion_that_quotes_its_0100_is_not_posted_after_a_row_with_its_own_name(archived, forgets, late, row_type, code, paid):
+    card = Card(archived, forgets)
+    hotel = message("0100", card.account, 1_000, f3=code)
+    completion = about("0200", hotel, 400, f3=code)
+    card.send(hotel)
+    card.clear(row_of(completion, type=row_type))
+    card.send(completion | {"t": late["t"]} | (sent_in(late["seconds"]) if "seconds" in late else {}))
+    assert card.books()[0] == paid
+
+
+@pytest.mark.parametrize("kind, code", [("0201", "94"), ("0220", "00")])
+def test_a_completion_ends_the_hold_that_its_row_could_not_name(archived, kind, code):
+    card = Card(archived)
+    hotel, other = (message("0100", card.account, 1_000) for _ in range(2))
+    lost = about("0200", hotel)
+    card.send(hotel, other)
+    assert (card.clear(row_of(lost)), card.send(lost | {"t": kind}), card.books()) == (["no_hold"], code, (1_000, 1_000))
+    assert (card.send(about(kind, other)), card.books()) == ("00", (2_000, 0))
+
+
+def test_the_row_of_a_declined_0200_ends_its_hold_and_its_0220_moves_nothing(archived):
+    card = Card(archived)
+    dinner = message("0100", card.account, 1_000)
+    tipped = about("0200", dinner, 1_150)
+    assert (card.send(dinner, tipped), card.clear(row_of(tipped)), card.books()) == ("13", ["no_hold"], (1_150, 0))
+    assert (card.send(tipped | {"t": "0220"}), card.books()) == ("00", (1_150, 0))
+
+
+@pytest.mark.parametrize("named", [0, 1])
+def test_a_final_row_ends_its_hold_although_a_capture_has_posted_it(archived, named):
+    card = Card(archived)
+    hotel, other = (message("0100", card.account, 1_000) for _ in range(2))
+    capture = about("0200", hotel, 600)
+    card.send(hotel, other, capture)
+    assert (card.clear(row_of((hotel, capture)[named], amount=600)), card.books()) == (["posted_before"], (600, 1_000))
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+def test_a_capture_is_declined_after_the_partial_row_that_may_have_posted_it(archived, forgets):
+    card = Card(archived, forgets)
+    hotel = message("0100", card.account, 1_000)
+    card.send(hotel)
+    card.clear(row_of(hotel, amount=400, type="partial"))
+    assert ([card.send(about("0200", hotel, it)) for it in (400, 500)], card.books()) == (["94", "00"], (900, 100))
+
+
+def test_captures_need_no_history_for_the_sake_of_another_holds_forgotten_row(cluster):
+    card = Card(cluster, forgets=True)
+    hotel = message("0100", card.account, 1_000)
+    card.send(hotel, about("0200", hotel, 400))
+    card.clear({"account": card.account, "amount": 1, "hold": new_key()})
+    assert card.send(about("0200", hotel, 400)) == "00"
+
+
+@pytest.mark.parametrize("is_row_first, forgets", [(False, False), (True, False), (True, True)])
+def test_a_row_that_names_a_lost_increment_is_known_by_its_retrieval_number(archived, is_row_first, forgets):
+    card, known = Card(archived, forgets), {"f37": "700512345678", "f42": "HOTEL".ljust(15)}
+    hotel, other = (message("0100", card.account, 1_000, **known | it) for it in ({}, {"f37": "700512345679"}))
+    night, completion = about("0100", hotel, 200, **known), about("0220", hotel, 1_200, **known)
+    card.send(hotel, other)
+    steps = [lambda: card.clear(row_of(night, amount=1_200, merchant="HOTEL")), lambda: card.send(completion)]
+    results = [step() for step in steps[:: 1 if is_row_first else -1]]
+    assert (results, card.books()[0]) == ([["no_hold"], "94"] if is_row_first else ["00", ["posted_otherwise"]], 1_200)
+    assert card.send(about("0220", other, 1_200, **known | {"f37": other["37"]})) == "00"
+
+
 @pytest.mark.parametrize("order", [1, -1])
 def test_a_sale_does_not_stand_for_the_rows_of_two_files(cluster, curl, line, card, file, order):
     dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0220"))
@@ -611,7 +712,6 @@ def test_a_file_without_references_is_not_posted_again_once_its_merchant_has_ano
     assert clear_both(with_cards, (sales(account=1), ""), (renamed, "")) == ([0, 1], 0)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/clear-leaves-a-second-refund-in-doubt.md")
 def test_two_refunds_of_an_open_purchase_in_one_file_are_credited_where_no_history_can_be_read(tmp_path):
     with Cluster(tmp_path, crash_after=5000) as cluster:
         curl, shoes = Curl(cluster.http), new_key()
@@ -619,6 +719,9 @@ def test_two_refunds_of_an_open_purchase_in_one_file_are_credited_where_no_histo
         curl.decide("POST", account, "/holds", {"amount": 1_000}, shoes)
         file = write(tmp_path / "a.csv", [{"account": account, "amount": it, "type": "refund", "hold": shoes} for it in (300, 200)])
         assert (clear(cluster, f"{file} {ISSUER}")[0], curl.balance(account)) == (0, 9_500)
+        # Another file has one of them again.
+        copy = write(tmp_path / "b.csv", [{"account": account, "amount": 200, "type": "refund", "hold": shoes, "note": "b"}])
+        assert (clear(cluster, f"{copy} {ISSUER}")[0], curl.balance(account)) == (1, 9_500)
 
 
 def test_a_file_with_many_accounts_is_compared_with_the_archive_too(tmp_path):

@@ -277,6 +277,26 @@ impl Posting<'_> {
         self.request.hold().is_none() && RowId::of(change.id).is_some() && change.hold.is_some_and(is_alike)
     }
 
+    /// Whether it quotes an 0100, and `row` has named the completion itself, or has its number and may have named a lost increment.
+    fn may_be_named_by(&self, row: &Change) -> bool {
+        let Request { id, amount, kind, .. } = self.request;
+        let Some((named, quoted)) = row.hold.zip(self.request.hold()) else { return false };
+        let is_refund = kind == Kind::POST_REFUND;
+        let posted = i128::from(row.posted_change) * if is_refund { 1 } else { -1 };
+        let is_copy = self.id_in_rows.is_some_and(|own| named.has_name_of(own));
+        let (ours, theirs) = (self.annotations, row.annotations());
+        let has_its_number = !is_refund
+            && ours.names_a_purchase()
+            && (theirs.retrieval_number, theirs.merchant) == (ours.retrieval_number, ours.merchant);
+        let is_like_it = posted == amount.into()
+            && (quoted.millis()..=id.millis()).contains(&named.millis())
+            && (is_copy || has_its_number);
+        RowId::of(row.id).is_some()
+            && id.has_whole_second()
+            && named != quoted
+            && (is_like_it || (is_copy && named.millis() == id.millis() && posted > 0))
+    }
+
     /// Most changes are plain payments, which no row can be.
     fn may_matter(&self, change: &Change) -> bool {
         change.hold.is_some()
@@ -295,6 +315,7 @@ impl Posting<'_> {
             || (self.may_have_row(change) && (self.annotations.is_repeat || is_near))
             || (self.has_number() && is_hold_of(&self.annotations, change))
             || may_exceed_by(change, &self.request)
+            || self.may_be_named_by(change)
     }
 }
 
@@ -314,7 +335,10 @@ fn objection_to(posting: &Posting, changes: &[Change]) -> Option<Outcome> {
     let parts: i128 = rows.iter().map(|it| it.amount).sum();
     let repeats_parts = if completion.kind == Kind::POST { amount == parts } else { amount <= parts };
     let may_be_lost = !is_refund && may_be_lost_increment(completion, changes);
-    (repeats_parts || may_be_lost || may_be_quoted_by_a_row(posting, changes, is_refund))
+    // A row that has found its hold is another purchase's.
+    let is_unknown = |name| changes.iter().all(|it| it.id != name);
+    let is_named = changes.iter().any(|it| posting.may_be_named_by(it) && it.hold.is_some_and(is_unknown));
+    (repeats_parts || may_be_lost || is_named || may_be_quoted_by_a_row(posting, changes, is_refund))
         .then_some(Outcome::POSTED_OTHERWISE)
 }
 

@@ -124,6 +124,7 @@ pub struct Provenance {
     pub asked: u64,
     pub granted: u64,
     /// The total that a partial reversal left, if that was more than the hold had. It has overtaken an advice.
+    /// The cleared sum of a purchase's refunds has its [file](Hold::file) here instead.
     pub ceiling: u64,
     /// The name of its advice, if that has one of its own.
     pub alias: Alias,
@@ -140,6 +141,7 @@ pub struct Provenance {
     /// Whether an advice has placed it, if it has a reference.
     pub is_forced: bool,
     /// Whether a later posting with its reference has left it open. Only history can tell its row whether that was this purchase.
+    /// It is set too if it was placed late, after some completion, and once a `partial` row has taken from it.
     pub may_be_completed: bool,
 }
 
@@ -197,6 +199,16 @@ impl Hold {
         if total > 0 {
             self.provenance.ceiling = if is_early { total } else { 0 };
         }
+        self
+    }
+
+    /// The clearing file that has had all the refunds in this cleared sum, if that is known.
+    pub fn file(&self) -> Option<u64> {
+        Some(self.provenance.ceiling).filter(|&file| file != 0)
+    }
+
+    pub fn with_file(mut self, file: Option<u64>) -> Self {
+        self.provenance.ceiling = file.unwrap_or_default();
         self
     }
 

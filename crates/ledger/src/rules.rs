@@ -703,8 +703,12 @@ impl State {
         let Request { kind, id, .. } = valid.command.request;
         // An 0200 that completes a hold must quote it, and so must its advice.
         let is_sale = matches!(kind, Kind::AUTHORIZE | Kind::AUTHORIZE_UP_TO | Kind::OVERRULE_DEBIT);
-        let has_reference =
-            self.rules >= Rules::Fourth && id.has_whole_second() && !(is_sale && self.rules >= Rules::Fifth);
+        let is_row =
+            self.rules >= Rules::Sixth && matches!(valid.change, Change::FollowUp(FollowUp::Clear(_)));
+        let has_reference = is_row
+            || (self.rules >= Rules::Fourth
+                && id.has_whole_second()
+                && !(is_sale && self.rules >= Rules::Fifth));
         Reference::of(if has_reference { valid.retrieval_number } else { "" }, valid.merchant)
     }
 
@@ -963,6 +967,7 @@ impl State {
             && (earlier.is_repeated || self.idempotency_table.is_old(id, valid.now_millis));
         let may_be_completed =
             self.rules >= Rules::Fifth && kind.opens_hold() && self.is_noted(valid, reference.in_doubt());
+        let is_late_hold = kind.opens_hold() && id.millis() < self.idempotency_table.horizon_millis();
         let has_new_time = valid.is_repeat
             && !valid.has_archive
             && self.idempotency_table.has_new_time(&self.hash_key, &valid.command.key);
@@ -1021,6 +1026,8 @@ impl State {
         }
         if may_be_completed && decided.is_ok() {
             live.mark_as_possibly_completed(id);
+        } else if is_late_hold && decided.is_ok() {
+            live.note_late_hold(id);
         }
         let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));
         (if has_missed { Err(self.miss_of_advice(valid, earlier)) } else { decided }, before)

@@ -168,6 +168,11 @@ impl Batch {
             self.decide(claim, |items| poster.post(self.digest, items).map(|has_kept| has_turn = has_kept))?;
         let matched = (self.first_row..).zip(&entries).filter(|(_, entry)| entry.result == POSTED_BEFORE);
         let has_turn = has_turn && poster.leave_receipts(matched.map(|(index, _)| index), self.checked)?;
+        if has_turn {
+            let posted =
+                (self.first_row..).zip(&entries).filter(|(_, it)| !it.is_declined() && !it.is_in_doubt());
+            poster.end_holds(posted.map(|(index, _)| index))?;
+        }
         Ok(has_turn.then_some(entries))
     }
 

@@ -121,6 +121,14 @@ impl Suspect {
 
     /// What `changes` of its account say, in the feed's order. They are all since [`Self::first_millis`], if that `is_covered`.
     pub fn judge(&self, changes: &[Change], is_covered: bool, matches: &mut Matches) -> Option<Completion> {
+        let found = self.find(changes, is_covered, matches);
+        if self.row_type == RowType::Purchase {
+            matches.note_holds_left(self, changes);
+        }
+        found
+    }
+
+    fn find(&self, changes: &[Change], is_covered: bool, matches: &mut Matches) -> Option<Completion> {
         let purchase = self.purchase(Span::Near, changes);
         let postings = self.candidates(&purchase, changes, matches);
         if self.take_one_of(&postings, changes, matches) {
@@ -160,7 +168,8 @@ impl Suspect {
     }
 
     /// Whether a later posting has its amount and its retrieval number, but neither a hold nor a row of its own. That may be its
-    /// completion, which found no hold to end, or another sale of a terminal that uses one number again.
+    /// completion, which found no hold to end, or another sale of a terminal that uses one number again. If the row
+    /// names what never arrived, that may have been an increment, so a posting with an earlier hold counts too.
     fn has_unquoting_completion(&self, purchase: &Purchase, changes: &[Change], matches: &Matches) -> bool {
         let mut numbers = purchase.numbers(changes);
         numbers.extend(Purchase::significant(&self.retrieval_number));
@@ -170,9 +179,12 @@ impl Suspect {
                 && Purchase::number_of(change).is_some_and(|number| numbers.contains(number))
         };
         let alike: BTreeSet<_> = changes.iter().filter(is_like_it).map(|it| it.id).collect();
+        let is_lost =
+            self.names[0].has_whole_second() && !changes.iter().any(|it| self.names.contains(&it.id));
         let has_hold = |posting: RequestId| {
             let theirs = Purchase::quoting([posting], changes);
-            changes.iter().any(|it| it.kind.opens_hold() && theirs.has(it))
+            let may_have_increased = |hold: &Change| is_lost && hold.id.millis() <= self.names[0].millis();
+            changes.iter().any(|it| it.kind.opens_hold() && theirs.has(it) && !may_have_increased(it))
         };
         // The last three each take a pass over the changes, so they come after all that is cheap.
         self.postings_of(&Purchase::quoting(alike.iter().copied(), changes), changes).iter().any(|it| {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use client::feed::Change;
 use edge::Order;
-use types::{AccountId, Instruction, Kind, RequestId, RowId};
+use types::{AccountId, Instruction, Kind, Outcome, RequestId, RowId};
 
 use super::completions::Suspect;
 
@@ -36,11 +36,32 @@ pub struct Matches {
     rows: BTreeMap<(AccountId, RequestId), u64>,
     /// The rows of the batches that are done, of which only receipts tell.
     done_rows: BTreeSet<RowId>,
+    /// See [`Self::note_holds_left`].
+    holds_left: BTreeMap<u64, BTreeSet<(AccountId, RequestId)>>,
 }
 
 impl Matches {
     pub fn of_row(&self, index: u64) -> Option<Match> {
         self.by_row.get(&index).copied()
+    }
+
+    /// Notes the holds that a final `row` is to end, and that its own request cannot. A capture leaves the rest of its hold, or all
+    /// of it if it is declined, and a hold may have been placed after the posting that the row has taken.
+    pub fn note_holds_left(&mut self, row: &Suspect, changes: &[Change]) {
+        let taken = self.of_row(row.index).map(|it| it.posting);
+        let is_its_capture =
+            |it: &&Change| it.kind == Kind::CAPTURE && (Some(it.id) == taken || it.id == row.names[1]);
+        let since_taken = changes.iter().skip_while(|it| Some(it.id) != taken);
+        let is_its_hold =
+            |it: &&Change| it.kind.opens_hold() && it.outcome == Outcome::OK && it.id == row.names[0];
+        let holds = changes.iter().filter(is_its_capture).chain(since_taken.filter(is_its_hold));
+        for hold in holds.filter_map(|it| it.hold) {
+            self.holds_left.entry(row.index).or_default().insert((row.account, hold));
+        }
+    }
+
+    pub fn holds_left_by(&self, index: u64) -> impl Iterator<Item = (AccountId, RequestId)> {
+        self.holds_left.get(&index).into_iter().flatten().copied()
     }
 
     /// Lets a resumed run come to the same end as the first.

@@ -9,7 +9,7 @@ use client::feed::{FeedError, Sources};
 use client::{AccountId, Client, Outcome, Reply, RequestId};
 use config::Cluster;
 use edge::Order;
-use types::{Annotations, Checked, CheckedRow, ClusterId, FollowUp, Position, Slot};
+use types::{Annotations, Checked, CheckedRow, ClusterId, FollowUp, Instruction, Position, Slot};
 
 use super::barrier::Barrier;
 use super::batch::Batch;
@@ -45,7 +45,10 @@ pub(super) struct Item<'a> {
 
 impl Item<'_> {
     fn order(&self) -> Order {
-        let may_be_debited = (self.terms, self.row.row_type) == (Terms::Final, RowType::Purchase);
+        let may_be_debited = matches!(
+            (self.terms, self.row.row_type),
+            (Terms::Final, RowType::Purchase) | (_, RowType::Partial)
+        );
         let checked = CheckedRow { debit: self.row.financial_id.filter(|_| may_be_debited), ..self.checked };
         let annotations = Annotations { checked: Some(Checked::Row(checked)), ..self.row.annotations.get() };
         self.row.order(self.account, self.entry.id(), self.terms).annotated(&annotations)
@@ -172,6 +175,15 @@ impl Poster {
             |client: &Client, id: RequestId, it: &Match| client.send(it.receipt(id.millis()).request());
         self.sender.settle(&matches, |_| 0, send)?;
         self.take_turn(checked)
+    }
+
+    /// Ends the holds that these final `rows` have left open, although their purchases are now posted.
+    pub(super) fn end_holds(&mut self, rows: impl Iterator<Item = u64>) -> anyhow::Result<()> {
+        let holds: Vec<_> = rows.flat_map(|index| self.matches.holds_left_by(index)).collect();
+        let close = |client: &Client, id: RequestId, &(account, hold): &(AccountId, RequestId)| {
+            client.send(Order::instruct(account, id, Instruction::CloseHold(hold)).request())
+        };
+        self.sender.settle(&holds, |_| 0, close).map(drop)
     }
 
     /// Gives each entry its result. One that neither the ledger nor an archive can tell of stays in doubt. Returns false if

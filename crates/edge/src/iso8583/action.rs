@@ -83,6 +83,12 @@ impl Action {
         matches!(self, Self::Debit { .. } | Self::Credit { .. } | Self::Post { .. })
     }
 
+    /// The same, or a capture or a refund that quotes an 0100.
+    pub(super) fn may_have_a_row(self) -> bool {
+        self.is_posting()
+            || matches!(self, Self::PostRefund { .. } | Self::Instruct(_, Instruction::Capture(..)))
+    }
+
     /// Whether a repeat may be carried out although its original may have been.
     pub(super) fn is_harmless_twice(self) -> bool {
         matches!(self, Self::CloseHold { .. } | Self::Instruct(_, Instruction::Verify))

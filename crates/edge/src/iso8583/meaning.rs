@@ -97,7 +97,7 @@ impl Meaning {
             Action::Post { .. } | Action::Reverse { .. } => named()?.former_id(),
             _ => None,
         };
-        let id_in_rows = if action.is_posting() { Some(named()?.id_in_rows()) } else { None };
+        let id_in_rows = if action.may_have_a_row() { Some(named()?.id_in_rows()) } else { None };
         let ends_purchase = names_holds && message.get(Field::OPTIONS) != Some(PARTIAL);
         Ok(Self::Task(Task {
             card,

@@ -119,6 +119,9 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             Action::Instruct(id, increase @ Instruction::IncreaseHold(hold, _)) => {
                 self.unless_completed(self.instruct(id, increase).await, id, hold).await
             }
+            Action::Instruct(id, capture @ Instruction::Capture(hold, _)) => {
+                self.after_its_row(self.instruct(id, capture).await, id, hold).await
+            }
             Action::DeclineHold { id, amount, quoted } => self.decline_hold(id, amount, quoted).await,
             Action::AdviseRefund { id, amount, quoted, is_declined } => {
                 self.advise_refund(id, amount, quoted, is_declined).await
@@ -156,7 +159,9 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         {
             return Reply::Unknown;
         }
-        let (Reply::Decided(decision), Some(hold)) = (&posted, hold) else { return posted };
+        let Some(hold) = hold else { return posted };
+        let posted = self.after_its_row(posted, id, hold).await;
+        let Reply::Decided(decision) = &posted else { return posted };
         let is_reversed = decision.outcome == Outcome::ALREADY_REVERSED;
         if !(decision.is_ok() || is_reversed) || hold.millis() + u64::from(HOLD_MILLIS) < id.millis() {
             return posted;
@@ -176,6 +181,14 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             _ => return posted,
         };
         unless_unfinished(posted, &rest)
+    }
+
+    /// The `reply` to the completion `id`. A final row that has named the completion could not end its `hold`.
+    async fn after_its_row(&self, reply: Reply, id: RequestId, hold: RequestId) -> Reply {
+        if reply.outcome() != Outcome::ALREADY_POSTED {
+            return reply;
+        }
+        unless_unfinished(reply, &self.instruct(RequestId(id.0 ^ 1), Instruction::CloseHold(hold)).await)
     }
 
     /// Ends the holds that the completion `id` has paid for without quoting them, if it has paid for more than it found.

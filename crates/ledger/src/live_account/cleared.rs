@@ -28,6 +28,15 @@ pub(super) enum Portion {
     Final,
     Partial,
     Refund,
+    /// A part that must find its hold open.
+    Capture,
+}
+
+impl Portion {
+    /// Whether a posting of this `amount` may be among the rows of which `parts` is the sum.
+    fn may_be_among(self, amount: u64, parts: Hold) -> bool {
+        if self == Self::Final { amount == parts.remaining } else { amount <= parts.remaining }
+    }
 }
 
 impl LiveAccount<'_> {
@@ -57,7 +66,12 @@ impl LiveAccount<'_> {
     pub(super) fn clear_part(&mut self, amount: u64, id: RequestId) -> Decided {
         self.check_not_completed(id, false)?;
         let (open, posted) = (self.hold_with(id, 0).ok(), self.post(amount, Some(id), false)?);
-        let row = ClearedRow { amount, hold: id, alias: Alias::NONE, is_refund: false, needs_hold: false };
+        let mut alias = Alias::NONE;
+        if self.rules >= Rules::Sixth {
+            alias = self.checked_row().and_then(|row| row.debit).map_or(alias, Alias::of);
+            self.mark_as_possibly_completed(id);
+        }
+        let row = ClearedRow { amount, hold: id, alias, is_refund: false, needs_hold: false };
         self.remember_part(id, row, open);
         self.note_lost_names(open);
         Ok(posted)
@@ -74,16 +88,16 @@ impl LiveAccount<'_> {
         // A sender without history relies on the open hold. Earlier files and earlier rules have left no completion's slot.
         let is_unchecked = row.completions_before == Slot(0)
             && (self.annexes.hold(self.account, id).is_none()
-                || (is_refund && self.may_have_had_refund_row(id)));
+                || (is_refund && self.may_have_had_refund_row(id, row.file)));
         let is_missed = is_unchecked || self.account.has_completion_since(row.completions_before, self.slot);
         if is_missed && !self.is_untouched(id, is_refund) { Err(Outcome::HOLD_ENDED) } else { Ok(()) }
     }
 
-    /// A refund that names its purchase leaves that hold as it was.
-    fn may_have_had_refund_row(&self, purchase: RequestId) -> bool {
+    /// A refund that names its purchase leaves that hold as it was. The rows of its own `file` are other refunds.
+    fn may_have_had_refund_row(&self, purchase: RequestId, file: u64) -> bool {
         let earliest_millis = purchase.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD);
         self.rules >= Rules::Fifth
-            && (self.find_parts(purchase, true).is_some()
+            && (find_named(self.parts().filter(|(_, it)| it.file() != Some(file)), purchase, true).is_some()
                 || self.account.has_forgotten_row_since(earliest_millis))
     }
 
@@ -114,6 +128,16 @@ impl LiveAccount<'_> {
         }
     }
 
+    /// Marks a hold that comes after the retry window. A completion that has overtaken it could leave no note for it.
+    pub fn note_late_hold(&mut self, id: RequestId) {
+        if self.rules >= Rules::Sixth
+            && id.has_whole_second()
+            && self.account.has_completion_since(Slot(0), self.slot)
+        {
+            self.mark_as_possibly_completed(id);
+        }
+    }
+
     /// Has the row of this hold refused until it has been looked up.
     pub fn mark_as_possibly_completed(&mut self, id: RequestId) {
         if let Some(mut hold) = self.annexes.hold(self.account, id).filter(|hold| !hold.is_refund) {
@@ -122,7 +146,8 @@ impl LiveAccount<'_> {
         }
     }
 
-    /// It keeps the other names that the `open` hold had, and as `granted` what that had left, if the row took more.
+    /// It keeps the other names that the `open` hold had, and as `granted` what that had left, if the row took more. A row that
+    /// has found no hold may have named a lost increment, and keeps its own reference as one [in doubt](Reference::in_doubt).
     fn cleared_hold(&self, row: ClearedRow, open: Option<Hold>) -> Hold {
         let had = open.unwrap_or_default().provenance;
         let alias = if had.alias == Alias::NONE { row.alias } else { had.alias };
@@ -141,7 +166,11 @@ impl LiveAccount<'_> {
                 is_repeated,
                 is_increased,
                 granted,
-                reference: had.reference,
+                reference: if open.is_none() && self.rules >= Rules::Sixth {
+                    self.reference.in_doubt()
+                } else {
+                    had.reference
+                },
                 ..Provenance::default()
             },
             // The reserve is for open holds.
@@ -173,7 +202,10 @@ impl LiveAccount<'_> {
         before.into_iter().for_each(|parts| self.remove(key, parts));
         let sum = row.amount.saturating_add(before.map_or(0, |parts| parts.remaining));
         let parts = Hold { remaining: sum, captured: sum, ..self.cleared_hold(row, open.or(before)) };
-        self.remember(key, parts, before.is_some());
+        let file =
+            self.checked_row().map(|it| it.file).filter(|_| self.rules >= Rules::Sixth && row.is_refund);
+        let file = file.filter(|_| before.is_none_or(|parts| parts.file() == file));
+        self.remember(key, parts.with_file(file), before.is_some());
     }
 
     /// A cleared hold does not have the names of its increments, so only an archive can match a completion that quotes one.
@@ -223,12 +255,15 @@ impl LiveAccount<'_> {
         if portion != Portion::Refund && self.annexes.hold(self.account, name).is_none() {
             self.check_reference_not_posted(id, amount)?;
         }
-        let repeats_parts = |parts: Hold| match portion {
-            Portion::Final => amount == parts.remaining,
-            Portion::Partial | Portion::Refund => amount <= parts.remaining,
-        };
+        // Any gateway may capture, and few have an archive. They are spared unless this very hold may have had a row.
+        let is_spared = portion == Portion::Capture
+            && self.annexes.hold(self.account, name).is_some_and(|it| !it.provenance.may_be_completed);
+        let has_own_name = self.rules >= Rules::Sixth && hold.is_some() && id.has_whole_second();
+        if has_own_name {
+            self.check_own_name(id, name, amount, portion)?;
+        }
         let is_unknown_hold = !is_refund && hold.is_some() && self.annexes.hold(self.account, name).is_none();
-        if self.find_parts(name, is_refund).is_some_and(repeats_parts)
+        if self.find_parts(name, is_refund).is_some_and(|parts| portion.may_be_among(amount, parts))
             || (is_unknown_hold && self.may_be_lost_increment(name, amount))
             || (hold.is_none() && self.may_repeat_a_row(id, amount..=amount, is_refund))
         {
@@ -245,13 +280,46 @@ impl LiveAccount<'_> {
         if let Some(Checked::Completion { before_millis }) = self.checked {
             known_millis = known_millis.max(before_millis);
         }
-        let is_unknown =
-            self.account.has_forgotten_row_since(known_millis) && !self.has_had_no_row(name, is_refund);
+        let is_unknown = self.account.has_forgotten_row_since(known_millis)
+            && (!(is_spared || self.has_had_no_row(name, is_refund))
+                || (has_own_name && self.may_have_forgotten_own_name(id, amount, known_millis)));
         match hold {
             _ if is_unknown => Err(Outcome::HISTORY_NEEDED),
             None if portion != Portion::Partial => self.check_time_is_kept(id),
             _ => Ok(()),
         }
+    }
+
+    /// Declines the completion `id`, which has `quoted` an 0100, if its row may have named the completion or a lost increment instead.
+    fn check_own_name(
+        &self,
+        id: RequestId,
+        quoted: RequestId,
+        amount: u64,
+        portion: Portion,
+    ) -> Result<(), Outcome> {
+        let is_refund = portion == Portion::Refund;
+        self.check_not_posted(id, amount, is_refund)?;
+        let may_be_its_increment = |(name, row): (RequestId, Hold)| {
+            (row.provenance.reference, row.remaining) == (self.reference.in_doubt(), amount)
+                && (row.captured, row.is_refund, is_refund) == (0, false, false)
+                && (quoted.millis()..=id.millis()).contains(&name.millis())
+        };
+        let is_declined =
+            self.find_parts(id, is_refund).is_some_and(|parts| portion.may_be_among(amount, parts))
+                || self.may_repeat_a_row(id, amount..=amount, is_refund)
+                || (self.reference != Reference::NONE && self.cleared_holds().any(may_be_its_increment));
+        if is_declined { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
+    }
+
+    /// Whether such a row, from `millis` on, may have been forgotten. Where names have been dropped, only one that can have had
+    /// the completion's own time counts.
+    fn may_have_forgotten_own_name(&self, id: RequestId, amount: u64, millis: u64) -> bool {
+        let own_millis = millis.max(id.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD));
+        let names = [Some(id.0 as Name), self.reference.in_doubt().with_amount(amount).name()];
+        names.into_iter().flatten().any(|name| self.has_forgotten_row_named(name, millis) == Some(true))
+            || (self.has_forgotten_row_named(id.0 as Name, own_millis).is_none()
+                && self.account.has_forgotten_row_since(own_millis))
     }
 
     /// Whether the sender has asked an archive, and does not say that it reaches back half a year.
@@ -401,8 +469,13 @@ impl LiveAccount<'_> {
     }
 
     fn find_parts(&self, name: RequestId, is_refund: bool) -> Option<Hold> {
+        find_named(self.parts(), name, is_refund)
+    }
+
+    /// The sums of rows, under the names that those had.
+    fn parts(&self) -> impl Iterator<Item = (RequestId, Hold)> {
         let parts = self.cleared_holds().filter(|(_, hold)| hold.captured > 0);
-        find_named(parts.map(|(key, hold)| (key_of_parts(key, hold.is_refund), hold)), name, is_refund)
+        parts.map(|(key, hold)| (key_of_parts(key, hold.is_refund), hold))
     }
 
     fn cleared_holds(&self) -> impl Iterator<Item = (RequestId, Hold)> {

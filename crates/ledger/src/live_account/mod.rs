@@ -185,8 +185,12 @@ impl<'a> LiveAccount<'a> {
                 self.place_hold(id, if up_to { 1 } else { amount }, amount, after(lifetime_millis))
             }
             Instruction::IncreaseHold(hold, amount) => self.increase_hold(id, hold, amount),
-            Instruction::Capture(id, amount) => {
-                self.capture(id, self.hold_with(id, amount)?, amount);
+            Instruction::Capture(name, amount) => {
+                let hold = self.hold_with(name, amount)?;
+                if self.rules >= Rules::Sixth {
+                    self.check_not_cleared(id, Some(name), amount, Portion::Capture)?;
+                }
+                self.capture(name, hold, amount);
                 Ok(Detail::moved(amount))
             }
             Instruction::Release(id, amount) => {

@@ -373,3 +373,34 @@ fn a_row_is_refused_if_a_repeat_of_its_0200_with_a_much_later_time_has_come_sinc
     );
     assert_eq!(send_row_without_hold(&mut shard, hold, checked), Outcome::HOLD_ENDED);
 }
+
+/// The outcomes of refunds of one open purchase, from these files. Only those that `have_history` were looked up.
+fn refunds(rules: Rules, files: &[u64], have_history: &[u64]) -> Vec<Outcome> {
+    let mut shard = shard();
+    let purchase = place(&mut shard, 1);
+    let refund = |&file: &u64| {
+        shard.ledger.follow(rules);
+        let (looked, row) =
+            (searched(&shard, file), ClearedRow { is_refund: true, needs_hold: false, ..row(purchase) });
+        let checked = if have_history.contains(&file) {
+            looked
+        } else {
+            CheckedRow { completions_before: Slot(0), ..looked }
+        };
+        let row = FollowUp::Clear(row).request(AccountId(1), shard.new_id(), &mut Vec::new()).into();
+        let outcome = send(&mut shard, &row, Checked::Row(checked));
+        shard.snapshot(1 << 20);
+        shard.ledger = shard.load().unwrap();
+        outcome
+    };
+    files.iter().map(refund).collect()
+}
+
+#[test]
+fn without_history_a_refund_is_credited_only_if_all_the_others_of_its_purchase_were_in_its_file() {
+    let (ok, refused, file) = (Outcome::OK, Outcome::HOLD_ENDED, u64::MAX);
+    assert_eq!(refunds(Rules::Sixth, &[file, file, file, 2], &[]), [ok, ok, ok, refused]);
+    assert_eq!(refunds(Rules::Sixth, &[file, 2, file], &[2]), [ok, ok, refused]);
+    assert_eq!(refunds(Rules::Sixth, &[2, 2, file], &[2]), [ok, ok, refused]);
+    assert_eq!(refunds(Rules::Fifth, &[file, file], &[]), [ok, refused]);
+}

@@ -178,3 +178,14 @@ fn the_row_of_a_hold_is_looked_up_if_a_posting_with_its_retrieval_number_has_ove
         assert_eq!(bank.try_to_clear(&stay, amount), outcome);
     }
 }
+
+#[test]
+fn the_row_of_a_hold_that_its_completion_has_overtaken_after_the_retry_window_must_be_looked_up() {
+    let (mut bank, stay) = (Bank::new(), Wire::new(100, 1, 1_000));
+    let night = stay.quoted_by(100, 2).of(200);
+    bank.has_archive = true;
+    bank.ask(&night);
+    bank.forget();
+    assert_eq!([night.quoted_by(220, 3).of(1_200), stay.clone()].map(|it| bank.code(&it)), ["00"; 2]);
+    assert_eq!(bank.try_to_clear(&stay, 1_200), types::Outcome::HOLD_ENDED);
+}
