@@ -10,4 +10,4 @@ Severity: wrong money. Status: fixed.
 
 **Test.** `test_a_refund_that_names_its_open_purchase_is_not_credited_again_where_no_history_can_be_read`, in `testing/end_to_end/test_clearing.py`.
 
-**Cost.** The second refund of a purchase that is still held needs the feed or an archive, even if both are in one file, since the ledger keeps only their sum.
+**Cost.** The second refund of a purchase that is still held needs the feed or an archive, unless [both are in one file](clear-leaves-a-second-refund-in-doubt.md).

@@ -274,7 +274,22 @@ impl Posting<'_> {
     /// Whether it quotes nothing, and `change` is a row with its name or its retrieval number.
     fn may_have_row(&self, change: &Change) -> bool {
         let is_alike = |hold| self.may_go_by(hold) || self.shares_number_with(change) == Some(true);
-        self.request.hold().is_none() && RowId::of(change.id).is_some() && change.hold.is_some_and(is_alike)
+        self.request.hold().is_none() && self.is_row(change) && change.hold.is_some_and(is_alike)
+    }
+
+    /// Whether `change` is a row's. The first release that cleared files gave its rows IDs like any other, so for a card network's
+    /// completion each posting counts that names a hold and is no card network's.
+    fn is_row(&self, change: &Change) -> bool {
+        let is_posting =
+            matches!(change.kind, Kind::POST | Kind::POST_PART | Kind::POST_REFUND) && change.hold.is_some();
+        RowId::of(change.id).is_some()
+            || (is_posting && self.request.id.has_whole_second() && !change.id.has_whole_second())
+    }
+
+    /// The money of the rows among these `changes`.
+    fn rows<'c>(&self, changes: impl Iterator<Item = &'c Change> + Clone, are_refunds: bool) -> Vec<Posted> {
+        let ids: BTreeSet<_> = changes.clone().filter(|it| self.is_row(it)).map(|it| it.id).collect();
+        postings(changes.filter(|it| ids.contains(&it.id)), are_refunds)
     }
 
     /// Whether it quotes an 0100, and `row` has named the completion itself, or has its number and may have named a lost increment.
@@ -291,7 +306,7 @@ impl Posting<'_> {
         let is_like_it = posted == amount.into()
             && (quoted.millis()..=id.millis()).contains(&named.millis())
             && (is_copy || has_its_number);
-        RowId::of(row.id).is_some()
+        self.is_row(row)
             && id.has_whole_second()
             && named != quoted
             && (is_like_it || (is_copy && named.millis() == id.millis() && posted > 0))
@@ -325,8 +340,7 @@ fn objection_to(posting: &Posting, changes: &[Change]) -> Option<Outcome> {
     let (amount, is_refund) =
         (i128::from(completion.amount), matches!(completion.kind, Kind::POST_REFUND | Kind::CREDIT));
     let purchase = Purchase::named(&[posting.name()], "", Span::Near, changes);
-    let mut rows = purchase.postings(changes, is_refund);
-    rows.retain(|it| RowId::of(it.id).is_some());
+    let rows = posting.rows(changes.iter().filter(|it| purchase.has(it)), is_refund);
     // A refund that names a purchase may be one of several.
     let is_one_of_several = is_refund && completion.hold().is_some();
     if let Some(last) = rows.iter().find(|it| it.is_final && !is_one_of_several) {

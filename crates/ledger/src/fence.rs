@@ -16,6 +16,8 @@ pub struct Fence {
     own: Slot,
     /// That of the latest row of any other file.
     others: Slot,
+    /// Up to this ledger time the shard had rules under which a row left no note, and a hold no reference. It is 0 if it never had.
+    pub unnoted_until_millis: u64,
 }
 
 impl Fence {
@@ -29,18 +31,31 @@ impl Fence {
 
     /// Notes that `row` has been posted in `slot`.
     pub fn note(&mut self, row: CheckedRow, slot: Slot) {
-        *self = Self { file: row.file, own: slot, others: self.latest_not_of(row.file) };
+        *self = Self { file: row.file, own: slot, others: self.latest_not_of(row.file), ..*self };
     }
 
     /// A shard that has had no row has no such part.
     pub fn part(self) -> Option<Part> {
-        let bytes = || [self.file, self.own.0, self.others.0].map(u64::to_le_bytes).concat();
+        let upgrade = Some(self.unnoted_until_millis).filter(|&millis| millis > 0);
+        let bytes = || {
+            [self.file, self.own.0, self.others.0]
+                .into_iter()
+                .chain(upgrade)
+                .flat_map(u64::to_le_bytes)
+                .collect()
+        };
         (self != Self::default()).then(|| Part { key: PartKey::Fence, bytes: bytes() })
     }
 
     pub fn load(bytes: &[u8]) -> Result<Self, Malformed> {
         let mut reader = Reader::new(bytes);
-        let fence = Self { file: reader.u64()?, own: Slot(reader.u64()?), others: Slot(reader.u64()?) };
+        let (file, own, others) = (reader.u64()?, Slot(reader.u64()?), Slot(reader.u64()?));
+        let fence = Self {
+            file,
+            own,
+            others,
+            unnoted_until_millis: if reader.is_empty() { 0 } else { reader.u64()? },
+        };
         if reader.is_empty() { Ok(fence) } else { Err(Malformed("the checkpoint's fence is too long")) }
     }
 

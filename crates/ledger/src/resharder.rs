@@ -76,6 +76,9 @@ impl Resharder {
     ) -> Result<(), Misfit> {
         self.settled = self.settled.max(old.lineage().newest().unwrap_or_default().first.slot);
         let (new, old) = (&mut self.ledger.state, old.state);
+        let unnoted =
+            if old.rules < Rules::Fourth { self.time.millis() } else { old.fence.unnoted_until_millis };
+        new.fence.unnoted_until_millis = unnoted.max(new.fence.unnoted_until_millis);
         let mut annex = Vec::new();
         for account in old.accounts.iter().filter(|account| wanted(account.number())) {
             annex.clear();

@@ -971,7 +971,9 @@ impl State {
         let has_new_time = valid.is_repeat
             && !valid.has_archive
             && self.idempotency_table.has_new_time(&self.hash_key, &valid.command.key);
+        let unnoted_until_millis = self.fence.unnoted_until_millis;
         let mut live = self.live(row, valid.now_millis);
+        live.unnoted_until_millis = unnoted_until_millis;
         (live.is_card_blocked, live.has_new_time) = (valid.is_card_blocked, has_new_time);
         (live.author, live.is_repeat) = (author, earlier.is_repeated || valid.is_repeat);
         (live.pricing, live.reference) = (valid.pricing, reference);

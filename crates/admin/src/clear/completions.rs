@@ -9,6 +9,7 @@ use archive::{Posted, Purchase, Span};
 use client::feed::Change;
 use types::{AccountId, CheckedRow, FollowUp, Kind, Outcome, RequestId, RowId, Slot, Statement};
 
+use super::history::Since;
 use super::matches::{Matches, lacks_a_row};
 use super::{Row, RowType};
 
@@ -53,8 +54,9 @@ pub struct Suspect {
     pub index: u64,
     pub row_id: RowId,
     pub account: AccountId,
-    /// The ID of the hold that it names, and the ID that a 0200 with the same fields has.
-    pub names: [RequestId; 2],
+    /// The ID of the hold that it names, and the ID that a 0200 with the same fields has. The third is that under which an earlier
+    /// release posted the 0220 of a declined 0200.
+    pub names: [RequestId; 3],
     row_type: RowType,
     amount: u64,
     pub retrieval_number: Box<str>,
@@ -82,7 +84,7 @@ impl Suspect {
     /// `None` only if the row names no hold. `digest` is that of its file.
     pub fn regardless(digest: u128, index: u64, row: &Row, account: AccountId) -> Option<Self> {
         let (&Row { row_type, amount, .. }, hold) = (row, row.hold?);
-        let names = [hold, row.financial_id.unwrap_or(hold)];
+        let names = [hold, row.financial_id.unwrap_or(hold), row.former_id.unwrap_or(hold)];
         let row_id = RowId::new(digest, index, row.tag());
         let retrieval_number = row.annotations.get().retrieval_number.into();
         Some(Self {
@@ -107,28 +109,28 @@ impl Suspect {
     }
 
     /// The time from which history must be known. A message that the `changes` do not have may be a repeat, a day after its original.
-    pub fn first_millis(&self, changes: &[Change]) -> u64 {
-        let [name, _] = self.names;
+    fn first_millis(&self, changes: &[Change]) -> u64 {
+        let [name, ..] = self.names;
         let may_be_repeat = name.has_whole_second() && !changes.iter().any(|it| self.names.contains(&it.id));
         name.millis().saturating_sub(if may_be_repeat { FollowUp::FAR_REPEAT_MILLIS } else { 0 })
     }
 
-    /// Whether the `changes` have its authorization, and nothing had overtaken that.
-    fn begins_among(&self, changes: &[Change]) -> bool {
-        let mut own = changes.iter().filter(|it| self.names.contains(&it.id));
+    /// Whether the `changes` have its authorization, and nothing had overtaken that. One from before a gap shows nothing.
+    fn begins_among(&self, changes: &[Change], since: Since) -> bool {
+        let mut own = changes.iter().filter(|it| self.names.contains(&it.id) && since.includes(it.time));
         own.any(|it| it.kind.opens_hold() && it.outcome != Outcome::ALREADY_REVERSED)
     }
 
-    /// What `changes` of its account say, in the feed's order. They are all since [`Self::first_millis`], if that `is_covered`.
-    pub fn judge(&self, changes: &[Change], is_covered: bool, matches: &mut Matches) -> Option<Completion> {
-        let found = self.find(changes, is_covered, matches);
+    /// What `changes` of its account say, in the feed's order. They are whole only `since` some time.
+    pub fn judge(&self, changes: &[Change], since: Since, matches: &mut Matches) -> Option<Completion> {
+        let found = self.find(changes, since, matches);
         if self.row_type == RowType::Purchase {
             matches.note_holds_left(self, changes);
         }
         found
     }
 
-    fn find(&self, changes: &[Change], is_covered: bool, matches: &mut Matches) -> Option<Completion> {
+    fn find(&self, changes: &[Change], since: Since, matches: &mut Matches) -> Option<Completion> {
         let purchase = self.purchase(Span::Near, changes);
         let postings = self.candidates(&purchase, changes, matches);
         if self.take_one_of(&postings, changes, matches) {
@@ -139,7 +141,7 @@ impl Suspect {
             Some(found)
         } else if self.has_unquoting_completion(&purchase, changes, matches) {
             Some(Completion::Disputed)
-        } else if is_covered || self.begins_among(changes) {
+        } else if since.covers(self.first_millis(changes)) || self.begins_among(changes, since) {
             let is_quotable = |it: &Change| {
                 matches!(it.kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD) && purchase.has(it)
             };
@@ -234,7 +236,7 @@ impl Suspect {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use client::feed::FeedPosition;
     use types::{Annotations, EncodedAnnotations};
 
@@ -245,7 +247,7 @@ mod tests {
     const LATER: u128 = 5_000 << 80;
     const FINANCIAL: RequestId = RequestId(2);
 
-    fn change(kind: Kind, id: u128, hold: Option<RequestId>, posted_change: i64) -> Change {
+    pub fn change(kind: Kind, id: u128, hold: Option<RequestId>, posted_change: i64) -> Change {
         Change {
             terms: 0,
             cap_day: 0,
@@ -271,7 +273,7 @@ mod tests {
             row_id: RowId::new(0, 0, 0),
             retrieval_number: "".into(),
             account: AccountId(1),
-            names: [HOLD, FINANCIAL],
+            names: [HOLD, FINANCIAL, FINANCIAL],
             row_type,
             amount: 46,
             may_be_pending: false,
@@ -292,8 +294,27 @@ mod tests {
             });
         }
         let before = Purchase::comparisons();
-        assert_eq!(suspect(RowType::Purchase).judge(&changes, true, &mut Matches::default()), None);
+        assert_eq!(suspect(RowType::Purchase).judge(&changes, Since::EVER, &mut Matches::default()), None);
         Purchase::comparisons() - before
+    }
+
+    #[test]
+    fn an_authorization_from_before_a_gap_does_not_show_that_nothing_has_been_posted() {
+        let time = types::UnixTime(1 << 60);
+        let changes = [Change { time, ..change(Kind::PLACE_HOLD, HOLD.0, Some(HOLD), 0) }];
+        let judge = |since| suspect(RowType::Purchase).judge(&changes, Since(since), &mut Matches::default());
+        assert_eq!([time, types::UnixTime(time.0 + 1)].map(judge), [None, Some(Completion::Unchecked)]);
+    }
+
+    #[test]
+    fn a_row_knows_the_advice_that_an_earlier_release_posted_under_an_id_of_its_own() {
+        let text = "account,amount,sent_at,trace\n1,46,0102030405,7";
+        let mut rows = crate::clear::Rows::new(text.as_bytes(), None, types::UnixTime(1 << 60)).unwrap();
+        rows.advance().unwrap();
+        let suspect = Suspect::regardless(0, 0, &rows.row().unwrap(), AccountId(1)).unwrap();
+        let name = xxhash_rust::xxh3::xxh3_128(b"022000000700000000000");
+        let advice = change(Kind::POST, RequestId::new(suspect.names[0].millis(), name).0, None, -46);
+        assert_eq!(suspect.judge(&[advice], Since::EVER, &mut Matches::default()), Some(Completion::Same));
     }
 
     #[test]
@@ -339,11 +360,14 @@ mod tests {
         ] {
             let suspect = suspect(row_type);
             assert_eq!(
-                suspect.judge(&changes, true, &mut Matches::default()),
+                suspect.judge(&changes, Since::EVER, &mut Matches::default()),
                 expected,
                 "{row_type:?} after {changes:?}"
             );
-            assert_eq!(suspect.judge(&[], false, &mut Matches::default()), Some(Completion::Unchecked));
+            assert_eq!(
+                suspect.judge(&[], Since::NEVER, &mut Matches::default()),
+                Some(Completion::Unchecked)
+            );
         }
     }
 }

@@ -28,10 +28,10 @@ const MOST_KEPT: usize = 1 << 22;
 
 /// From when on a search has seen every change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Since(UnixTime);
+pub struct Since(pub UnixTime);
 
 impl Since {
-    const EVER: Self = Self(UnixTime(0));
+    pub const EVER: Self = Self(UnixTime(0));
     pub const NEVER: Self = Self(UnixTime(u64::MAX));
 
     /// Whether it has seen all that was decided under IDs from this time on.
@@ -110,10 +110,8 @@ fn judge(
         sieve.kept.into_iter().map(|(account, kept)| (account, kept.into_values().collect())).collect();
     let changes_of = |suspect: &Suspect| changes.get(&suspect.account).map_or(&[][..], Vec::as_slice);
     suspects.iter().for_each(|suspect| suspect.take_quoted(changes_of(suspect), matches));
-    let judge = |suspect: &Suspect| {
-        let is_covered = since.covers(suspect.first_millis(changes_of(suspect)));
-        Some((suspect.index, suspect.judge(changes_of(suspect), is_covered, matches)?))
-    };
+    let judge =
+        |suspect: &Suspect| Some((suspect.index, suspect.judge(changes_of(suspect), since, matches)?));
     Ok(suspects.iter().filter_map(judge).collect())
 }
 

@@ -26,6 +26,10 @@ const WHOLE: (u128, u128) = (1, 0);
 /// The hashes of a row's authorization, retrieval number, merchant and note, of those that it has.
 pub type Marks = [Option<u64>; COLUMNS];
 
+pub fn has_note(marks: Marks) -> bool {
+    marks[NOTE.ilog2() as usize].is_some()
+}
+
 /// A bit for each of the [`Marks`].
 type Columns = u8;
 const NOTE: Columns = 1 << 3;

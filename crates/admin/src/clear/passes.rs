@@ -287,6 +287,9 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 }
                 if to_be_sought {
                     repeats.add(*line, row);
+                    row.filter(|_| is_new)
+                        .into_iter()
+                        .for_each(|(row, account)| repeats.add_untagged(row, account));
                 }
             }
             first_row += BATCH_ROWS as u64;

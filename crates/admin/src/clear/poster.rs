@@ -324,7 +324,8 @@ impl Poster {
 
     /// What history has about the `suspects`.
     pub(super) fn completions_among(&mut self, suspects: &[Suspect]) -> anyhow::Result<Completions> {
-        let without_history = |it: &Suspect| Some((it.index, it.judge(&[], false, &mut Matches::default())?));
+        let without_history =
+            |it: &Suspect| Some((it.index, it.judge(&[], Since::NEVER, &mut Matches::default())?));
         let unchecked = || suspects.iter().filter_map(without_history).collect();
         match (&self.archive, &self.feed) {
             _ if suspects.is_empty() => Ok(Completions::new()),

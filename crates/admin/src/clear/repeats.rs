@@ -1,15 +1,18 @@
 //! Finding the rows of earlier files in the ledger's history, since the `fingerprints` have only a sample of them.
 //!
 //! What counts as a repeat is the same as there. A posting's ID tells which row it was, and which rows were next to it.
+//! The IDs of the first release that cleared files tell nothing, so its rows are known only by their retrieval numbers.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use archive::Purchase;
 use client::feed::Change;
 use types::{AccountId, EncodedAnnotations, Kind, Outcome, RequestId, RowId, UnixTime};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::fingerprints::{RUN_ROWS, SHORT_FILE_ROWS, hash_of};
 use super::marker::Marker;
+use super::outline::has_note;
 use super::rows::without_leading_zeros;
 use super::{Row, RowType};
 use crate::bulk::Line;
@@ -36,6 +39,10 @@ pub struct Repeats {
     /// By the time and the serial number in their IDs.
     postings: HashMap<(u64, u64), Key>,
     reversed: HashSet<(u64, u64)>,
+    /// The rows that such a release may have posted, by their keys without a tag.
+    untagged: HashMap<Key, (u64, Line)>,
+    untagged_postings: HashMap<RequestId, Key>,
+    untagged_reversals: HashSet<RequestId>,
     /// When [that marker](Marker::of_first_long_file) was written, if history has shown it.
     pub first_long_file: Option<UnixTime>,
 }
@@ -44,7 +51,19 @@ impl Repeats {
     /// For the file with this `digest`.
     pub fn new(digest: u128) -> Self {
         let (rows, keys, accounts, postings, reversed) = Default::default();
-        Self { digest, rows, keys, accounts, postings, reversed, first_long_file: None }
+        let (untagged, untagged_postings, untagged_reversals) = Default::default();
+        Self {
+            digest,
+            rows,
+            keys,
+            accounts,
+            postings,
+            reversed,
+            untagged,
+            untagged_postings,
+            untagged_reversals,
+            first_long_file: None,
+        }
     }
 
     /// Takes the file's next row, which is `None` if it cannot be posted. A row that ends a hold is left to the `completions`.
@@ -57,6 +76,21 @@ impl Repeats {
             Sought { line, key, is_unique: row.hashes.is_unique }
         });
         self.rows.push(sought);
+    }
+
+    /// Has the row that was added last looked for without its tag too. A note is the operator's word that it is another purchase.
+    pub fn add_untagged(&mut self, row: &Row, account: AccountId) {
+        let has_number = Purchase::significant(row.annotations.get().retrieval_number).is_some();
+        if let Some(Some(sought)) = self.rows.last().filter(|_| has_number && !has_note(row.marks)) {
+            let key = key_of(
+                account,
+                row.amount,
+                tag_of(row.row_type == RowType::Refund),
+                row.hold,
+                &row.annotations,
+            );
+            self.untagged.entry(key).or_insert((self.rows.len() as u64 - 1, sought.line));
+        }
     }
 
     /// Whether no row is to be looked for.
@@ -80,13 +114,27 @@ impl Repeats {
         if change.outcome != Outcome::OK || !(is_posting || change.kind == Kind::REVERSE) {
             return;
         }
-        let Some(RowId { serial, tag }) = RowId::of(change.id) else { return };
+        let Some(RowId { serial, tag }) = RowId::of(change.id) else { return self.see_untagged(change) };
         let key =
             key_of(change.account, change.amount.cast_unsigned(), tag, change.hold, &change.annotations);
         if !is_posting {
             self.reversed.insert((change.id.millis(), serial));
         } else if self.keys.contains(&key) && !self.is_own(serial, key) {
             self.postings.insert((change.id.millis(), serial), key);
+        }
+    }
+
+    fn see_untagged(&mut self, change: &Change) {
+        if change.id.has_whole_second() || self.untagged.is_empty() {
+            return;
+        }
+        let tag = tag_of(change.kind == Kind::POST_REFUND);
+        let key =
+            key_of(change.account, change.amount.cast_unsigned(), tag, change.hold, &change.annotations);
+        if change.kind == Kind::REVERSE {
+            self.untagged_reversals.extend(self.accounts.contains(&change.account).then_some(change.id));
+        } else if self.untagged.contains_key(&key) {
+            self.untagged_postings.insert(change.id, key);
         }
     }
 
@@ -114,8 +162,14 @@ impl Repeats {
             let is_in_run = (index.saturating_sub(RUN_ROWS - 1)..=index).any(begins_run);
             (is_unique || is_short || is_in_run).then_some((index as u64, line))
         });
-        repeated.collect()
+        let untagged = self.untagged_postings.iter().filter(|(id, _)| !self.untagged_reversals.contains(id));
+        repeated.chain(untagged.map(|(_, key)| self.untagged[key])).collect()
     }
+}
+
+/// Stands in for the tag of a posting that has none.
+fn tag_of(is_refund: bool) -> u32 {
+    is_refund.into()
 }
 
 /// The keys of a run of rows, if each has one.
@@ -134,4 +188,40 @@ fn key_of(
     let retrieval_number = xxh3_128(without_leading_zeros(annotations.get().retrieval_number.as_bytes()));
     let words = [account.0.into(), amount.into(), tag.into(), hold.unwrap_or_default().0, retrieval_number];
     hash_of("posting", &words) as Key
+}
+
+#[cfg(test)]
+mod tests {
+    use types::Annotations;
+
+    use super::*;
+    use crate::clear::Rows;
+    use crate::clear::completions::tests::change;
+
+    fn is_repeated(fields: &str, changes: &[Change]) -> bool {
+        let text = format!("account,amount,type,retrieval_number,note\n1,{fields}");
+        let mut rows = Rows::new(text.as_bytes(), None, UnixTime(0)).unwrap();
+        let (line, row, mut repeats) =
+            (rows.advance().unwrap().unwrap(), rows.row().unwrap(), Repeats::new(0));
+        repeats.add(line, Some((&row, AccountId(1))));
+        repeats.add_untagged(&row, AccountId(1));
+        changes.iter().for_each(|change| repeats.see(change));
+        !repeats.repeated().is_empty()
+    }
+
+    #[test]
+    fn a_row_that_the_first_release_posted_is_known_by_its_retrieval_number() {
+        let annotations =
+            EncodedAnnotations::new(&Annotations { retrieval_number: "7", ..Annotations::default() });
+        let id = RequestId::new(1_001, 1).0;
+        let changes = [
+            Change { annotations, ..change(Kind::POST, id, None, -25) },
+            change(Kind::REVERSE, id, None, 25),
+        ];
+        assert!(is_repeated("25,,007,", &changes[..1]));
+        assert!(!is_repeated("25,,7,", &changes));
+        for other in ["26,,7,", "25,refund,7,", "25,,8,", "25,,7,again"] {
+            assert!(!is_repeated(other, &changes[..1]), "{other}");
+        }
+    }
 }

@@ -85,6 +85,8 @@ pub struct Row {
     pub(super) hold: Option<RequestId>,
     /// The ID that it would have had as a 0200.
     pub(super) financial_id: Option<RequestId>,
+    /// The ID that an earlier release may have given it as a 0220.
+    pub(super) former_id: Option<RequestId>,
     pub(super) annotations: EncodedAnnotations,
     pub(super) hashes: Hashes,
     pub(super) marks: Marks,
@@ -221,7 +223,7 @@ impl<'a, R: Read> Rows<'a, R> {
             None => Holder::Account(AccountId(number("account")?)),
         };
         let amount = self.records.parse("amount").filter(|&amount: &i64| amount > 0).ok_or(Flaw::Amount)?;
-        let (hold, financial_id) = (self.hold(100)?, self.hold(200)?);
+        let (hold, financial_id, former_id) = (self.hold(100)?, self.hold(200)?, self.hold(220)?);
         let row_type = match &self.records.field("type").to_ascii_lowercase()[..] {
             b"" | b"purchase" => RowType::Purchase,
             b"partial" if hold.is_none() => return Err(Flaw::PartOfNothing),
@@ -231,7 +233,7 @@ impl<'a, R: Read> Rows<'a, R> {
         };
         let (amount, annotations) = (amount.cast_unsigned(), self.annotations()?);
         let (hashes, marks) = (self.hashes(row_type, amount, hold), self.marks());
-        Ok(Row { holder, row_type, amount, hold, financial_id, annotations, hashes, marks })
+        Ok(Row { holder, row_type, amount, hold, financial_id, former_id, annotations, hashes, marks })
     }
 
     /// A field of the present row, as the file would have it if the operator's note were written in.

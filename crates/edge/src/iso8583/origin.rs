@@ -82,7 +82,8 @@ impl<'a> Origin<'a> {
     }
 }
 
-/// The ID of the 0100 or 0200 that had these fields 7, 11, 32 and 41, within half a year of `now`.
+/// The ID of the 0100 or 0200 that had these fields 7, 11, 32 and 41, within half a year of `now`. For an 0220 it is the one
+/// that earlier releases used if they had declined its 0200.
 pub fn message_id(
     message_type: u16,
     sent_at: u64,
@@ -92,7 +93,10 @@ pub fn message_id(
     now: UnixTime,
 ) -> Option<RequestId> {
     let (message_type, sent_millis) = (MessageType(message_type), nearest_millis(sent_at, now)?);
-    Some(Origin { message_type, trace, sent_millis, acquirer, terminal: terminal.trim_ascii() }.id())
+    Some(
+        Origin { message_type, trace, sent_millis, acquirer, terminal: terminal.trim_ascii() }
+            .id_as(message_type),
+    )
 }
 
 /// The ID of a message that is sent at about `now`.

@@ -56,7 +56,11 @@ impl LiveAccount<'_> {
         if is_refund && open.is_none() {
             self.remember_part(id, row, None);
         } else if self.annexes.any_hold(self.account, id).is_none() {
-            self.remember(id, self.cleared_hold(row, open), open.is_some());
+            let mut cleared = self.cleared_hold(row, open);
+            if open.is_some_and(|hold| self.may_have_any_reference(id, &hold)) {
+                cleared.provenance.reference = self.reference;
+            }
+            self.remember(id, cleared, open.is_some());
         }
         self.note_lost_names(open);
         Ok(posted)
@@ -116,7 +120,8 @@ impl LiveAccount<'_> {
     /// nothing from them. A sale at a till is far more often a purchase of its own, so it counts only with a hold's very amount.
     pub fn note_possible_completion(&mut self, debit: &Request, reference: Reference) {
         let may_be_its = |(id, hold): &(RequestId, Hold)| {
-            (hold.provenance.reference, hold.is_refund) == (reference, false)
+            (hold.provenance.reference == reference || self.may_have_any_reference(*id, hold))
+                && !hold.is_refund
                 && id.millis() <= debit.id.millis()
                 && (debit.kind == Kind::POST || debit.amount == hold.remaining)
         };
@@ -126,6 +131,17 @@ impl LiveAccount<'_> {
         for (id, _) in self.annexes.holds(self.account).filter(may_be_its).collect::<Vec<_>>() {
             self.mark_as_possibly_completed(id);
         }
+    }
+
+    /// Whether a card network may have placed the `hold` while holds kept no reference.
+    fn may_have_any_reference(&self, id: RequestId, hold: &Hold) -> bool {
+        hold.provenance.reference == Reference::NONE && self.is_from_before_notes(id)
+    }
+
+    /// Whether a card network's message with this `name` may have come, or had its row, under rules that kept no note of either.
+    fn is_from_before_notes(&self, name: RequestId) -> bool {
+        name.has_whole_second()
+            && name.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD) < self.unnoted_until_millis
     }
 
     /// Marks a hold that comes after the retry window. A completion that has overtaken it could leave no note for it.
@@ -283,8 +299,12 @@ impl LiveAccount<'_> {
         let is_unknown = self.account.has_forgotten_row_since(known_millis)
             && (!(is_spared || self.has_had_no_row(name, is_refund))
                 || (has_own_name && self.may_have_forgotten_own_name(id, amount, known_millis)));
+        let may_be_unnoted = id.has_whole_second()
+            && self.is_from_before_notes(name)
+            && !(is_spared || self.is_untouched(name, is_refund))
+            && !matches!(self.checked, Some(Checked::Completion { before_millis }) if before_millis >= self.unnoted_until_millis);
         match hold {
-            _ if is_unknown => Err(Outcome::HISTORY_NEEDED),
+            _ if is_unknown || may_be_unnoted => Err(Outcome::HISTORY_NEEDED),
             None if portion != Portion::Partial => self.check_time_is_kept(id),
             _ => Ok(()),
         }

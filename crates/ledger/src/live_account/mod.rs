@@ -62,6 +62,8 @@ pub struct LiveAccount<'a> {
     pub approval_code: u32,
     /// The slot in which it is decided.
     pub slot: Slot,
+    /// See [`Fence`](crate::fence::Fence).
+    pub unnoted_until_millis: u64,
 }
 
 impl<'a> LiveAccount<'a> {
@@ -91,6 +93,7 @@ impl<'a> LiveAccount<'a> {
             has_new_time: false,
             approval_code: 0,
             slot: Slot(0),
+            unnoted_until_millis: 0,
         };
         let controls = live.controls();
         if controls.day_ends_millis <= now_millis {

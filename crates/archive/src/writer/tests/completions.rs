@@ -125,3 +125,18 @@ fn the_row_of_a_completion_is_found_among_more_changes_than_are_kept_in_memory()
         [Outcome::ALREADY_POSTED, Outcome::POSTED_OTHERWISE, Outcome::POSTED_OTHERWISE, Outcome::OK];
     assert_eq!(outcomes.map(|it| it.err().unwrap_or(Outcome::OK)), expected);
 }
+
+#[test]
+fn the_row_of_a_completion_is_found_although_the_first_release_gave_it_an_id_like_any_other() {
+    let (mut card, id) = (Card::new(), RequestId::new(FIRST_SLOT + 1, 7));
+    let (cleared, captured) = (message(100, 10), message(100, 20));
+    let capture = Change { id: RequestId(id.0 + 1), kind: Kind::CAPTURE, ..card.row(captured) };
+    let changes = vec![Change { id, ..card.row(cleared) }, capture];
+    card.add(changes);
+    assert_eq!(
+        card.check(message(300, 40), Some(cleared), Annotations::default()),
+        Err(Outcome::ALREADY_POSTED)
+    );
+    assert_eq!(card.check(cleared, None, Annotations::default()), Err(Outcome::POSTED_OTHERWISE));
+    assert!(card.check(message(300, 40), Some(captured), Annotations::default()).is_ok());
+}

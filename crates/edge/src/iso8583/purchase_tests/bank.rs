@@ -186,6 +186,20 @@ impl Bank {
         assert_eq!(self.apply(order.request()).outcome(), Outcome::OK);
     }
 
+    /// Posts a final clearing row for this 0100, as the first release that cleared files did.
+    pub fn clear_as_earlier_releases_did(&mut self, hold: &Wire, amount: u64) {
+        self.instruct(types::Instruction::Post { amount, hold: Some(self.id_as(100, hold)), is_final: true });
+    }
+
+    /// Posts a final clearing row for this 0100, with its retrieval number.
+    pub fn clear_with_number(&mut self, hold: &Wire, amount: u64) {
+        let annotations = Annotations { retrieval_number: &hold.fields[&37], ..Annotations::default() };
+        let (hold, alias) = (self.id_as(100, hold), types::Alias::NONE);
+        let row = types::ClearedRow { amount, hold, alias, is_refund: false, needs_hold: true };
+        let order = Order::follow_up(self.card.account, self.new_id(), types::FollowUp::Clear(row));
+        assert_eq!(self.apply(order.annotated(&annotations).request()).outcome(), Outcome::OK);
+    }
+
     /// Posts a final clearing row for this 0100.
     pub fn clear(&mut self, hold: &Wire, amount: u64) {
         assert_eq!(self.try_to_clear(hold, amount), Outcome::OK);

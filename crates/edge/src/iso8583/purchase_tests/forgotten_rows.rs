@@ -126,3 +126,43 @@ fn a_young_archive_is_enough_for_a_fresh_repeat_where_names_have_been_dropped() 
     bank.begin_archive();
     assert_eq!(result(bank, &repeat), ("00".into(), 1_000));
 }
+
+/// A bank that has had the `stay`, and perhaps its row, under the second rules.
+fn upgraded(stay: &Wire, has_had_row: bool) -> Bank {
+    let mut bank = Bank::new();
+    bank.follow(Rules::Second);
+    bank.ask(stay);
+    if has_had_row {
+        bank.clear_as_earlier_releases_did(stay, 3_000);
+    }
+    bank.restore();
+    bank.restart();
+    bank.restore();
+    bank
+}
+
+#[test]
+fn a_completion_is_refused_if_its_row_may_have_come_before_an_upgrade() {
+    let stay = Wire::new(100, 1, 3_000);
+    for (has_had_row, code, debited) in [(true, "94", 0), (false, "00", 3_000)] {
+        let bank = &mut upgraded(&stay, has_had_row);
+        let later = bank.wait(100);
+        assert_eq!(result(bank, &stay.quoted_by(220, 2).at(later)), (code.into(), debited));
+        assert_eq!(result(bank, &Wire::new(220, 3, 500).at(later)), ("00".into(), 500));
+    }
+}
+
+#[test]
+fn a_hold_from_before_an_upgrade_is_not_posted_by_both_its_row_and_a_completion_that_quotes_nothing() {
+    let [stay, completion] =
+        [Wire::new(100, 1, 3_000), Wire::new(220, 2, 3_000).at(100)].map(|it| it.with(37, "700512345678"));
+    let bank = &mut upgraded(&stay, false);
+    bank.wait(100);
+    assert_eq!(result(bank, &completion), ("00".into(), 3_000));
+    assert_eq!(bank.try_to_clear(&stay, 3_000), types::Outcome::HOLD_ENDED);
+
+    let bank = &mut upgraded(&stay, false);
+    bank.wait(100);
+    bank.clear_with_number(&stay, 3_000);
+    assert_eq!(result(bank, &completion), ("94".into(), 0));
+}
