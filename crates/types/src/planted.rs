@@ -453,6 +453,10 @@ pub enum Bug {
     NewStandbyLooksWiped,
     /// Rule 18: a member of an interim epoch takes a checkpoint after entries whose changes only its own feed has.
     InterimEpochCheckpoints,
+    /// A log that is full of the entries which an interim epoch holds back can take part in no further change of epoch.
+    InterimEpochsFillTheLog,
+    /// A joiner holds those entries back even if it cannot reach the cut without the space that they take.
+    JoinerHoldsBackWithoutSpace,
     /// A router asks a shard's first targets for their clocks, although one of them may only have been probed.
     ProbeCrowdsOutAClock,
     /// The only spare stays the successor of a replica that serves, while another replica's place is vacant.

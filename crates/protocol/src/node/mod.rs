@@ -35,6 +35,7 @@ use crate::membership::arbiter_client::ArbiterClient;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::peers::Peers;
 use crate::membership::reconfiguration::Reconfiguration;
+use crate::ordering::interim;
 use crate::ordering::local_copy::LocalCopy;
 use crate::ordering::open::OpenEpoch;
 use crate::ordering::replica::Replica;
@@ -397,9 +398,13 @@ impl Node {
         if let ShardState::Loaded(copy, Role::Open(_)) = &mut self.shard_state {
             copy.log_mut().mark_end_if_idle(&mut self.cx);
         }
+        if let (Some(copy), Some(configuration)) = (self.shard_state.copy_mut(), &self.configuration) {
+            interim::commit_what_cannot_wait(&self.cx, copy, configuration);
+        }
         match (&mut self.shard_state, &self.configuration) {
-            (ShardState::Loaded(LocalCopy::Replica(replica), _), _) => {
-                replica.write(&mut self.cx, self.source.pinned_position(&replica.log.file))
+            (ShardState::Loaded(LocalCopy::Replica(replica), _), configuration) => {
+                replica.write(&mut self.cx, self.source.pinned_position(&replica.log.file));
+                configuration.iter().for_each(|it| replica.note_epoch_in_manifest(&mut self.cx, it));
             }
             (ShardState::Loaded(LocalCopy::Witness(witness), role), Some(configuration)) => {
                 witness.write(&mut self.cx, configuration, matches!(role, Role::Open(_)));

@@ -1,6 +1,7 @@
 //! The path of a request: sequence it, merge it into the log, commit it, and answer.
 
 pub(crate) mod in_flight;
+pub(crate) mod interim;
 pub(crate) mod local_copy;
 pub(crate) mod merge;
 pub(crate) mod open;

@@ -13,6 +13,7 @@ use types::{Configuration, Entry, ReplicaId, Slot};
 use crate::context::Context;
 use crate::feed::Feed;
 use crate::membership::trim::Mark;
+use crate::ordering::interim;
 use crate::ordering::sequencer::Throttle;
 use crate::ordering::shard_log::ShardLog;
 use crate::recovery::checkpoints::Checkpoints;
@@ -148,11 +149,8 @@ impl Replica {
 
     /// Rule 9: drops and undoes what lies past the configuration's cuts, and commits what lies within them.
     pub fn trim(&mut self, cx: &mut Context, configuration: &Configuration) -> Result<(), Fatal> {
-        // An interim epoch's cut may commit entries that only its members have. Whoever copied a checkpoint from after those would
-        // never apply them, so their changes would be in too few feeds (Rule 18).
-        let has_rare_entries = configuration.is_interim() && configuration.members.contains_key(&cx.me());
-        let is_undone = Bug::InterimEpochCheckpoints.is_planted();
-        self.checkpoints.set_suspended(self.feed.is_some() && has_rare_entries && !is_undone);
+        // A joiner may have had to apply entries that others hold back.
+        self.checkpoints.set_suspended(interim::held_back_after(cx, configuration).is_some());
         let entries = self.log.trim(cx, configuration)?;
         if entries > 0 {
             let keep = self.log.end().slot;
@@ -176,8 +174,20 @@ impl Replica {
         self.log.write(cx, pinned.map_or(own, |pinned| pinned.min(own)), is_making_space);
     }
 
+    /// Each change of epoch takes space in the log, and no checkpoint frees any behind entries that are [held back](interim). So once
+    /// the log is full, the manifest takes an interim epoch's configuration instead.
+    pub fn note_epoch_in_manifest(&mut self, cx: &mut Context, configuration: &Configuration) {
+        let is_due = configuration.is_interim() && self.log.lacks_space_for_notes();
+        if is_due && !Bug::InterimEpochsFillTheLog.is_planted() {
+            self.checkpoints.publish_again(cx, configuration);
+        }
+    }
+
     pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
         match (done, &mut self.feed) {
+            (Done::Published, _) if let Some(epoch) = self.checkpoints.take_republished() => {
+                self.log.forget_notes(epoch)
+            }
             (Done::FeedAppended, Some(feed)) => feed.handle_appended(),
             (Done::FeedRepaired(repair), Some(feed)) => feed.gaps.handle_repaired(cx, repair),
             (Done::Remade { left, had_room }, Some(feed)) => feed.remaking.handle_remade(cx, left, had_room),

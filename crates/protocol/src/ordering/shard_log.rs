@@ -20,6 +20,7 @@ use types::{Configuration, Entry, Epoch, Moment, Point, Slot};
 use crate::Fatal;
 use crate::context::Context;
 use crate::membership::trim::{Mark, Trimmed, trim};
+use crate::ordering::interim;
 
 pub struct ShardLog {
     pub file: Log,
@@ -148,8 +149,8 @@ impl ShardLog {
         self.is_blocked = false;
     }
 
-    /// Rule 9: drops what lies past the configuration's cuts, and commits what lies within them. Returns how many
-    /// entries it dropped.
+    /// Rule 9: drops what lies past the configuration's cuts, and commits what lies within them, unless that is
+    /// [held back](interim). Returns how many entries it dropped.
     pub fn trim(&mut self, cx: &Context, configuration: &Configuration) -> Result<usize, Fatal> {
         if configuration.epoch > self.logged_epoch {
             self.file.append_configuration(configuration);
@@ -166,7 +167,7 @@ impl ShardLog {
             self.tail_bytes -= self.tail.drain(kept..).map(|entry| entry.body.len()).sum::<usize>();
             self.file.append_trim(keep);
         }
-        self.commit(committed);
+        self.commit(committed.min(interim::held_back_after(cx, configuration).unwrap_or(Slot::NEVER)));
         Ok(dropped)
     }
 
@@ -233,6 +234,17 @@ impl ShardLog {
         // A resting witness looks at its log only now and then.
         let is_waiting = self.file.is_writing() || self.is_out_of_space() || Bug::RestLooksHung.is_planted();
         is_waiting && cx.since(self.disk_moved) > cx.timing.hung
+    }
+
+    /// Whether all that it has yet to write is a configuration or a seal, and that has found no space.
+    pub fn lacks_space_for_notes(&self) -> bool {
+        self.is_write_refused && !self.file.has_pending_change()
+    }
+
+    /// The manifest now has the configuration of `epoch`, an interim one, so the log need not.
+    pub fn forget_notes(&mut self, epoch: Epoch) {
+        self.file.forget_notes(epoch);
+        self.is_write_refused = false;
     }
 
     /// Whether the log waits for space, and not for the disk.

@@ -47,7 +47,14 @@ impl Draft {
 enum Stage {
     Idle,
     Writing(Draft),
-    Publishing { checkpoint: Arc<Checkpoint>, replaced: Vec<PartId>, replay_from: LogPosition, written: u64 },
+    Publishing {
+        checkpoint: Arc<Checkpoint>,
+        replaced: Vec<PartId>,
+        replay_from: LogPosition,
+        written: u64,
+    },
+    /// The manifest is being written with the same checkpoint, and the configuration of this epoch.
+    Republishing(Epoch),
 }
 
 pub struct Checkpoints {
@@ -240,16 +247,9 @@ impl Checkpoints {
             assert!(draft.replay_from >= self.replay_from, "a checkpoint needs no log that the last gave up");
             let (checkpoint, replaced) = self.published.followed_by(image, &draft.written);
             let checkpoint = Arc::new(checkpoint);
-            let (replay_from, configuration, born_in) =
-                (draft.replay_from, configuration.clone(), self.born_in);
+            let replay_from = draft.replay_from;
             let written = draft.written.values().map(|id| id.bytes()).sum();
-            cx.run(Job::Publish {
-                checkpoint: checkpoint.clone(),
-                replay_from,
-                configuration,
-                born_in,
-                on_every_replica: None,
-            });
+            self.publish(cx, checkpoint.clone(), replay_from, configuration);
             self.stage = Stage::Publishing { checkpoint, replaced, replay_from, written };
             return false;
         }
@@ -267,6 +267,32 @@ impl Checkpoints {
             }
         }
         true
+    }
+
+    /// Writes the manifest again, to put `configuration` on the disk, unless a checkpoint is under way.
+    pub fn publish_again(&mut self, cx: &mut Context, configuration: &Configuration) {
+        if !self.is_under_way() {
+            self.stage = Stage::Republishing(configuration.epoch);
+            self.publish(cx, self.published.clone(), self.replay_from, configuration);
+        }
+    }
+
+    /// Once a manifest is written: the epoch that it was written for, if its checkpoint is no new one.
+    pub fn take_republished(&mut self) -> Option<Epoch> {
+        let Stage::Republishing(epoch) = self.stage else { return None };
+        self.stage = Stage::Idle;
+        Some(epoch)
+    }
+
+    fn publish(
+        &self,
+        cx: &mut Context,
+        checkpoint: Arc<Checkpoint>,
+        replay_from: LogPosition,
+        configuration: &Configuration,
+    ) {
+        let (configuration, born_in) = (configuration.clone(), self.born_in);
+        cx.run(Job::Publish { checkpoint, replay_from, configuration, born_in, on_every_replica: None });
     }
 
     fn scrub(&mut self, cx: &mut Context, log: &mut Log) {

@@ -171,6 +171,17 @@ impl Log {
         self.pending.notes.seal = self.pending.notes.seal.max(Some(epoch));
     }
 
+    /// Whether the next batch adds or voids any entry.
+    pub fn has_pending_change(&self) -> bool {
+        !self.pending.entries.is_empty() || self.pending.notes.trim.is_some()
+    }
+
+    /// Leaves out a pending configuration and seal, unless they are of a later epoch than `epoch`.
+    pub fn forget_notes(&mut self, epoch: Epoch) {
+        self.pending.notes.configuration.take_if(|it| it.epoch <= epoch);
+        self.pending.notes.seal.take_if(|it| *it <= epoch);
+    }
+
     /// Notes that the entries so far are committed up to `slot`. This rides in the next batch, and causes none.
     pub fn note_committed(&mut self, slot: Slot) {
         self.committed = self.committed.max(slot.min(self.end().slot));

@@ -58,6 +58,8 @@ pub enum Command {
     FillArbiter,
     /// Changes `witness_bytes` for the processes that start from now on.
     SetWitnessBytes { size: ByteSize },
+    /// The same for `log_bytes`, which only a folder that is filled afresh takes up.
+    SetLogBytes { size: ByteSize },
     /// The same for what a disk's budget has for checkpoints.
     SetCheckpointRoom { size: ByteSize },
     /// Remembers the arbiter's disk as it is.
@@ -222,6 +224,8 @@ pub enum DiskEvent {
     DeleteLog { nodes: Vec<String> },
     /// Flips every bit of their logs' files.
     CorruptLog { nodes: Vec<String> },
+    /// Flips a bit in one part of their checkpoints.
+    CorruptPart { nodes: Vec<String> },
     /// Zeroes one sector of the last entries in their logs.
     ZeroLastEntries { nodes: Vec<String> },
     /// Gives one sector of the last entries in their logs back what it had before.

@@ -87,6 +87,7 @@ impl<'a> Player<'a> {
             }
             Command::GiveUp { node } => self.named(node).iter().for_each(|node| self.world.give_up(node)),
             Command::SetWitnessBytes { size } => self.world.parameters.tuning.witness_bytes = size.0,
+            Command::SetLogBytes { size } => self.world.parameters.tuning.log_bytes = size.0,
             Command::SetCheckpointRoom { size } => self.world.parameters.tuning.checkpoint_room = size.0,
             Command::Run { span } => self.run(**span)?,
             Command::Await { condition, within } => self.wait_for(condition, **within)?,
@@ -256,6 +257,7 @@ impl<'a> Player<'a> {
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
             DeleteLog { nodes }
             | CorruptLog { nodes }
+            | CorruptPart { nodes }
             | ZeroLastEntries { nodes }
             | TakeBackLastEntries { nodes }
             | DeleteFeed { nodes } => self.nodes(nodes),
@@ -299,6 +301,7 @@ impl<'a> Player<'a> {
                     assert!(world.disk_to_damage(node)[folder].take_back_sector_of_last_entries())
                 }
                 DeleteFeed { .. } => while world.disk_to_damage(node)[folder].remove_file(FileKind::Feed) {},
+                CorruptPart { .. } => assert!(world.disk_to_damage(node)[folder].flip_bit(FileKind::Part)),
                 CorruptLog { .. } => {
                     world.disk_to_damage(node)[folder].corrupt("log", 0..log_bytes, |byte| !byte)
                 }
