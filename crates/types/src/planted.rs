@@ -451,12 +451,14 @@ pub enum Bug {
     SealForUselessWitness,
     /// Rule 21: an empty arbiter takes another shard's node that was never announced for one that has lost its disk.
     NewStandbyLooksWiped,
-    /// Rule 18: a member of an interim epoch takes a checkpoint after entries whose changes only its own feed has.
+    /// Rule 18: an interim epoch commits entries that too few machines have, so a checkpoint may pass them.
     InterimEpochCheckpoints,
     /// A log that is full of the entries which an interim epoch holds back can take part in no further change of epoch.
     InterimEpochsFillTheLog,
     /// A joiner holds those entries back even if it cannot reach the cut without the space that they take.
     JoinerHoldsBackWithoutSpace,
+    /// A listed node holds them back although a restart would then drop them, as the configuration has forgotten their epoch.
+    HoldBackPastForgottenCut,
     /// A router asks a shard's first targets for their clocks, although one of them may only have been probed.
     ProbeCrowdsOutAClock,
     /// The only spare stays the successor of a replica that serves, while another replica's place is vacant.

@@ -2,7 +2,9 @@
 //! model can check them.
 
 use types::planted::Bug;
-use types::{Configuration, Point, ReplicaId, Slot};
+use types::{Configuration, Epoch, Point, ReplicaId, Slot};
+
+use crate::membership::retirement;
 
 /// Whether the replica `me` may clear its disk, to copy a checkpoint.
 ///
@@ -68,4 +70,21 @@ pub fn furthest_skip_of_retired(
     let is_retired = configuration.retired.contains_key(&me) && !Bug::RetiredWitnessNeverSkips.is_planted();
     let replicas = configuration.retired.keys().filter(|it| is_retired && !it.is_witness());
     replicas.map(|&it| held_by(it)).min().flatten()
+}
+
+/// The slot after which the cuts of `configuration` commit nothing yet in a shard with a feed, if there is one.
+pub fn held_back_after(configuration: &Configuration) -> Option<Slot> {
+    let applies = configuration.is_interim() && !Bug::InterimEpochCheckpoints.is_planted();
+    applies.then(|| retirement::gap(configuration)).flatten().map(|gap| gap.slot)
+}
+
+/// Whether `me` must commit the entries of a log that ends at `end`, although they are held back. The `oldest` is of that epoch.
+///
+/// A proposer may list it with what it has reported. But if it is short of the cut and restarts, only a commit mark shows that an
+/// entry counts whose epoch the configuration has forgotten.
+pub fn must_commit(configuration: &Configuration, me: ReplicaId, oldest: Epoch, end: Point) -> bool {
+    configuration.listed().contains(me)
+        && end != configuration.last_cut()
+        && configuration.ended.iter().all(|it| it.epoch != oldest)
+        && !Bug::HoldBackPastForgottenCut.is_planted()
 }

@@ -10,6 +10,7 @@ use types::{Configuration, Point, ReplicaSet};
 
 use super::{CatchUp, LocalCopy, Node, Rebuild, Role, ShardState};
 use crate::membership::{keep, retirement};
+use crate::ordering::interim;
 use crate::transport::datagram::{Report, Standing};
 use crate::{Action, Event, Now, Unhealthy};
 
@@ -130,6 +131,10 @@ impl Node {
             return;
         };
         let end = witness.log.end().slot;
+        // It saves only committed entries for the feed, and may be unable to fetch the word that these are.
+        if committed.slot > end && interim::held_back_after(&self.cx, configuration).is_some() {
+            witness.log.commit(end);
+        }
         let held_by = |replica| {
             let report = self.peers.report(replica, configuration.epoch)?;
             Some(report.standing.durable()?.min(report.committed))

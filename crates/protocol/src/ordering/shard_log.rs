@@ -130,6 +130,11 @@ impl ShardLog {
         self.file.note_committed(self.committed.slot);
     }
 
+    /// The first entry that is not known to be committed.
+    pub fn next_to_commit(&self) -> Option<&Entry> {
+        self.tail.get(self.tail.partition_point(|entry| entry.point.slot <= self.committed.slot))
+    }
+
     /// The first entry of the tail, if it is committed.
     pub fn next_to_settle(&self) -> Option<&Entry> {
         self.tail.front().filter(|entry| entry.point.slot <= self.committed.slot)

@@ -231,6 +231,14 @@ fn walks_catch_mistakes_in_replacement() {
 }
 
 #[test]
+fn holding_entries_back_costs_no_copy() {
+    let mut model = Witnesses::new(witnesses::Bounds::HOLDING_BACK);
+    assert_kept("a feed", Findings { witnessed: vec![], ..walk(&model, 0..MOST_WALKS) }, &[]);
+    model.bug = Some(Bug::HoldBackPastForgottenCut);
+    assert_eq!(broken_promise(walk(&model, 0..MOST_WALKS)), witnesses::SURVIVES);
+}
+
+#[test]
 fn no_answer_is_trimmed_after_more_short_epochs_than_a_configuration_lists() {
     let mut model = Witnesses::new(witnesses::Bounds { forgets_cuts: true, ..witnesses::Bounds::DEEP });
     assert_kept("one cut kept", Findings { witnessed: vec![], ..walk(&model, 0..MOST_WALKS) }, &[]);

@@ -55,6 +55,8 @@ pub struct Bounds {
     pub failures: u8,
     /// Whether a configuration lists only its last cut.
     pub forgets_cuts: bool,
+    /// Whether the shard has a feed, so that an interim epoch holds entries back. The feed itself is not modelled.
+    pub has_feed: bool,
     /// Whether the first spare is on the first replica's machine.
     pub shares_machine: bool,
     /// Whether the first spare has room for a replica, and any replica may be overdue.
@@ -167,6 +169,7 @@ impl Bounds {
         restarts: 0,
         failures: 0,
         forgets_cuts: false,
+        has_feed: false,
         shares_machine: false,
         replaces: false,
         ring: None,
@@ -218,6 +221,7 @@ impl fmt::Display for Bounds {
         )?;
         write!(f, "{restarts} restarts, {failures} failures")?;
         f.write_str(if self.forgets_cuts { ", one cut kept" } else { "" })?;
+        f.write_str(if self.has_feed { ", a feed" } else { "" })?;
         f.write_str(if self.replaces { ", replacement" } else { "" })?;
         self.ring.map_or(Ok(()), |entries| write!(f, ", witnesses that hold {entries}"))?;
         f.write_str(if self.shares_machine { ", a spare beside a replica" } else { "" })
@@ -339,7 +343,7 @@ impl Witnesses {
                 node.committed = Some(next).filter(|&it| tree.last_of(it).is_some_and(Entry::is_answered))?;
             }
             Act::Seal => node.role = Role::Sealed,
-            Act::Learn => node = learn(tree, node, world.configuration),
+            Act::Learn => node = self.learn(tree, node, world.configuration),
             Act::Fetch(from) => {
                 // `Node::may_be_too_old`.
                 let is_short =
@@ -427,7 +431,34 @@ impl Witnesses {
             }
             Act::Lose => (world.failed, world.lost) = (world.failed.with(me), world.lost.with(me)),
         }
+        if self.bounds.has_feed && node.role == Role::Joiner {
+            node = if act == Act::Restart { self.adopt(&world.tree, node) } else { node };
+            node = commit_what_cannot_wait(&world.tree, node);
+        }
         Some(node)
+    }
+
+    fn learn(&self, tree: &Tree, node: Node, configuration: Shared) -> Node {
+        let is_done = node.role == Role::Empty || node.configuration == configuration;
+        let node = Node { configuration, ..node };
+        if is_done { node } else { self.adopt(tree, node) }
+    }
+
+    /// `Node::adopt`, around the real `trim`.
+    fn adopt(&self, tree: &Tree, node: Node) -> Node {
+        let (configuration, known) = (node.configuration, tree.slot(node.committed));
+        let mark = |log| Mark { epoch: tree.epoch(log), point: tree.point(log) };
+        let mut tail: Vec<_> =
+            tree.beginnings(node.log).take_while(|&it| it != node.committed).map(mark).collect();
+        tail.reverse();
+        let trimmed = trim(&configuration, node.id, mark(node.committed), known, tail.into_iter());
+        // Only a planted bug can fork a log. The node then has nothing that counts.
+        let Ok(trimmed) = trimmed else { return Node { role: Role::Empty, ..node } };
+        let log = Log::at(trimmed.keep);
+        let role = if configuration.names(node.id, node.incarnation) { Role::Open } else { Role::Joiner };
+        let held_back = keep::held_back_after(&configuration).filter(|_| self.bounds.has_feed);
+        let committed = trimmed.committed.min(held_back.unwrap_or(Slot::NEVER)).max(known);
+        Node { role, log, committed: tree.up_to(log, committed), ..node }
     }
 
     fn confirm(&self, tree: &mut Tree, node: &Node) -> Option<Log> {
@@ -466,7 +497,7 @@ impl Witnesses {
             |it: &&Node| listed.contains(it.id) && !destroyed.contains(&self.bounds.machine(it.id));
         let survivors = world.nodes.iter().filter(survives).filter(|it| it.role != Role::Empty);
         let shared = |it: &Node| {
-            let kept = learn(tree, *it, world.configuration).log;
+            let kept = self.learn(tree, *it, world.configuration).log;
             tree.slot(tree.beginnings(kept).find(|&it| tree.begins_with(log, it)).unwrap_or(Log::EMPTY))
         };
         let stretches: Vec<_> =
@@ -499,22 +530,13 @@ impl Witnesses {
     }
 }
 
-/// `Node::adopt`, around the real `trim`.
-fn learn(tree: &Tree, node: Node, configuration: Shared) -> Node {
-    if node.role == Role::Empty || node.configuration == configuration {
-        return Node { configuration, ..node };
-    }
-    let mark = |log| Mark { epoch: tree.epoch(log), point: tree.point(log) };
-    let mut tail: Vec<_> =
-        tree.beginnings(node.log).take_while(|&it| it != node.committed).map(mark).collect();
-    tail.reverse();
-    let trimmed =
-        trim(&configuration, node.id, mark(node.committed), tree.slot(node.committed), tail.into_iter());
-    // Only a planted bug can fork a log. The node then has nothing that counts.
-    let Ok(trimmed) = trimmed else { return Node { configuration, role: Role::Empty, ..node } };
-    let log = Log::at(trimmed.keep);
-    let role = if configuration.names(node.id, node.incarnation) { Role::Open } else { Role::Joiner };
-    Node { configuration, role, log, committed: tree.up_to(log, trimmed.committed), ..node }
+/// `interim::commit_what_cannot_wait`.
+fn commit_what_cannot_wait(tree: &Tree, node: Node) -> Node {
+    let must_commit =
+        |next| keep::must_commit(&node.configuration, node.id, tree.epoch(next), tree.point(node.log));
+    let next = tree.first_after(node.log, tree.slot(node.committed));
+    let is_due = node.configuration.is_interim() && next.is_some_and(must_commit);
+    if is_due { Node { committed: node.log, ..node } } else { node }
 }
 
 impl World {

@@ -21,7 +21,12 @@ impl Bounds {
         ..Self::ONE_SPARE
     };
 
-    pub const WALKED: [Self; 6] = [
+    pub const HOLDING_BACK: Self = Self { has_feed: true, forgets_cuts: true, restarts: 4, ..Self::DEEP };
+
+    pub const WALKED: [Self; 9] = [
+        Self::HOLDING_BACK,
+        Self { spares: 2, ring: Some(2), has_feed: true, ..Self::DEEP },
+        Self { replicas: 3, spares: 2, failures: 2, ..Self::HOLDING_BACK },
         Self::DEEP,
         Self { ring: Some(2), ..Self::DEEP },
         Self { spares: 2, ring: Some(2), ..Self::DEEP },
