@@ -14,4 +14,4 @@ The shard became whole again, but no feed had the changes of the last 50 ms befo
 **Cost.** None is known.
 
 **What failed.** At first a half full log was no exception. But each change of epoch takes space too, and [a run of them](short-epoch-is-sealed-in-vain.md) then filled the log for good.
-So [the hole is still possible](half-full-log-checkpoints-past-the-witness.md) if that log is half full, or corrupt, before a second machine has those entries.
+So the hole was still possible if that log was half full, or corrupt, until [a later fix](half-full-log-checkpoints-past-the-witness.md) held those entries back.
