@@ -124,7 +124,7 @@ outlast a lease. It has no moves, no etcd and no test cluster. The other models 
 | Model | Every run | Only walks |
 | --- | --- | --- |
 | Seal, cut, join and cold start; Rules 13 and 14; Rule 21 with one file | All of their bounds | |
-| Witnesses | Up to 4 epochs, with a failure or with replacement | Both together: 10 epochs, 6 entries, up to 2 failures |
+| Witnesses | Up to 4 epochs, with a failure or with replacement | Both together: 10 epochs, 6 entries, up to 2 failures. Entries that an interim epoch holds back. |
 | Changes | A change of the file with one change of epoch and one start of the arbiter, also with a give-up. Replacement, or an accepted loss, with one file and up to 4 epochs. | 14 sequences of files, each with 8 kinds of fault, and accepted losses: 30 epochs, 8 starts of the arbiter, 12 restarts |
 
 A walk goes through phases, in each of which a few faults strike and some processes go on among themselves. A run that breaks a promise is shortened before it is printed. Each has a fixed seed, and `--walks`, `--from` and `--only` choose others.
