@@ -26,7 +26,8 @@ pub struct Configuration {
     pub members: BTreeMap<ReplicaId, Incarnation>,
     /// Former members whose disks still count as copies, each with the last entry that it is known to have (Rule 18).
     pub retired: BTreeMap<ReplicaId, Point>,
-    /// For each of those, how the last epoch ended in which it was a member. It may have answers up to that cut, however old.
+    /// For each former member, retired or not, how the last epoch ended in which it was one. It may have answers up to that cut,
+    /// however old, or entries that the feed needs. An accepted loss clears this.
     pub retired_from: BTreeMap<ReplicaId, Ended>,
     /// For each witness among the members and the retired, the slot after which its stretch of the log begins.
     pub bases: BTreeMap<ReplicaId, Slot>,

@@ -509,6 +509,8 @@ pub enum Bug {
     DrainingWitnessIsNoRecruit,
     /// Rule 9: a retired node trims its last answers once the configuration no longer lists the epoch that it left.
     RetiredNodesCutIsForgotten,
+    /// The same for a former member that is no longer retired, although a lost feed must be made from its last entries.
+    FormerMembersCutIsForgotten,
     /// Rule 21: processes that have all stood still end a doubt, although they may have been given up meanwhile.
     SleepersEndADoubt,
     /// Rule 21: a process does not know that it has stood still, if its monotonic clock did too.

@@ -527,7 +527,13 @@ impl<'a> View<'a> {
         let Retirement { retired, bases } =
             if is_loss { Retirement::default() } else { self.retirement(members, cut) };
         let left_in = |it| if old.members.contains_key(it) { ended.last() } else { old.retired_from.get(it) };
-        let retired_from = retired.keys().filter_map(|it| Some((*it, left_in(it)?.clone()))).collect();
+        // One that is no longer listed may still have entries that a lost feed must be made from.
+        let is_noted = |it: &&ReplicaId| match Bug::FormerMembersCutIsForgotten.is_planted() {
+            true => retired.contains_key(it),
+            false => !is_loss && !members.contains(**it),
+        };
+        let former = old.members.keys().chain(old.retired_from.keys()).filter(is_noted);
+        let retired_from = former.filter_map(|it| Some((*it, left_in(it)?.clone()))).collect();
         let Replacement { replacements, recruits } = self.replacement(members);
         let next = Configuration {
             epoch: old.epoch.next(),
