@@ -15,12 +15,13 @@ So any checkpoint may be taken, and stops short of them. Three things follow fro
 - A joiner commits them if its log has no space to reach the cut otherwise. So does a listed node that is short of the cut, if the configuration has forgotten their epoch: a restart would drop them, although a proposer may list it with them.
 - A witness commits its own once a source has committed beyond its end, so that it saves them for the feed before it skips.
 
-**Tests.** The scenarios `half-full-log-checkpoints-past-the-witness`, `corrupt-log-checkpoints-past-the-witness`, `corrupt-part-checkpoints-past-the-witness`, `recruit-checkpoints-past-both-witnesses`,
+**Tests.** The scenarios `half-full-log-checkpoints-past-the-witness`, `corrupt-log-checkpoints-past-the-witness`, `corrupt-part-checkpoints-past-the-witness`,
 `recruit-outlives-the-only-feed-of-an-interim-epoch`, `interim-epochs-fill-the-log` and `recruit-has-no-space-to-hold-entries-back`. The model of witnesses has the rule, though not the feed: `holding_entries_back_costs_no_copy`.
-The third point above was found by reading, and has no test.
+The third point above was found by reading, and has no test. `recruit-checkpoints-past-both-witnesses` has three copies, and passes without the fix too, as the recruit's own witness has the entries.
 
 **Cost.** Readers of the feed get those changes only when the interim epoch's gap has closed. Corruption in the log behind the last committed entry is not repaired until then, since no checkpoint may pass it.
 A member that restarts with such a log is damaged, and if nobody has fetched its last entries [the shard waits for an operator](only-member-of-a-short-epoch-is-destroyed.md). No format changed.
 
 **What failed.** The first attempt began no checkpoint for a half full log. A run of epochs then filled it for good, and that was undone.
 A review of this fix found that it looked for a forgotten epoch only in a log's last entry, and only on retired nodes, although a member that was refilled can be listed by its report too.
+Its scripts also met [an older bug](former-members-drop-what-the-feed-needs.md).
