@@ -25,3 +25,7 @@ The witness cannot simply start afresh. Say that the silent replica R and the si
 If it drops them and those f machines are destroyed, R cannot get past its end, and answers are lost. Neither can it continue its stretch, as no log that it hears has the next entry.
 So it needs a second stretch. The configuration lists one for each witness, and the chains of Rule 18 would have to count two. That was designed and not built: a proposer may list a stretch from a stale report, so the files
 would have to cover every report that the witness ever made, and a mistake there loses answers.
+
+A later review of that design did not build it either, and there is no proof that it is unsafe. It would change the formats of the configuration, the report and the witness's manifest, the choice of sources, the scrub, and the simulator's check of copies.
+It would also only move the stall: two witnesses that are paused in turn need one more stretch each time, and `witness_bytes` bounds them all. The cheap form, in which a listed witness skips and the lists stay as they are, is the planted bug
+`ListedWitnessSkips`, with which the model loses a copy. In the simulator, giving up the silent replica alone does not end the stall, as no epoch may be short of a member that is only silent.
