@@ -44,7 +44,7 @@ use crate::bounds::Bounds;
 use crate::changes::Changes;
 use crate::doubts::Doubts;
 use crate::model::Protocol;
-use crate::search::{Findings, TIME_LIMIT, search};
+use crate::search::{Findings, TIME_LIMIT, search_in_depth};
 use crate::skew::Skew;
 use crate::walk::walk;
 use crate::witnesses::Witnesses;
@@ -108,7 +108,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
     macro_rules! searches {
         ($all:expr, $model:expr) => {
             $all.into_iter().map(|it| -> Check {
-                (format!("every run of {it}"), Box::new(move || search($model(it), threads)))
+                (format!("every run of {it}"), Box::new(move || search_in_depth(|| $model(it), threads)))
             })
         };
     }
@@ -129,7 +129,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
     if !args.witnesses {
         let bounds = SUITE.map(|it| it.parse::<Bounds>().expect("the suite is well written"));
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
-        checks.extend(searches!(Doubts::SUITE, identity).chain(searches!(bounds, Protocol::new)));
+        checks.extend(searches!(doubts::Bounds::SUITE, Doubts::new).chain(searches!(bounds, Protocol::new)));
         checks.extend(searches!(changes::suite::SEARCHED, Changes::new));
         checks.extend(walks!(changes::suite::walked(), Changes::new));
     }

@@ -23,11 +23,34 @@ pub struct Proposals {
 
 impl Proposals {
     pub fn share(&self, configuration: Configuration) -> Shared {
+        if let Some(known) = self.records.get(&configuration) {
+            return *known;
+        }
         *self
             .records
             .entry(configuration.clone())
             .or_insert_with(|| Shared(Box::leak(Box::new(configuration))))
     }
+}
+
+/// If some node has said several of the `words`, the same words with each one of those alone. A proposer has heard one word of each
+/// node at most, so the proposals for these are those for all. Many states share them, which spares most calls of `plan`.
+pub fn narrow<W: Copy>(words: &[W], speaker: impl Fn(&W) -> ReplicaId) -> Option<Vec<Vec<W>>> {
+    let said_by = |node| words.iter().filter(|it| speaker(it) == node).collect::<Vec<_>>();
+    let node = words.iter().map(&speaker).find(|&node| said_by(node).len() > 1)?;
+    let others = || words.iter().filter(|it| speaker(it) != node);
+    Some(said_by(node).into_iter().map(|word| others().chain([word]).copied().collect()).collect())
+}
+
+/// Each of `proposals` once, for all states to share.
+pub fn distinct(proposals: impl Iterator<Item = Shared>) -> &'static [Shared] {
+    let mut found = Vec::new();
+    for next in proposals {
+        if !found.contains(&next) {
+            found.push(next);
+        }
+    }
+    found.leak()
 }
 
 impl Protocol {
@@ -43,20 +66,21 @@ impl Protocol {
         if let Some(known) = self.proposals.by_words.get(&key) {
             return *known;
         }
-        let without_consent = consent.map_or(&[][..], |_| self.proposals(configuration, key.1.clone(), None));
-        let mut found: Vec<Configuration> = without_consent.iter().map(|next| next.0.clone()).collect();
-        let views = self.views(&key.1);
-        for heard in views.iter().flat_map(|heard| as_known(heard)) {
-            let Ok(plan) = plan_from(&configuration, heard, consent) else {
-                continue;
-            };
-            let next = self.configuration_of(plan, heard);
-            if !found.contains(&next) {
-                found.push(next);
-            }
-        }
-        let found = found.into_iter().map(|next| self.proposals.share(next)).collect::<Vec<_>>();
-        *self.proposals.by_words.entry(key).or_insert_with(|| found.leak())
+        let found = if let Some(choices) = narrow(&key.1, |word| word.from) {
+            distinct(
+                choices.into_iter().flat_map(|words| self.proposals(configuration, words, consent)).copied(),
+            )
+        } else {
+            let without_consent =
+                consent.map_or(&[][..], |_| self.proposals(configuration, key.1.clone(), None));
+            let views = self.views(&key.1);
+            let planned = views.iter().flat_map(|heard| as_known(heard)).filter_map(|heard| {
+                let plan = plan_from(&configuration, heard, consent).ok()?;
+                Some(self.proposals.share(self.configuration_of(plan, heard)))
+            });
+            distinct(without_consent.iter().copied().chain(planned))
+        };
+        *self.proposals.by_words.entry(key).or_insert(found)
     }
 
     /// Each node is unheard, or was last heard saying any of its words. It is healthy, draining, or unhealthy, which

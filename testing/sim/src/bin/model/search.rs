@@ -3,7 +3,7 @@
 use std::hash::Hash;
 use std::time::Duration;
 
-use stateright::{Checker, Expectation, HasDiscoveries, Model};
+use stateright::{Checker, CheckerBuilder, Expectation, HasDiscoveries, Model};
 
 /// What a search found.
 pub struct Findings {
@@ -17,23 +17,45 @@ pub struct Findings {
 /// Every search is finite. One that a change has made far larger is cut off after this, if it has more than one thread.
 pub const TIME_LIMIT: Duration = Duration::from_secs(3_600);
 
-/// Searches breadth first, until every state is seen, a promise is broken or the time is up.
-pub fn search<M>(model: M, threads: usize) -> Findings
-where
+/// A model whose states and steps a search can handle.
+pub trait Searchable:
+    Model<State: Hash + Send + Sync + Clone + PartialEq, Action: std::fmt::Debug + Clone + PartialEq>
+    + Send
+    + Sync
+    + 'static
+{
+}
+
+impl<M> Searchable for M where
     M: Model<State: Hash + Send + Sync + Clone + PartialEq, Action: std::fmt::Debug + Clone + PartialEq>
         + Send
         + Sync
-        + 'static,
+        + 'static
 {
-    let properties = model.properties();
+}
+
+/// Searches breadth first, until every state is seen, a promise is broken or the time is up.
+pub fn search<M: Searchable>(model: M, threads: usize) -> Findings {
+    findings(builder(model, threads).spawn_bfs())
+}
+
+/// The same, depth first. That keeps few states in memory, but comes to a broken promise by a long way, so the shortest is then looked for.
+pub fn search_in_depth<M: Searchable>(model: impl Fn() -> M, threads: usize) -> Findings {
+    let found = findings(builder(model(), threads).spawn_dfs());
+    if found.broken.is_none() {
+        return found;
+    }
+    Some(search(model(), threads)).filter(|it| it.broken.is_some()).unwrap_or(found)
+}
+
+fn builder<M: Searchable>(model: M, threads: usize) -> CheckerBuilder<M> {
+    model.checker().threads(threads).timeout(TIME_LIMIT).finish_when(HasDiscoveries::AnyFailures)
+}
+
+fn findings<M: Searchable>(checker: impl Checker<M>) -> Findings {
+    let checker = checker.join();
+    let properties = checker.model().properties();
     let names = |kind| properties.iter().filter(move |it| it.expectation == kind).map(|it| it.name);
-    let checker = model
-        .checker()
-        .threads(threads)
-        .timeout(TIME_LIMIT)
-        .finish_when(HasDiscoveries::AnyFailures)
-        .spawn_bfs()
-        .join();
     let mut found = checker.discoveries();
     let describe = |step| format!("  {}\n", checker.model().format_action(&step));
     let broken = names(Expectation::Always).find_map(|name| found.remove_entry(name));

@@ -264,23 +264,30 @@ fn a_shard_that_cannot_get_past_a_full_witness_is_caught() {
 
 #[test]
 fn an_arbiter_that_goes_back_forgets_no_answer() {
-    for model in [Doubts { changes: 1, ..Doubts::ONE_SPARE }, Doubts { restarts: 0, ..Doubts::TWO_SPARES }] {
-        assert_kept(&model.to_string(), search(model, 1), &["caught up without a replica"]);
+    use doubts::Bounds;
+    for bounds in [Bounds { changes: 1, ..Bounds::ONE_SPARE }, Bounds { restarts: 0, ..Bounds::TWO_SPARES }] {
+        assert_kept(&bounds.to_string(), search(Doubts::new(bounds), 1), &["caught up without a replica"]);
     }
+}
+
+fn doubts_with(bug: Bug, bounds: doubts::Bounds) -> Doubts {
+    let mut model = Doubts::new(bounds);
+    model.bug = Some(bug);
+    model
 }
 
 #[test]
 fn an_epoch_has_no_process_that_a_doubt_could_overlook() {
-    let model = Doubts { changes: 1, ..Doubts::STRANGER };
-    assert_kept(&model.to_string(), search(model, 1), &["caught up without a replica"]);
-    let model = Doubts { bug: Some(Bug::AnyoneIsEligible), ..model };
+    let bounds = doubts::Bounds { changes: 1, ..doubts::Bounds::STRANGER };
+    assert_kept(&bounds.to_string(), search(Doubts::new(bounds), 1), &["caught up without a replica"]);
+    let model = doubts_with(Bug::AnyoneIsEligible, bounds);
     assert_eq!(broken_promise(search(model, 1)), doubts::NO_ANSWER_IS_FORGOTTEN);
 }
 
 #[test]
 fn believing_a_restarted_arbiter_or_spare_is_caught() {
     for bug in [Bug::BelieveRestartedArbiter, Bug::BelieveRestartedSpare] {
-        let model = Doubts { bug: Some(bug), ..Doubts::ONE_SPARE };
+        let model = doubts_with(bug, doubts::Bounds::ONE_SPARE);
         assert_eq!(broken_promise(search(model, 1)), doubts::NO_ANSWER_IS_FORGOTTEN, "{bug:?}");
     }
 }

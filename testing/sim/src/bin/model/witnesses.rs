@@ -30,7 +30,7 @@ use types::{
 use self::course::Hearing;
 use self::replacement::Flaw;
 use crate::model::SHARD;
-use crate::proposals::Proposals;
+use crate::proposals::{Proposals, distinct, narrow};
 use crate::tree::{Entry, Log, Tree};
 use crate::world::{Role, Shared};
 
@@ -240,27 +240,30 @@ impl Witnesses {
         if let Some(known) = self.by_words.get(&key) {
             return *known;
         }
-        let views =
-            self.bounds.all_ids().iter().fold(vec![BTreeMap::new()], |views: Vec<BTreeMap<_, _>>, node| {
-                let own = key.1.iter().filter(|word| word.from == node);
-                let choices =
-                    own.flat_map(|word| [false, true].map(|is_ill| self.heard(configuration, word, is_ill)));
-                let with = |heard| {
-                    views.iter().map(move |view| view.clone().into_iter().chain([(node, heard)]).collect())
-                };
-                choices.flat_map(with).chain(views.iter().cloned()).collect()
-            });
-        let mut found = Vec::new();
+        let found = match narrow(&key.1, |word| word.from) {
+            Some(choices) => distinct(
+                choices.into_iter().flat_map(|words| self.proposals(configuration, words, lost)).copied(),
+            ),
+            None => self.plan_every_view(configuration, &key.1, lost),
+        };
+        *self.by_words.entry(key).or_insert(found)
+    }
+
+    /// The `words` are all of different nodes.
+    fn plan_every_view(&self, configuration: Shared, words: &[Word], lost: ReplicaSet) -> &'static [Shared] {
+        let views = words.iter().fold(vec![BTreeMap::new()], |views: Vec<BTreeMap<_, _>>, word| {
+            let with = |is_ill| {
+                let heard = (word.from, self.heard(configuration, word, is_ill));
+                views.iter().map(move |view| view.clone().into_iter().chain([heard]).collect())
+            };
+            [false, true].into_iter().flat_map(with).chain(views.iter().cloned()).collect()
+        });
         let absences = self.absences(configuration, lost);
-        for (heard, &(overdue, lost)) in
-            views.iter().flat_map(|heard| absences.iter().map(move |it| (heard, it)))
-        {
-            let Some(next) = self.proposal(configuration, heard, overdue, lost) else { continue };
-            if !found.contains(&next) {
-                found.push(next);
-            }
-        }
-        *self.by_words.entry(key).or_insert_with(|| found.leak())
+        distinct(views.iter().flat_map(|heard| {
+            absences
+                .iter()
+                .filter_map(move |&(overdue, lost)| self.proposal(configuration, heard, overdue, lost))
+        }))
     }
 
     fn proposal(
