@@ -9,6 +9,6 @@ The shard stayed stopped although every process ran and every link worked.
 
 **Fix.** In a long doubt a replica asks the witnesses of the spares too.
 
-**Test.** `a_new_replica_asks_a_standby_that_knows_nothing_of_it` runs that seed with the fix and without it. A scripted scenario was tried, and did not reach the case.
+**Test.** The scenario `rule-21-new-replica-asks-a-standby`. It replaces a test of that one seed, which any change to the protocol could make miss the case.
 
 **Cost.** More heartbeats during a long doubt.

@@ -1,7 +1,7 @@
 //! What the arbiter has on its disk, which may go back, and whether it is in doubt of that (Rule 21).
 
 use rand::seq::IndexedRandom;
-use types::{ArbiterReply, ArbiterRequest, Configuration, Doubt, MachineTime, NodeSet, ShardId};
+use types::{ArbiterReply, ArbiterRequest, Configuration, Doubt, MachineTime, ShardId};
 
 use super::{Roles, World};
 use crate::Trace;
@@ -53,6 +53,10 @@ impl ArbiterMemory {
         self.is_harmed
     }
 
+    pub fn has_configuration(&self, shard: ShardId) -> bool {
+        self.disk[shard.index()].is_some()
+    }
+
     /// Returns the configuration that `request` has put in place, if any.
     pub fn decide<'a>(&mut self, request: &'a ArbiterRequest, is_full: bool) -> Option<&'a Configuration> {
         let shard = request.shard().index();
@@ -92,24 +96,6 @@ impl World {
         memory.was_ever_harmed |= memory.is_harmed;
         memory.starts += 1;
         memory.doubts.fill(Some(Doubt(memory.starts.to_le_bytes())));
-    }
-
-    /// Whether an empty arbiter meets a replica without a configuration, and such replicas and spares on `min_copies` machines
-    /// (Rule 21). Not all need have been harmed: one may have cleared its disk to copy a checkpoint, or never have reached the arbiter.
-    pub(super) fn only_an_operator_can_end_doubt(&self) -> bool {
-        self.grid().shard_ids().any(|shard| {
-            let is_blank = |it| {
-                let members = self.hosts[it].process.iter().flat_map(|process| process.core.members());
-                let mut parts = members.filter(|part| part.shard() == shard).peekable();
-                parts.peek().is_some() && parts.all(|part| part.configuration().is_none())
-            };
-            let holders = self.roles(shard).holders;
-            let blank = (holders | self.grid().spares_of(shard)).filter(is_blank);
-            let machines: NodeSet = blank.iter().map(|it| self.parameters.spares.machine_of(it)).collect();
-            self.arbiter.memory.disk[shard.index()].is_none()
-                && !(blank & holders).is_empty()
-                && machines.len() >= self.parameters.settings.min_copies.into()
-        })
     }
 
     /// The arbiter is sure of `new`. That may go back behind an epoch that it had stored, but only if that has answered nothing.

@@ -15,7 +15,7 @@ use super::host::{Input, Pid};
 use super::router_io::{Line, NoCipher, Output, PlainQueues, PlainSocket, PlainStream, SharedOutputs};
 use super::{CLUSTER, World};
 use crate::Trace;
-use crate::checker::{Checker, Expect};
+use crate::checker::Checker;
 use crate::failure::{Step, demand, fail};
 use crate::parameters::{Parameters, RequestPath};
 use crate::probe::Probe;
@@ -300,7 +300,7 @@ impl World {
         if let Some(probe) = Probe::of_outcome(attempt.outcome) {
             self.tally.reach(probe);
         }
-        if attempt.is_decided() && self.checker.expect != Expect::LostAnswers {
+        if attempt.is_decided() && !self.checker.has_given_up_answers(attempt.shard) {
             self.checker.copies[attempt.shard.index()].note_answer(attempt.sent, attempt.position.slot)?;
             if !self.arbiter.roles[attempt.shard.index()].witnesses.is_empty() {
                 self.tally.reach(Probe::AnsweredWithWitness);

@@ -6,8 +6,7 @@ mod release;
 use std::num::NonZero;
 use std::ops::Range;
 
-use clockwork_sim::{Campaign, Check, Profile, Run, Trace};
-use types::planted::{Bug, plant};
+use clockwork_sim::{Campaign, Profile, Run, Trace};
 
 fn demand_passes(run: Run) {
     if let Some(failure) = run.run(Trace::Off).failure {
@@ -52,17 +51,6 @@ fn every_shard_decides_while_f_faults_last() {
 #[test]
 fn an_arbiter_that_goes_back_behind_a_partition_forgets_no_answer() {
     demand_scenario_passes(Profile::OldArbiter, 0..20);
-}
-
-/// No script has reached this case yet. If a change to the protocol makes the seed miss it, find another that needs the fix.
-#[test]
-fn a_new_replica_asks_a_standby_that_knows_nothing_of_it() {
-    let run = Run::new(950_100_018, Some(Profile::OldArbiter)).with_spares(None);
-    demand_passes(run);
-    plant(Some(Bug::ReplicaAsksNoStandby));
-    let failure = run.run(Trace::Off).failure;
-    plant(None);
-    assert_eq!(failure.map(|it| it.check), Some(Check::Progress));
 }
 
 #[test]
