@@ -19,4 +19,9 @@ Take three runs. In each, `r0s0` and `spare0` have the places, and `r1s0` has lo
 
 `spare0` and `r1s0` cannot tell C from B, so they answer. `r0s0` and `spare0` then cannot tell C from A, so they resume. Only the cluster file can say that C is one failure, and where it does, the shard gives up A.
 
-**Test.** The scenario `rule-21-two-disks-go-back-and-a-replaced-node-returns-unseen`, which is expected to fail.
+## With three replicas
+
+There it takes three disks, and no replacement. One replica answers with two witnesses. Its disk goes back, and so do the arbiter's and that of one witness, which the file puts on two machines. The other witness is out of reach.
+A developer who attacked Rule 21 staged it in the simulator. The others cannot tell it from a run in which that last spare is dead and those three machines lose power with sound disks, after which the shard must resume (P22, P27).
+
+**Tests.** The scenarios `rule-21-two-disks-go-back-and-a-replaced-node-returns-unseen` and `rule-21-three-disks-go-back-and-a-witness-is-unheard`, which are expected to fail.

@@ -2,7 +2,7 @@
 
 Severity: false report. Status: fixed.
 
-**How it showed.** By reading. A random run passed without recovering if any one shard had no good disk left, or needed an operator to end a doubt. Once one shard had given up answers, had no good disk or had its disks ruined,
+**How it showed.** A reviewer found one excuse too wide by reading, and the developer of the fix found the others. A random run passed without recovering if any one shard had no good disk left, or needed an operator to end a doubt. Once one shard had given up answers, had no good disk or had its disks ruined,
 the copies of no shard were checked. After answers were given up, neither was any shard's agreement between replicas.
 
 **Cause.** Each of those excuses was one flag for the whole run.

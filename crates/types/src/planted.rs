@@ -541,6 +541,8 @@ pub enum Bug {
     BlankDiskIsNoFailure,
     /// Rule 21: a restarted spare is believed beside a blank replica and a silent process.
     BlankReplicaClearsSpares,
+    /// Rule 21: an arbiter that shows a new cluster is believed without the word of the spares.
+    NewClusterAwaitsNoSpare,
     /// Rule 21: a process is eligible although only a replica on the arbiter's machine knows of it.
     LoneKnowerNeverGoesBack,
     /// Rule 21: a replica vouches for the witness in its process, and the reverse.

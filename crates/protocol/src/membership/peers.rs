@@ -118,12 +118,14 @@ impl Peers {
         (nodes & self.alive).filter(|node| self.report(node, epoch).is_some_and(&test))
     }
 
-    /// Whether some process has been heard as a witness, but has not been heard to vouch in this `doubt`.
-    pub fn awaits_a_standby(&self, doubt: Doubt) -> bool {
+    /// Whether some other process than that of `me` has been heard as a witness, but has not been heard to vouch in this `doubt`.
+    ///
+    /// A witness may greet the replica in its own process before it has read its disk, and then never again if that has no place.
+    pub fn awaits_a_standby(&self, me: ReplicaId, doubt: Doubt) -> bool {
         let heard: ReplicaSet = self.peers.keys().copied().collect();
         let vouching =
             heard.filter(|it| self.peers[&it].heard.report.vouch.is_some_and(|it| it.doubt == doubt));
-        !(heard.witnesses().processes() - vouching.processes()).is_empty()
+        !(heard.witnesses().processes() - vouching.with(me).processes()).is_empty()
     }
 
     /// Notes a datagram. Returns whether it has the newest heartbeat so far.

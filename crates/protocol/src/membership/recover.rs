@@ -112,6 +112,14 @@ pub fn rebuild_configuration(
     Ok(newest)
 }
 
+/// Those of `nodes` that may have served a shard which the arbiter shows as new, or `None` if one is known to have. An arbiter that has gone
+/// back to its start shows the same, so the shard may begin only if the operator takes the risk for all of them (Rule 21).
+pub fn may_have_served(nodes: ReplicaSet, testimonies: &Testimonies) -> Option<ReplicaSet> {
+    let has_read_disk = |node| testimonies.get(&node).is_some_and(|it| it.standing != Standing::Recovering);
+    let is_new = testimonies.values().flat_map(|it| &it.configuration).all(|it| it.epoch == Epoch(0));
+    is_new.then(|| nodes.filter(|node| !has_read_disk(node)))
+}
+
 /// The operator's leave for one shard to go on without its missing replicas (Rule 10).
 ///
 /// It names what the operator was shown, so that it allows nothing worse if things have changed since.

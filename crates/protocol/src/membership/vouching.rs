@@ -57,8 +57,11 @@ impl Inquiry<'_> {
         let candidates = self.candidates();
         let vouching = candidates.filter(|process| self.has_vouched(process));
         let silent = candidates - vouching;
-        // The first epoch of a new or restored cluster waits for every replica, which no later one does.
-        let is_new = self.newest.lineage.is_empty() && (self.replicas() & silent).is_empty();
+        // A new or restored cluster looks just like an old one whose arbiter has gone back to the start, and whose replicas are
+        // blank. So it needs the word of the spares too, which may have the places by now.
+        let unheard =
+            if Bug::NewClusterAwaitsNoSpare.is_planted() { silent & self.replicas() } else { silent };
+        let is_new = self.newest.lineage.is_empty() && unheard.is_empty();
         let may_be_later = self.could_have_answered(silent, vouching)
             || self.could_have_forgotten(silent, vouching)
             || self.could_have_left_no_trace(self.blank(vouching))

@@ -17,7 +17,8 @@ impl Node {
         let doubting = self.arbiter_client.doubting()?;
         let remembers = self.arbiter_client.has_seen_configuration();
         let has_read_disk = !matches!(self.shard_state, ShardState::Recovering);
-        let misses_standby = !self.cx.is_witness() && self.peers.awaits_a_standby(doubting.doubt);
+        let misses_standby =
+            !self.cx.is_witness() && self.peers.awaits_a_standby(self.cx.me(), doubting.doubt);
         let has_slept = self.arbiter_client.has_slept_since_sure();
         has_read_disk.then_some(Vouch { doubt: doubting.doubt, remembers, misses_standby, has_slept })
     }

@@ -37,6 +37,9 @@ pub struct Setup {
     /// A spare that is too small to become a replica.
     #[arg(long)]
     without_room: Option<String>,
+    /// The operator has told the arbiter that the cluster is new, so that it begins without waiting for the spares (Rule 21).
+    #[arg(long)]
+    pub known_to_be_new: bool,
     #[arg(long, default_value = "32MiB")]
     witness_bytes: ByteSize,
     /// What a disk has for checkpoints. By default there is no limit.

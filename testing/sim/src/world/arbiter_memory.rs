@@ -79,6 +79,11 @@ impl ArbiterMemory {
 }
 
 impl World {
+    /// What `recover rebuild-configuration` does for a cluster that has never run.
+    pub fn end_first_doubt(&mut self) {
+        self.arbiter.memory.doubts.fill(None);
+    }
+
     pub fn save_arbiter(&mut self) {
         self.arbiter.memory.saved = self.arbiter.memory.disk.clone();
     }

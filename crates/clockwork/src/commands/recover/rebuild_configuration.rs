@@ -5,10 +5,10 @@ use anyhow::{anyhow, ensure};
 use arbiter::Report;
 use archive::Notice;
 use config::Cluster;
-use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration};
+use protocol::recover::{RebuildRefusal, Testimonies, may_have_served, rebuild_configuration};
 use server::admin::AdminError;
 use tls::Role;
-use types::{ArbiterRequest, Configuration, NodeId, ReplicaSet, ShardId};
+use types::{ArbiterRequest, Configuration, Epoch, NodeId, ReplicaSet, ShardId};
 
 use super::{each_shard, gather_testimonies, involved};
 use crate::archive_notice::ArchiveNotice;
@@ -42,15 +42,33 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     each_shard(&in_doubt.iter().collect::<Vec<_>>(), |shard| {
         let Report { configuration: stored, doubt, .. } = &reports[shard.index()];
         let (grid, (testimonies, silent)) = (cluster.grid, gather_testimonies(cluster, shard));
+        let mut catch_up = |configuration| {
+            let request = ArbiterRequest::CatchUp(doubt.expect("the shard is in doubt"), configuration);
+            let is_sure = arbiter.ask(&request)?.doubt.is_none();
+            ensure!(is_sure, "the arbiter has restarted meanwhile; run this again");
+            Ok(())
+        };
+        let is_excused = |member| excused.contains(grid.node(member, shard));
+        let unanswered = silent.iter().filter_map(|&(process, _)| grid.replica_id(process, shard));
+        let everybody: ReplicaSet = unanswered.chain(testimonies.keys().copied()).collect();
+        if let Some(first) = stored.as_ref().filter(|it| it.epoch == Epoch(0))
+            && let Some(unheard) = may_have_served(everybody, &testimonies)
+        {
+            let nodes = unheard.filter(|it| !is_excused(it));
+            if !nodes.is_empty() {
+                return Err(explain(cluster, shard, RebuildRefusal::Unheard { nodes, newest: first.epoch }));
+            }
+            catch_up(first.clone())?;
+            say!("Shard {} begins as a new one.", shard.0);
+            return Ok(());
+        }
         // A spare that is not involved need not answer, but one that does may have seen the newest epoch.
         let vouching = testimonies.iter().filter(|(_, it)| it.vouched_configuration().is_ok());
         let vouching: ReplicaSet = vouching.map(|(&member, _)| member).collect();
         let mut asked = involved(cluster, &testimonies) | vouching;
         // Without the word of one that is involved, a later epoch may have had any other process as a member.
-        let is_excused = |member| excused.contains(grid.node(member, shard));
         if !(asked - vouching).is_empty() {
-            let silent = silent.iter().filter_map(|&(process, _)| grid.replica_id(process, shard));
-            asked = asked | silent.chain(testimonies.keys().copied()).collect();
+            asked = asked | everybody;
         }
         tell_testimonies(cluster, shard, asked, &testimonies, &silent);
         let excused = asked.filter(is_excused);
@@ -63,10 +81,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             args.notice.post(cluster, Notice::Risk)?;
         }
         let was_risk = stored.as_ref().is_some_and(|it| it.epoch == newest.epoch && it.is_rebuilt_at_risk);
-        let rebuilt = Configuration { is_rebuilt_at_risk: is_risk || was_risk, ..newest.clone() };
-        let request = ArbiterRequest::CatchUp(doubt.expect("the shard is in doubt"), rebuilt);
-        let report = arbiter.ask(&request)?;
-        ensure!(report.doubt.is_none(), "the arbiter has restarted meanwhile; run this again");
+        catch_up(Configuration { is_rebuilt_at_risk: is_risk || was_risk, ..newest.clone() })?;
         say!("The arbiter has the configuration of epoch {} again, for shard {}.", newest.epoch, shard.0);
         Ok(())
     })

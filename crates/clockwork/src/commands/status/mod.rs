@@ -151,6 +151,13 @@ impl<'a> Overview<'a> {
         self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.doubt.is_none()))
     }
 
+    /// The spares that do not answer, if the arbiter is in doubt of a shard that has had no change of epoch (Rule 21).
+    fn spares_awaited_at_first_start(&self) -> NodeSet {
+        let mut in_doubt = self.arbiter.iter().flatten().filter(|report| report.doubt.is_some());
+        let is_new = in_doubt.any(|it| it.configuration.as_ref().is_some_and(|it| it.lineage.is_empty()));
+        self.cluster.grid.spare_ids().filter(|spare| is_new && self.report_of(spare).is_none())
+    }
+
     fn has_every_configuration(&self) -> bool {
         self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.configuration.is_some()))
     }
@@ -358,6 +365,11 @@ impl<'a> Overview<'a> {
         match &self.arbiter {
             Err(error) => notes.push(error.to_string()),
             Ok(_) if self.is_arbiter_sure() => {}
+            Ok(_) if !self.spares_awaited_at_first_start().is_empty() => notes.push(format!(
+                "arbiter: a new or restored cluster waits for its spares, which may know that it has run before; start {spares}, or if it \
+                 has never run, use `clockwork recover rebuild-configuration --risk-lost-answers-without {spares}`",
+                spares = names(self.cluster, self.spares_awaited_at_first_start())
+            )),
             Ok(_) if self.has_every_configuration() => notes.push(
                 "arbiter: it has restarted, and no epoch changes until enough of the nodes and spares have caught it up; \
                  start those that are down, or else run `clockwork recover rebuild-configuration`"
