@@ -157,3 +157,22 @@ which an earlier version of the walks had found once.
 | Rule 21 with one file, every run | 0f8ffde4 | The last 2 of 4 **did not end**: each ran out of the 3 GB of memory that it was given. |
 | Seal, cut, join and cold start | 0f8ffde4 | All 15 ended: 103 million states in 24 minutes. |
 | Rules 13 and 14 | 0f8ffde4 | All 6 ended: 1.5 million states in 8 s. |
+
+## Making every search end
+
+Two searches of Rule 21 had run out of memory. Three changes leave the states and the bounds as they were.
+
+- States share one copy of each history, and what follows from a set of words is worked out once. A proposer has heard one word of each node at most, so several words of one node are taken one at a time.
+- The suite searches depth first, which keeps only a hash of each state. If a promise breaks, it searches again breadth first, for the shortest run. The tests still search breadth first.
+- In the model of witnesses and in that of the seal, `plan` is called once for each choice of words, whichever state has them.
+
+| Rule 21 with one file, on one thread with the dev profile | States | Seconds |
+| --- | --- | --- |
+| 2 replicas, 1 spare, 2 changes, 1 restart | 3,178,112 | 11 |
+| 2 replicas, 2 spares, 1 change, 1 restart | 2,322,068 | 11 |
+| 2 replicas, 1 spare and another shard's node, 2 changes | 7,205,234 | 33 |
+| 3 replicas, 2 spares, 1 change | 6,666,754 | 34 |
+
+Every promise holds, and they took 160 MB. The first two had 5.5 million states before too, and took 16 minutes on a busy machine.
+
+No model of Rule 21 lets an arbiter go back to before the first epoch. [That bug](bugs/arbiter-goes-back-to-a-new-cluster.md) was found with scripts.
