@@ -72,6 +72,29 @@ impl Inquiry<'_> {
         if is_settled || Bug::BelieveRestartedArbiter.is_planted() { Ok(()) } else { Err(awaited) }
     }
 
+    /// Whether a new cluster may begin without its last spares, once it has waited for them.
+    ///
+    /// It needs every replica, and its spares in order up to the f-th that is not on the arbiter's machine. Had it begun before, it would
+    /// have needed the same ones, and at most f-1 of them can have lost their disks beside the arbiter.
+    pub fn have_first_spares_vouched(&self) -> bool {
+        let is_apart = |it: &ReplicaId| !self.is_beside_arbiter(*it);
+        let first = self.spares().iter().take_while(|&it| self.has_vouched(it)).filter(is_apart);
+        self.newest.lineage.is_empty()
+            && self.replicas().iter().all(|it| self.has_vouched(it))
+            && self.machines_heard(first.collect()) + 1 >= self.min_copies()
+    }
+
+    fn is_beside_arbiter(&self, process: ReplicaId) -> bool {
+        let mut places = self.parts_of(process).map(|heard| heard.report.place);
+        places.any(|place| place.is_with_arbiter || self.arbiters.contains(&place.machine))
+    }
+
+    /// How many machines `processes` say that they are on.
+    fn machines_heard(&self, processes: ReplicaSet) -> usize {
+        let machines = processes.iter().flat_map(|it| self.parts_of(it)).map(|it| it.report.place.machine);
+        machines.collect::<BTreeSet<_>>().len()
+    }
+
     fn replicas(&self) -> ReplicaSet {
         let sets = self
             .grid
@@ -167,10 +190,7 @@ impl Inquiry<'_> {
         let remembers = |heard: &Heard| heard.report.vouch.is_some_and(|it| it.remembers);
         let restarted = vouching
             .filter(|it| !self.parts_of(it).all(remembers) && !Bug::BelieveRestartedSpare.is_planted());
-        let beside_arbiter = restarted.filter(|it| {
-            let mut places = self.parts_of(it).map(|heard| heard.report.place);
-            places.any(|place| place.is_with_arbiter || self.arbiters.contains(&place.machine))
-        });
+        let beside_arbiter = restarted.filter(|it| self.is_beside_arbiter(it));
         // The arbiter's machine is one of the f that may fail. A spare often shares it, and no cluster file need say so.
         let (other_failures, is_replica_silent) = (needed.saturating_sub(2), !(silent & replicas).is_empty());
         // A blank replica says as little as a silent one of an epoch that it had with a silent process.
@@ -223,11 +243,9 @@ impl Inquiry<'_> {
     fn could_have_left_no_trace(&self, blank: ReplicaSet) -> bool {
         let known = self.in_files() | self.replicas() | self.newest.announced;
         let blank = if Bug::NewStandbyLooksWiped.is_planted() { blank } else { blank & known };
-        let machines: BTreeSet<_> =
-            blank.iter().flat_map(|it| self.parts_of(it)).map(|it| it.report.place.machine).collect();
         self.is_arbiter_empty
             && !(blank & self.replicas()).is_empty()
-            && machines.len() >= self.min_copies()
+            && self.machines_heard(blank) >= self.min_copies()
             && !Bug::EmptyArbiterBelievesTheRest.is_planted()
     }
 

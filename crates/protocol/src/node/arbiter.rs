@@ -104,8 +104,10 @@ impl Node {
             arbiters: &walls.iter().map(|&(machine, _)| machine).collect::<Vec<_>>(),
             is_arbiter_empty: doubting.stored.is_none(),
         };
+        let may_begin =
+            self.cx.since(doubting.since) > self.cx.timing.hung * 2 && inquiry.have_first_spares_vouched();
         match inquiry.judge() {
-            Err(silent) if !self.may_believe_disk(doubting, newest) => {
+            Err(silent) if !may_begin && !self.may_believe_disk(doubting, newest) => {
                 let awaited = self.cx.names(silent);
                 self.arbiter_client.tell_awaited(&mut self.cx, awaited);
                 None
