@@ -165,6 +165,11 @@ pub enum ArbiterError {
     /// etcd takes no writes.
     #[error("etcd is full; free space in it or raise its quota, and run `etcdctl alarm disarm`")]
     EtcdFull,
+    /// No value is on most of the members.
+    #[error(
+        "the members of etcd that reply have different configurations; start the others, and see `clockwork status`"
+    )]
+    EtcdDisagrees,
     /// The URLs do not lead to one etcd.
     #[error("arbiter.etcd names members of separate etcds; name only those of one")]
     SeparateEtcds,

@@ -26,6 +26,8 @@ pub(super) struct Response {
     pub date: UnixTime,
 }
 
+type Raw = http::Response<Vec<u8>>;
+
 /// Drop it after any error.
 pub(super) enum Stream {
     Plain(TimedStream),
@@ -34,6 +36,15 @@ pub(super) enum Stream {
 
 impl Stream {
     pub fn post(&mut self, url: &str, body: &str, deadline: Instant) -> Result<Response, MemberError> {
+        interpret(&self.send(url, Some(body), deadline)?)
+    }
+
+    /// The body of the response, whatever its status.
+    pub fn get(&mut self, url: &str, deadline: Instant) -> Result<Vec<u8>, MemberError> {
+        Ok(self.send(url, None, deadline)?.into_body())
+    }
+
+    fn send(&mut self, url: &str, body: Option<&str>, deadline: Instant) -> Result<Raw, MemberError> {
         match self {
             Self::Plain(socket) => {
                 socket.deadline = deadline;
@@ -47,7 +58,7 @@ impl Stream {
     }
 }
 
-fn exchange(stream: &mut (impl Read + Write), url: &str, body: &str) -> Result<Response, MemberError> {
+fn exchange(stream: &mut (impl Read + Write), url: &str, body: Option<&str>) -> Result<Raw, MemberError> {
     let (request, call) = encode(url, body).expect("a checked address and a known length make a request");
     stream.write_all(&request)?;
     stream.flush()?;
@@ -56,23 +67,28 @@ fn exchange(stream: &mut (impl Read + Write), url: &str, body: &str) -> Result<R
 
 /// Reads a response without having sent a request.
 pub(super) fn decode(stream: &mut impl Read) -> Result<Response, MemberError> {
-    receive(stream, encode("http://localhost/", "{}").expect("that is a request").1)
+    interpret(&receive(stream, encode("http://localhost/", Some("{}")).expect("that is a request").1)?)
 }
 
-fn encode(url: &str, body: &str) -> Option<(Vec<u8>, Call<RecvResponse>)> {
-    let request =
-        Request::post(url).header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, body.len());
+fn encode(url: &str, body: Option<&str>) -> Option<(Vec<u8>, Call<RecvResponse>)> {
+    let request = body.map_or(Request::get(url), |body| {
+        Request::post(url).header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, body.len())
+    });
     let mut call = Call::new(request.body(()).ok()?).ok()?.proceed();
     let mut bytes = vec![0; HEAD_BYTES + url.len()];
     let written = call.write(&mut bytes).ok()?;
     bytes.truncate(written);
-    let SendRequestResult::SendBody(mut call) = call.proceed().ok()?? else { return None };
+    let (mut call, body) = match call.proceed().ok()?? {
+        SendRequestResult::SendBody(call) => (call, body?),
+        SendRequestResult::RecvResponse(call) => return Some((bytes, call)),
+        SendRequestResult::Await100(_) => return None,
+    };
     bytes.extend_from_slice(body.as_bytes());
     call.consume_direct_write(body.len()).ok()?;
     Some((bytes, call.proceed()?))
 }
 
-fn receive(stream: &mut impl Read, mut call: Call<RecvResponse>) -> Result<Response, MemberError> {
+fn receive(stream: &mut impl Read, mut call: Call<RecvResponse>) -> Result<Raw, MemberError> {
     let (mut arrived, mut taken) = (Vec::new(), 0);
     let head = loop {
         read_more(stream, &mut arrived)?;
@@ -94,7 +110,7 @@ fn receive(stream: &mut impl Read, mut call: Call<RecvResponse>) -> Result<Respo
             read_more(stream, &mut arrived)?;
         }
     }
-    interpret(&head, &body)
+    Ok(head.map(|()| body))
 }
 
 pub(super) fn read_more(stream: &mut impl Read, arrived: &mut Vec<u8>) -> Result<(), NetError> {
@@ -104,14 +120,14 @@ pub(super) fn read_more(stream: &mut impl Read, arrived: &mut Vec<u8>) -> Result
     if arrived.len() > MOST_RESPONSE_BYTES { Err(NetError::TooLong(arrived.len())) } else { Ok(()) }
 }
 
-fn interpret(head: &http::Response<()>, body: &[u8]) -> Result<Response, MemberError> {
-    let body = serde_json::from_slice::<Value>(body);
-    if !head.status().is_success() {
+fn interpret(raw: &Raw) -> Result<Response, MemberError> {
+    let body = serde_json::from_slice::<Value>(raw.body());
+    if !raw.status().is_success() {
         let body = body.unwrap_or_default();
         let reason = body["message"].as_str().unwrap_or("no reason given");
-        return Err(MemberError::Refused(format!("{} ({})", head.status(), reason.escape_debug())));
+        return Err(MemberError::Refused(format!("{} ({})", raw.status(), reason.escape_debug())));
     }
-    let date = head.headers().get(DATE).and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
+    let date = raw.headers().get(DATE).and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
     let since = date.and_then(|date| date.duration_since(SystemTime::UNIX_EPOCH).ok());
     let nanos = since.and_then(|since| u64::try_from(since.as_nanos()).ok());
     let date = UnixTime(nanos.ok_or_else(|| MemberError::malformed("it has no date"))?);

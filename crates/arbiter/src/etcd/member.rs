@@ -14,6 +14,7 @@ use types::{MachineTime, UnixTime};
 use super::MemberError;
 use super::http::{Response, Stream};
 use super::pin::Origin;
+use super::run::{METRICS_PATH, Run};
 use crate::CALL_TIMEOUT;
 
 /// An attempt that is lost with a leader takes its stream along. These last through a short election.
@@ -36,6 +37,8 @@ pub struct MemberStatus {
     pub has_leader: bool,
     /// Whether that is itself.
     pub is_leader: bool,
+    /// Whether it [has been seen](super::find_strays) to have other contents than most of the others.
+    pub is_stray: bool,
 }
 
 /// All that a new stream needs from a name server or a disk.
@@ -56,6 +59,12 @@ struct Kept {
     origin: Option<Origin>,
     /// When a stream to it last broke, or could not be made. No stream outlives a restart.
     lost_at: Option<Instant>,
+    /// When the newest stream was made.
+    dialled_at: Option<Instant>,
+    /// The run that it last told of.
+    run: Option<Run>,
+    /// When its metrics were last asked for that.
+    run_asked_at: Option<Instant>,
 }
 
 pub(super) struct Member {
@@ -78,14 +87,56 @@ impl Member {
 
     /// Sends `body`, perhaps twice, and waits for the response until `deadline`.
     pub fn post(&self, path: &str, body: &str, deadline: Instant) -> Result<Response, MemberError> {
+        self.on_a_stream(deadline, |stream| self.post_on(stream, path, body, deadline))
+    }
+
+    fn on_a_stream<T>(
+        &self,
+        deadline: Instant,
+        ask: impl Fn(Stream) -> Result<T, MemberError>,
+    ) -> Result<T, MemberError> {
         let idle = self.kept().streams.pop_front();
-        match idle.map(|stream| self.post_on(stream, path, body, deadline)) {
+        match idle.map(&ask) {
             // The member may have restarted since the stream was made, which says nothing about this call.
             None | Some(Err(MemberError::Net(NetError::Closed | NetError::Io(_)))) => {
-                self.post_on(self.dial(deadline)?, path, body, deadline)
+                ask(self.dial(deadline)?)
             }
             Some(outcome) => outcome,
         }
+    }
+
+    /// The run that has given `response`, or a later one, if the member tells that. The metrics are long, and no stream outlives a
+    /// restart, so they are read again only if a stream has been made since.
+    pub fn run_behind(&self, response: &Response, deadline: Instant) -> Result<Option<Run>, MemberError> {
+        let mut kept = self.kept();
+        if let Some(run) = Run::in_reply(&response.body) {
+            (kept.run, kept.run_asked_at) = (Some(run), None);
+            return Ok(kept.run);
+        } else if kept.run_asked_at > kept.dialled_at {
+            return Ok(kept.run);
+        }
+        drop(kept);
+        self.on_a_stream(deadline, |mut stream| {
+            let asked_at = Instant::now();
+            let run = match stream.get(&format!("{}{METRICS_PATH}", self.url), deadline) {
+                Ok(text) => {
+                    self.keep(stream);
+                    Run::in_metrics(&text)
+                }
+                Err(MemberError::Refused(_) | MemberError::Net(NetError::TooLong(_))) => None,
+                Err(error) => {
+                    self.note_failure(&error);
+                    return Err(error);
+                }
+            };
+            let mut kept = self.kept();
+            (kept.run, kept.run_asked_at) = (run, Some(asked_at));
+            Ok(run)
+        })
+    }
+
+    pub fn last_run(&self) -> Option<Run> {
+        self.kept().run
     }
 
     pub fn status(&self) -> Result<MemberStatus, MemberError> {
@@ -96,6 +147,7 @@ impl Member {
             etcd: etcd.to_owned(),
             has_leader: leader.is_some(),
             is_leader: leader == Some(&header["member_id"]),
+            is_stray: false,
         })
     }
 
@@ -134,7 +186,7 @@ impl Member {
         for _ in 0..missing {
             self.post_on(self.dial(deadline)?, STATUS_PATH, "{}", deadline)?;
         }
-        self.status().map(drop)
+        self.run_behind(&self.post(STATUS_PATH, "{}", deadline)?, deadline).map(drop)
     }
 
     fn post_on(
@@ -147,13 +199,18 @@ impl Member {
         let asked_at = Instant::now();
         let response = stream.post(&format!("{}{path}", self.url), body, deadline);
         let response = response.inspect_err(|error| self.note_failure(error))?;
-        let Kept { streams, date, origin, .. } = &mut *self.kept();
+        self.keep(stream);
+        let Kept { date, origin, .. } = &mut *self.kept();
         *origin = Origin::of(&response.body);
         *date = Some((response.date, asked_at));
+        Ok(response)
+    }
+
+    fn keep(&self, stream: Stream) {
+        let streams = &mut self.kept().streams;
         if streams.len() < KEPT_STREAMS {
             streams.push_back(stream);
         }
-        Ok(response)
     }
 
     fn note_failure(&self, error: &MemberError) {
@@ -163,7 +220,9 @@ impl Member {
     }
 
     fn dial(&self, deadline: Instant) -> Result<Stream, MemberError> {
-        self.connect(deadline).inspect_err(|error| self.note_failure(error))
+        let stream = self.connect(deadline).inspect_err(|error| self.note_failure(error))?;
+        self.kept().dialled_at = Some(Instant::now());
+        Ok(stream)
     }
 
     fn connect(&self, deadline: Instant) -> Result<Stream, MemberError> {

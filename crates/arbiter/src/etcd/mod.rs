@@ -4,12 +4,14 @@
 //! made until something has failed, and the same fault may have taken a member of etcd. Waiting does not tell which:
 //! a member may be dead, silent, or cut off from the others, and a healthy one says nothing for seconds about
 //! what it has passed to a dead leader. So a call is sent again at short gaps, to each member in turn. No
-//! attempt is given up for a later one, and the first reply wins.
+//! attempt is given up for a later one, and the first reply wins. Further members are then read in the same way, until
+//! [most agree](agreement).
 //!
 //! That is safe because a transaction changes the configuration only if it finds the very value that it replaces. A second
 //! copy, however late, finds its own configuration or a later one, and only reports it. Nobody asks which copy won:
 //! the configuration says whether the swap did (Rule 7).
 
+mod agreement;
 mod command;
 mod empty_folder;
 mod guard;
@@ -18,6 +20,7 @@ mod member;
 mod old_folder;
 mod pace;
 mod pin;
+mod run;
 mod transaction;
 mod watch;
 
@@ -36,11 +39,13 @@ use tls::TrustError;
 pub use transaction::Key;
 use types::{ArbiterRequest, ClusterId, Configuration, MachineTime, ShardId, UnixTime};
 
+use self::agreement::{Agreement, Shown};
 use self::http::Response;
 use self::member::Member;
 use self::pace::{LEAST_GAP, Pace};
 use self::pin::{Origin, Pin};
-use self::transaction::{Found, Transaction};
+use self::run::Run;
+use self::transaction::{Found, Transaction, Warranty};
 use self::watch::Watch;
 use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, PROBE_LASTS, Report, decide};
 
@@ -107,14 +112,36 @@ pub fn survey_past_election(etcd: &config::Etcd) -> Vec<Result<MemberStatus, Mem
     survey(etcd)
 }
 
+/// Marks the members among `statuses` that have [other contents](agreement) than most of the others. Every write raises
+/// etcd's revision, so no read of a sound etcd shows a lower one than a read that came before it.
+pub fn find_strays(
+    cluster: ClusterId,
+    etcd: &config::Etcd,
+    statuses: &mut [Result<MemberStatus, MemberError>],
+) {
+    let read = Key::of(cluster, ShardId(0)).read().to_string();
+    let revision = |member: &Member| -> Option<u64> {
+        let response = member.post(transaction::PATH, &read, Instant::now() + CALL_TIMEOUT).ok()?;
+        response.body["header"]["revision"].as_str()?.parse().ok()
+    };
+    let serving = (etcd.members.iter().zip(statuses))
+        .filter_map(|(member, status)| Some((member, status.as_mut().ok().filter(|it| it.has_leader)?)))
+        .map(|(member, status)| (Member::new(&member.url, &etcd.files), status));
+    let read_once: Vec<_> = serving.filter_map(|it| Some((revision(&it.0)?, it))).collect();
+    let (spans, statuses): (Vec<_>, Vec<_>) = read_once
+        .into_iter()
+        .filter_map(|(first, (member, status))| Some(((first, revision(&member)?), status)))
+        .unzip();
+    for (own, status) in spans.iter().zip(statuses) {
+        let others = spans.iter().filter(|other| other.0 > own.1 || own.0 > other.1).count();
+        status.is_stray = others > 0 && 2 * others >= spans.len();
+    }
+}
+
 /// The stored value, if any, and the member's clock in the bytes of a reply to a transaction.
 pub fn decode_reply(mut bytes: impl io::Read) -> Result<(Option<Vec<u8>>, UnixTime), MemberError> {
     let response = http::decode(&mut bytes)?;
     Ok((transaction::value(&response.body)?, response.date))
-}
-
-fn found_and_clock(response: Response) -> Result<(Found, UnixTime), MemberError> {
-    Ok((Found::in_reply(&response.body)?, response.date))
 }
 
 pub(crate) struct Etcd {
@@ -126,8 +153,10 @@ pub(crate) struct Etcd {
     members: Vec<Arc<Member>>,
     /// The machine of each.
     machines: Vec<u32>,
-    /// The member that replied last, which is asked first.
-    preferred: usize,
+    /// The order in which they are asked. Those that agreed last come first.
+    order: Vec<usize>,
+    /// Whether this caller runs for long, as only a node does.
+    is_node: bool,
     pace: Pace,
     pin: Pin,
     /// When a read last found that etcd takes no writes.
@@ -138,7 +167,7 @@ pub(crate) struct Etcd {
 }
 
 /// Which member was asked, and what came of it.
-type Outcome = (usize, Result<Response, MemberError>);
+type Outcome = (usize, Result<(Response, Option<Run>), MemberError>);
 
 impl Etcd {
     pub(crate) fn new(cluster: &Cluster, config: &config::Etcd) -> Self {
@@ -150,7 +179,8 @@ impl Etcd {
             is_surveyed: false,
             members: members.collect(),
             machines: cluster.arbiter_machines(),
-            preferred: 0,
+            order: (0..config.members.len()).collect(),
+            is_node: false,
             pace: Pace::new(Instant::now(), cluster.grid.size()),
             pin: Pin::default(),
             found_full_at: None,
@@ -187,9 +217,15 @@ impl Etcd {
 
     fn replacement(&self, key: Key, request: &ArbiterRequest) -> Result<Option<Transaction>, ArbiterError> {
         let Some(watch) = self.watches.get(&key.shard()) else { return Ok(None) };
-        let (found, replier) = (watch.found(), &self.members[self.preferred]);
+        let (found, replier) = (watch.found(), &self.members[self.order[0]]);
         let next = decide(key.configuration_of(found)?.as_ref(), found.doubt(), request);
-        Ok(next.map(|next| key.replace(found.value.as_deref(), next, watch.term_for(next, replier))))
+        let replace =
+            |next| key.replace(found.value.as_deref(), next, &self.warranty(watch.term_for(next, replier)));
+        Ok(next.map(replace))
+    }
+
+    fn warranty(&self, term: u64) -> Warranty {
+        Warranty { term, runs: self.members.iter().filter_map(|member| member.last_run()).collect() }
     }
 
     fn note(&mut self, key: Key, found: Found) {
@@ -198,7 +234,7 @@ impl Etcd {
     }
 
     /// Passes the response of the member at `index` if it is of the [pinned](pin) etcd.
-    fn check_origin(&mut self, key: Key, index: usize, response: Response) -> Result<Response, MemberError> {
+    fn check_origin(&mut self, key: Key, index: usize, response: &Response) -> Result<(), MemberError> {
         let Origin { etcd, .. } =
             Origin::of(&response.body).ok_or_else(|| MemberError::malformed("it has no header"))?;
         let stored = transaction::pinned_etcd(&response.body);
@@ -209,39 +245,77 @@ impl Etcd {
             // Nobody waits for this. Until it is there, a new caller has to hear most of the members.
             self.attempt(index, &key.pin(&etcd), Instant::now() + CALL_TIMEOUT, bounded(1).0);
         }
-        Ok(response)
+        Ok(())
     }
 
     fn origins(&self) -> Vec<Option<Origin>> {
         self.members.iter().map(|member| member.last_origin()).collect()
     }
 
+    /// Has one member carry out `transaction`, and returns what most members then show.
     fn commit(&mut self, key: Key, transaction: &Transaction) -> Result<Report, ArbiterError> {
-        let (deadline, count) = (self.deadline, self.members.len());
+        let agreement = self.seek_agreement(key, transaction)?;
+        let (majority, found) =
+            agreement.majority().zip(agreement.found()).ok_or(ArbiterError::EtcdDisagrees)?;
+        self.order
+            .sort_by_key(|&member| majority.iter().position(|it| it.member == member).unwrap_or(usize::MAX));
+        let (configuration, doubt) = (key.configuration_of(&found)?, found.doubt());
+        if let Some(stored) =
+            configuration.as_ref().filter(|_| self.is_node && found.has_outlived_its_members())
+        {
+            // Others may hear other members, and a guard knows only its own. All must see the doubt, so that it can end.
+            let in_doubt = key.replace(found.value.as_deref(), stored, &self.warranty(Found::NO_TERM));
+            self.attempt(self.order[0], &in_doubt, Instant::now() + CALL_TIMEOUT, bounded(1).0);
+        }
+        self.note(key, found);
+        let clocks = self.clocks(majority[0].member, majority[0].clock);
+        Ok(Report { configuration, doubt, clocks, is_full: false, pid: None })
+    }
+
+    fn seek_agreement(&mut self, key: Key, transaction: &Transaction) -> Result<Agreement, ArbiterError> {
+        const MOST_READS_OF_A_MEMBER: usize = 3;
+        let mut agreement = Agreement::among(self.members.len());
+        agreement.add(self.first_reply(key, transaction, &self.order.clone())?);
+        for _ in 0..MOST_READS_OF_A_MEMBER * self.members.len() {
+            let awaited = agreement.awaited(&self.order);
+            if awaited.is_empty() {
+                break;
+            }
+            match self.first_reply(key, &key.read(), &awaited) {
+                Ok(reply) => agreement.add(reply),
+                Err(_) if agreement.majority().is_some() => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(agreement)
+    }
+
+    /// Sends `transaction` to each of the members in `asked` in turn, until one replies.
+    fn first_reply(
+        &mut self,
+        key: Key,
+        transaction: &Transaction,
+        asked: &[usize],
+    ) -> Result<Shown, ArbiterError> {
+        let (deadline, count) = (self.deadline, asked.len());
         let (sender, outcomes) = bounded(count);
-        let mut failures: Vec<_> = (0..count).map(|_| MemberError::Net(NetError::TimedOut)).collect();
+        let mut failures: BTreeMap<_, _> =
+            asked.iter().map(|&it| (it, MemberError::Net(NetError::TimedOut))).collect();
         let mut attempts = 0;
         while Instant::now() < deadline {
-            self.attempt((self.preferred + attempts) % count, transaction, deadline, sender.clone());
+            self.attempt(asked[attempts % count], transaction, deadline, sender.clone());
             attempts += 1;
             let now = Instant::now();
             let next_attempt = deadline.min(now + self.pace.gap(now));
-            while let Ok((index, outcome)) = outcomes.recv_deadline(next_attempt) {
-                match outcome.and_then(|it| self.check_origin(key, index, it)).and_then(found_and_clock) {
-                    Ok((found, clock)) => {
-                        self.preferred = index;
-                        let (configuration, doubt) = (key.configuration_of(&found)?, found.doubt());
-                        self.note(key, found);
-                        return Ok(Report {
-                            configuration,
-                            doubt,
-                            clocks: self.clocks(index, clock),
-                            is_full: false,
-                            pid: None,
-                        });
-                    }
+            while let Ok((member, outcome)) = outcomes.recv_deadline(next_attempt) {
+                let shown = outcome.and_then(|(response, run)| {
+                    self.check_origin(key, member, &response)?;
+                    Ok(Shown { member, found: Found::in_reply(&response.body)?, clock: response.date, run })
+                });
+                match shown {
+                    Ok(shown) => return Ok(shown),
                     Err(error) if error.is_no_space() => return Err(ArbiterError::EtcdFull),
-                    Err(error) => failures[index] = error,
+                    Err(error) => _ = failures.insert(member, error),
                 }
                 // A member that has not been tried yet need not wait for one that has failed.
                 if attempts < count {
@@ -251,11 +325,11 @@ impl Etcd {
             self.pace.note_hedge(Instant::now());
         }
         let etcds: BTreeSet<_> = self.origins().into_iter().flatten().map(|origin| origin.etcd).collect();
-        if etcds.len() > 1 && failures.iter().all(|error| matches!(error, MemberError::OtherEtcd(_))) {
+        if etcds.len() > 1 && failures.values().all(|error| matches!(error, MemberError::OtherEtcd(_))) {
             return Err(ArbiterError::SeparateEtcds);
         }
-        let failures = self.config.members.iter().zip(failures);
-        let failures: Vec<_> = failures.map(|(member, error)| format!("{}: {error}", member.url)).collect();
+        let describe = |(member, error): (usize, _)| format!("{}: {error}", self.config.members[member].url);
+        let failures: Vec<_> = failures.into_iter().map(describe).collect();
         Err(ArbiterError::EtcdUnreachable(failures.join("; ")))
     }
 
@@ -274,8 +348,13 @@ impl Etcd {
         const MOST_THREADS: usize = 2 * (CALL_TIMEOUT.as_millis() / LEAST_GAP.as_millis()) as usize;
         let (member, body) = (Arc::clone(&self.members[index]), transaction.to_string());
         if Arc::strong_count(&member) <= MOST_THREADS {
-            let attempt =
-                move || outcomes.send((index, member.post(transaction::PATH, &body, deadline))).is_ok();
+            let attempt = move || {
+                let outcome = member.post(transaction::PATH, &body, deadline).and_then(|response| {
+                    let run = member.run_behind(&response, deadline)?;
+                    Ok((response, run))
+                });
+                outcomes.send((index, outcome)).is_ok()
+            };
             // An attempt that gets no thread is one more that gets no reply.
             _ = thread::Builder::new().name("etcd-call".into()).spawn(attempt);
         }
@@ -305,12 +384,13 @@ impl Arbiter for Etcd {
         }
         let term = self.watches[&configuration.shard].found().term;
         self.deadline = Instant::now() + CALL_TIMEOUT;
-        self.commit(key, &key.replace(None, configuration, term))
+        self.commit(key, &key.replace(None, configuration, &self.warranty(term)))
     }
 
     /// A reply has the clocks only of the members that have been heard. The first would otherwise lack those that are further away,
     /// and one of them may be all that forbids a leap of ledger time after a cold start (Rule 5).
     fn keep_warm(&mut self) -> io::Result<()> {
+        self.is_node = true;
         thread::scope(|scope| {
             let hear =
                 |member| thread::Builder::new().spawn_scoped(scope, move || Member::status(member)).map(drop);

@@ -1,8 +1,8 @@
 //! What is said to etcd, and what its reply means.
 //!
-//! Each shard has one key. Its value is a line with the epoch and a term of etcd's, and then the configuration. A caller applies
-//! [`decide`](crate::decide)'s rule to the value that it last read, and replaces just that value. So a swap takes one round trip,
-//! and depends on no revision that a restore from a snapshot could make the caller misremember.
+//! Each shard has one key. Its value is a line with the epoch, the [runs](super::run) of the members and a term of etcd's, and
+//! then the configuration. A caller applies [`decide`](crate::decide)'s rule to the value that it last read, and replaces just
+//! that value. So a swap depends on no revision that a restore from a snapshot could make the caller misremember.
 //!
 //! etcd forgets a write only by electing a leader that lacks it, which a member with an old disk can bring about. So a value is
 //! sure only in the term that it names, and every election puts it in doubt (Rule 21).
@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use types::{ClusterId, Configuration, Digest, Doubt, ShardId};
 
 use super::MemberError;
+use super::run::Run;
 use crate::{ArbiterError, stored};
 
 pub(super) const PATH: &str = "/v3/kv/txn";
@@ -31,6 +32,15 @@ pub(super) struct Found {
     pub value: Option<Vec<u8>>,
     /// The term of etcd's leader.
     pub term: u64,
+    /// Whether the value names runs, and none of them has shown it.
+    lacks_runs: bool,
+}
+
+/// For how long a value that is written will be sure.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Warranty {
+    pub term: u64,
+    pub runs: Vec<Run>,
 }
 
 impl Found {
@@ -39,14 +49,34 @@ impl Found {
 
     pub fn in_reply(reply: &Value) -> Result<Self, MemberError> {
         let term = reply["header"]["raft_term"].as_str().and_then(|term| term.parse().ok());
-        Ok(Self { value: value(reply)?, term: term.ok_or_else(|| MemberError::malformed("it has no term"))? })
+        let term = term.ok_or_else(|| MemberError::malformed("it has no term"))?;
+        Ok(Self { value: value(reply)?, term, lacks_runs: false })
+    }
+
+    /// The same, given the `runs` of the members that have shown it.
+    pub fn shown_by(self, mut runs: impl Iterator<Item = Run>) -> Self {
+        let line = String::from_utf8_lossy(self.first_line());
+        let named: Vec<_> =
+            line.split(" run ").skip(1).filter_map(|it| Run::parse(it.split(' ').next()?)).collect();
+        Self { lacks_runs: !named.is_empty() && !runs.any(|it| named.contains(&it)), ..self }
+    }
+
+    /// Whether only its runs put it in doubt.
+    pub fn has_outlived_its_members(&self) -> bool {
+        self.lacks_runs && self.is_of_this_term()
     }
 
     pub fn doubt(&self) -> Option<Doubt> {
-        let first_line =
-            self.value.iter().flat_map(|value| value.split(|&byte| byte == b'\n')).next().unwrap_or_default();
-        let is_sure = first_line.ends_with(format!(" term {}", self.term).as_bytes());
-        (!is_sure).then(|| Doubt(Digest(self.term).then(first_line).0.to_le_bytes()))
+        let is_sure = self.is_of_this_term() && !self.lacks_runs;
+        (!is_sure).then(|| Doubt(Digest(self.term).then(self.first_line()).0.to_le_bytes()))
+    }
+
+    fn is_of_this_term(&self) -> bool {
+        self.first_line().ends_with(format!(" term {}", self.term).as_bytes())
+    }
+
+    fn first_line(&self) -> &[u8] {
+        self.value.iter().flat_map(|value| value.split(|&byte| byte == b'\n')).next().unwrap_or_default()
     }
 }
 
@@ -79,10 +109,10 @@ impl Key {
         json!({ "success": [put, self.get()] })
     }
 
-    /// Stores `next`, as sure in `term`, if the key still has the `old` value or still has none.
-    pub(super) fn replace(&self, old: Option<&[u8]>, next: &Configuration, term: u64) -> Transaction {
+    /// Stores `next` if the key still has the `old` value or still has none.
+    pub(super) fn replace(&self, old: Option<&[u8]>, next: &Configuration, sure: &Warranty) -> Transaction {
         let is_same = |old| json!({ "key": self.encoded(), "target": "VALUE", "value": BASE64.encode(old) });
-        self.put_if(&[old.map_or_else(|| self.is_missing(), is_same)], next, term)
+        self.put_if(&[old.map_or_else(|| self.is_missing(), is_same)], next, sure)
     }
 
     fn is_missing(&self) -> Value {
@@ -108,13 +138,15 @@ impl Key {
         configuration.ok_or_else(|| ArbiterError::UnreadableKey(self.to_string()))
     }
 
-    fn put_if(&self, compare: &[Value], configuration: &Configuration, term: u64) -> Transaction {
+    fn put_if(&self, compare: &[Value], configuration: &Configuration, sure: &Warranty) -> Transaction {
         if configuration.cluster != self.0 {
             return self.read();
         }
+        let runs: String = sure.runs.iter().map(|run| format!(" run {run}")).collect();
         let value = BASE64.encode(format!(
-            "{} term {term}\n{}",
+            "{}{runs} term {}\n{}",
             epoch_words(configuration),
+            sure.term,
             stored::encode(configuration)
         ));
         let put = json!({ "request_put": { "key": self.encoded(), "value": value } });
@@ -215,7 +247,7 @@ mod tests {
         let [own, other] = [0, 1].map(|shard| Key::of(ClusterId(7), ShardId(shard)));
         let first = Configuration::genesis(own.0, own.1, Settings::default(), HashKey::new([1; 16]));
         assert!(
-            [own.read(), own.probe(), own.pin("9"), own.replace(None, &first, 2)]
+            [own.read(), own.probe(), own.pin("9"), own.replace(None, &first, &Warranty::default())]
                 .iter()
                 .all(|it| own.confines(it))
         );

@@ -26,6 +26,7 @@ use super::MemberError;
 use super::command::own_member;
 use super::http::Response;
 use super::member::Member;
+use super::run::Run;
 use super::transaction::{self, Found, Key};
 use crate::{ArbiterError, CALL_TIMEOUT};
 
@@ -46,6 +47,7 @@ pub struct Guard {
     /// And when they were read.
     credentials: Mutex<(MemberCredentials, Instant)>,
     callers: Callers,
+    run: Run,
 }
 
 impl Guard {
@@ -55,7 +57,8 @@ impl Guard {
         let credentials = MemberCredentials::for_holders(&files, &cluster.certificates.folder)?;
         let credentials = Mutex::new((credentials, Instant::now()));
         let callers = Callers::new(net::descriptor_limit());
-        Ok(Self { cluster: cluster.clone(), url: member.url.clone(), files, inner, credentials, callers })
+        let (url, run) = (member.url.clone(), Run::fresh());
+        Ok(Self { cluster: cluster.clone(), url, files, inner, credentials, callers, run })
     }
 
     /// Serves each caller on a thread of its own.
@@ -116,7 +119,9 @@ impl Guard {
         let stored =
             |key: Key| Found::in_reply(&post(transaction::PATH, &key.read())?.body).map_err(Refusal::Failed);
         permission::check(&self.cluster, caller, &request, stored)?;
-        post(&request.path, &request.body)
+        let mut response = post(&request.path, &request.body)?;
+        self.run.add_to(&mut response.body);
+        Ok(response)
     }
 
     /// Joins the caller to etcd until either hangs up.

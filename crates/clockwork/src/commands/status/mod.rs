@@ -56,7 +56,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             say!("\n{}", notes.join("\n"));
         }
     }
-    Ok(if overview.is_serving() && !overview.has_split_etcd() {
+    Ok(if overview.is_serving() && !overview.has_split_etcd() && !overview.has_stray_etcd_member() {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE
@@ -84,9 +84,10 @@ impl<'a> Overview<'a> {
             let arbiter =
                 scope.spawn(|| arbiter::connect(cluster, operator.clone()).report_all(cluster.grid));
             let ask_members = |etcd: &'a config::Etcd| {
-                etcd.members
-                    .iter()
-                    .zip(arbiter::etcd::survey_past_election(&cluster.etcd_as(etcd, &operator)))
+                let as_operator = cluster.etcd_as(etcd, &operator);
+                let mut statuses = arbiter::etcd::survey_past_election(&as_operator);
+                arbiter::etcd::find_strays(cluster.id, &as_operator, &mut statuses);
+                etcd.members.iter().zip(statuses)
             };
             let etcd =
                 scope.spawn(move || cluster.arbiter.etcd().into_iter().flat_map(ask_members).collect());
@@ -141,6 +142,11 @@ impl<'a> Overview<'a> {
         let members: Vec<_> = self.etcd.iter().filter_map(|(_, status)| status.as_ref().ok()).collect();
         members.iter().any(|it| it.etcd != members[0].etcd)
             || members.iter().filter(|it| it.is_leader).count() > 1
+    }
+
+    /// Such a member counts for nothing, so etcd is one failure nearer to stopping than it seems.
+    fn has_stray_etcd_member(&self) -> bool {
+        self.etcd.iter().any(|(_, status)| status.as_ref().is_ok_and(|it| it.is_stray))
     }
 
     fn has_full_arbiter(&self) -> bool {
@@ -392,6 +398,12 @@ impl<'a> Overview<'a> {
         }));
         for (EtcdMember { name, url, .. }, status) in &self.etcd {
             notes.extend(status.as_ref().err().map(|error| format!("cannot reach {name} at {url}: {error}")));
+            notes.extend(status.as_ref().is_ok_and(|it| it.is_stray).then(|| {
+                format!(
+                    "{name} has other contents than the other members of etcd; once all of them run, and this is said \
+                     of it alone, stop it, empty its folder, and start it again"
+                )
+            }));
         }
         notes.extend(self.notes_on_copies());
         for (node, report) in self.nodes.iter().chain(&self.spares).chain(&self.routers) {

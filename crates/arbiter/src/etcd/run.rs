@@ -1,0 +1,53 @@
+//! Which run of a member has replied: a number that changes with each start of its process (Rule 21).
+//!
+//! Members that are all restored from a snapshot count their terms afresh, and may come to the very term that an old value
+//! names. So a value also names the runs that its writer knew, and is sure only while one of them still shows it. A leader
+//! cannot restart within its term, so this adds no doubt to a sound etcd whose leader can be heard.
+
+use std::fmt;
+use std::hash::{BuildHasher, RandomState};
+use std::time::SystemTime;
+
+use serde_json::Value;
+use types::Digest;
+
+/// Where an etcd without a [guard](super::Guard) tells when it started.
+pub(super) const METRICS_PATH: &str = "/metrics";
+const METRIC: &str = "process_start_time_seconds ";
+
+/// The field that a guard adds to each reply. A guard lasts no longer than its member.
+const FIELD: &str = "clockwork_run";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Run(u64);
+
+impl Run {
+    pub fn fresh() -> Self {
+        Self(RandomState::new().hash_one(SystemTime::now()))
+    }
+
+    pub fn add_to(self, reply: &mut Value) {
+        if let Some(fields) = reply.as_object_mut() {
+            fields.insert(FIELD.into(), self.to_string().into());
+        }
+    }
+
+    pub fn in_reply(reply: &Value) -> Option<Self> {
+        Self::parse(reply[FIELD].as_str()?)
+    }
+
+    pub fn in_metrics(text: &[u8]) -> Option<Self> {
+        let start = text.split(|&byte| byte == b'\n').find(|line| line.starts_with(METRIC.as_bytes()))?;
+        Some(Self(Digest::default().then(start).0))
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        u64::from_str_radix(text, 16).ok().map(Self)
+    }
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
