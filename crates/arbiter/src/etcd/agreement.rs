@@ -36,7 +36,7 @@ impl Agreement {
     }
 
     fn showing(&self, found: &Found) -> Vec<&Shown> {
-        self.replies.iter().filter(|it| it.found.value == found.value).collect()
+        self.replies.iter().filter(|it| is_same(&it.found, found)).collect()
     }
 
     /// The replies that agree, if they are of most members.
@@ -48,7 +48,7 @@ impl Agreement {
     pub fn found(&self) -> Option<Found> {
         let majority = self.majority()?;
         let latest = &majority.iter().max_by_key(|it| it.found.term)?.found;
-        Some(latest.clone().shown_by(majority.iter().filter_map(|it| it.run)))
+        Some(latest.clone().shown_by(majority.iter().filter_map(|it| it.run).collect()))
     }
 
     /// The members whose replies could still change the outcome, in the `order` in which to ask them.
@@ -59,11 +59,15 @@ impl Agreement {
             (Some(found), _) => unheard.filter(|_| found.has_outlived_its_members()).collect(),
             // A swap may have come between two replies.
             (None, latest) => {
-                let differs = |it: &&Shown| latest.is_some_and(|latest| it.found.value != latest.found.value);
+                let differs = |it: &&Shown| latest.is_some_and(|latest| !is_same(&it.found, &latest.found));
                 unheard.chain(self.replies.iter().filter(differs).map(|it| it.member)).collect()
             }
         }
     }
+}
+
+fn is_same(one: &Found, other: &Found) -> bool {
+    (&one.value, &one.stamp) == (&other.value, &other.stamp)
 }
 
 #[cfg(test)]

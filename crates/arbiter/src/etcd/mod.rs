@@ -21,6 +21,7 @@ mod old_folder;
 mod pace;
 mod pin;
 mod run;
+mod stamp;
 mod transaction;
 mod watch;
 
@@ -45,7 +46,7 @@ use self::member::Member;
 use self::pace::{LEAST_GAP, Pace};
 use self::pin::{Origin, Pin};
 use self::run::Run;
-use self::transaction::{Found, Transaction, Warranty};
+use self::transaction::{Found, Transaction};
 use self::watch::Watch;
 use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, PROBE_LASTS, Report, decide};
 
@@ -157,6 +158,8 @@ pub(crate) struct Etcd {
     order: Vec<usize>,
     /// Whether this caller runs for long, as only a node does.
     is_node: bool,
+    /// A random number of this caller's own.
+    caller: u64,
     pace: Pace,
     pin: Pin,
     /// When a read last found that etcd takes no writes.
@@ -181,6 +184,7 @@ impl Etcd {
             machines: cluster.arbiter_machines(),
             order: (0..config.members.len()).collect(),
             is_node: false,
+            caller: run::random(),
             pace: Pace::new(Instant::now(), cluster.grid.size()),
             pin: Pin::default(),
             found_full_at: None,
@@ -220,17 +224,13 @@ impl Etcd {
         let (found, replier) = (watch.found(), &self.members[self.order[0]]);
         let next = decide(key.configuration_of(found)?.as_ref(), found.doubt(), request);
         let replace =
-            |next| key.replace(found.value.as_deref(), next, &self.warranty(watch.term_for(next, replier)));
+            |next| key.replace(found.value.as_deref(), next, &watch.stamp(watch.term_for(next, replier)));
         Ok(next.map(replace))
     }
 
-    fn warranty(&self, term: u64) -> Warranty {
-        Warranty { term, runs: self.members.iter().filter_map(|member| member.last_run()).collect() }
-    }
-
-    fn note(&mut self, key: Key, found: Found) {
+    fn note(&mut self, key: Key, found: Found, runs: Vec<Run>) {
         let earlier = self.watches.remove(&key.shard());
-        self.watches.insert(key.shard(), Watch::after(earlier, found));
+        self.watches.insert(key.shard(), Watch::after(earlier, found, runs));
     }
 
     /// Passes the response of the member at `index` if it is of the [pinned](pin) etcd.
@@ -254,20 +254,37 @@ impl Etcd {
 
     /// Has one member carry out `transaction`, and returns what most members then show.
     fn commit(&mut self, key: Key, transaction: &Transaction) -> Result<Report, ArbiterError> {
+        let report = self.agree(key, transaction)?;
+        let watch = &self.watches[&key.shard()];
+        let found = watch.found();
+        let write = match &report.configuration {
+            // Others may hear other members, and a guard knows only its own. All must see the doubt, so that it can end.
+            Some(stored) if self.is_node && found.has_outlived_its_members() => {
+                key.replace(found.value.as_deref(), stored, &watch.stamp(Found::NO_TERM))
+            }
+            _ if found.lacks_stamp() => key.stamp(found.stamp.as_deref(), &watch.stamp(found.term)),
+            _ => return Ok(report),
+        };
+        // A caller may have no right to that, or etcd no room. The doubt is reported all the same.
+        let (sender, outcome) = bounded(1);
+        self.attempt(self.order[0], &write, self.deadline.max(Instant::now() + CALL_TIMEOUT / 2), sender);
+        match outcome.recv_deadline(self.deadline) {
+            Ok((_, Ok(_))) => self.agree(key, &key.read()).or(Ok(report)),
+            _ => Ok(report),
+        }
+    }
+
+    fn agree(&mut self, key: Key, transaction: &Transaction) -> Result<Report, ArbiterError> {
+        let mut runs: Vec<_> = self.members.iter().map(|member| member.last_run()).collect();
         let agreement = self.seek_agreement(key, transaction)?;
         let (majority, found) =
             agreement.majority().zip(agreement.found()).ok_or(ArbiterError::EtcdDisagrees)?;
+        majority.iter().for_each(|it| runs[it.member] = it.run);
         self.order
             .sort_by_key(|&member| majority.iter().position(|it| it.member == member).unwrap_or(usize::MAX));
+        let found = found.shown_to(self.caller);
         let (configuration, doubt) = (key.configuration_of(&found)?, found.doubt());
-        if let Some(stored) =
-            configuration.as_ref().filter(|_| self.is_node && found.has_outlived_its_members())
-        {
-            // Others may hear other members, and a guard knows only its own. All must see the doubt, so that it can end.
-            let in_doubt = key.replace(found.value.as_deref(), stored, &self.warranty(Found::NO_TERM));
-            self.attempt(self.order[0], &in_doubt, Instant::now() + CALL_TIMEOUT, bounded(1).0);
-        }
-        self.note(key, found);
+        self.note(key, found, runs.into_iter().flatten().collect());
         let clocks = self.clocks(majority[0].member, majority[0].clock);
         Ok(Report { configuration, doubt, clocks, is_full: false, pid: None })
     }
@@ -382,9 +399,10 @@ impl Arbiter for Etcd {
         if report.configuration.is_some() {
             return Ok(report);
         }
-        let term = self.watches[&configuration.shard].found().term;
+        let watch = &self.watches[&configuration.shard];
+        let creation = key.replace(None, configuration, &watch.stamp(watch.found().term));
         self.deadline = Instant::now() + CALL_TIMEOUT;
-        self.commit(key, &key.replace(None, configuration, &self.warranty(term)))
+        self.commit(key, &creation)
     }
 
     /// A reply has the clocks only of the members that have been heard. The first would otherwise lack those that are further away,

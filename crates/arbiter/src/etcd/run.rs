@@ -23,7 +23,7 @@ pub(super) struct Run(u64);
 
 impl Run {
     pub fn fresh() -> Self {
-        Self(RandomState::new().hash_one(SystemTime::now()))
+        Self(random())
     }
 
     pub fn add_to(self, reply: &mut Value) {
@@ -44,6 +44,10 @@ impl Run {
     pub fn parse(text: &str) -> Option<Self> {
         u64::from_str_radix(text, 16).ok().map(Self)
     }
+}
+
+pub(super) fn random() -> u64 {
+    RandomState::new().hash_one(SystemTime::now())
 }
 
 impl fmt::Display for Run {

@@ -1,6 +1,6 @@
 //! What is said to etcd, and what its reply means.
 //!
-//! Each shard has one key. Its value is a line with the epoch, the [runs](super::run) of the members and a term of etcd's, and
+//! Each shard has one key for its configuration. Its value is a line with the epoch, the [runs](super::run) of the members and a term of etcd's, and
 //! then the configuration. A caller applies [`decide`](crate::decide)'s rule to the value that it last read, and replaces just
 //! that value. So a swap depends on no revision that a restore from a snapshot could make the caller misremember.
 //!
@@ -15,7 +15,8 @@ use serde_json::{Value, json};
 use types::{ClusterId, Configuration, Digest, Doubt, ShardId};
 
 use super::MemberError;
-use super::run::Run;
+use super::run::{Run, random};
+use super::stamp::Stamp;
 use crate::{ArbiterError, stored};
 
 pub(super) const PATH: &str = "/v3/kv/txn";
@@ -32,15 +33,12 @@ pub(super) struct Found {
     pub value: Option<Vec<u8>>,
     /// The term of etcd's leader.
     pub term: u64,
-    /// Whether the value names runs, and none of them has shown it.
-    lacks_runs: bool,
-}
-
-/// For how long a value that is written will be sure.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Warranty {
-    pub term: u64,
-    pub runs: Vec<Run>,
+    /// The [stamp](super::stamp) of the last doubt.
+    pub stamp: Option<Vec<u8>>,
+    /// The runs of the members that have shown all this. A guard goes by the term alone.
+    runs: Option<Vec<Run>>,
+    /// What names a doubt that has no stamp. No other caller has it.
+    caller: u64,
 }
 
 impl Found {
@@ -50,29 +48,39 @@ impl Found {
     pub fn in_reply(reply: &Value) -> Result<Self, MemberError> {
         let term = reply["header"]["raft_term"].as_str().and_then(|term| term.parse().ok());
         let term = term.ok_or_else(|| MemberError::malformed("it has no term"))?;
-        Ok(Self { value: value(reply)?, term, lacks_runs: false })
+        Ok(Self { value: value(reply)?, term, stamp: read_in_step(reply, 1), runs: None, caller: 0 })
     }
 
-    /// The same, given the `runs` of the members that have shown it.
-    pub fn shown_by(self, mut runs: impl Iterator<Item = Run>) -> Self {
-        let line = String::from_utf8_lossy(self.first_line());
-        let named: Vec<_> =
-            line.split(" run ").skip(1).filter_map(|it| Run::parse(it.split(' ').next()?)).collect();
-        Self { lacks_runs: !named.is_empty() && !runs.any(|it| named.contains(&it)), ..self }
+    pub fn shown_by(self, runs: Vec<Run>) -> Self {
+        Self { runs: Some(runs), ..self }
+    }
+
+    pub fn shown_to(self, caller: u64) -> Self {
+        Self { caller, ..self }
     }
 
     /// Whether only its runs put it in doubt.
     pub fn has_outlived_its_members(&self) -> bool {
-        self.lacks_runs && self.is_of_this_term()
+        Stamp::is_of_term(self.first_line(), self.term) && !self.is_current(self.first_line())
+    }
+
+    /// Whether it is in a doubt that has no stamp yet.
+    pub fn lacks_stamp(&self) -> bool {
+        self.doubt().is_some() && self.current_stamp().is_none()
     }
 
     pub fn doubt(&self) -> Option<Doubt> {
-        let is_sure = self.is_of_this_term() && !self.lacks_runs;
-        (!is_sure).then(|| Doubt(Digest(self.term).then(self.first_line()).0.to_le_bytes()))
+        let name =
+            self.current_stamp().map_or(Digest(self.caller ^ self.term), |it| Digest::default().then(it));
+        (!self.is_current(self.first_line())).then(|| Doubt(name.then(self.first_line()).0.to_le_bytes()))
     }
 
-    fn is_of_this_term(&self) -> bool {
-        self.first_line().ends_with(format!(" term {}", self.term).as_bytes())
+    fn current_stamp(&self) -> Option<&[u8]> {
+        self.stamp.as_deref().filter(|it| self.is_current(it))
+    }
+
+    fn is_current(&self, line: &[u8]) -> bool {
+        Stamp::is_of_term(line, self.term) && self.runs.as_ref().is_none_or(|runs| Stamp::allows(line, runs))
     }
 
     fn first_line(&self) -> &[u8] {
@@ -92,7 +100,7 @@ impl Key {
 
     /// etcd makes a read linearizable unless it is told not to.
     pub(super) fn read(&self) -> Transaction {
-        json!({ "success": [self.get_pin(), self.get()] })
+        json!({ "success": [self.get_pin(), self.get_stamp(), self.get()] })
     }
 
     /// A read with a write whose condition never holds. etcd refuses it whenever it would refuse a swap for want of space.
@@ -100,7 +108,7 @@ impl Key {
         let never = json!({ "key": self.encoded(), "target": "VERSION", "result": "LESS", "version": 0 });
         let put =
             json!({ "request_put": { "key": self.encoded(), "value": BASE64.encode([0; PROBE_BYTES]) } });
-        json!({ "compare": [never], "success": [put], "failure": [self.get_pin(), self.get()] })
+        json!({ "compare": [never], "success": [put], "failure": [self.get_pin(), self.get_stamp(), self.get()] })
     }
 
     /// Stores the ID of the etcd that keeps this configuration.
@@ -109,8 +117,20 @@ impl Key {
         json!({ "success": [put, self.get()] })
     }
 
+    /// Gives a doubt a stamp, unless another caller has just replaced the `old` one.
+    pub(super) fn stamp(&self, old: Option<&[u8]>, stamp: &Stamp) -> Transaction {
+        let key = self.encoded_stamp();
+        let is_same = match old {
+            Some(old) => json!({ "key": key, "target": "VALUE", "value": BASE64.encode(old) }),
+            None => json!({ "key": key, "target": "VERSION", "version": 0 }),
+        };
+        let value = BASE64.encode(format!("doubt {:016x}{stamp}", random()));
+        let put = json!({ "request_put": { "key": key, "value": value } });
+        json!({ "compare": [is_same], "success": [put, self.get()], "failure": [self.get()] })
+    }
+
     /// Stores `next` if the key still has the `old` value or still has none.
-    pub(super) fn replace(&self, old: Option<&[u8]>, next: &Configuration, sure: &Warranty) -> Transaction {
+    pub(super) fn replace(&self, old: Option<&[u8]>, next: &Configuration, sure: &Stamp) -> Transaction {
         let is_same = |old| json!({ "key": self.encoded(), "target": "VALUE", "value": BASE64.encode(old) });
         self.put_if(&[old.map_or_else(|| self.is_missing(), is_same)], next, sure)
     }
@@ -138,19 +158,14 @@ impl Key {
         configuration.ok_or_else(|| ArbiterError::UnreadableKey(self.to_string()))
     }
 
-    fn put_if(&self, compare: &[Value], configuration: &Configuration, sure: &Warranty) -> Transaction {
+    fn put_if(&self, compare: &[Value], configuration: &Configuration, sure: &Stamp) -> Transaction {
         if configuration.cluster != self.0 {
             return self.read();
         }
-        let runs: String = sure.runs.iter().map(|run| format!(" run {run}")).collect();
-        let value = BASE64.encode(format!(
-            "{}{runs} term {}\n{}",
-            epoch_words(configuration),
-            sure.term,
-            stored::encode(configuration)
-        ));
+        let value =
+            BASE64.encode(format!("{}{sure}\n{}", epoch_words(configuration), stored::encode(configuration)));
         let put = json!({ "request_put": { "key": self.encoded(), "value": value } });
-        json!({ "compare": compare, "success": [self.get_pin(), put, self.get()], "failure": [self.get_pin(), self.get()] })
+        json!({ "compare": compare, "success": [self.get_pin(), self.get_stamp(), put, self.get()], "failure": [self.get_pin(), self.get_stamp(), self.get()] })
     }
 
     fn get(&self) -> Value {
@@ -167,6 +182,14 @@ impl Key {
 
     fn encoded_pin(&self) -> String {
         BASE64.encode(format!("/clockwork/{}/etcd-{}", self.0, self.1.0))
+    }
+
+    fn get_stamp(&self) -> Value {
+        json!({ "request_range": { "key": self.encoded_stamp() } })
+    }
+
+    fn encoded_stamp(&self) -> String {
+        BASE64.encode(format!("/clockwork/{}/doubt-{}", self.0, self.1.0))
     }
 }
 
@@ -189,7 +212,7 @@ impl Key {
     /// further, as `range_end` and `lease` do.
     pub(super) fn confines(&self, transaction: &Value) -> bool {
         let is_harmless = |(name, value): (&String, &Value)| match name.as_str() {
-            "key" => *value == self.encoded() || *value == self.encoded_pin(),
+            "key" => [self.encoded(), self.encoded_pin(), self.encoded_stamp()].iter().any(|it| value == it),
             "target" | "result" | "value" | "version" => value.is_string() || value.is_number(),
             "request_put" | "request_range" => value.get("key").is_some() && self.confines(value),
             "compare" | "success" | "failure" => {
@@ -225,7 +248,11 @@ fn epoch_words(configuration: &Configuration) -> String {
 
 /// The ID that the transaction found [pinned](Key::pin), with its first step.
 pub(super) fn pinned_etcd(reply: &Value) -> Option<Vec<u8>> {
-    BASE64.decode(reply["responses"][0]["response_range"]["kvs"][0]["value"].as_str()?).ok()
+    read_in_step(reply, 0)
+}
+
+fn read_in_step(reply: &Value, step: usize) -> Option<Vec<u8>> {
+    BASE64.decode(reply["responses"][step]["response_range"]["kvs"][0]["value"].as_str()?).ok()
 }
 
 /// The key's value after a transaction, if it has one. The gateway leaves out every field that is empty.
@@ -247,9 +274,15 @@ mod tests {
         let [own, other] = [0, 1].map(|shard| Key::of(ClusterId(7), ShardId(shard)));
         let first = Configuration::genesis(own.0, own.1, Settings::default(), HashKey::new([1; 16]));
         assert!(
-            [own.read(), own.probe(), own.pin("9"), own.replace(None, &first, &Warranty::default())]
-                .iter()
-                .all(|it| own.confines(it))
+            [
+                own.read(),
+                own.probe(),
+                own.pin("9"),
+                own.stamp(None, &Stamp::default()),
+                own.replace(None, &first, &Stamp::default())
+            ]
+            .iter()
+            .all(|it| own.confines(it))
         );
         let steps = [
             json!({ "request_put": { "key": other.encoded(), "value": "" } }),
@@ -257,6 +290,7 @@ mod tests {
             json!({ "request_range": { "key": own.encoded(), "range_end": "AA==" } }),
             json!({ "requestPut": { "key": other.encoded() } }),
             json!({ "request_delete_range": { "key": own.encoded() } }),
+            other.stamp(None, &Stamp::default())["success"][0].clone(),
             json!({ "request_txn": other.pin("9") }),
         ];
         for step in steps {

@@ -1,7 +1,7 @@
 //! Whether a value that seems sure may have come from a snapshot (Rule 21).
 //!
 //! Members that are all restored from a snapshot keep their IDs and count their terms afresh, so they may come to the very term
-//! that an old value names. Nothing in a reply shows that. So a caller relies on a value only if it saw the value being written,
+//! that an old value names. Only their [runs](super::run) show that, and not every etcd tells those. So a caller relies on a value only if it saw the value being written,
 //! and the member that now shows it has kept running since. Any other caller writes its swap in doubt, and the shard's processes
 //! must then vouch for it.
 
@@ -10,25 +10,33 @@ use std::time::Instant;
 use types::{Configuration, Epoch};
 
 use super::member::Member;
+use super::run::Run;
+use super::stamp::Stamp;
 use super::transaction::Found;
 
 /// What one caller has seen of one key.
 pub(super) struct Watch {
     found: Found,
     found_at: Instant,
+    /// The runs that it knew then. A caller that is frozen before it writes must not name later ones.
+    runs: Vec<Run>,
     /// When it last found the value that came before, if it ever did.
     written_after: Option<Instant>,
 }
 
 impl Watch {
-    pub fn after(earlier: Option<Self>, found: Found) -> Self {
+    pub fn after(earlier: Option<Self>, found: Found, runs: Vec<Run>) -> Self {
         let written_after = earlier
             .and_then(|it| if it.found.value == found.value { it.written_after } else { Some(it.found_at) });
-        Self { found, found_at: Instant::now(), written_after }
+        Self { found, found_at: Instant::now(), runs, written_after }
     }
 
     pub fn found(&self) -> &Found {
         &self.found
+    }
+
+    pub fn stamp(&self, term: u64) -> Stamp {
+        Stamp { term, runs: self.runs.clone() }
     }
 
     /// The term in which `next` is sure, if it replaces what `replier` has shown.

@@ -284,3 +284,23 @@ on_both_backends! {
         assert!(before <= report.clocks[0].time + Duration::from_secs(1) && report.clocks[0].time <= now());
     }
 }
+
+/// A node that was frozen in the first doubt would otherwise end the second with the vouches that it had heard.
+#[test]
+fn an_etcd_that_goes_back_does_not_repeat_a_doubt() {
+    let mut harness = start(ArbiterKind::OwnEtcd);
+    let cluster = &harness.cluster().clone();
+    let mut doubts = Vec::new();
+    // An emptied etcd elects its first leader in one of a few terms.
+    for _ in 0..6 {
+        harness.kill_everything();
+        harness.local().arbiters().for_each(|process| harness.wipe(process).unwrap());
+        start_again(&mut harness);
+        let doubt_of = |name| connect(cluster, name).report(ShardId(0)).ok()?.doubt;
+        let doubt = eventually("one doubt for two callers", || {
+            doubt_of("r0s0").filter(|&it| doubt_of("r1s0") == Some(it))
+        });
+        assert!(!doubts.contains(&doubt));
+        doubts.push(doubt);
+    }
+}

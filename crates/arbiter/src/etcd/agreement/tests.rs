@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use types::{ClusterId, Configuration, Epoch, Grid, HashKey, Settings, ShardId};
 
 use crate::etcd::run::Run;
-use crate::etcd::transaction::Warranty;
+use crate::etcd::stamp::Stamp;
 use crate::etcd::{Etcd, Key, find_strays, survey};
 use crate::{Arbiter, ArbiterError, Report};
 
@@ -34,7 +34,7 @@ fn metrics(began_at: u64) -> String {
 
 fn reply(cluster: ClusterId, number: usize, epoch: u64) -> Value {
     let first = Configuration::genesis(cluster, ShardId(0), Settings::default(), HashKey::new([1; 16]));
-    let sure = Warranty { term: TERM, runs: Vec::from_iter(Run::in_metrics(metrics(1).as_bytes())) };
+    let sure = Stamp { term: TERM, runs: Vec::from_iter(Run::in_metrics(metrics(1).as_bytes())) };
     let swap =
         Key::of(cluster, ShardId(0)).replace(None, &Configuration { epoch: Epoch(epoch), ..first }, &sure);
     let found = |value: &Value| json!({ "response_range": { "kvs": [{ "value": value }] } });
@@ -42,7 +42,7 @@ fn reply(cluster: ClusterId, number: usize, epoch: u64) -> Value {
     json!({
         "header": { "cluster_id": "7", "member_id": number, "raft_term": term, "revision": revision },
         "leader": "1",
-        "responses": [found(&"Nw==".into()), found(&swap["success"][1]["request_put"]["value"])],
+        "responses": [found(&"Nw==".into()), {}, found(&swap["success"][2]["request_put"]["value"])],
     })
 }
 
