@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use types::{Configuration, Digest};
 
-pub(crate) const FORMAT: u32 = 8;
+pub(crate) const FORMAT: u32 = 9;
 
 #[derive(Serialize, Deserialize)]
 struct Contents<R> {

@@ -56,6 +56,9 @@ pub struct Configuration {
     pub first_old_loss: Option<Ended>,
     /// The fingerprints of the configurations that it comes from, oldest first, up to that of the last epoch.
     pub lineage: Vec<Fingerprint>,
+    /// Whether the shard was restored, and has never had `min_copies` replicas. No witness may then stand in: it has no accounts,
+    /// so a single lost disk would take the shard along.
+    pub awaits_replicas: bool,
     /// Why the epoch began, in its proposer's words. It is for people: nothing is decided by it.
     pub reason: String,
     /// Only in the arbiter's copy: an operator gave it back without the word of a process that may have seen a later epoch.
@@ -129,6 +132,7 @@ impl Configuration {
             first_old_loss: None,
             lineage: Vec::new(),
             reason: String::new(),
+            awaits_replicas: false,
             is_rebuilt_at_risk: false,
         }
     }

@@ -1,9 +1,10 @@
 //! Making a new cluster out of a backup.
 //!
-//! The protocol knows nothing of restores. The new cluster is made to look like one whose machines all lost power
+//! The protocol knows almost nothing of restores. The new cluster is made to look like one whose machines all lost power
 //! as epoch 2 began: each shard's configuration names all its replicas and has a cut, and each folder's log ends at
 //! that cut. Rule 10 then does the checking. A shard starts only from a folder that has exactly its cut, so never
-//! empty, and never from another backup. A node whose folder is empty copies from its peer.
+//! empty, and never from another backup. A node whose folder is empty copies from its peer, and the shard answers
+//! nothing until it has.
 //!
 //! The folders have the configuration of epoch 1. That is newer than an empty cluster's, so they refuse such an
 //! arbiter. And it is older than the real one, so they take the arbiter's word for the cuts, and not their own.
@@ -62,6 +63,7 @@ impl Manifest {
             first_slot,
             slot_offset: first_slot.0 - without_offset.0,
             ended: (0..epoch.0).map(ended).collect(),
+            awaits_replicas: true,
             reason: format!("restored from cluster {} at slot {}", self.cluster, self.slot),
             ..Configuration::genesis(cluster.id, shard, cluster.settings, self.next_hash_key())
         })

@@ -236,6 +236,29 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_configuration
 }
 
 #[test]
+fn a_shard_that_is_restored_into_one_folder_answers_only_once_two_replicas_have_it() {
+    let old = Harness::serving();
+    old.run("load --accounts 10000 --profile-bytes 500 --gateways 1 --rate 10 --seconds 1").exits(0);
+    old.run("backup --to backup").exits(0);
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("copy_bytes_per_s", "1MiB");
+    let mut new = Harness::laid_out(&layout.with_arbiter(ArbiterKind::BuiltInWithoutConfiguration));
+    let restore = |new: &Harness, task: &str| {
+        new.run(&format!("restore --from {} {task}", old.path().join("backup").display()))
+    };
+    restore(&new, "--name r0s0").exits(0);
+    new.start_all().unwrap();
+    eventually("the configuration", || (restore(&new, "--configuration").code == Some(0)).then_some(()));
+    let credit = eventually("an answer", || {
+        Some(new.run("credit --account 1 --amount 5 --json")).filter(|it| it.code == Some(0))
+    });
+
+    new.kill(R0S0);
+    new.wipe(R0S0).unwrap();
+    new.start(R0S0).unwrap();
+    assert_eq!(new.balance(), credit.json()["balance"]);
+}
+
+#[test]
 fn a_restored_feed_refuses_a_position_that_the_old_cluster_gave_after_the_backup() {
     let old = Harness::serving();
     old.run("backup --to saved").exits(0);

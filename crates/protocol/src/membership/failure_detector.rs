@@ -193,7 +193,8 @@ impl Evidence<'_> {
             let is_healthy = report.unhealthy.is_none() && (members - report.hears).is_empty();
             is_healthy && matches!(report.standing, Standing::Joining { ready: true, .. })
         };
-        let welcome = self.configuration.roster(cx.grid().replicas) | self.peers.alive().witnesses();
+        let witnesses = self.peers.alive().witnesses().filter(|_| !self.configuration.awaits_replicas);
+        let welcome = self.configuration.roster(cx.grid().replicas) | witnesses;
         let ready = self.peers.such_that(welcome - members, self.configuration.epoch, is_ready);
         ready.filter(|joiner| self.members(cx, |report| report.hears.contains(joiner)) & members == members)
     }

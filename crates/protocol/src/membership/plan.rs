@@ -99,7 +99,8 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
     }
     let (lineage, configuration) = (view.configuration.next_lineage(), &view.with_min_copies_for(replicas));
     let view = View { configuration, ..view };
-    let witnesses = (anchors | joiners.filter(|it| view.has(it, cut))).witnesses().filter(|_| !is_loss);
+    let witnesses = (anchors | joiners.filter(|it| view.has(it, cut))).witnesses();
+    let witnesses = witnesses.filter(|_| !is_loss && !configuration.awaits_replicas);
     let (wanted, members) = view.make_up_copies(replicas, witnesses, anchors, cut);
     let mut members = view.one_on_each_machine_if_short(members, anchors);
     if !is_loss && view.copies(members) < view.copies_required(members, anchors) {
@@ -546,6 +547,7 @@ impl<'a> View<'a> {
             first_slot,
             ended,
             first_old_loss,
+            awaits_replicas: old.awaits_replicas && self.copies(members.replicas()) < self.min_copies(),
             reason: String::new(),
             ..old.clone()
         };
