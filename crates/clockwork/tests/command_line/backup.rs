@@ -238,7 +238,8 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_configuration
 #[test]
 fn a_shard_that_is_restored_into_one_folder_answers_only_once_two_replicas_have_it() {
     let old = Harness::serving();
-    old.run("load --accounts 10000 --profile-bytes 500 --gateways 1 --rate 10 --seconds 1").exits(0);
+    let accounts = "--accounts 10000 --profile-bytes 500 --opening-balance 1000 --limit 0";
+    old.run(&format!("load {accounts} --gateways 1 --rate 10 --seconds 1")).exits(0);
     old.run("backup --to backup").exits(0);
     let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("copy_bytes_per_s", "1MiB");
     let mut new = Harness::laid_out(&layout.with_arbiter(ArbiterKind::BuiltInWithoutConfiguration));
