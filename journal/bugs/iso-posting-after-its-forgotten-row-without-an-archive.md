@@ -7,7 +7,7 @@ or from an 0220 that quoted nothing and had the hold's retrieval number and amou
 
 **Cause.** The account kept only the time of its latest forgotten row, so it could refuse all such messages or none.
 
-**Fix.** Each shard keeps the last 16,384 names of forgotten rows, up to three for each: that of its message, and its hold's retrieval number with and without its amount. A repeat with such a name gets `91`, and such an 0220 gets `94`.
+**Fix.** Each shard keeps the last 16,384 names of forgotten rows, up to four for each: those of its message, and its hold's retrieval number with and without its amount. A repeat with such a name gets `91`, and such an 0220 gets `94`.
 While no name of the last half year has been dropped, other repeats no longer wait. Beyond those names, [the repeat](iso-repeat-after-its-forgotten-row.md) and [the 0220](iso-message-that-quotes-nothing.md) are still open.
 
 **Test.** `crates/edge/src/iso8583/purchase_tests/forgotten_rows.rs`.

@@ -431,6 +431,68 @@ def test_a_row_that_names_a_lost_increment_is_known_by_its_retrieval_number(arch
     assert card.send(about("0220", other, 1_200, **known | {"f37": other["37"]})) == "00"
 
 
+@pytest.mark.parametrize("forgets", [False, True])
+@pytest.mark.parametrize("row_type, code, paid", [("purchase", "000000", 1_000), ("refund", "200000", -1_000)])
+@pytest.mark.parametrize("named, quoted", [("request", "advice"), ("advice", "request"), ("advice", "advice"), ("lost repeat", "request")])
+def test_a_completion_is_not_posted_after_a_row_with_another_name_of_its_authorization(archived, forgets, row_type, code, paid, named, quoted):
+    card = Card(archived, forgets)
+    request = message("0100", card.account, 1_000, f3=code)
+    sent = {"request": request, "advice": about("0120", request, f3=code), "lost repeat": request | sent_in(20)}
+    card.send(request)
+    card.clear(row_of(sent[named], type=row_type))
+    card.send(sent["advice"], about("0220", sent[quoted], f3=code))
+    assert card.books()[0] == paid
+
+
+@pytest.mark.parametrize("arrived, named", [(slice(2), 1), (slice(1, 2), 0)])
+def test_the_advice_of_a_declined_0200_is_not_posted_after_the_row_of_another_copy(archived, arrived, named):
+    card = Card(archived)
+    sale = message("0200", card.account, 20_000)
+    copies = [sale, sale | {"t": "0201"} | sent_in(20)]
+    assert (card.send(*copies[arrived]), card.clear(row_of(copies[named]))) == ("51", ["no_hold"])
+    assert (card.send(sale | {"t": "0220"}), card.books()[0]) == ("94", 20_000)
+
+
+def test_the_row_of_an_advice_is_not_posted_after_a_completion_of_another_copy_of_its_0100(archived):
+    card = Card(archived)
+    lost = message("0100", card.account, 20_000)
+    repeat, advice = lost | {"t": "0101"} | sent_in(20), about("0120", lost)
+    card.send(repeat, advice, about("0220", repeat))
+    assert (card.clear(row_of(advice)), card.books()[0]) == (["posted_before"], 20_000)
+
+
+def test_the_row_of_a_lost_repeat_ends_the_hold_of_its_original(archived):
+    card = Card(archived)
+    dinner = message("0100", card.account, 1_000)
+    card.send(dinner)
+    assert (card.clear(row_of(dinner | sent_in(20))), card.books()) == (["no_hold"], (1_000, 0))
+
+
+def test_a_refund_is_not_left_pending_by_an_0100_that_comes_after_its_row(archived):
+    card = Card(archived)
+    refund = message("0100", card.account, 1_000, f3="200000")
+    assert (card.clear(row_of(refund, type="refund")), card.send(refund)) == (["credited"], "05")
+
+
+@pytest.mark.parametrize("part", [300, 500])
+def test_a_part_is_posted_after_the_final_row_of_its_own_file_and_of_no_other(archived, part):
+    card = Card(archived)
+    hotel = message("0100", card.account, 1_000)
+    card.send(hotel)
+    card.clear(row_of(hotel, amount=1_000 - part), row_of(hotel, amount=part, type="partial"))
+    assert card.books() == (1_000, 0)
+    assert (card.clear(row_of(hotel, amount=1, type="partial")), card.books()) == (["posted_otherwise"], (1_000, 0))
+
+
+def test_a_resumed_run_credits_the_second_of_two_equal_refunds(cluster, curl, file):
+    account, other, shoes = curl.open(10_000), curl.open(10_000), new_key()
+    refund = {"account": account, "amount": 200, "type": "refund", "hold": shoes}
+    run = cluster.start(f"clear {write(file, [refund, *[{'account': other, 'amount': 1}] * 3_100, refund])} --rate 500")
+    eventually("the first refund", lambda: curl.balance(account) > 10_000)
+    run.kill()
+    assert (clear(cluster, str(file))[0], curl.balance(account), curl.balance(other)) == (0, 10_400, 6_900)
+
+
 @pytest.mark.parametrize("order", [1, -1])
 def test_a_sale_does_not_stand_for_the_rows_of_two_files(cluster, curl, line, card, file, order):
     dinner, sale = (message(it, card, 1_000, f37="700512345678") for it in ("0100", "0220"))

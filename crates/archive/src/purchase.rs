@@ -67,11 +67,15 @@ impl Purchase {
             let holds: Vec<_> =
                 changes.iter().filter(|it| it.kind.opens_hold() && purchase.has(it)).collect();
             let completion = |it| Self::completion_behind(it, &holds).or(Self::overtaker(it, &holds));
-            let unquoting: Vec<_> = changes.iter().filter_map(completion).collect();
-            if unquoting.iter().all(|completion| purchase.0.contains(completion)) {
+            // An advice may quote one copy of its 0100, and the completion another.
+            let quoted = changes.iter().filter(|it| it.kind == Kind::OVERRULE_HOLD && purchase.has(it));
+            let copies =
+                quoted.filter_map(|it| it.hold).flat_map(|name| namesakes(name, Span::Near, changes));
+            let more: Vec<_> = changes.iter().filter_map(completion).chain(copies.filter(is_alike)).collect();
+            if more.iter().all(|name| purchase.0.contains(name)) {
                 return purchase;
             }
-            purchase = Self::quoting(purchase.0.into_iter().chain(unquoting), changes);
+            purchase = Self::quoting(purchase.0.into_iter().chain(more), changes);
         }
     }
 

@@ -124,13 +124,13 @@ pub struct Provenance {
     pub asked: u64,
     pub granted: u64,
     /// The total that a partial reversal left, if that was more than the hold had. It has overtaken an advice.
-    /// The cleared sum of a purchase's refunds has its [file](Hold::file) here instead.
+    /// A cleared hold has its [file](Hold::file) here instead.
     pub ceiling: u64,
     /// The name of its advice, if that has one of its own.
     pub alias: Alias,
     /// Whether its request may have come with more than one time.
     pub is_repeated: bool,
-    /// The name of its latest increment, which a completion may quote.
+    /// The name of its latest increment, which a completion may quote. A cleared hold has one that came after its row.
     pub increment: Alias,
     /// Whether an increment has been asked for. A completion may quote one that was declined too.
     pub is_increased: bool,
@@ -202,9 +202,14 @@ impl Hold {
         self
     }
 
-    /// The clearing file that has had all the refunds in this cleared sum, if that is known.
+    /// The clearing file of this cleared hold's row, or of all the refunds in its sum, if that is known.
     pub fn file(&self) -> Option<u64> {
         Some(self.provenance.ceiling).filter(|&file| file != 0)
+    }
+
+    /// Whether this cleared hold has taken the place of an open one. Only the sixth rules note that.
+    pub fn has_found_its_hold(&self) -> bool {
+        self.provenance.asked > 0
     }
 
     pub fn with_file(mut self, file: Option<u64>) -> Self {

@@ -1031,6 +1031,11 @@ impl State {
         } else if is_late_hold && decided.is_ok() {
             live.note_late_hold(id);
         }
+        if let Some(quoted) =
+            request.hold().filter(|_| matches!(kind, Kind::OVERRULE_HOLD | Kind::INCREASE_HOLD))
+        {
+            live.note_name_after_row(id, quoted);
+        }
         let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));
         (if has_missed { Err(self.miss_of_advice(valid, earlier)) } else { decided }, before)
     }

@@ -136,9 +136,14 @@ impl Alias {
 
     /// Whether it stands for `id`, or for a copy of that message with another time.
     pub fn names(self, id: RequestId) -> bool {
-        let other = Self::of(id);
+        self.is_like(Self::of(id))
+    }
+
+    /// Whether both stand for one ID, or for copies of one message.
+    pub fn is_like(self, other: Self) -> bool {
         let apart = self.0.wrapping_sub(other.0) % Self::SECONDS;
         self != Self::NONE
+            && other != Self::NONE
             && self.0 >> Self::SECOND_BITS == other.0 >> Self::SECOND_BITS
             && apart.min(Self::SECONDS - apart) <= FollowUp::REPEAT_SECONDS
     }

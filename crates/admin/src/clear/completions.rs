@@ -123,23 +123,29 @@ impl Suspect {
 
     /// What `changes` of its account say, in the feed's order. They are whole only `since` some time.
     pub fn judge(&self, changes: &[Change], since: Since, matches: &mut Matches) -> Option<Completion> {
-        let found = self.find(changes, since, matches);
+        let purchase = self.purchase(Span::Near, changes);
+        let found = self.find(&purchase, changes, since, matches);
         if self.row_type == RowType::Purchase {
-            matches.note_holds_left(self, changes);
+            matches.note_holds_left(self, &purchase, changes);
         }
         found
     }
 
-    fn find(&self, changes: &[Change], since: Since, matches: &mut Matches) -> Option<Completion> {
-        let purchase = self.purchase(Span::Near, changes);
-        let postings = self.candidates(&purchase, changes, matches);
+    fn find(
+        &self,
+        purchase: &Purchase,
+        changes: &[Change],
+        since: Since,
+        matches: &mut Matches,
+    ) -> Option<Completion> {
+        let postings = self.candidates(purchase, changes, matches);
         if self.take_one_of(&postings, changes, matches) {
             Some(Completion::Same)
         } else if self.may_be_among(&postings) {
             Some(Completion::Disputed)
         } else if let Some(found) = self.judge_far_repeats(changes, matches) {
             Some(found)
-        } else if self.has_unquoting_completion(&purchase, changes, matches) {
+        } else if self.has_unquoting_completion(purchase, changes, matches) {
             Some(Completion::Disputed)
         } else if since.covers(self.first_millis(changes)) || self.begins_among(changes, since) {
             let is_quotable = |it: &Change| {
@@ -206,10 +212,11 @@ impl Suspect {
         purchase.postings(changes, self.row_type == RowType::Refund)
     }
 
-    /// The postings of `purchase`, but for those that only a number links to it, and that have a row of their own in this file.
+    /// The postings of `purchase`, but for this file's other rows, and those that only a number links to it, and that have a row of their own in this file.
     fn candidates(&self, purchase: &Purchase, changes: &[Change], matches: &Matches) -> Vec<Posted> {
         let quoted = self.postings_of(&Purchase::quoting(self.names, changes), changes);
         let mut postings = self.postings_of(purchase, changes);
+        postings.retain(|it| !matches.is_another_row(self, it.id));
         postings.retain(|it| {
             quoted.iter().any(|own| own.id == it.id) || !matches.is_of_another_row(self, it.id, changes)
         });

@@ -109,6 +109,7 @@ fn judge(
     let changes: BTreeMap<_, Vec<_>> =
         sieve.kept.into_iter().map(|(account, kept)| (account, kept.into_values().collect())).collect();
     let changes_of = |suspect: &Suspect| changes.get(&suspect.account).map_or(&[][..], Vec::as_slice);
+    suspects.iter().for_each(|suspect| matches.note_open_row(suspect));
     suspects.iter().for_each(|suspect| suspect.take_quoted(changes_of(suspect), matches));
     let judge =
         |suspect: &Suspect| Some((suspect.index, suspect.judge(changes_of(suspect), since, matches)?));

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use archive::Purchase;
 use client::feed::Change;
 use edge::Order;
 use types::{AccountId, Instruction, Kind, Outcome, RequestId, RowId};
@@ -36,6 +37,8 @@ pub struct Matches {
     rows: BTreeMap<(AccountId, RequestId), u64>,
     /// The rows of the batches that are done, of which only receipts tell.
     done_rows: BTreeSet<RowId>,
+    /// The others that have been looked up.
+    open_rows: BTreeSet<RowId>,
     /// See [`Self::note_holds_left`].
     holds_left: BTreeMap<u64, BTreeSet<(AccountId, RequestId)>>,
 }
@@ -46,8 +49,9 @@ impl Matches {
     }
 
     /// Notes the holds that a final `row` is to end, and that its own request cannot. A capture leaves the rest of its hold, or all
-    /// of it if it is declined, and a hold may have been placed after the posting that the row has taken.
-    pub fn note_holds_left(&mut self, row: &Suspect, changes: &[Change]) {
+    /// of it if it is declined, and a hold may have been placed after the posting that the row has taken. Or the row may name a
+    /// lost copy of the 0100 of its `purchase`.
+    pub fn note_holds_left(&mut self, row: &Suspect, purchase: &Purchase, changes: &[Change]) {
         let taken = self.of_row(row.index).map(|it| it.posting);
         let is_its_capture =
             |it: &&Change| it.kind == Kind::CAPTURE && (Some(it.id) == taken || it.id == row.names[1]);
@@ -55,7 +59,15 @@ impl Matches {
         let is_its_hold =
             |it: &&Change| it.kind.opens_hold() && it.outcome == Outcome::OK && it.id == row.names[0];
         let holds = changes.iter().filter(is_its_capture).chain(since_taken.filter(is_its_hold));
-        for hold in holds.filter_map(|it| it.hold) {
+        let is_lost = changes.iter().all(|it| it.id != row.names[0]);
+        let is_its_copy = |it: &&Change| {
+            is_lost
+                && it.kind.opens_hold()
+                && it.outcome == Outcome::OK
+                && it.id.has_name_of(row.names[0])
+                && purchase.has(it)
+        };
+        for hold in holds.chain(changes.iter().filter(is_its_copy)).filter_map(|it| it.hold) {
             self.holds_left.entry(row.index).or_default().insert((row.account, hold));
         }
     }
@@ -67,6 +79,17 @@ impl Matches {
     /// Lets a resumed run come to the same end as the first.
     pub fn note_done_rows(&mut self, rows: impl Iterator<Item = RowId>) {
         self.done_rows.extend(rows);
+    }
+
+    pub fn note_open_row(&mut self, row: &Suspect) {
+        self.open_rows.insert(row.row_id);
+    }
+
+    /// Whether the `posting` is another row of this file. A run that had not stopped would have posted both.
+    pub fn is_another_row(&self, row: &Suspect, posting: RequestId) -> bool {
+        RowId::of(posting).is_some_and(|it| {
+            it != row.row_id && (self.done_rows.contains(&it) || self.open_rows.contains(&it))
+        })
     }
 
     /// Whether another row of this file has taken the `posting`.

@@ -34,8 +34,15 @@ pub(super) enum Portion {
 
 impl Portion {
     /// Whether a posting of this `amount` may be among the rows of which `parts` is the sum.
-    fn may_be_among(self, amount: u64, parts: Hold) -> bool {
+    pub(super) fn may_be_among(self, amount: u64, parts: Hold) -> bool {
         if self == Self::Final { amount == parts.remaining } else { amount <= parts.remaining }
+    }
+}
+
+impl Hold {
+    /// The name that the rows of this cleared hold had, if it is kept under `key`.
+    pub(super) fn name_under(&self, key: RequestId) -> RequestId {
+        if self.captured > 0 { key_of_parts(key, self.is_refund) } else { key }
     }
 }
 
@@ -56,7 +63,7 @@ impl LiveAccount<'_> {
         if is_refund && open.is_none() {
             self.remember_part(id, row, None);
         } else if self.annexes.any_hold(self.account, id).is_none() {
-            let mut cleared = self.cleared_hold(row, open);
+            let mut cleared = self.cleared_hold(row, open).with_file(self.file());
             if open.is_some_and(|hold| self.may_have_any_reference(id, &hold)) {
                 cleared.provenance.reference = self.reference;
             }
@@ -84,6 +91,11 @@ impl LiveAccount<'_> {
     /// What the sender knows, if the request is a row.
     pub(super) fn checked_row(&self) -> Option<CheckedRow> {
         if let Some(Checked::Row(row)) = self.checked { Some(row) } else { None }
+    }
+
+    /// The file of the row that is being decided, under rules that note it.
+    fn file(&self) -> Option<u64> {
+        self.checked_row().map(|row| row.file).filter(|_| self.rules >= Rules::Sixth)
     }
 
     /// Refuses a row if the account has had a completion since its sender looked, unless its own hold shows that it has not.
@@ -178,6 +190,8 @@ impl LiveAccount<'_> {
             is_refund: row.is_refund,
             is_cleared: true,
             provenance: Provenance {
+                asked: if self.rules >= Rules::Sixth { had.asked.min(1) } else { 0 },
+                increment: open.filter(|it| it.is_cleared).map_or(Alias::NONE, |_| had.increment),
                 alias,
                 is_repeated,
                 is_increased,
@@ -201,7 +215,7 @@ impl LiveAccount<'_> {
         if (has_space || self.check_space_for_hold().is_ok()) && self.find_place_for_hold() {
             self.annexes.set_hold(self.account, key, cleared);
         } else {
-            self.keep_names(cleared, self.now_millis);
+            self.keep_names(key, cleared, self.now_millis);
         }
     }
 
@@ -213,13 +227,12 @@ impl LiveAccount<'_> {
         let key = key_of_parts(id, row.is_refund);
         let before = self.annexes.any_hold(self.account, key);
         if before.is_some_and(|it| !it.is_cleared) {
-            return self.keep_names(self.cleared_hold(row, open), self.now_millis);
+            return self.keep_names(id, self.cleared_hold(row, open), self.now_millis);
         }
         before.into_iter().for_each(|parts| self.remove(key, parts));
         let sum = row.amount.saturating_add(before.map_or(0, |parts| parts.remaining));
         let parts = Hold { remaining: sum, captured: sum, ..self.cleared_hold(row, open.or(before)) };
-        let file =
-            self.checked_row().map(|it| it.file).filter(|_| self.rules >= Rules::Sixth && row.is_refund);
+        let file = self.file().filter(|_| row.is_refund);
         let file = file.filter(|_| before.is_none_or(|parts| parts.file() == file));
         self.remember(key, parts.with_file(file), before.is_some());
     }
@@ -232,11 +245,14 @@ impl LiveAccount<'_> {
     }
 
     /// Notes a `cleared` hold as forgotten, with the names by which a later posting could have been matched to it.
-    fn keep_names(&mut self, cleared: Hold, posted_millis: u64) {
+    fn keep_names(&mut self, key: RequestId, cleared: Hold, posted_millis: u64) {
         self.note_forgotten(posted_millis);
         let Provenance { alias, reference, .. } = cleared.provenance;
         let reference = if cleared.captured == 0 && !cleared.is_refund { reference } else { Reference::NONE };
-        let names = [alias.low_bits(), reference.name(), reference.with_amount(cleared.remaining).name()];
+        // A row that has found no hold may have had another name of one that is still open.
+        let own = Some(key.0 as Name).filter(|_| !cleared.has_found_its_hold() && alias != Alias::NONE);
+        let names =
+            [own, alias.low_bits(), reference.name(), reference.with_amount(cleared.remaining).name()];
         for name in names.into_iter().flatten().filter(|_| self.rules >= Rules::Sixth) {
             self.annexes.forgotten_rows.insert(self.account.number(), name, second_of(posted_millis));
         }
@@ -248,7 +264,7 @@ impl LiveAccount<'_> {
         found.filter(|_| self.rules >= Rules::Sixth)
     }
 
-    fn note_forgotten(&mut self, posted_millis: u64) {
+    pub(super) fn note_forgotten(&mut self, posted_millis: u64) {
         if self.rules >= Rules::Fourth {
             self.account.note_forgotten_row(posted_millis);
         }
@@ -263,7 +279,12 @@ impl LiveAccount<'_> {
         portion: Portion,
     ) -> Result<(), Outcome> {
         let (name, is_refund) = (hold.unwrap_or(id), portion == Portion::Refund);
-        self.check_not_posted(name, amount, is_refund)?;
+        // A batch's rows come in any order, so a part may follow the final row of its own file.
+        let is_own =
+            |last: Hold| portion == Portion::Partial && last.file().is_some() && last.file() == self.file();
+        if !self.find_cleared(name, is_refund).is_some_and(is_own) {
+            self.check_not_posted(name, amount, is_refund)?;
+        }
         // Without a hold, a row can name only an ISO 8583 message.
         if self.checked_row().is_some() || (hold.is_none() && !id.has_whole_second()) {
             return Ok(());
@@ -280,6 +301,7 @@ impl LiveAccount<'_> {
         }
         let is_unknown_hold = !is_refund && hold.is_some() && self.annexes.hold(self.account, name).is_none();
         if self.find_parts(name, is_refund).is_some_and(|parts| portion.may_be_among(amount, parts))
+            || self.has_row_by_other_name(id, name, amount, portion)
             || (is_unknown_hold && self.may_be_lost_increment(name, amount))
             || (hold.is_none() && self.may_repeat_a_row(id, amount..=amount, is_refund))
         {
@@ -298,7 +320,7 @@ impl LiveAccount<'_> {
         }
         let is_unknown = self.account.has_forgotten_row_since(known_millis)
             && (!(is_spared || self.has_had_no_row(name, is_refund))
-                || (has_own_name && self.may_have_forgotten_own_name(id, amount, known_millis)));
+                || (has_own_name && self.may_have_forgotten_own_name(id, name, amount, known_millis)));
         let may_be_unnoted = id.has_whole_second()
             && self.is_from_before_notes(name)
             && !(is_spared || self.is_untouched(name, is_refund))
@@ -334,10 +356,17 @@ impl LiveAccount<'_> {
 
     /// Whether such a row, from `millis` on, may have been forgotten. Where names have been dropped, only one that can have had
     /// the completion's own time counts.
-    fn may_have_forgotten_own_name(&self, id: RequestId, amount: u64, millis: u64) -> bool {
+    fn may_have_forgotten_own_name(
+        &self,
+        id: RequestId,
+        quoted: RequestId,
+        amount: u64,
+        millis: u64,
+    ) -> bool {
         let own_millis = millis.max(id.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD));
-        let names = [Some(id.0 as Name), self.reference.in_doubt().with_amount(amount).name()];
-        names.into_iter().flatten().any(|name| self.has_forgotten_row_named(name, millis) == Some(true))
+        let by_number = self.reference.in_doubt().with_amount(amount).name();
+        let names = self.names_of(id, quoted).map(Alias::low_bits).into_iter().chain([by_number]);
+        names.flatten().any(|name| self.has_forgotten_row_named(name, millis) == Some(true))
             || (self.has_forgotten_row_named(id.0 as Name, own_millis).is_none()
                 && self.account.has_forgotten_row_since(own_millis))
     }
@@ -445,11 +474,18 @@ impl LiveAccount<'_> {
             self.check_reference_not_posted(id, amount)?;
         }
         let least = if self.rules >= Rules::Fifth { least } else { amount };
-        if self.may_repeat_a_row(id, least..=amount, false) {
+        if self.may_repeat_a_row(id, least..=amount, false)
+            || (self.is_repeat && self.has_row_by_other_name(id, id, amount, Portion::Final))
+        {
             Err(Outcome::POSTED_OTHERWISE)
         } else {
             self.check_time_is_kept(id)
         }
+    }
+
+    /// Whether rows have credited `amount` or more under the name of the pending refund `id`, before that has come.
+    pub(super) fn is_refund_cleared(&self, id: RequestId, amount: u64) -> bool {
+        self.rules >= Rules::Sixth && self.find_parts(id, true).is_some_and(|parts| amount <= parts.remaining)
     }
 
     /// Whether nobody waits at a till for the request with this ID any longer.
@@ -498,7 +534,7 @@ impl LiveAccount<'_> {
         parts.map(|(key, hold)| (key_of_parts(key, hold.is_refund), hold))
     }
 
-    fn cleared_holds(&self) -> impl Iterator<Item = (RequestId, Hold)> {
+    pub(super) fn cleared_holds(&self) -> impl Iterator<Item = (RequestId, Hold)> {
         self.annexes.all_holds(self.account).filter(|(_, hold)| hold.is_cleared)
     }
 
@@ -516,7 +552,7 @@ impl LiveAccount<'_> {
     }
 
     pub(super) fn forget(&mut self, id: RequestId, cleared: Hold) {
-        self.keep_names(cleared, cleared.expires_millis.saturating_sub(REMEMBERED_MILLIS));
+        self.keep_names(id, cleared, cleared.expires_millis.saturating_sub(REMEMBERED_MILLIS));
         self.remove(id, cleared);
     }
 

@@ -13,6 +13,7 @@
 mod cleared;
 mod follow_ups;
 mod increments;
+mod other_names;
 mod postings;
 mod reductions;
 

@@ -38,6 +38,8 @@ impl LiveAccount<'_> {
         self.check_new_hold(id, expires_millis)?;
         if self.account.is_closed() {
             return Err(Outcome::ACCOUNT_CLOSED);
+        } else if self.is_refund_cleared(id, amount) {
+            return Err(Outcome::ALREADY_REVERSED);
         }
         self.check_space_for_hold()?;
         if Bug::SpendPendingRefund.is_planted() {

@@ -1,0 +1,71 @@
+//! Matching a completion to a row that knows their authorization by another of its names.
+//!
+//! A card network's authorization has the names of its 0100, its advice and its increments, and each of those may have been
+//! repeated with a new time. A row has one of them and its completion may have another. The message that links the two can
+//! come after the row, or never. A terminal may use a trace number again too, so such a completion is never said to be done:
+//! if it was another purchase, its own row posts it.
+
+use types::{Alias, RequestId};
+
+use super::LiveAccount;
+use super::cleared::Portion;
+use crate::Rules;
+use crate::annex::Hold;
+
+impl LiveAccount<'_> {
+    /// Whether a remembered row may have posted the card network's completion `id`, which is about `name`, under another name.
+    pub(super) fn has_row_by_other_name(
+        &self,
+        id: RequestId,
+        name: RequestId,
+        amount: u64,
+        portion: Portion,
+    ) -> bool {
+        let (names, is_open) = (self.names_of(id, name), self.annexes.hold(self.account, name).is_some());
+        let is_among_names = |alias: Alias| names.iter().any(|&it| it.is_like(alias));
+        let is_its_row = |(key, row): (RequestId, Hold)| {
+            // Two holds that were both open are two purchases, whatever their trace numbers.
+            let may_be_one = !(is_open && row.has_found_its_hold());
+            let has_its_amount = match row.captured {
+                0 => row.remaining == amount || self.is_repeat || is_among_names(row.provenance.increment),
+                _ => portion.may_be_among(amount, row),
+            };
+            row.is_refund == (portion == Portion::Refund)
+                && has_its_amount
+                && (is_among_names(row.provenance.increment)
+                    || (may_be_one && [Alias::of(key), row.provenance.alias].into_iter().any(is_among_names)))
+        };
+        self.rules >= Rules::Sixth && id.has_whole_second() && self.rows().any(is_its_row)
+    }
+
+    /// Its own, that which it quotes, and the others of that hold. Some may be none.
+    pub(super) fn names_of(&self, id: RequestId, name: RequestId) -> [Alias; 4] {
+        let open = self.annexes.hold(self.account, name).unwrap_or_default().provenance;
+        [Alias::of(id), Alias::of(name), open.alias, open.increment]
+    }
+
+    /// Lets a row go by the name of the advice or increment `id`, which has `quoted` its authorization after it.
+    pub fn note_name_after_row(&mut self, id: RequestId, quoted: RequestId) {
+        let is_open = self.annexes.hold(self.account, self.resolve_completed(quoted)).is_some();
+        if self.rules < Rules::Sixth || !id.has_whole_second() || is_open {
+            return;
+        }
+        let is_quoted = |&(key, row): &(RequestId, Hold)| {
+            let names = [Alias::of(row.name_under(key)), row.provenance.alias, row.provenance.increment];
+            names.iter().any(|it| it.names(quoted)) && !row.provenance.increment.names(id)
+        };
+        for (key, mut row) in self.cleared_holds().filter(is_quoted).collect::<Vec<_>>() {
+            if row.provenance.increment != Alias::NONE {
+                // It has room for one, so only an archive knows the one before.
+                self.note_forgotten(self.now_millis);
+            }
+            row.provenance.increment = Alias::of(id);
+            self.annexes.set_hold(self.account, key, row);
+        }
+    }
+
+    /// The cleared holds, under the names that their rows had.
+    fn rows(&self) -> impl Iterator<Item = (RequestId, Hold)> {
+        self.cleared_holds().map(|(key, row)| (row.name_under(key), row))
+    }
+}
