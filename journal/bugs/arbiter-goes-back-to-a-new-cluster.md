@@ -20,5 +20,6 @@ A first spare could also sync a record that it has vouched for a new cluster. Th
 **Tests.** The scenarios `rule-21-arbiter-goes-back-to-a-new-cluster`, `rule-21-arbiter-and-its-replica-go-back-to-a-new-cluster` and `rule-21-new-cluster-begins-without-its-last-spares`, and
 `a_new_cluster_waits_for_a_dead_spare_until_the_operator_goes_without`. The scenario `rule-21-new-cluster-and-a-first-spare-that-never-learnt-of-it` is expected to fail.
 Eight scripts that start a spare late now say `--known-to-be-new`, which stands for that command, and their steps are as before. The later start made one seed each of two other scripts miss its planted bug, so `backlog-looks-slow` has a slower ledger, and `unlisted-replica-meets-an-unnoticed-loss` rules out a race.
+None of the 600 seeds of one test reached `ListedWitnessSkips` any more, so the scenario `rule-18-retired-witness-begins-no-new-stretch` replaces it, under the same check.
 
 **Cost.** A new cluster serves only once its first spares run, and about 0.1 s later than before. A restored one may wait for them too. An arbiter's folder cannot show that it has never run, as an image of it would show the same.

@@ -250,11 +250,6 @@ fn rule_18_a_witness_that_overwrites_its_stretch_is_caught() {
 }
 
 #[test]
-fn rule_18_a_retired_witness_that_begins_a_new_stretch_is_caught() {
-    demand_caught_with_spares(Bug::ListedWitnessSkips, Profile::Destruction, &[Check::Copies]);
-}
-
-#[test]
 fn rule_18_a_retired_replica_that_clears_its_disk_is_caught() {
     demand_caught_with_spares(Bug::RetiredGivesUpDisk, Profile::Destruction, &[Check::Copies]);
 }
