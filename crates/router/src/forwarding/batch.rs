@@ -2,7 +2,7 @@
 
 use protocol::Reply;
 use types::planted::Bug;
-use types::{Answer, Class, Outcome, Request, Results, Ticket};
+use types::{Answer, Class, Outcome, Request, Requests, Results, Ticket};
 
 /// The requests for one shard that have come since the last batch was cut.
 #[derive(Default)]
@@ -48,6 +48,20 @@ pub struct Pending {
     tickets: Vec<Ticket>,
     /// Whether an earlier attempt ended in anything but a refusal. That one may have been applied, or may yet be.
     pub may_have_landed: bool,
+}
+
+impl Pending {
+    /// Its reads and its other requests, as batches of their own, if it has both.
+    pub fn part_reads(&self) -> Option<(Self, Self)> {
+        let [mut reads, mut others] = [Filling::default(), Filling::default()];
+        for (request, &ticket) in Requests::new(&self.batch.commands).zip(&self.tickets) {
+            let part = if request.kind.is_read() { &mut reads } else { &mut others };
+            part.push(ticket, request, request.cost());
+        }
+        let part =
+            |filling: &mut Filling| Some(Self { may_have_landed: self.may_have_landed, ..filling.cut()? });
+        part(&mut reads).zip(part(&mut others))
+    }
 }
 
 /// A batch with the reply that ends it.

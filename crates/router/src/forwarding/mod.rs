@@ -432,10 +432,11 @@ impl Forwarder {
 
 #[cfg(test)]
 mod tests {
+    use protocol::Reply;
     use protocol::transport::MIN_DATAGRAM_BYTES;
     use protocol::transport::datagram::Header;
     use protocol::transport::session::{Padding, Session, SessionId, ShardView, Side, Wait};
-    use types::{AccountId, Kind, RequestId, ShardSet};
+    use types::{AccountId, Epoch, Kind, ReplicaId, ReplicaSet, RequestId, ShardSet};
 
     use super::*;
 
@@ -524,6 +525,32 @@ mod tests {
         // A round has eight slots in a cluster of this size.
         assert!(before <= loss_bound + 2 + 2 * 8, "it asked singly for {before} slots");
         assert!(before + insistent > crash_after + loss_bound + 6, "it gave up {insistent} slots later");
+    }
+
+    #[test]
+    fn reads_are_sent_again_by_themselves_if_a_replica_takes_no_payments() {
+        let mut node = forwarder(NodeId(0));
+        let members = ReplicaSet::EMPTY.with(ReplicaId(0));
+        let view =
+            ShardView { epoch: Epoch(1), members, is_member: true, is_serving: true, ..ShardView::default() };
+        node.routes[0].handle_local_view(&mut node.cx, ReplicaId(0), view);
+        for (ticket, kind) in [Kind::READ, Kind::AUTHORIZE, Kind::READ].into_iter().enumerate() {
+            let request = Request { kind, id: RequestId(1), account: AccountId(1), amount: 0, payload: &[] };
+            node.handle_request(ShardId(0), Ticket(ticket as _), request);
+        }
+        let mut refuse_all = || {
+            let (mut batches, mut refused) = (Vec::new(), Vec::new());
+            node.routes[0].submit_locally(&mut node.cx, ReplicaId(0), |batch| batches.push(batch));
+            for batch in &batches {
+                let refusal = Reply::Undecided(Outcome::OVERLOADED);
+                node.routes[0].handle_reply(&mut node.cx, ReplicaId(0), batch.attempt, refusal);
+            }
+            node.poll_answers(|ticket, _| refused.push(ticket.0));
+            (batches.iter().map(|it| it.count).collect(), refused)
+        };
+        assert_eq!(refuse_all(), (vec![3], vec![1]));
+        assert_eq!(refuse_all(), (vec![2], vec![0, 2]));
+        assert_eq!(refuse_all(), (vec![], vec![]));
     }
 
     #[test]

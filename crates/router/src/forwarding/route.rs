@@ -337,6 +337,11 @@ impl Route {
                 pending.may_have_landed |= outcome == Outcome::UNKNOWN;
                 self.resend(cx, pending);
             }
+            // A replica whose feed is full takes reads, but refuses a whole batch for one payment in it.
+            Reply::Undecided(Outcome::OVERLOADED) if let Some((reads, others)) = pending.part_reads() => {
+                self.resend(cx, reads);
+                self.end(cx, others, reply);
+            }
             reply => self.end(cx, pending, reply),
         }
     }
