@@ -130,7 +130,7 @@ fn load_profiles(state: &mut State, part: u32, bytes: &[u8]) -> Result<(), Malfo
         });
         for (account, key, likely_row, profile) in batch.drain(..) {
             let row = state.accounts.find(key, likely_row).ok_or(Malformed("a profile has no account"))?;
-            let written = state.write_profile(row, account, profile);
+            let written = state.load_profile(row, account, profile);
             let written =
                 written.or(Err(Malformed("the checkpoint's profiles do not fit in account_memory")))?;
             state.profiles.move_into_last_part(written);

@@ -1083,11 +1083,33 @@ impl State {
         account: AccountId,
         profile: &[u8],
     ) -> Result<ProfileRow, Outcome> {
+        self.write_profile_with_slack(row, account, profile, 0)
+    }
+
+    /// The same for a checkpoint. Holds and controls have memory of their own, so a state that they have taken beyond its budget
+    /// is still loaded: to call it damaged would lose the shard.
+    pub fn load_profile(
+        &mut self,
+        row: Row,
+        account: AccountId,
+        profile: &[u8],
+    ) -> Result<ProfileRow, Outcome> {
+        self.write_profile_with_slack(row, account, profile, self.accounts.annexes().charged_bytes())
+    }
+
+    fn write_profile_with_slack(
+        &mut self,
+        row: Row,
+        account: AccountId,
+        profile: &[u8],
+        slack: u64,
+    ) -> Result<ProfileRow, Outcome> {
         if !self.profiles.accepts(profile) {
             return Err(Outcome::WRONG_PROFILE_SIZE);
         }
         let old = self.accounts.get(row).profile();
-        if old.is_none() && !self.has_space_for(LABEL_BYTES + profile.len() as u64) {
+        let needed = self.account_bytes() + LABEL_BYTES + profile.len() as u64;
+        if old.is_none() && needed > self.budgets.account_memory + slack {
             return Err(Outcome::LEDGER_FULL);
         }
         let written = self.profiles.write(old, account, profile);

@@ -202,7 +202,7 @@ impl LiveAccount<'_> {
         let posted = self.post(due - taken, hold.map(|hold| self.resolve(hold)), false)?;
         // A reversal takes all that it gives back off the request's day.
         let controls = self.controls();
-        if earlier.day == controls.today {
+        if self.is_counted(earlier.day) {
             let spent_today = controls.spent_today.saturating_add(due - taken);
             self.annexes.set_controls(self.account, Controls { spent_today, ..controls });
         }

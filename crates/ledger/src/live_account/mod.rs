@@ -305,10 +305,16 @@ impl<'a> LiveAccount<'a> {
         controls.today
     }
 
+    /// Whether `day` is the one that the account counts. An account without controls counts none, and must not be given any
+    /// here, where nobody has checked that they fit.
+    fn is_counted(&self, day: Day) -> bool {
+        day == self.controls().today && (self.account.controls != 0 || self.rules < Rules::Sixth)
+    }
+
     /// Lowers the count against the daily cap, if `day` is not over.
     fn uncount(&mut self, day: Day, amount: u64) {
         let controls = self.controls();
-        if day == controls.today {
+        if self.is_counted(day) {
             // A late reversal's day and amount are an archive's word, which must not be able to stop a replica.
             let spent_today = controls.spent_today.saturating_sub(amount);
             self.annexes.set_controls(self.account, Controls { spent_today, ..controls });
