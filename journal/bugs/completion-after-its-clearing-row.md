@@ -26,6 +26,8 @@ It is fixed wherever a name links the 0220 to its row. What is left is below.
 row, and another purchase of that amount was made whose 0100 was lost. Both ledgers and both archives have had the same bytes, and get the same 0220. It must be posted on the second and not on the first. To refuse both would refuse
 the completion of a lost 0100 wherever a card pays one price again and again.
 
+The same holds the other way round, where a row without a retrieval number names a lost increment or advice, and the 0220 quotes the first 0100. The row may as well be that of a lost purchase.
+
 The archive matches a forgotten row [by the retrieval number](iso-completion-after-its-forgotten-row.md), and [to a repeat with a new time](iso-repeat-after-its-row-in-part-or-late.md).
 
 Nor can the ledger know of rows that it had forgotten, or never noted, under the third rules.

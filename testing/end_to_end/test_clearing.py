@@ -375,7 +375,7 @@ def test_a_completion_that_quotes_its_0100_is_not_posted_after_a_row_with_its_ow
     assert card.books()[0] == paid
 
 
-@pytest.mark.parametrize("kind, code", [("0201", "94"), ("0220", "00")])
+@pytest.mark.parametrize("kind, code", [("0200", "94"), ("0201", "94"), ("0220", "00")])
 def test_a_completion_ends_the_hold_that_its_row_could_not_name(archived, kind, code):
     card = Card(archived)
     hotel, other = (message("0100", card.account, 1_000) for _ in range(2))
@@ -466,6 +466,48 @@ def test_the_row_of_a_lost_repeat_ends_the_hold_of_its_original(archived):
     dinner = message("0100", card.account, 1_000)
     card.send(dinner)
     assert (card.clear(row_of(dinner | sent_in(20))), card.books()) == (["no_hold"], (1_000, 0))
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        "hotel night again row",
+        "night hotel row",
+        "hotel row night",
+        "row night hotel",
+        "hotel row advice",
+        pytest.param("night row hotel", marks=pytest.mark.xfail(strict=True, reason="journal/bugs/hold-after-the-row-of-its-increment.md")),
+    ],
+)
+def test_the_row_of_an_increment_ends_its_hold(archived, order):
+    card = Card(archived)
+    hotel = message("0100", card.account, 1_000)
+    night, again = (about("0100", hotel, it) for it in (200, 300))
+    sent = {"hotel": hotel, "night": night, "again": again, "advice": night | {"t": "0120"}}
+    for step in order.split():
+        card.clear(row_of(night, amount=1_500)) if step == "row" else card.send(sent[step])
+    assert card.books() == (1_500, 0)
+    card.send(about("0220", hotel, 1_500))
+    assert card.books() == (1_500, 0)
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+@pytest.mark.parametrize("named", [0, 1])
+def test_a_refund_is_known_by_its_retrieval_number_if_it_or_its_row_names_a_lost_advice(archived, forgets, named):
+    card, known = Card(archived, forgets), {"f3": "200000", "f37": "700512345678"}
+    request = message("0100", card.account, 1_000, **known)
+    names = [request, about("0120", request, **known)]
+    card.send(request)
+    card.clear(row_of(names[named], type="refund"))
+    assert (card.send(about("0220", names[1 - named], **known)), card.books()[0]) == ("94", -1_000)
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+def test_a_0220_is_known_by_its_retrieval_number_if_neither_it_nor_its_row_names_what_has_arrived(archived, forgets):
+    card, known = Card(archived, forgets), {"f37": "700512345678"}
+    hotel = message("0100", card.account, 1_000, -20, **known)
+    card.clear(row_of(hotel))
+    assert (card.send(about("0220", about("0100", hotel), **known)), card.books()[0]) == ("94", 1_000)
 
 
 def test_a_refund_is_not_left_pending_by_an_0100_that_comes_after_its_row(archived):

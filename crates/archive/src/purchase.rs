@@ -304,12 +304,10 @@ impl Posting<'_> {
         let posted = i128::from(row.posted_change) * if is_refund { 1 } else { -1 };
         let is_copy = self.id_in_rows.is_some_and(|own| named.has_name_of(own));
         let (ours, theirs) = (self.annotations, row.annotations());
-        let has_its_number = !is_refund
-            && ours.names_a_purchase()
+        let has_its_number = ours.names_a_purchase()
             && (theirs.retrieval_number, theirs.merchant) == (ours.retrieval_number, ours.merchant);
-        let is_like_it = posted == amount.into()
-            && (quoted.millis()..=id.millis()).contains(&named.millis())
-            && (is_copy || has_its_number);
+        let is_like_it =
+            posted == amount.into() && named.millis() <= id.millis() && (is_copy || has_its_number);
         self.is_row(row)
             && id.has_whole_second()
             && named != quoted
@@ -353,9 +351,18 @@ fn objection_to(posting: &Posting, changes: &[Change]) -> Option<Outcome> {
     let parts: i128 = rows.iter().map(|it| it.amount).sum();
     let repeats_parts = if completion.kind == Kind::POST { amount == parts } else { amount <= parts };
     let may_be_lost = !is_refund && may_be_lost_increment(completion, changes);
-    // A row that has found its hold is another purchase's.
+    // A row that has found its hold is another purchase's, unless a refund quotes an advice that never came.
     let is_unknown = |name| changes.iter().all(|it| it.id != name);
-    let is_named = changes.iter().any(|it| posting.may_be_named_by(it) && it.hold.is_some_and(is_unknown));
+    let is_quote_unknown = is_unknown(posting.name());
+    let may_be_its_name = |named: RequestId| {
+        if is_quote_unknown {
+            is_refund || is_unknown(named)
+        } else {
+            posting.name().millis() <= named.millis() && is_unknown(named)
+        }
+    };
+    let is_named =
+        changes.iter().any(|it| posting.may_be_named_by(it) && it.hold.is_some_and(may_be_its_name));
     (repeats_parts || may_be_lost || is_named || may_be_quoted_by_a_row(posting, changes, is_refund))
         .then_some(Outcome::POSTED_OTHERWISE)
 }

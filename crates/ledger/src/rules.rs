@@ -983,7 +983,12 @@ impl State {
         let (before, arrears) = (live.balances(), live.arrears());
         // A reversal in full names no amount. It is decided once, so a decline would leave the money where it is for good.
         let currency = valid.currency.filter(|_| !matches!(kind, Kind::REVERSE | Kind::REVERSE_REFUND));
-        let decided = match (valid.change, live.check_currency(currency)) {
+        let quoted = request.hold().filter(|&hold| hold != id);
+        let is_link = quoted.is_some() && matches!(kind, Kind::OVERRULE_HOLD | Kind::INCREASE_HOLD);
+        let checks = live
+            .check_currency(currency)
+            .and_then(|()| if is_link { live.check_link_not_cleared(id) } else { Ok(()) });
+        let decided = match (valid.change, checks) {
             _ if earlier.stops(kind, amount) => Err(Outcome::ALREADY_REVERSED),
             (Change::Open { .. } | Change::Card(..), _) => Err(Outcome::ACCOUNT_EXISTS),
             (_, Err(decline)) => Err(decline),
@@ -1031,10 +1036,14 @@ impl State {
         } else if is_late_hold && decided.is_ok() {
             live.note_late_hold(id);
         }
-        if let Some(quoted) =
-            request.hold().filter(|_| matches!(kind, Kind::OVERRULE_HOLD | Kind::INCREASE_HOLD))
-        {
-            live.note_name_after_row(id, quoted);
+        match quoted {
+            Some(quoted) if is_link && decided != Err(Outcome::ALREADY_POSTED) => {
+                live.note_name_after_row(id, quoted)
+            }
+            Some(quoted) if decided.is_err_and(|it| it.class() == Class::Decided) => {
+                live.note_quote_after_row(id, quoted)
+            }
+            _ => {}
         }
         let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));
         (if has_missed { Err(self.miss_of_advice(valid, earlier)) } else { decided }, before)

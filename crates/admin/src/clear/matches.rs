@@ -50,15 +50,18 @@ impl Matches {
 
     /// Notes the holds that a final `row` is to end, and that its own request cannot. A capture leaves the rest of its hold, or all
     /// of it if it is declined, and a hold may have been placed after the posting that the row has taken. Or the row may name a
-    /// lost copy of the 0100 of its `purchase`.
+    /// lost copy of the 0100 of its `purchase`, or an increment whose name the hold no longer has.
     pub fn note_holds_left(&mut self, row: &Suspect, purchase: &Purchase, changes: &[Change]) {
         let taken = self.of_row(row.index).map(|it| it.posting);
-        let is_its_capture =
-            |it: &&Change| it.kind == Kind::CAPTURE && (Some(it.id) == taken || it.id == row.names[1]);
+        let quotes_its_hold = |it: &&Change| match it.kind {
+            Kind::CAPTURE => Some(it.id) == taken || it.id == row.names[1],
+            Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD => it.id == row.names[0] && it.hold != Some(it.id),
+            _ => false,
+        };
         let since_taken = changes.iter().skip_while(|it| Some(it.id) != taken);
         let is_its_hold =
             |it: &&Change| it.kind.opens_hold() && it.outcome == Outcome::OK && it.id == row.names[0];
-        let holds = changes.iter().filter(is_its_capture).chain(since_taken.filter(is_its_hold));
+        let holds = changes.iter().filter(quotes_its_hold).chain(since_taken.filter(is_its_hold));
         let is_lost = changes.iter().all(|it| it.id != row.names[0]);
         let is_its_copy = |it: &&Change| {
             is_lost

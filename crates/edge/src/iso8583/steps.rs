@@ -183,7 +183,7 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         unless_unfinished(posted, &rest)
     }
 
-    /// The `reply` to the completion `id`. A final row that has named the completion could not end its `hold`.
+    /// The `reply` to the completion, increment or advice `id`. A final row that has named that message could not end its `hold`.
     async fn after_its_row(&self, reply: Reply, id: RequestId, hold: RequestId) -> Reply {
         if reply.outcome() != Outcome::ALREADY_POSTED {
             return reply;
@@ -217,7 +217,7 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
     /// The `reply` to the increment or advice `id`. If its completion has overtaken it, only it knows which `hold` is to end.
     async fn unless_completed(&self, reply: Reply, id: RequestId, hold: RequestId) -> Reply {
         if ![Outcome::ALREADY_REVERSED, Outcome::NOTHING_TO_REVERSE].contains(&reply.outcome()) {
-            return reply;
+            return self.after_its_row(reply, id, hold).await;
         }
         let rest = match self.follow_up(id, FollowUp::FindCompletion).await {
             found if found.outcome() == Outcome::OK => {

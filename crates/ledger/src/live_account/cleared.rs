@@ -248,7 +248,9 @@ impl LiveAccount<'_> {
     fn keep_names(&mut self, key: RequestId, cleared: Hold, posted_millis: u64) {
         self.note_forgotten(posted_millis);
         let Provenance { alias, reference, .. } = cleared.provenance;
-        let reference = if cleared.captured == 0 && !cleared.is_refund { reference } else { Reference::NONE };
+        let is_matched =
+            if cleared.is_refund { !cleared.has_found_its_hold() } else { cleared.captured == 0 };
+        let reference = if is_matched { reference } else { Reference::NONE };
         // A row that has found no hold may have had another name of one that is still open.
         let own = Some(key.0 as Name).filter(|_| !cleared.has_found_its_hold() && alias != Alias::NONE);
         let names =
@@ -342,14 +344,17 @@ impl LiveAccount<'_> {
     ) -> Result<(), Outcome> {
         let is_refund = portion == Portion::Refund;
         self.check_not_posted(id, amount, is_refund)?;
+        // Unless it has found its hold, it may quote the increment, and the row the first 0100.
+        let earliest_millis = self.annexes.hold(self.account, quoted).map_or(0, |_| quoted.millis());
         let may_be_its_increment = |(name, row): (RequestId, Hold)| {
             (row.provenance.reference, row.remaining) == (self.reference.in_doubt(), amount)
                 && (row.captured, row.is_refund, is_refund) == (0, false, false)
-                && (quoted.millis()..=id.millis()).contains(&name.millis())
+                && (earliest_millis..=id.millis()).contains(&name.millis())
         };
         let is_declined =
             self.find_parts(id, is_refund).is_some_and(|parts| portion.may_be_among(amount, parts))
                 || self.may_repeat_a_row(id, amount..=amount, is_refund)
+                || (is_refund && self.has_refund_by_reference(id, quoted, amount))
                 || (self.reference != Reference::NONE && self.cleared_holds().any(may_be_its_increment));
         if is_declined { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
     }

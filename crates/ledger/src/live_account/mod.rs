@@ -335,7 +335,9 @@ impl<'a> LiveAccount<'a> {
     }
 
     fn check_new_hold(&mut self, id: RequestId, expires_millis: u64) -> Result<(), Outcome> {
-        if self.annexes.any_hold(self.account, id).is_some_and(|hold| hold.is_cleared) {
+        if self.annexes.any_hold(self.account, id).is_some_and(|hold| hold.is_cleared)
+            || self.is_quoted_for_a_row(id)
+        {
             // Its purchase is over, as when a completion has overtaken it.
             Err(Outcome::ALREADY_REVERSED)
         } else if expires_millis <= self.now_millis {

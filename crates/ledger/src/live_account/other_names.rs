@@ -5,12 +5,12 @@
 //! come after the row, or never. A terminal may use a trace number again too, so such a completion is never said to be done:
 //! if it was another purchase, its own row posts it.
 
-use types::{Alias, RequestId};
+use types::{Alias, Outcome, RequestId};
 
 use super::LiveAccount;
 use super::cleared::Portion;
 use crate::Rules;
-use crate::annex::Hold;
+use crate::annex::{Hold, Reference};
 
 impl LiveAccount<'_> {
     /// Whether a remembered row may have posted the card network's completion `id`, which is about `name`, under another name.
@@ -62,6 +62,54 @@ impl LiveAccount<'_> {
             row.provenance.increment = Alias::of(id);
             self.annexes.set_hold(self.account, key, row);
         }
+    }
+
+    /// Declines the advice or increment `id` if a final row has named it before it came. Its sender then ends the hold.
+    pub fn check_link_not_cleared(&self, id: RequestId) -> Result<(), Outcome> {
+        let is_cleared = self.rules >= Rules::Sixth && self.row_without_hold(id).is_some();
+        if is_cleared { Err(Outcome::ALREADY_POSTED) } else { Ok(()) }
+    }
+
+    /// Lets the row of the message `id` go by the name of the 0100 that this has `quoted` too.
+    pub fn note_quote_after_row(&mut self, id: RequestId, quoted: RequestId) {
+        let Some((key, mut row)) = self.row_without_hold(id).filter(|_| self.rules >= Rules::Sixth) else {
+            return;
+        };
+        if row.provenance.increment != Alias::NONE && !row.provenance.increment.names(quoted) {
+            self.note_forgotten(self.now_millis);
+        }
+        row.provenance.increment = Alias::of(quoted);
+        self.annexes.set_hold(self.account, key, row);
+    }
+
+    /// Whether a final row has come to go by the name of this new hold.
+    pub(super) fn is_quoted_for_a_row(&self, id: RequestId) -> bool {
+        self.rules >= Rules::Sixth
+            && id.has_whole_second()
+            && self.cleared_holds().any(|(_, row)| {
+                row.captured == 0 && !row.is_refund && row.provenance.increment == Alias::of(id)
+            })
+    }
+
+    /// The final row that has named the card network's message `id`, and found no hold.
+    fn row_without_hold(&self, id: RequestId) -> Option<(RequestId, Hold)> {
+        let has_named_it = |(key, row): &(RequestId, Hold)| {
+            (row.captured, row.is_refund, row.has_found_its_hold()) == (0, false, false)
+                && (*key == id || row.provenance.alias == Alias::of(id))
+        };
+        self.cleared_holds().find(has_named_it).filter(|_| id.has_whole_second())
+    }
+
+    /// Whether a row has the reference and the `amount` of the refund `id`, and one of the two has a name that found no pending refund.
+    pub(super) fn has_refund_by_reference(&self, id: RequestId, quoted: RequestId, amount: u64) -> bool {
+        let is_pending = self.annexes.hold(self.account, quoted).is_some();
+        let is_its_row = |(name, row): (RequestId, Hold)| {
+            let reference = row.provenance.reference;
+            let has_reference = (reference == self.reference && !is_pending)
+                || (reference == self.reference.in_doubt() && quoted.millis() <= name.millis());
+            row.is_refund && row.remaining == amount && name.millis() <= id.millis() && has_reference
+        };
+        self.reference != Reference::NONE && self.rows().any(is_its_row)
     }
 
     /// The cleared holds, under the names that their rows had.
