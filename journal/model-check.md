@@ -176,3 +176,6 @@ Two searches of Rule 21 had run out of memory. Three changes leave the states an
 Every promise holds, and they took 160 MB. The first two had 5.5 million states before too, and took 16 minutes on a busy machine.
 
 No model of Rule 21 lets an arbiter go back to before the first epoch. [That bug](bugs/arbiter-goes-back-to-a-new-cluster.md) was found with scripts.
+
+**The whole suite** then ran in one go, on two threads with the dev profile, with the code of c986db49 for the protocol and the models. All 48 searches ended, over 151 million states, and none of them or of the 124 walked bounds
+broke a promise. It took 23 minutes and 3 GB. Four searches of the seal and of witnesses were also run with the earlier model, and had the same numbers of states.
