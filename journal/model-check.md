@@ -177,5 +177,5 @@ Every promise holds, and they took 160 MB. The first two had 5.5 million states 
 
 No model of Rule 21 lets an arbiter go back to before the first epoch. [That bug](bugs/arbiter-goes-back-to-a-new-cluster.md) was found with scripts.
 
-**The whole suite** then ran in one go, on two threads with the dev profile, with the code of c986db49 for the protocol and the models. All 48 searches ended, over 151 million states, and none of them or of the 124 walked bounds
+**The whole suite** then ran in one go, on two threads with the dev profile, with these changes on top of aabf8505. Later changes to the protocol and to the model of witnesses were not part of it. All 48 searches ended, over 151 million states, and none of them or of the 124 walked bounds
 broke a promise. It took 23 minutes and 3 GB. Four searches of the seal and of witnesses were also run with the earlier model, and had the same numbers of states.
