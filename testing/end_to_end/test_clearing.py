@@ -510,6 +510,15 @@ def test_a_0220_is_known_by_its_retrieval_number_if_neither_it_nor_its_row_names
     assert (card.send(about("0220", about("0100", hotel), **known)), card.books()[0]) == ("94", 1_000)
 
 
+def test_the_advice_of_a_declined_capture_is_not_posted_after_the_row_of_a_lost_increment(archived):
+    card, known = Card(archived), {"f37": "700512345678"}
+    hotel = message("0100", card.account, 1_000, **known)
+    night, capture = about("0100", hotel, 200, **known), about("0200", hotel, 1_200, **known)
+    card.send(hotel)
+    card.clear(row_of(night, amount=1_200))
+    assert (card.send(capture), card.send(capture | {"t": "0220"}), card.books()[0]) == ("13", "94", 1_200)
+
+
 def test_a_refund_is_not_left_pending_by_an_0100_that_comes_after_its_row(archived):
     card = Card(archived)
     refund = message("0100", card.account, 1_000, f3="200000")

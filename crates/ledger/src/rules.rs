@@ -702,7 +702,9 @@ impl State {
     fn reference(&self, valid: &Valid) -> Reference {
         let Request { kind, id, .. } = valid.command.request;
         // An 0200 that completes a hold must quote it, and so must its advice.
-        let is_sale = matches!(kind, Kind::AUTHORIZE | Kind::AUTHORIZE_UP_TO | Kind::OVERRULE_DEBIT);
+        let is_quoting = self.rules >= Rules::Sixth && valid.command.request.hold().is_some();
+        let is_sale =
+            matches!(kind, Kind::AUTHORIZE | Kind::AUTHORIZE_UP_TO | Kind::OVERRULE_DEBIT) && !is_quoting;
         let is_row =
             self.rules >= Rules::Sixth && matches!(valid.change, Change::FollowUp(FollowUp::Clear(_)));
         let has_reference = is_row
