@@ -231,3 +231,16 @@ def test_late_reversals_give_back_once_however_often_they_are_sent_while_the_arc
     for (send, payment), seen in zip(payments, answers):
         assert {eventually("a repeat", lambda: send(cluster.edges[0], card, payment))} == seen
     assert curl.balance(card) == 10**6
+
+
+def test_a_late_reversal_finds_the_repeat_of_the_lost_message_that_it_quotes(cluster):
+    cluster.start(ARCHIVE)
+    curl, line = Curl(cluster.http), Line(cluster.edges[0].iso8583)
+    card = curl.open(10_000)
+    lost = [message(kind, card, 1_000, -2) for kind in ("0200", "0100", "0200")]
+    # The last is a new payment with the same trace number.
+    for each, kind in zip(lost, ("0201", "0101", "0200")):
+        assert line.ask(each | {"t": kind, "7": message(kind, card, 1)["7"]})["39"] == "00"
+    reversals = [about("0420", each) for each in lost]
+    forget_everything(cluster)
+    assert ([line.ask(each)["39"] for each in reversals], curl.balance(card)) == (["00", "00", "12"], 9_000)

@@ -82,6 +82,23 @@ impl Archive {
         Ok(Late { is_ambiguous, is_young, ..far })
     }
 
+    /// The ID under which to send a request that the ledger has refused as `too_old`, for an [ambiguous](Late::is_ambiguous) word.
+    /// See [`Request::repeat_in_its_place`]. `lineage` is as for [`Self::settle`].
+    pub fn repeat_in_place_of(
+        &self,
+        request: &Request,
+        lineage: &Reply,
+    ) -> Result<Result<RequestId, Outcome>> {
+        let Reply::Decided(read) = lineage else { return Ok(Err(Outcome::ARCHIVE_BEHIND)) };
+        self.with_manifest(|manifest| {
+            if shared_branch(manifest, read).is_none() {
+                return Ok(Err(Outcome::ARCHIVE_BEHIND));
+            }
+            let namesakes = self.namesakes_in(manifest, request.account, request.id, request.id.millis())?;
+            Ok(request.repeat_in_its_place(&namesakes).ok_or(Outcome::TOO_OLD))
+        })
+    }
+
     /// Fails unless the archive has the history of the shard that gave this answer to [`Lineage::request`].
     pub fn expect_history(&self, lineage: &Decision) -> Result<()> {
         let unconfirmed = || ArchiveError::Unconfirmed(FeedPosition::from(lineage.position).shard());

@@ -22,8 +22,8 @@ use crate::deadline::Deadline;
 use crate::error::damaged;
 use crate::{ArchiveError, Result, format_time};
 
-const FORMAT: u32 = 3;
-/// It lacks what says which history the archive has, and its runs lack the last two columns.
+const FORMAT: u32 = 4;
+/// It lacks what says which history the archive has, and its runs lack the last three columns.
 const FORMAT_WITHOUT_HISTORY: u32 = 2;
 /// A change is a straggler if its ID is older than this. Most reversals come sooner, after a timeout.
 const STRAGGLER_MILLIS: u64 = 60_000;
@@ -228,7 +228,7 @@ impl Manifest {
         // What is left of a longer one has the wrong checksum.
         let Some(file) = place.read_tail(NAME, Some(MOST_BYTES))? else { return Ok(None) };
         let AnyFormat { format, lineages } = parse(NAME, &file.bytes)?;
-        if ![FORMAT_WITHOUT_HISTORY, FORMAT].contains(&format) {
+        if !(FORMAT_WITHOUT_HISTORY..=FORMAT).contains(&format) {
             return Err(ArchiveError::OtherFormat(format));
         }
         let manifest = (lineages.len() < u16::MAX.into()).then(|| parse(NAME, &file.bytes)).transpose()?;

@@ -144,15 +144,29 @@ impl Caller {
     }
 
     async fn settle_if_late(&self, order: &Order, reply: Reply) -> Reply {
-        if !order.needs_archive(reply.outcome()) {
+        let (reply, is_ambiguous) = self.settle_under_its_id(order, reply).await;
+        if !is_ambiguous || reply != Reply::Refused(Outcome::TOO_OLD) {
             return reply;
         }
+        let renamed = match self.consult(order, Archive::repeat_in_place_of).await.flatten() {
+            Ok(repeat) => order.clone().renamed(repeat),
+            Err(refusal) => return Reply::Refused(refusal),
+        };
+        let reply = self.send_in_own_role(renamed.request()).await;
+        self.settle_under_its_id(&renamed, reply).await.0
+    }
+
+    /// Also returns whether the archive has its name under another time, which may be that of a copy.
+    async fn settle_under_its_id(&self, order: &Order, reply: Reply) -> (Reply, bool) {
+        if !order.needs_archive(reply.outcome()) {
+            return (reply, false);
+        }
         match self.consult(order, Archive::settle).await {
-            Ok(Settlement::Reply(reply)) => reply,
+            Ok(Settlement::Reply(reply)) => (reply, false),
             Ok(Settlement::Send(late)) => {
-                self.send_in_own_role(late.wrap(order.request(), &mut Vec::new())).await
+                (self.send_in_own_role(late.wrap(order.request(), &mut Vec::new())).await, late.is_ambiguous)
             }
-            Err(refusal) => Reply::Refused(refusal),
+            Err(refusal) => (Reply::Refused(refusal), false),
         }
     }
 

@@ -1,7 +1,7 @@
 //! What was decided earlier under a request's account and ID, by the word of the idempotency table or of an archive.
 
 use types::planted::Bug;
-use types::{Approval, FollowUps, Kind, Late, Outcome, RequestId};
+use types::{Approval, FollowUps, Kind, Late, Outcome, RequestId, Reversal};
 
 use crate::annex::Day;
 use crate::idempotency::{Detail, StoredResponse};
@@ -22,21 +22,6 @@ pub struct Earlier {
     pub is_repeated: bool,
     reversals: Vec<Reversal>,
     archived_standing: Option<u64>,
-}
-
-/// A reversal of a debit, in full or in part.
-#[derive(Clone, Copy)]
-pub struct Reversal {
-    pub leaving: u64,
-    /// The amount that `leaving` replaces, which is greater.
-    pub replaced: u64,
-}
-
-impl Reversal {
-    /// One that replaces whatever the debit came to.
-    pub fn leaving(leaving: u64) -> Self {
-        Self { leaving, replaced: u64::MAX }
-    }
 }
 
 impl Earlier {
@@ -78,12 +63,12 @@ impl Earlier {
         Self { approval: earlier.follow_ups.overruling().or(approval), day, stands_for, ..earlier }
     }
 
-    /// An archive gives what stands of a debit, and only the partial reversal that leaves least.
+    /// An archive gives what stands of a debit, and what all its partial reversals leave. Earlier releases gave only
+    /// the one that leaves least, from which the debit's first amount is guessed.
     pub fn archived(late: &Late) -> Self {
         let Late { is_reversed, mut approval, follow_ups, cap_day, .. } = *late;
         let FollowUps { leaving, replaced, .. } = follow_ups;
-        let part =
-            if replaced > leaving { Reversal { leaving, replaced } } else { Reversal::leaving(leaving) };
+        let part = Reversal::archived(leaving, replaced);
         let archived_standing = approval.map(|it| it.amount);
         let was_reduced = |it: &&mut Approval| {
             it.kind.is_debit() && (1..it.amount).contains(&leaving) && replaced > leaving
@@ -145,25 +130,16 @@ impl Earlier {
     /// What is to be left of the approval after one more reversal.
     pub fn left_after(&self, reversal: Reversal) -> u64 {
         let Some(debit) = self.approval.filter(|it| it.kind.is_debit()) else { return reversal.leaving };
+        if self.follow_ups.counts_this_reversal {
+            return self.follow_ups.leaving;
+        }
         let reversals = [&self.reversals[..], &[reversal]].concat();
         Self { reversals, ..*self }.left_of(debit.kind, debit.amount)
     }
 
     /// What the reversals leave of a debit of this kind and amount, in whichever order they came.
     pub fn left_of(&self, kind: Kind, amount: u64) -> u64 {
-        // A payment that may be approved in part has no fee.
-        let left_by = |it: &Reversal| {
-            if kind == Kind::AUTHORIZE_UP_TO { it.leaving } else { self.left_by(*it, amount) }
-        };
-        self.reversals.iter().map(left_by).fold(amount, u64::min)
-    }
-
-    /// A reversal gives back no more than it says. It replaces the debit's amount, or what another reversal left.
-    fn left_by(&self, reversal: Reversal, amount: u64) -> u64 {
-        let previous =
-            self.reversals.iter().find(|it| it.leaving == reversal.replaced && it.replaced > it.leaving);
-        let before = previous.map_or(amount, |&previous| self.left_by(previous, amount).min(amount));
-        reversal.leaving + before.saturating_sub(reversal.replaced)
+        Reversal::left_of(&self.reversals, kind, amount)
     }
 
     /// Whether a request of this kind and amount was undone before it arrived.

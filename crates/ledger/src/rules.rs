@@ -10,12 +10,12 @@ use types::planted::Bug;
 use types::{
     AccountId, Advice, Annotations, Answer, Approval, Budgets, CardId, CardRequest, Checked, Class, Currency,
     FollowUp, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Pricing, Request,
-    RequestId, Settings, ShardId, Slot, Unwrapped, are_one_message,
+    RequestId, Reversal, Settings, ShardId, Slot, Unwrapped, are_one_message,
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::annex::{Author, Day, Reference};
-use crate::earlier::{Earlier, Reversal};
+use crate::earlier::Earlier;
 use crate::fence::Fence;
 use crate::idempotency::{
     Detail, Framed, IdempotencyTable, Likeness, Recalled, RequestKey, Search, StoredResponse,
@@ -562,11 +562,14 @@ impl State {
         let reference = Likeness::reference_of(valid.retrieval_number);
         match Change::parse(&request, self.rules) {
             Some(change @ (Change::Authorize(_) | Change::Credit(_) | Change::Instruction(_))) => {
+                let is_refund =
+                    self.rules >= Rules::Sixth && matches!(request.kind, Kind::CREDIT | Kind::POST_REFUND);
                 let earlier_hold = request.earlier_hold().filter(|_| self.rules >= Rules::Sixth);
                 Likeness {
                     request: Some((request.kind, change.terms(&self.hash_key, &request))),
                     reference,
                     earlier_hold,
+                    is_refund,
                 }
             }
             Some(Change::FollowUp(FollowUp::FindOriginal)) => Likeness { reference, ..Likeness::default() },

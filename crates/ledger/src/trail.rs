@@ -195,7 +195,6 @@ impl Trail {
                 pricing: None,
                 is_preauthorized: false,
                 has_archive: false,
-                is_repeat: false,
                 ..annotations
             }),
             ..self.authorization(&request, answer)

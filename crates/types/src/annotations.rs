@@ -66,7 +66,7 @@ pub struct Annotations<'a> {
     /// Whether the sender of such a posting has an archive, in which to look for its row. One that has looked, and found that
     /// the archive began within half a year, no longer says so. It is not in the feed.
     pub has_archive: bool,
-    /// Whether such a posting is marked as a repeat, and so may have another time than its row gives. It is not in the feed.
+    /// Whether a card network's message is marked as a repeat, and so may have another time than its row or its reversal gives.
     pub is_repeat: bool,
 }
 

@@ -337,9 +337,13 @@ pub struct FollowUps {
     /// Whether a final completion has overtaken it.
     pub is_ended: bool,
     /// The least that a partial reversal leaves of a debit, and the amount that it replaces. Only an archive gives these.
+    ///
+    /// Where it knows the debit's amount, it gives what all of them leave of that, and replaces 0.
     pub leaving: u64,
     /// See [`leaving`](Self::leaving).
     pub replaced: u64,
+    /// Whether the late request is a partial reversal, and is among those.
+    pub counts_this_reversal: bool,
     /// The least total that was set for a hold before it was placed.
     pub cap: u64,
     /// What postings used of it by then.
@@ -349,6 +353,7 @@ pub struct FollowUps {
 }
 
 const IS_ENDED: u8 = 1 << 1;
+const COUNTS_THIS_REVERSAL: u8 = 1 << 2;
 
 impl FollowUps {
     /// Takes in one decision, in any order.
@@ -405,9 +410,12 @@ impl FollowUps {
         *self == Self { original: self.original, hold: self.hold, ..Self::default() }
     }
 
-    /// `original's kind u8, or 0 | refund reversed + 2 × ended u8 | hold u128 | overruled, leaving, replaced, cap, deducted, declined u64`.
+    /// `original's kind u8, or 0 | refund reversed + 2 × ended + 4 × counts this reversal u8 | hold u128
+    /// | overruled, leaving, replaced, cap, deducted, declined u64`.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
-        let flags = u8::from(self.is_refund_reversed) | (IS_ENDED * u8::from(self.is_ended));
+        let flags = u8::from(self.is_refund_reversed)
+            | (IS_ENDED * u8::from(self.is_ended))
+            | (COUNTS_THIS_REVERSAL * u8::from(self.counts_this_reversal));
         out.extend([self.original.map_or(0, |kind| kind.0), flags]);
         out.extend(self.hold.0.to_le_bytes());
         let amounts = [self.overruled, self.leaving, self.replaced, self.cap, self.deducted, self.declined];
@@ -418,7 +426,8 @@ impl FollowUps {
         let [kind, flags] = reader.array().ok()?;
         Some(Self {
             original: (kind != 0).then_some(Kind(kind)),
-            is_refund_reversed: flags & !IS_ENDED != 0,
+            is_refund_reversed: flags & !(IS_ENDED | COUNTS_THIS_REVERSAL) != 0,
+            counts_this_reversal: flags & COUNTS_THIS_REVERSAL != 0,
             is_ended: flags & IS_ENDED != 0,
             hold: RequestId(reader.u128().ok()?),
             overruled: reader.u64().ok().filter(|amount| amount.cast_signed() >= 0)?,

@@ -9,7 +9,7 @@ use crate::feed::Change;
 use crate::namesakes::original_of;
 use crate::{
     Annotations, Branch, Checked, FollowUp, FollowUps, Kind, Outcome, Posting, Reader, Request, RequestId,
-    UnixTime,
+    Reversal, UnixTime,
 };
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a
@@ -172,7 +172,7 @@ impl<'a> LateStep<'a> {
             kind => (originals.find(|change| asks_the_same(change, &request)))
                 .or(original.filter(|change| !kind.overrules(change.kind, change.outcome))),
         };
-        let follow_ups = follow_ups(changes);
+        let follow_ups = follow_ups(&request, original, changes);
         match first {
             Some(change) if !asks_the_same(change, &request) => Self::Conflict,
             Some(change) => Self::Answered { change, payload: payload_of(change, original) },
@@ -223,7 +223,7 @@ fn asks_the_same(change: &Change, request: &Request) -> bool {
     change.kind == request.kind && has_same_amount && has_same_terms && change.hold == request.hold()
 }
 
-fn follow_ups(changes: &[Change]) -> FollowUps {
+fn follow_ups(request: &Request, original: Option<&Change>, changes: &[Change]) -> FollowUps {
     let mut follow_ups = FollowUps::default();
     for change in changes.iter().filter(|change| !change.is_expiry()) {
         follow_ups.add(change.kind, change.outcome, change.amount.cast_unsigned(), change.hold);
@@ -231,9 +231,29 @@ fn follow_ups(changes: &[Change]) -> FollowUps {
     let counts = |it: &&Change| {
         it.kind == Kind::REVERSE_PART && matches!(it.outcome, Outcome::OK | Outcome::NOTHING_TO_REVERSE)
     };
-    let least = changes.iter().filter(counts).map(|part| (part.amount.cast_unsigned(), part.terms)).min();
-    (follow_ups.leaving, follow_ups.replaced) = least.unwrap_or_default();
-    follow_ups
+    let parts = changes.iter().filter(counts).map(|part| (part.amount.cast_unsigned(), part.terms));
+    let Some(least) = parts.clone().min() else { return follow_ups };
+    let Some(debited) = debited(request, original, &follow_ups) else {
+        return FollowUps { leaving: least.0, replaced: least.1, ..follow_ups };
+    };
+    // What one leaves depends on the others, and a late request has no room for them all.
+    let own = (request.kind == Kind::REVERSE_PART).then(|| (request.amount, request.terms()));
+    let all =
+        Vec::from_iter(parts.chain(own).map(|(leaving, replaced)| Reversal::archived(leaving, replaced)));
+    let leaving = Reversal::left_of(&all, Kind::AUTHORIZE, debited);
+    FollowUps { leaving, counts_this_reversal: own.is_some(), ..follow_ups }
+}
+
+/// What the debit that `request` is, or reverses in part, comes to before any reversal. `None` for anything else, and for one that
+/// may be approved in part, of which the least that a reversal leaves stands.
+fn debited(request: &Request, original: Option<&Change>, follow_ups: &FollowUps) -> Option<u64> {
+    let kind = follow_ups.original.unwrap_or(request.kind);
+    let approved = original.filter(|it| it.outcome == Outcome::OK).map(|it| it.amount.max(0).cast_unsigned());
+    let amount = match request.kind {
+        Kind::REVERSE_PART => follow_ups.overruling().map(|it| it.amount).or(approved),
+        own => own.is_debit().then_some(request.amount),
+    };
+    amount.filter(|_| kind.is_debit() && kind != Kind::AUTHORIZE_UP_TO)
 }
 
 fn approval(original: Option<&Change>, follow_ups: &FollowUps, changes: &[Change]) -> Option<Approval> {

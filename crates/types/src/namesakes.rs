@@ -3,7 +3,7 @@
 //! The ID of such a message is a whole second and a hash of its name. A *namesake* is an ID with that name and another time.
 
 use crate::feed::Change;
-use crate::{FollowUp, Kind, Request, RequestId};
+use crate::{Annotations, FollowUp, Kind, Request, RequestId, Unwrapped};
 
 impl RequestId {
     /// Whether it can be the ID of an ISO 8583 message.
@@ -28,7 +28,8 @@ impl Request<'_> {
 
 /// The ID that `request` belongs under, by the `changes` of its namesakes. `None` if that cannot be told.
 ///
-/// A later namesake may be a repeat that has overtaken it, or a new payment. The feed does not say which.
+/// A later namesake may be a repeat that has overtaken it, or a new payment. The feed says which only since it marks
+/// repeats, and that is [asked afterwards](Request::repeat_in_its_place).
 pub(crate) fn original_of(
     request: &Request,
     retrieval_number: &str,
@@ -64,17 +65,43 @@ pub(crate) fn original_of(
     }
 }
 
+impl Request<'_> {
+    /// The repeat that has taken the place of the lost message which this request is about, by the `changes` of its namesakes.
+    /// It holds only if the ledger has nothing under the request's own ID either, and so refuses it as `too_old`.
+    pub fn repeat_in_its_place(&self, changes: &[Change]) -> Option<RequestId> {
+        let Unwrapped { request, annotations, .. } = self.unwrapped()?;
+        let sought = FollowUp::sought_by(&request).unwrap_or(request);
+        let is_later_message = |it: &&Change| it.id > request.id && !is_about_another(it.kind);
+        let next = changes.iter().filter(is_later_message).min_by_key(|it| it.id)?;
+        let Annotations { is_repeat, retrieval_number, .. } = next.annotations();
+        // A reversal may have a retrieval number of its own, or none.
+        let has_its_number =
+            !retrieval_number.is_empty() && ["", retrieval_number].contains(&annotations.retrieval_number);
+        let most =
+            if has_its_number { FollowUp::FAR_REPEAT_MILLIS } else { FollowUp::REPEAT_SECONDS * 1_000 };
+        let is_in_its_place = is_repeat
+            && is_about_another(sought.kind)
+            && next.id.millis() - request.id.millis() <= most
+            && !belongs_to_another(next, &sought, annotations.retrieval_number)
+            && changes.iter().all(|it| it.id != request.id);
+        is_in_its_place.then_some(next.id)
+    }
+}
+
+fn is_about_another(kind: Kind) -> bool {
+    kind.is_reversal() || kind.is_follow_up()
+}
+
 /// A reversal or a follow-up has another message's ID, and says nothing of that one.
 fn belongs_to_another(change: &Change, sought: &Request, retrieval_number: &str) -> bool {
-    let is_about_another = |kind: Kind| kind.is_reversal() || kind.is_follow_up();
     if is_about_another(change.kind) || (is_about_another(sought.kind) && sought.kind != Kind::FIND_ORIGINAL)
     {
         return false;
     }
     let theirs = change.annotations().retrieval_number;
-    // The advice of an increment may have placed a hold under this ID, with its own amount.
-    let has_its_amount =
-        change.kind == sought.kind && !matches!(change.kind, Kind::FORCE_HOLD | Kind::CLOSE_HOLD);
+    // The advice of an increment may have placed a hold under this ID, with its own amount. That of a refund may have another.
+    let has_its_amount = change.kind == sought.kind
+        && !matches!(change.kind, Kind::FORCE_HOLD | Kind::CLOSE_HOLD | Kind::CREDIT | Kind::POST_REFUND);
     (!theirs.is_empty() && !retrieval_number.is_empty() && theirs != retrieval_number)
         || (has_its_amount && change.amount != sought.amount.cast_signed())
 }

@@ -86,6 +86,7 @@ fn change(number: u64) -> Change {
         merchant: "CAFE ON THE WAY",
         author: "edge-1",
         on_behalf_of: "back-office",
+        is_repeat: number.is_multiple_of(2),
         ..Annotations::default()
     };
     Change {

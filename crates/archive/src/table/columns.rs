@@ -121,9 +121,19 @@ pub const COLUMNS: &[Column] = &[
         declaration: "optional int64 _",
         field: Field::Rare(|it| it.cap_day, |it, n| it.cap_day = n),
     },
+    Column {
+        name: "repeat",
+        declaration: "optional int64 _",
+        field: Field::Rare(|it| it.annotations().is_repeat.into(), set_repeat),
+    },
 ];
-/// The runs of format 2 have only so many of them.
-pub const EARLIER_COLUMNS: usize = 19;
+/// The runs of formats 2 and 3 have only so many of them.
+pub const EARLIER_COLUMNS: [usize; 2] = [19, 21];
+
+fn set_repeat(change: &mut Change, flag: u64) {
+    change.annotations =
+        EncodedAnnotations::new(&Annotations { is_repeat: flag != 0, ..change.annotations() });
+}
 
 fn set_currency(change: &mut Change, code: u16) {
     let currency = Currency::new(code);

@@ -50,7 +50,7 @@ pub fn groups(footer: &[u8]) -> Result<Vec<Group>, Malformed> {
     })?;
     // The schema's root comes first.
     let names = names.get(1..).unwrap_or_default();
-    let is_ours = [EARLIER_COLUMNS, COLUMNS.len()].contains(&names.len())
+    let is_ours = (names.len() == COLUMNS.len() || EARLIER_COLUMNS.contains(&names.len()))
         && names.iter().zip(COLUMNS).all(|(name, column)| *name == column.name.as_bytes())
         && groups.iter().all(|group| group.chunks.len() == names.len());
     if is_ours { Ok(groups) } else { Err(OTHER_COLUMNS) }
@@ -72,7 +72,7 @@ fn group(value: Value) -> Result<Group, Malformed> {
         3 => field.number().map(|it| group.rows = it as usize),
         _ => field.skip(),
     })?;
-    let is_sound = (1..=GROUP_ROWS).contains(&group.rows) && group.chunks.len() >= EARLIER_COLUMNS;
+    let is_sound = (1..=GROUP_ROWS).contains(&group.rows) && group.chunks.len() >= EARLIER_COLUMNS[0];
     if is_sound { Ok(group) } else { Err(Malformed("a row group has a size that no writer gives it")) }
 }
 

@@ -31,6 +31,7 @@ const ANNOTATIONS: [fn() -> Annotations<'static>; 3] = [
     || Annotations {
         currency: Currency::new(978),
         category: Some(0),
+        is_repeat: true,
         retrieval_number: "700512000017",
         merchant: "CAFE ON THE WAY",
         ..Annotations::default()

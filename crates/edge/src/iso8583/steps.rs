@@ -49,8 +49,8 @@ impl Task {
         card: LinkedCard,
         send: impl Fn(Order) -> F,
     ) -> Ending {
-        let (is_card_blocked, is_repeat) = (card.is_blocked, self.is_repeat && self.action.is_posting());
-        let has_archive = self.has_archive && (self.ends_purchase || is_repeat);
+        let (is_card_blocked, is_repeat) = (card.is_blocked, self.is_repeat && self.has_own_id);
+        let has_archive = self.has_archive && (self.ends_purchase || (is_repeat && self.action.is_posting()));
         let annotations = Annotations { is_card_blocked, has_archive, is_repeat, ..self.annotations.get() };
         let (account, former_id, mut action) = (card.account, self.former_id, self.action);
         let &Self { ends_purchase, approval_code, is_marked, .. } = self;

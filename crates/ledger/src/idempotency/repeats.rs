@@ -71,6 +71,8 @@ pub struct Likeness {
     pub reference: u16,
     /// See [`types::Request::earlier_hold`].
     pub earlier_hold: Option<RequestId>,
+    /// Whether it is a refund. The advice of one may have another amount than its request, and is of the same kind.
+    pub is_refund: bool,
 }
 
 impl Likeness {
@@ -82,7 +84,9 @@ impl Likeness {
     fn rules_out(self, original: StoredResponse) -> bool {
         let reference = original.detail.unwrap_or_default().reference;
         // The advice of an increment may have placed a hold under this ID, with its own amount.
-        let request = self.request.filter(|&(kind, _)| kind == original.kind && kind != Kind::FORCE_HOLD);
+        let request = self
+            .request
+            .filter(|&(kind, _)| kind == original.kind && kind != Kind::FORCE_HOLD && !self.is_refund);
         (reference != 0 && self.reference != 0 && reference != self.reference)
             || request.is_some_and(|(_, terms)| terms != original.terms)
     }

@@ -42,6 +42,8 @@ struct Line<'a> {
     terms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cap_day: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    repeat: Option<u8>,
 }
 
 /// How a reader can go on behind a change.
@@ -83,6 +85,7 @@ pub fn write(change: &Change, resumption: Option<Resumption>, out: &mut impl Wri
         on_behalf_of,
         terms: Some(change.terms).filter(|&it| it != 0),
         cap_day: Some(change.cap_day).filter(|&it| it != 0),
+        repeat: change.annotations().is_repeat.then_some(1),
     };
     serde_json::to_writer(&mut *out, &line)?;
     out.write_all(b"\n")

@@ -384,7 +384,13 @@ impl Bank {
                 let late =
                     late.with_namesakes(&request, if changes.is_empty() { &namesakes } else { &changes });
                 let is_young = self.unarchived > 0 && late.approval.is_none() && !late.is_ambiguous;
-                self.apply(Late { is_young, ..late }.wrap(request, &mut Vec::new()))
+                let reply = self.apply(Late { is_young, ..late }.wrap(request, &mut Vec::new()));
+                match request.repeat_in_its_place(&namesakes) {
+                    Some(repeat) if late.is_ambiguous && reply == Reply::Refused(Outcome::TOO_OLD) => {
+                        self.send(&Order::copy_of(request).renamed(repeat))
+                    }
+                    _ => reply,
+                }
             }
         }
     }

@@ -3,6 +3,7 @@
 use ledger::Rules;
 
 use super::bank::{Bank, Books, Wire, text};
+use super::every_order::sequences;
 
 const DAY: u64 = 86_400;
 
@@ -146,8 +147,8 @@ fn a_forgotten_original_that_comes_after_its_repeat_is_refused() {
         if is_forgotten {
             bank.forget();
         }
-        assert_eq!([bank.code(original), bank.code(&original.quoted_by(420, 2))], ["12"; 2]);
-        assert_eq!(bank.books(), *once);
+        assert_eq!((bank.code(original), bank.books()), ("12".into(), *once));
+        assert_eq!((bank.code(&original.quoted_by(420, 2)), bank.books()), ("00".into(), Books::default()));
     }
 }
 
@@ -413,6 +414,72 @@ fn every_repeat_with_a_new_time_is_refused_without_an_archive_after_its_row_is_f
         for _ in 0..6 {
             let repeat = repeat_at(&lost, bank.wait(gap));
             assert_eq!((bank.code(&repeat), bank.books().debited), ("91".into(), 1_000), "{repeat:?}");
+        }
+    }
+}
+
+#[test]
+fn a_late_reversal_of_a_lost_message_gives_back_its_repeat_and_no_later_payment_with_its_name() {
+    for ((original, once), is_repeat) in payments().iter().flat_map(|it| [(it, true), (it, false)]) {
+        let decline = original.again(original.message_type / 100 * 100 + 20).with(39, "05");
+        let [reversal, repeated] = [420, 421].map(|it| original.quoted_by(it, 2));
+        let of_repeat = repeat_at(original, 0).quoted_by(420, 2);
+        for undoing in [reversal, repeated, of_repeat, decline] {
+            let bank = &mut Bank::new();
+            bank.has_archive = true;
+            let later = bank.wait(3);
+            bank.ask(&if is_repeat { repeat_at(original, later) } else { original.clone().at(later) });
+            bank.forget();
+            let (code, books) = if is_repeat { ("00", Books::default()) } else { ("12", *once) };
+            for _ in 0..2 {
+                assert_eq!((bank.code(&undoing), bank.books()), (code.into(), books), "{undoing:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_refund_is_credited_once_if_the_repeat_of_its_advice_has_another_amount_and_a_new_time() {
+    let refund = Wire::new(200, 1, 1_000).with(3, "200000").with(37, "700512345678");
+    let repeat = refund.again(221).of(900).at(3);
+    for is_forgotten in [false, true] {
+        for (first, second, debited) in [(&refund, &repeat, -1_000), (&repeat, &refund, -900)] {
+            let bank = &mut Bank::new();
+            bank.has_archive = true;
+            bank.wait(3);
+            bank.ask(first);
+            if is_forgotten {
+                bank.forget();
+            }
+            assert_ne!(bank.code(second), "00");
+            assert_eq!(bank.books().debited, debited);
+        }
+    }
+}
+
+#[test]
+fn partial_reversals_leave_the_same_whichever_of_them_are_settled_with_an_archive() {
+    let sale = Wire::new(200, 1, 5_000);
+    let part = |trace, replaced, leaving| sale.quoted_by(420, trace).of(replaced).leaving(leaving);
+    let with_fee = sale.clone().with(28, "D00000200");
+    for (messages, debited) in [
+        ([sale.clone(), part(2, 5_000, 4_000), part(3, 4_000, 3_000), part(4, 3_000, 2_000)], 2_000),
+        ([with_fee.clone(), part(2, 5_000, 4_000), part(3, 4_000, 3_000), part(4, 5_000, 2_000)], 2_200),
+        (
+            [with_fee.clone(), with_fee.again(220).of(6_000), part(2, 6_000, 4_000), part(3, 4_000, 3_000)],
+            3_200,
+        ),
+    ] {
+        let bank = &mut Bank::new();
+        bank.has_archive = true;
+        for order in sequences(4, 1).into_iter().filter(|it| it.len() == 4) {
+            for in_time in 0..=4 {
+                bank.open_next_card();
+                order[..in_time].iter().for_each(|&it| _ = bank.ask(&messages[it]));
+                bank.forget();
+                order[in_time..].iter().for_each(|&it| _ = bank.ask(&messages[it]));
+                assert_eq!(bank.books().debited, debited, "{order:?}, of which {in_time} came in time");
+            }
         }
     }
 }
