@@ -28,7 +28,7 @@ pub use client::feed::{Change, FeedPosition, Progress};
 pub use error::ArchiveError;
 pub use late::Settlement;
 pub use lookup::{Archive, Coverage, History, Query, Transactions};
-pub use notice::{BackupHistory, Notice};
+pub use notice::{BackupHistory, Notice, end_of};
 pub use place::Place;
 pub use purchase::{NoRow, Posted, Purchase, Span};
 pub use time::{format_time, parse_time};

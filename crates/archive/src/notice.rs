@@ -6,7 +6,8 @@
 //!
 //! Each notice has a name of its own, so a writer never removes one that came after it had looked.
 //!
-//! The cluster that a backup was taken of is gone when the writer crosses the restore. So that notice also says which history the backup has.
+//! The cluster that a backup was taken of is gone when the writer crosses the restore. So that notice also says which history the backup has,
+//! and whether anything changed between the archive's end and the backup.
 
 use place::Place;
 use serde::{Deserialize, Serialize};
@@ -39,18 +40,27 @@ pub enum Notice {
     /// A shard may go on without some of its answers, and nobody knows from which slot on.
     Risk,
     /// This cluster is made from a backup, and is to go on with the archive.
-    RestoreAs(ClusterId, Option<BackupHistory>),
+    RestoreAs(ClusterId, BackupHistory),
 }
 
-/// Which history a backup has. Those of the earliest formats do not say.
+/// Which history a backup has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BackupHistory {
     /// The cluster that it was taken of.
     pub cluster: ClusterId,
     /// Its slot.
     pub slot: Slot,
-    /// By shard.
+    /// By shard. Backups of the earliest formats have none.
     pub lineages: Vec<Lineage>,
+    /// It is known to have no change after this slot.
+    #[serde(default)]
+    pub unchanged_after: Option<Slot>,
+}
+
+/// The slot at which the archive at `place` ends, if it is that of `cluster` and has begun.
+pub fn end_of(place: &Place, cluster: ClusterId) -> Result<Option<Slot>> {
+    let manifest = Manifest::read(place)?.map(|(manifest, _)| manifest);
+    Ok(manifest.filter(|it| it.cluster == cluster && !it.is_blank()).map(|it| it.complete_slot))
 }
 
 impl Notice {
@@ -68,7 +78,7 @@ impl Notice {
             rand::random::<u64>()
         );
         let mut text = Vec::from(TEXT);
-        if let Self::RestoreAs(_, Some(history)) = &self {
+        if let Self::RestoreAs(_, history) = &self {
             text.extend(manifest::to_json(history));
         }
         Ok(place.write(&name, &text.into())?)
@@ -101,17 +111,18 @@ pub(crate) fn losses(place: &Place) -> Result<Vec<Loss>> {
     Ok(posted(place)?.iter().filter_map(parse).collect())
 }
 
-/// By shard, the history of the backup at `origin`, if its restore has left that.
-pub(crate) fn lineages_of(place: &Place, origin: Origin) -> Result<Option<Vec<Lineage>>> {
+/// The history of the backup at `origin`, if its restore has left that. Of several notices, the one that knows most counts.
+pub(crate) fn history_of(place: &Place, origin: Origin) -> Result<Option<BackupHistory>> {
+    let mut found = None;
     for name in posted(place)?.iter().filter(|name| name.contains(RESTORE)) {
         let text = place.read_tail(name, Some(manifest::MOST_BYTES))?.map(|it| it.bytes).unwrap_or_default();
         let Some(json) = text.strip_prefix(TEXT.as_bytes()).filter(|it| !it.is_empty()) else { continue };
-        let BackupHistory { cluster, slot, lineages } = manifest::parse(name, json)?;
-        if (cluster, slot) == (origin.cluster, origin.slot) {
-            return Ok(Some(lineages));
+        let history: BackupHistory = manifest::parse(name, json)?;
+        if (history.cluster, history.slot) == (origin.cluster, origin.slot) {
+            found = found.into_iter().chain([history]).min_by_key(|it| it.unchanged_after.unwrap_or(it.slot));
         }
     }
-    Ok(None)
+    Ok(found)
 }
 
 /// Those that a writer of `cluster` can see to. A cluster that has been restored elsewhere still has all that it gave the archive.

@@ -21,14 +21,14 @@ pub struct ArchiveNotice {
 
 impl ArchiveNotice {
     pub fn post(&self, cluster: &Cluster, notice: Notice) -> anyhow::Result<()> {
-        self.post_with(cluster, || Ok(notice))
+        self.post_with(cluster, |_| Ok(notice))
     }
 
     /// The same for a notice that takes work to make, and so is made only if there is an archive.
     pub fn post_with(
         &self,
         cluster: &Cluster,
-        notice: impl FnOnce() -> anyhow::Result<Notice>,
+        notice: impl FnOnce(&Place) -> anyhow::Result<Notice>,
     ) -> anyhow::Result<()> {
         let Some(name) = self.archive.as_ref().or(cluster.archive.as_ref()).filter(|_| !self.without_archive)
         else {
@@ -39,7 +39,8 @@ impl ArchiveNotice {
             }
             return Ok(());
         };
-        notice()?.post(&Place::at(name)?).context(
+        let place = Place::at(name)?;
+        notice(&place)?.post(&place).context(
             "the archive must first be told that it may have lost changes; give --archive with its place as seen from this \
              host, or --without-archive",
         )?;

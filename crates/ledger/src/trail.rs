@@ -92,6 +92,13 @@ impl Trail {
         self.entry.body.len() + self.results.len() + size_of_val(&self.notes.expiries[..])
     }
 
+    /// Whether the entry's block of the feed has any change.
+    pub fn has_changes(&self) -> bool {
+        let mut has_changes = !self.notes.expiries.is_empty();
+        self.for_each_decision(|_| has_changes = true);
+        has_changes
+    }
+
     /// Appends the entry's block of the feed to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let Entry { epoch, point, time, .. } = self.entry;

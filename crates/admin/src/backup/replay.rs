@@ -3,10 +3,10 @@
 use std::thread;
 
 use config::Size;
-use ledger::{Ledger, LoadError, Loader, Memory, Stats};
+use ledger::{Ledger, LoadError, Loader, Memory, Stats, Trail};
 use serde::Serialize;
 use storage::Checkpoint;
-use types::{Digest, Entry, Lineage, Malformed, ShardId};
+use types::{Digest, Entry, Lineage, Malformed, ShardId, Slot};
 
 use crate::backup::files::{decode_segment, read_all};
 use crate::backup::{BackupError, Manifest, Place, ShardFiles};
@@ -72,6 +72,29 @@ impl Backup {
             .transpose()
     }
 
+    /// Whether it is known that the feed has no change after `slot`, up to the backup's own. A checkpoint does not say what led to it.
+    ///
+    /// The log alone cannot tell either, since a retry changes nothing, and a read may make a hold expire. So this rebuilds each shard.
+    pub fn is_unchanged_after(&self, slot: Slot) -> Result<bool, BackupError> {
+        if self.manifest.shards.iter().any(|files| files.checkpoint.image.applied.slot > slot) {
+            return Ok(false);
+        }
+        for shard in self.manifest.grid().shard_ids() {
+            let mut has_changed = false;
+            self.replay_with(shard, |ledger, entry| {
+                if entry.point.slot > slot {
+                    ledger.leave_trails();
+                }
+                ledger.apply(entry, |_, _| {});
+                has_changed |= ledger.take_trails(usize::MAX).iter().any(Trail::has_changes);
+            })?;
+            if has_changed {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn for_each_entry(
         &self,
         shard: ShardId,
@@ -95,6 +118,14 @@ impl Backup {
 
     /// The shard as it was at the backup's slot.
     pub(crate) fn replay(&self, shard: ShardId) -> Result<Ledger, BackupError> {
+        self.replay_with(shard, |ledger, entry| ledger.apply(entry, |_, _| {}))
+    }
+
+    fn replay_with(
+        &self,
+        shard: ShardId,
+        mut apply: impl FnMut(&mut Ledger, &Entry),
+    ) -> Result<Ledger, BackupError> {
         let ShardFiles { checkpoint, end, witness, .. } = &self.manifest.shards[shard.index()];
         let mut ledger = self.load(shard, checkpoint)?;
         ledger.follow(self.manifest.rules());
@@ -103,7 +134,7 @@ impl Backup {
             if !entry.follows(ledger.applied()) {
                 return Err(damaged(shard, "the log has a gap"));
             }
-            ledger.apply(entry, |_, _| {});
+            apply(&mut ledger, entry);
             if witness.is_some_and(|witness| witness.slot == entry.point.slot) {
                 witnessed = Some(ledger.state_digest());
             }

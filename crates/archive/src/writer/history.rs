@@ -159,12 +159,16 @@ impl Writer {
         // A backup from just before an accepted loss has changes that the archive has given up.
         let is_given_up = manifest.given_up.iter().any(|slots| slots.contains(origin.slot))
             || (origin.cluster == manifest.cluster && may_part_before(&manifest.lineages, origin, reached));
-        let has_gap = reached < origin.slot || is_given_up;
+        let is_level = reached < origin.slot && self.lacks_nothing_of(origin)?;
+        let has_gap = (reached < origin.slot && !is_level) || is_given_up;
         let kept = reached.min(origin.slot);
         let losses =
             if origin.cluster == manifest.cluster { self.losses_before(origin)? } else { Vec::new() };
         if has_gap {
-            tracing::warn!("the archive lacks changes that the backup has, up to slot {}", origin.slot);
+            tracing::warn!(
+                "the archive lacks changes that the backup has, or may have, up to slot {}",
+                origin.slot
+            );
             self.write(self.batcher()?.publish())?;
             self.manifest.gapless_since = None;
         }
@@ -173,9 +177,13 @@ impl Writer {
         let forebears = manifest.origins.iter().take_while(|it| it.cluster != origin.cluster);
         manifest.origins = forebears.copied().chain([origin]).collect();
         manifest.given_up.retain(|slots| slots.0 <= origin.slot);
+        if is_level && reached < origin.settled {
+            // Another backup from these slots may have changes that were lost before this one was taken.
+            manifest.given_up.push(Span(reached.next(), Slot(origin.slot.0 - 1)));
+        }
         // A branch that began in the gap may have followed a loss, of which the archive has never heard. And the history
         // that came after a loss may have committed entries that one which was given up had dropped.
-        let is_confirmed = origin.settled <= reached && !is_given_up;
+        let is_confirmed = (origin.settled <= reached || is_level) && !is_given_up;
         manifest.unconfirmed_through =
             if is_confirmed { manifest.unconfirmed_through.min(kept) } else { kept };
         // The new cluster may have other shards, and its first entry tells the time.
@@ -185,10 +193,30 @@ impl Writer {
         self.give_up(Loss { shard: None, kept, is_read_again: false })
     }
 
+    /// Whether the archive is known to have every change of the backup at `origin`, although it ends before that.
+    ///
+    /// A backup sends reads of its own, so its slot is always beyond the end of an archiver that was stopped first.
+    fn lacks_nothing_of(&self, origin: Origin) -> Result<bool> {
+        let (read, end) = (&self.manifest.lineages, self.manifest.complete_slot);
+        let Some(backup) = notice::history_of(&self.place, origin)? else { return Ok(false) };
+        let is_same_history = if read.is_empty() || backup.lineages.is_empty() {
+            origin.settled <= end
+        } else {
+            let agree = |(read, theirs): (&Lineage, &Lineage)| {
+                let needed = theirs.newest().map_or(end, |newest| newest.through.min(end));
+                read.last_common_slot(theirs).is_some_and(|common| needed <= common)
+            };
+            read.len() == backup.lineages.len() && read.iter().zip(&backup.lineages).all(agree)
+        };
+        Ok(origin.cluster == self.manifest.cluster
+            && is_same_history
+            && backup.unchanged_after.is_some_and(|slot| slot <= end))
+    }
+
     /// By shard, the slot up to which the backup at `origin` has what the archive has read. The old cluster is not there to be asked,
     /// so only the restore's notice can tell.
     fn common_slots(&self, origin: Origin) -> Result<Vec<Option<Slot>>> {
-        let backup = notice::lineages_of(&self.place, origin)?.unwrap_or_default();
+        let backup = notice::history_of(&self.place, origin)?.map(|it| it.lineages).unwrap_or_default();
         let of_shard = |(shard, read): (usize, &Lineage)| {
             read.newest().and(self.last_common_slot(read, backup.get(shard)?))
         };

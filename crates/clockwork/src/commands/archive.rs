@@ -78,7 +78,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         Writer::open(place.clone(), cluster.id, limits)?
     };
     if let Some(backup) = &args.backup {
-        notice_of(&open_origin(backup, &sources)?, &cluster)?.post(&place)?;
+        notice_of(&open_origin(backup, &sources)?, &cluster, &place)?.post(&place)?;
     }
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;

@@ -11,7 +11,7 @@ use config::{Cluster, Override};
 use harness::{ArbiterKind, Layout, LocalCluster};
 use place::Place;
 use tls::Role;
-use types::{Configuration, Epoch};
+use types::{Configuration, Epoch, Slot};
 
 use super::backup::report;
 use crate::archive_notice::ArchiveNotice;
@@ -112,16 +112,36 @@ impl Args {
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         let rebuilt = backup.restore(cluster, grid.nodes())?;
-        self.notice.post_with(cluster, || notice_of(backup, cluster))?;
+        self.notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
         arbiter::initialize_with(cluster, &backup.manifest().configurations_for(cluster)?)?;
         Ok(rebuilt)
     }
 }
 
-pub fn notice_of(backup: &Backup, restored: &Cluster) -> anyhow::Result<Notice> {
+pub fn notice_of(backup: &Backup, restored: &Cluster, archive: &Place) -> anyhow::Result<Notice> {
     let &Manifest { cluster, slot, .. } = backup.manifest();
-    let history = backup.lineages()?.map(|lineages| BackupHistory { cluster, slot, lineages });
-    Ok(Notice::RestoreAs(restored.id, history))
+    let lineages = backup.lineages()?.unwrap_or_default();
+    // If the archive cannot be read, posting the notice fails too, and says what to do.
+    let end = archive::end_of(archive, cluster).ok().flatten();
+    let unchanged_after = end.filter(|&end| end < slot && has_all_changes(backup, end));
+    Ok(Notice::RestoreAs(restored.id, BackupHistory { cluster, slot, lineages, unchanged_after }))
+}
+
+/// Whether an archive that ends at `end`, before the backup, is known to lack nothing. This host may be too small to find out, which
+/// must not stop a restore.
+fn has_all_changes(backup: &Backup, end: Slot) -> bool {
+    let is_unchanged = backup.is_unchanged_after(end).unwrap_or_else(|error| {
+        tracing::warn!("cannot compare the backup with the archive: {error}");
+        false
+    });
+    if !is_unchanged {
+        tracing::warn!(
+            "the archive ends at slot {end}, and the backup may have later changes; across that gap, late requests from before \
+             the restore are refused for good; to close it, start the old cluster without its gateways, and run `clockwork archive \
+             --until-now` on it before --after-restore"
+        );
+    }
+    is_unchanged
 }
 
 /// A first configuration, given to a shard that has moved on, would let an epoch be decided twice.
@@ -139,7 +159,7 @@ fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNoti
     );
     let lacking = grid.nodes().filter(|node| existing[grid.shard_of(node).index()].is_none());
     super::init::ensure_no_node_is_past(cluster, lacking, epoch)?;
-    notice.post_with(cluster, || notice_of(backup, cluster))?;
+    notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
     configurations.retain(|configuration| existing[configuration.shard.index()].is_none());
     for configuration in &configurations {
         // An offer whose reply was lost may have been stored, and the shard may have moved on since. The next reply says.

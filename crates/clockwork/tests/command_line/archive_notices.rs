@@ -10,7 +10,7 @@ use client::feed::Sources;
 use harness::Layout;
 use harness::rig::Harness;
 use tls::Role;
-use types::{ShardId, Slot};
+use types::{Grid, ShardId, Slot};
 
 use crate::archive::{SIZES, count_lost_files, lose_at_a_risk, serving_with_a_feed, wait_for_amounts};
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, status_when};
@@ -125,6 +125,64 @@ fn an_archiver_that_is_not_told_what_the_backup_has_does_not_guess() {
     clockwork(new, &format!("{archive} --backup ../saved")).exits(0);
     assert_eq!(count_lost_files(old.path()), 0);
     wait_for_amounts(old.path(), &[2, 1, 1000]);
+}
+
+/// Whether the archive has a gap once the cluster in the folder `new` has gone on with it.
+fn has_gap_in(old: &Harness, new: &str, options: &str) -> bool {
+    let new = &old.path().join(new);
+    let _restored = Harness::restored(new);
+    clockwork(new, &format!("archive --to ../out --until-now --after-restore {options}")).exits(0);
+    let page = clockwork(new, "lookup --archive ../out --account 1 --json").exits(0).json();
+    !page["archive"]["gapless_since"].is_null()
+}
+
+fn is_all_confirmed(old: &Harness) -> bool {
+    std::fs::read_to_string(old.path().join("out/_manifest.jsonl"))
+        .unwrap()
+        .contains(r#""unconfirmed_through":0,"#)
+}
+
+#[test]
+fn an_archiver_that_caught_up_and_stopped_before_the_backup_leaves_no_gap() {
+    for (of_restore, of_archiver) in [("--archive out", ""), ("", "--backup ../saved")] {
+        let old = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
+        old.decide("open --account 1 --balance 1000").exits(0);
+        old.run("archive --to out --until-now").exits(0);
+        old.run("backup --to saved").exits(0);
+        old.run(&format!("restore --from saved --dir new {SIZES} {of_restore}")).exits(0);
+        assert!(!has_gap_in(&old, "new", of_archiver) && is_all_confirmed(&old));
+    }
+}
+
+#[test]
+fn a_change_between_the_archivers_end_and_the_backup_is_a_gap_unless_the_old_cluster_closes_it() {
+    for is_closed in [false, true] {
+        let old = serving_with_a_feed();
+        old.run("archive --to out --until-now").exits(0);
+        old.decide("authorize --account 1 --amount 2").exits(0);
+        old.run("backup --to saved").exits(0);
+        let ran = old.run(&format!("restore --from saved --dir new {SIZES} --archive out")).exits(0);
+        assert!(ran.stderr.contains("the backup may have later changes"), "{}", ran.stderr);
+        if is_closed {
+            old.run("archive --to out --until-now").exits(0);
+        }
+        assert_eq!(has_gap_in(&old, "new", ""), !is_closed);
+    }
+}
+
+#[test]
+fn a_loss_after_the_archivers_end_leaves_a_gap_only_for_a_backup_that_has_the_lost_change() {
+    let mut old = serving_with_a_feed();
+    old.run("archive --to out --until-now").exits(0);
+    old.lose_what(|old| {
+        old.decide("authorize --account 1 --amount 2").exits(0);
+        old.run("backup --to earlier").exits(0);
+    });
+    old.run("backup --to saved").exits(0);
+    old.run(&format!("restore --from saved --dir new {SIZES} --archive out")).exits(0);
+    assert!(!has_gap_in(&old, "new", "") && is_all_confirmed(&old));
+    old.run(&format!("restore --from earlier --dir again {SIZES} --archive out")).exits(0);
+    assert!(has_gap_in(&old, "again", ""));
 }
 
 #[test]
