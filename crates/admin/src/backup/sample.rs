@@ -37,6 +37,48 @@ fn backups_that_earlier_releases_took_still_restore() {
     (1..=FORMAT).for_each(|format| restores(&Backup::open(place(format)).unwrap()));
 }
 
+#[test]
+fn a_backup_of_any_format_is_unchanged_only_after_its_last_change() {
+    for backup in (1..=FORMAT).map(|format| Backup::open(place(format)).unwrap()) {
+        let slots = [0, ACCOUNTS / 2, ACCOUNTS - 1, ACCOUNTS];
+        assert_eq!(
+            slots.map(|slot| backup.is_unchanged_after(Slot(slot)).unwrap()),
+            [false, false, false, true]
+        );
+    }
+}
+
+#[test]
+fn reads_and_retries_leave_a_backup_unchanged_unless_a_hold_expires_or_a_checkpoint_hides_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::at(folder.path().to_str().unwrap()).unwrap();
+    let sample = Backup::open(self::place(FORMAT)).unwrap().manifest().clone();
+    let (settings, account) = (Settings { shards: 1, ..sample.settings }, AccountId(1));
+    let mut ledger = Ledger::new(ShardId(0), &settings, HASH_KEY, &Memory::default()).unwrap();
+    let mut writer = Writer::new(place.clone(), ShardId(0));
+    let (life, mut read) = (life_of(account, time_of(1), Rules::LATEST), Vec::new());
+    Request { kind: Kind::READ_BALANCE, id: RequestId(0), account, amount: 0, payload: &[] }
+        .encode(&mut read);
+    let apply = |ledger: &mut Ledger, slot, second, commands: &[u8]| {
+        let mut body = Vec::new();
+        Entry::push_frame(&mut body, ReplicaId(1), commands);
+        let entry = Entry::new(ledger.applied().digest, Epoch(1), Slot(slot), time_of(second), body.into());
+        ledger.apply(&entry, |_, _| {});
+        entry
+    };
+    apply(&mut ledger, 1, 1, &life);
+    let checkpoint = write_checkpoint(&mut ledger, &mut writer);
+    // One hold lasts for 2.5 s.
+    let entries = [(2, 9, &read), (3, 9, &life), (4, 9, &read)]
+        .map(|(slot, second, commands)| apply(&mut ledger, slot, second, commands));
+    let segments = vec![writer.write_segment(&entries).unwrap()];
+    let files = ShardFiles { checkpoint, segments, end: ledger.applied(), witness: None };
+    writer.finish(&files.ids().collect()).unwrap();
+    Manifest { settings, shards: vec![files], ..sample }.write_to(&place).unwrap();
+    let backup = Backup::open(place).unwrap();
+    assert_eq!([0, 1, 2].map(|slot| backup.is_unchanged_after(Slot(slot)).unwrap()), [false, false, true]);
+}
+
 fn new_cluster(folder: &Path) -> Cluster {
     let address = |port| Address::new("127.0.0.1", port).unwrap();
     let draft =
@@ -143,10 +185,19 @@ fn write_shard(place: &Place, shard: ShardId, settings: &Settings) -> ShardFiles
         .filter(|&account| ShardMap::new(HASH_KEY, GRID.shards).shard_for(AccountId(account)) == shard);
     let (before, after): (Vec<_>, Vec<_>) = accounts.partition(|&account| account <= ACCOUNTS / 2);
     before.into_iter().for_each(|account| _ = apply_life_of(account, &mut ledger));
+    let checkpoint = write_checkpoint(&mut ledger, &mut writer);
+    let entries: Vec<_> = after.into_iter().map(|account| apply_life_of(account, &mut ledger)).collect();
+    let (segments, end) = (vec![writer.write_segment(&entries).unwrap()], ledger.applied());
+    let witness = Some(Point { slot: end.slot, digest: ledger.state_digest() });
+    let files = ShardFiles { checkpoint, segments, end, witness };
+    writer.finish(&files.ids().collect()).unwrap();
+    files
+}
 
+fn write_checkpoint(ledger: &mut Ledger, writer: &mut Writer) -> Checkpoint {
     let mut written = BTreeMap::new();
     ledger.begin_snapshot(4 << 10);
-    let checkpoint = loop {
+    loop {
         match ledger.poll_snapshot() {
             SnapshotStep::Working => {}
             SnapshotStep::Part(part) => {
@@ -154,13 +205,7 @@ fn write_shard(place: &Place, shard: ShardId, settings: &Settings) -> ShardFiles
             }
             SnapshotStep::Done(image) => break Checkpoint::empty().followed_by(image, &written).0,
         }
-    };
-    let entries: Vec<_> = after.into_iter().map(|account| apply_life_of(account, &mut ledger)).collect();
-    let (segments, end) = (vec![writer.write_segment(&entries).unwrap()], ledger.applied());
-    let witness = Some(Point { slot: end.slot, digest: ledger.state_digest() });
-    let files = ShardFiles { checkpoint, segments, end, witness };
-    writer.finish(&files.ids().collect()).unwrap();
-    files
+    }
 }
 
 fn apply_life_of(account: u64, ledger: &mut Ledger) -> Entry {
