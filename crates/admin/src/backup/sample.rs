@@ -57,8 +57,7 @@ fn reads_and_retries_leave_a_backup_unchanged_unless_a_hold_expires_or_a_checkpo
     let mut ledger = Ledger::new(ShardId(0), &settings, HASH_KEY, &Memory::default()).unwrap();
     let mut writer = Writer::new(place.clone(), ShardId(0));
     let (life, mut read) = (life_of(account, time_of(1), Rules::LATEST), Vec::new());
-    Request { kind: Kind::READ_BALANCE, id: RequestId(0), account, amount: 0, payload: &[] }
-        .encode(&mut read);
+    Request { kind: Kind::READ, id: RequestId(0), account, amount: 0, payload: &[] }.encode(&mut read);
     let apply = |ledger: &mut Ledger, slot, second, commands: &[u8]| {
         let mut body = Vec::new();
         Entry::push_frame(&mut body, ReplicaId(1), commands);
