@@ -42,9 +42,9 @@ impl Cluster {
         Follower { cluster: self.clone(), text: Some(String::new()) }
     }
 
-    /// Whether its file, as it is now, is still one of this cluster.
-    pub fn check_file(&self) -> Result<(), ConfigError> {
-        self.file.iter().try_for_each(|path| self.successor(&read(path)?, path).map(drop))
+    /// What its file says now, if that is still one of this cluster.
+    pub fn read_again(&self) -> Result<Self, ConfigError> {
+        self.file.as_ref().map_or_else(|| Ok(self.clone()), |path| self.successor(&read(path)?, path))
     }
 
     fn successor(&self, text: &str, path: &Path) -> Result<Self, ConfigError> {

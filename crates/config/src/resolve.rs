@@ -230,7 +230,13 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         copy_streams: Tuning::default().copy_streams,
         scrub_bytes_per_s: rate("scrub_bytes_per_s", file.testing.scrub_bytes_per_s)?,
         feed_bytes: match file.feed_bytes {
-            Size(0) => 0,
+            Size(0) => {
+                require!(
+                    file.archiver.is_none(),
+                    "with feed_bytes = 0 no change reaches the archive; set feed_bytes, or remove `archiver`"
+                );
+                0
+            }
             size => size_within("feed_bytes", size, MIB, TIB)?,
         },
         feed_awaits_archiver: file.archiver.is_some(),

@@ -131,6 +131,7 @@ fn each_mistake_is_named_with_what_to_do() {
         ("crash_after=3", "more than loss_bound"),
         ("hung_after=10", "at least crash_after"),
         ("min_copies=3", "from 1 to 2"),
+        ("archiver=settlement", "set feed_bytes, or remove `archiver`"),
         ("witness_bytes=2 MiB", "at least 9 MiB"),
         ("nodes.r1s0.witness_only=true", "r1s0 is no spare"),
         ("mtu=500", "from 640"),

@@ -97,6 +97,13 @@ pub struct Status {
     pub counters: Counters,
 }
 
+impl Status {
+    /// Whether it answers only reads, as its feed is full of changes that the archiver has yet to confirm.
+    pub fn refuses_payments(&self) -> bool {
+        self.feed_unarchived >= 1.0
+    }
+}
+
 /// Why an open member does not serve, although it hears the other members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]

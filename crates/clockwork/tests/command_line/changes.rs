@@ -150,6 +150,21 @@ fn a_node_serves_on_and_refuses_a_restart_while_its_certificate_is_damaged() {
 }
 
 #[test]
+fn a_node_refuses_a_restart_that_would_leave_its_folder_behind() {
+    let harness = Harness::serving();
+    let file = fs::read_to_string(harness.local().file()).unwrap();
+    let set_folder = |folder: &str| {
+        let table = format!("[nodes.r0s0]\ndata_dir = \"{folder}\"");
+        fs::write(harness.local().file(), file.replace("[nodes.r0s0]", &table)).unwrap();
+    };
+    set_folder("larger");
+    harness.run("restart").fails_with("r0s0 refused: its `data_dir` has changed");
+    std::os::unix::fs::symlink(harness.local().data_dir(R0S0), harness.path().join("same")).unwrap();
+    set_folder("same");
+    harness.run("restart r0s0").exits(0);
+}
+
+#[test]
 fn a_new_replica_keeps_its_files_where_the_others_do() {
     let harness = Harness::laid_out(&Layout::small(PAIR).set("nodes.r0s0.data_dir", "/srv/ledger/r0s0"));
     harness.run("replica add --hosts a,b").fails_with("give --hosts one for each");

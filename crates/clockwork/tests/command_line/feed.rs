@@ -13,6 +13,7 @@ use check::{Class, HistoryFile};
 use harness::Layout;
 use harness::rig::Harness;
 use serde::Deserialize;
+use serde_json::json;
 use types::{Grid, NodeId, NodeSet};
 
 use crate::support::{
@@ -358,6 +359,47 @@ fn a_replaced_node_is_not_moved_while_the_members_fetch_its_feed() {
     harness.run(&format!("move {}", elsewhere(&harness, R1S0))).fails_with("r1s0 has lost its place");
 }
 
+/// Gives r1s0 a new disk, and has it take minutes to fetch the feed that r0s0 has.
+fn with_the_feed_on_one_disk(layout: Layout) -> (Harness, Background) {
+    let mut harness = Harness::started(&layout.set("feed_bytes", "4MiB").set("log_bytes", "1MiB"));
+    // The feed is to have many files, however slow the machine is.
+    let files = || fs::read_dir(harness.local().data_dir(R0S0).join("feed")).map_or(0, Iterator::count);
+    eventually("a long feed", || {
+        harness.run(&format!("load {TERMS} --gateways 2 --rate 20000 --seconds 1"));
+        (files() >= 8).then_some(())
+    });
+    harness.kill(R1S0);
+    harness.wipe(R1S0).unwrap();
+    let file = fs::read_to_string(harness.local().file()).unwrap();
+    fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
+    let node = Background::start(harness.path(), "node --name r1s0 --cluster slow.toml");
+    eventually("the new disk to serve", || {
+        harness.run("status").stdout.contains("r1s0: it has yet to fetch the older feed").then_some(())
+    });
+    (harness, node)
+}
+
+#[test]
+fn the_only_source_of_the_older_feed_is_not_drained_or_restarted() {
+    let (harness, _node) = with_the_feed_on_one_disk(Layout::small(PAIR));
+    for change in ["restart r0s0 --seconds 3", "drain r0s0"] {
+        harness.run(change).fails_with("r0s0 may have the only copy of the older feed");
+    }
+    harness.run("drain r0s0 --lose-older-feed").exits(0);
+}
+
+#[test]
+fn a_node_that_is_down_is_not_moved_while_the_members_lack_its_feed() {
+    let (mut harness, _node) = with_the_feed_on_one_disk(Layout::small(PAIR));
+    harness.kill(R0S0);
+    status_when(harness.path(), "r0s0 to be left out", |it| it["shards"][0]["members"] == json!(["r1s0"]));
+    let (moving, file) = (format!("move {}", elsewhere(&harness, R0S0)), harness.local().file());
+    let before = fs::read_to_string(&file).unwrap();
+    harness.run(&moving).fails_with("the disk of r0s0 may have changes that the members' feeds lack");
+    assert_eq!(fs::read_to_string(&file).unwrap(), before);
+    harness.run(&format!("{moving} --lose-older-feed")).exits(0);
+}
+
 #[test]
 fn nodes_keep_the_feed_for_the_archiver_and_refuse_payments_until_it_catches_up() {
     let harness =
@@ -371,6 +413,12 @@ fn nodes_keep_the_feed_for_the_archiver_and_refuse_payments_until_it_catches_up(
     };
     fill();
     harness.run("credit --account 1 --amount 1 --deadline-ms 20000").exits(4);
+    assert_eq!(harness.run("status --json").exits(1).json()["serving"], false);
+    eventually("wait to say why it does not end", || {
+        harness.run("wait --seconds 0").exits(1).stderr.contains("refuses payments").then_some(())
+    });
+    // That is how more `feed_bytes` take effect.
+    harness.run("restart r1s0").exits(0);
     read(&harness, "--from start");
 
     harness.run("certificate issue other --role settlement").exits(0);
@@ -379,6 +427,7 @@ fn nodes_keep_the_feed_for_the_archiver_and_refuse_payments_until_it_catches_up(
     harness.run("archive --to out --until-now").exits(0);
     eventually("the refusals to end", || (refuses() == 0).then_some(()));
     harness.decide("credit --account 1 --amount 1").exits(0);
+    harness.run("wait").exits(0);
 
     fill();
     harness.run(&give_up).exits(0);

@@ -122,7 +122,8 @@ impl AdminService {
             }
             Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
             Request::Drain(AfterDrain::Restart) => {
-                self.check_files().map_err(|error| format!("it would not start again: {error}"))
+                let next = self.check_files().map_err(|error| format!("it would not start again: {error}"))?;
+                self.expect_same_folder(&next)
             }
             Request::AcceptLoss(Consent { shard, .. }) if shard.0 >= self.cluster.grid.shards => Err(
                 format!("there is no shard {}; give a number below {}", shard.0, self.cluster.grid.shards),
@@ -142,10 +143,27 @@ impl AdminService {
     }
 
     /// A running node ignores a mistake in its files. One that starts cannot.
-    fn check_files(&self) -> Result<(), Box<dyn Error>> {
-        self.cluster.check_file()?;
+    fn check_files(&self) -> Result<Cluster, Box<dyn Error>> {
+        let next = self.cluster.read_again()?;
         self.cluster.credentials_of(&self.me)?;
-        Ok(())
+        Ok(next)
+    }
+
+    /// A restart in another folder would be the loss of a disk, which its shards still count on for answers and for the feed.
+    fn expect_same_folder(&self, next: &Cluster) -> Result<(), String> {
+        let folder_in = |cluster: &Cluster| {
+            let me = self.me.as_node(cluster.grid).filter(|me| !me.is_router())?;
+            let folder = &cluster.node(me).data_dir;
+            Some(folder.canonicalize().unwrap_or_else(|_| folder.clone()))
+        };
+        match folder_in(&self.cluster).zip(folder_in(next)) {
+            Some((old, new)) if old != new => Err(format!(
+                "its `data_dir` has changed, so it would leave its data behind; drain it, move {} to {}, and start it",
+                old.display(),
+                new.display()
+            )),
+            _ => Ok(()),
+        }
     }
 
     fn ask<T>(&self, order: impl FnOnce(Responder<T>) -> Order) -> Option<T> {

@@ -9,6 +9,7 @@ use server::admin::{self, AdminError, AfterDrain, Lineup};
 use tls::Role;
 use types::{Configuration, Incarnation, NodeId, NodeSet, ShardSet};
 
+use super::feed::OlderFeed;
 use super::last_router::{expect_routers_reach, wait_for_another_router};
 use super::output_mode::{OutputMode, name_list};
 use super::successor::hand_over;
@@ -32,6 +33,8 @@ pub struct Args {
     #[command(flatten)]
     timeout: Timeout,
     #[command(flatten)]
+    older_feed: OlderFeed,
+    #[command(flatten)]
     output_mode: OutputMode,
 }
 
@@ -43,6 +46,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             .iter()
             .try_for_each(|node| hand_over(&cluster, node, args.timeout, args.output_mode).map(drop))?;
     } else {
+        expect_dispensable(&cluster, nodes)?;
+        args.older_feed.expect_another_source(&cluster, nodes).context("nothing was changed")?;
         drain(&cluster, nodes, args.timeout, args.output_mode)?;
     }
     args.output_mode.report(&json!({ "drained": name_list(&cluster, nodes) }));

@@ -3,18 +3,25 @@
 //! A node on a new disk serves as soon as it has the ledger, and only then fetches its shard's older feed. Until it
 //! has, the cluster looks whole, and yet giving up another disk can lose changes that settlement has not read.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use client::feed::{Reach, Refusal, Sources};
 use config::Cluster;
-use server::admin;
+use protocol::{State, Status};
+use server::admin::{self, Lineup};
 use tls::Role;
-use types::NodeSet;
+use types::{Configuration, NodeId, NodeSet, ShardId};
 
+use super::drain::read_configurations;
 use super::wait::Timeout;
 use crate::cluster_file::names;
 use crate::feed_survey::FeedSurvey;
 use crate::output::one_sentence;
 use crate::survey::survey;
+
+/// A new member counts as short of the feed until it has asked the others what they have.
+const TIME_TO_COMPARE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct OlderFeed {
@@ -27,9 +34,13 @@ pub struct OlderFeed {
 }
 
 impl OlderFeed {
+    fn is_ignored(self, cluster: &Cluster) -> bool {
+        self.lose_older_feed || cluster.tuning.feed_bytes == 0
+    }
+
     /// Whether the feed reaches back as far without the disks of `leaving`.
     pub fn expect_kept_without(self, cluster: &Cluster, leaving: NodeSet) -> anyhow::Result<()> {
-        if self.lose_older_feed || cluster.tuning.feed_bytes == 0 {
+        if self.is_ignored(cluster) {
             return Ok(());
         }
         expect_no_last_copy_among(cluster, leaving)?;
@@ -67,12 +78,93 @@ impl OlderFeed {
                 names(cluster, short)
             );
         }
-        Ok(())
+        self.expect_members_have_it(cluster, leaving)
+    }
+
+    /// Whether the members that stay say that they need nothing from the disks of `leaving`.
+    ///
+    /// A process that is down cannot be compared. And once it has started on a new disk, the members no longer expect what the
+    /// old one had, so `wait` would end. This is therefore the last moment at which anybody can tell.
+    pub fn expect_members_have_it(self, cluster: &Cluster, leaving: NodeSet) -> anyhow::Result<()> {
+        self.ask_members(cluster, leaving, |shard, staying| {
+            expect_none_fetches(cluster, staying)?;
+            ensure!(
+                staying.iter().any(|(_, status)| !status.feed_has_gap),
+                "no other member of shard {} says that it has the feed without a gap",
+                shard.0
+            );
+            Ok(())
+        })
+    }
+
+    /// The same for a dead member that its shard waits for. That shard may have no other member that answers.
+    pub fn expect_no_member_short(self, cluster: &Cluster, leaving: NodeSet) -> anyhow::Result<()> {
+        self.ask_members(cluster, leaving, |_, staying| expect_none_fetches(cluster, staying))
+    }
+
+    /// Has `judge` look at the other member replicas of each shard whose feed may be on a disk of `leaving`.
+    fn ask_members(
+        self,
+        cluster: &Cluster,
+        leaving: NodeSet,
+        judge: impl Fn(ShardId, &[(NodeId, Status)]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        if self.is_ignored(cluster) {
+            return Ok(());
+        }
+        let look = || {
+            let configurations = read_configurations(cluster, leaving)?;
+            let mut concerned =
+                configurations.iter().filter(|it| !(possible_holders(cluster, it) & leaving).is_empty());
+            concerned.try_for_each(|it| judge(it.shard, &other_members(cluster, it, leaving)))
+        };
+        Timeout::of(TIME_TO_COMPARE).until(look).with_context(|| {
+            format!(
+                "the disk of {} may have changes that the members' feeds lack; keep it, start what is down, and repeat this when \
+                 `clockwork status` no longer says that a feed is short, or add --lose-older-feed",
+                names(cluster, leaving)
+            )
+        })
+    }
+
+    /// Returns once no shard's older feed can be had only from `leaving`, which keep their disks but stop serving them.
+    pub fn wait_for_another_source(
+        self,
+        cluster: &Cluster,
+        leaving: NodeSet,
+        timeout: Timeout,
+    ) -> anyhow::Result<()> {
+        if self.is_ignored(cluster) {
+            return Ok(());
+        }
+        let look = || {
+            let replicas = statuses(cluster, leaving & cluster.grid.with_disks());
+            for configuration in read_configurations(cluster, leaving)? {
+                if replicas.iter().any(|(_, status)| status.shard == configuration.shard) {
+                    let staying = other_members(cluster, &configuration, leaving);
+                    if staying.iter().all(|(_, status)| status.feed_is_short) {
+                        expect_none_fetches(cluster, &staying)?;
+                    }
+                }
+            }
+            Ok(())
+        };
+        timeout.until(look).with_context(|| {
+            format!(
+                "{} may have the only copy of the older feed; run `clockwork wait` first, or add --lose-older-feed",
+                names(cluster, leaving)
+            )
+        })
+    }
+
+    /// The same, for a command that refuses where `restart` waits.
+    pub fn expect_another_source(self, cluster: &Cluster, leaving: NodeSet) -> anyhow::Result<()> {
+        self.wait_for_another_source(cluster, leaving, Timeout::of(TIME_TO_COMPARE))
     }
 
     /// Returns once each replica has read its whole feed, has no gap, and has as much as the others of its shard.
     pub fn wait_until_whole(self, cluster: &Cluster, timeout: Timeout) -> anyhow::Result<()> {
-        if self.lose_older_feed || cluster.tuning.feed_bytes == 0 {
+        if self.is_ignored(cluster) {
             return Ok(());
         }
         let sources = match sources(cluster) {
@@ -93,6 +185,38 @@ impl OlderFeed {
             expect_none_short(cluster)
         })
     }
+}
+
+/// The processes that the members of this shard would ask for its feed.
+fn possible_holders(cluster: &Cluster, configuration: &Configuration) -> NodeSet {
+    let (grid, shard) = (cluster.grid, configuration.shard);
+    grid.nodes_of(shard, grid.home_nodes_and_spares(shard) | configuration.announced)
+        | Lineup::recorded(configuration, grid).roster
+}
+
+/// What the replicas among `nodes` say of themselves, if they answer.
+fn statuses(cluster: &Cluster, nodes: NodeSet) -> Vec<(NodeId, Status)> {
+    let found = survey(nodes, |node| admin::process_status(cluster, node).ok()?.status);
+    found.into_iter().filter_map(|(node, status)| Some((node, status?))).collect()
+}
+
+/// The member replicas besides `leaving` that answer as members. One that is reading its disk knows nothing of its feed yet.
+fn other_members(
+    cluster: &Cluster,
+    configuration: &Configuration,
+    leaving: NodeSet,
+) -> Vec<(NodeId, Status)> {
+    let others =
+        (Lineup::recorded(configuration, cluster.grid).replicas() & cluster.grid.with_disks()) - leaving;
+    let mut found = statuses(cluster, others);
+    found.retain(|(_, status)| status.shard == configuration.shard && status.state != State::Joining);
+    found
+}
+
+fn expect_none_fetches(cluster: &Cluster, members: &[(NodeId, Status)]) -> anyhow::Result<()> {
+    let short: NodeSet = members.iter().filter(|(_, it)| it.feed_is_short).map(|(node, _)| *node).collect();
+    ensure!(short.is_empty(), "{} has yet to fetch the older feed", names(cluster, short));
+    Ok(())
 }
 
 /// A replica that has lost its place is in no survey of the feed, and may have what the members are still fetching.

@@ -99,6 +99,7 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     draft()?.check(path)?;
     let mut successor = None;
     if is_gone(&before, process)? {
+        args.older_feed.expect_no_member_short(&before, moved)?;
         args.output_mode.say(format!(
             "{} is down, and its shard still counts on its disk. If that disk is sound, put its folder on the new host before you start it.",
             args.node
@@ -109,6 +110,10 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
             args.older_feed.expect_kept_without(&before, moved)?;
         }
         successor = args.take_out(&before, process)?;
+        // A copy may take minutes, in which another disk may have been lost.
+        args.older_feed
+            .expect_members_have_it(&before, moved)
+            .with_context(|| format!("nothing was moved, so start {} again", args.node))?;
     }
     // Two processes with one name would keep taking each other's keys for frames.
     let revoked = revoke(&before, moved, args.output_mode)?;
@@ -237,6 +242,7 @@ fn remove(
     drain(&before, removed, timeout, output_mode)?;
     // A replica may have been left out during the drain, and the drained disks would then be counted on again.
     expect_enough_replicas(&before, removed)
+        .and_then(|()| older_feed.expect_members_have_it(&before, removed))
         .with_context(|| format!("start {} again", names(&before, removed)))?;
     let revoked = revoke(&before, removed, output_mode)?;
     let after = write(&draft()?, file, output_mode)?;

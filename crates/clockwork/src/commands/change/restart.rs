@@ -10,6 +10,7 @@ use server::admin::{self, AfterDrain};
 use types::{NodeId, NodeSet};
 
 use super::drain::{expect_dispensable, read_members};
+use super::feed::OlderFeed;
 use super::last_router::wait_for_another_router;
 use super::output_mode::OutputMode;
 use super::wait::{Timeout, expect_whole};
@@ -28,6 +29,8 @@ pub struct Args {
     #[command(flatten)]
     timeout: Timeout,
     #[command(flatten)]
+    older_feed: OlderFeed,
+    #[command(flatten)]
     output_mode: OutputMode,
 }
 
@@ -40,7 +43,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     for node in nodes.iter() {
         let (name, started) = (cluster.grid.name(node), Instant::now());
-        restart(&cluster, node, args.timeout).with_context(|| format!("stopped at {name}"))?;
+        restart(&cluster, node, args.timeout, args.older_feed)
+            .with_context(|| format!("stopped at {name}"))?;
         let version = admin::process_status(&cluster, node)?.version;
         let seconds = started.elapsed().as_secs_f64();
         args.output_mode.say(format!("{name} serves again after {seconds:.1} s, with version {version}."));
@@ -49,7 +53,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout) -> anyhow::Result<()> {
+fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout, older_feed: OlderFeed) -> anyhow::Result<()> {
     if node.is_router() {
         wait_for_another_router(cluster, NodeSet::only(node))?;
         admin::drain(cluster, node, AfterDrain::Restart)?;
@@ -57,6 +61,7 @@ fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout) -> anyhow::Result<
         return timeout.until_whole(cluster);
     }
     expect_dispensable(cluster, NodeSet::only(node))?;
+    older_feed.wait_for_another_source(cluster, NodeSet::only(node), timeout)?;
     let before = read_members(cluster, NodeSet::only(node))?;
     admin::drain(cluster, node, AfterDrain::Restart)?;
     timeout.until(|| {

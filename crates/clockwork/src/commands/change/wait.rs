@@ -39,6 +39,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     args.timeout.until_whole(&cluster)?;
     args.older_feed.wait_until_whole(&cluster, args.timeout)?;
+    // The wait for the feed may have taken minutes, so this looks at everything again.
+    args.timeout.until(|| expect_whole(&cluster).and_then(|()| expect_payments_taken(&cluster)))?;
     let routers = if cluster.grid.routers == 0 { "" } else { " and every router" };
     args.output_mode.say(format!("All {} nodes{routers} serve.", cluster.grid.size()));
     args.output_mode.report(&json!({ "serving": name_list(&cluster, cluster.grid.processes()) }));
@@ -46,6 +48,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 impl Timeout {
+    pub fn of(longest: Duration) -> Self {
+        Self { seconds: u32::MAX }.at_most(longest)
+    }
+
     pub fn until_whole(self, cluster: &Cluster) -> anyhow::Result<()> {
         self.until(|| expect_whole(cluster))
     }
@@ -69,6 +75,18 @@ impl Timeout {
         }
         Ok(())
     }
+}
+
+/// This is no part of being whole, since a restart with more `feed_bytes` is one of the cures.
+fn expect_payments_taken(cluster: &Cluster) -> anyhow::Result<()> {
+    for (node, report) in survey(cluster.grid.with_disks(), |node| admin::process_status(cluster, node)) {
+        ensure!(
+            report?.status.is_none_or(|status| !status.refuses_payments()),
+            "{} refuses payments until the archive catches up; see ClockworkFeedUnarchived in docs/runbook.md",
+            cluster.grid.name(node)
+        );
+    }
+    Ok(())
 }
 
 /// Whether every node and router serves and means to go on, every node is a member, every spare stands by, and gateways can reach every shard

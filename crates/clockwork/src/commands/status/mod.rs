@@ -123,13 +123,17 @@ impl<'a> Overview<'a> {
         self.cluster.grid.shard_ids().all(|shard| self.serves(shard)) && !self.lacks_router()
     }
 
-    /// Whether a replica of the shard takes requests, with enough replicas to decide them.
+    /// Whether a replica of the shard takes requests, with enough replicas to decide them, and none of those refuses payments.
+    /// A router does not try another replica after such a refusal.
     fn serves(&self, shard: ShardId) -> bool {
         let can_decide = |status: &Status| {
             status.members.len() >= status.min_copies.into() && status.state != State::Diverged
         };
-        let mut reports = self.replicas_of(shard).iter().filter_map(|node| self.report_of(node));
-        reports.any(|report| report.is_serving && report.status.as_ref().is_some_and(can_decide))
+        let reports = self.replicas_of(shard).iter().filter_map(|node| self.report_of(node));
+        let serving: Vec<_> =
+            reports.filter(|it| it.is_serving).filter_map(|it| it.status.as_ref()).collect();
+        serving.iter().any(|status| can_decide(status))
+            && !serving.iter().any(|status| status.refuses_payments())
     }
 
     /// Whether gateways connect to routers that run on their own, and none of those serves.
@@ -469,7 +473,7 @@ impl<'a> Overview<'a> {
             status.feed_has_gap.then(|| "its feed has a gap; see ClockworkFeedHasGap in docs/runbook.md".into()),
             status.can_remake_feed.then(|| "it can make a part of its feed again; if this lasts, restart it".into()),
             (status.feed_unarchived > 0.25).then(|| {
-                let when = if status.feed_unarchived < 1.0 { "will come to refuse" } else { "refuses" };
+                let when = if status.refuses_payments() { "refuses" } else { "will come to refuse" };
                 format!("the archive is behind, so it {when} payments; see ClockworkFeedUnarchived in docs/runbook.md")
             }),
             status.keeps_feed_for_members.then(|| "it has lost its place, and keeps its disk until the members have its feed".into()),
