@@ -87,19 +87,11 @@ impl Member {
 
     /// Sends `body`, perhaps twice, and waits for the response until `deadline`.
     pub fn post(&self, path: &str, body: &str, deadline: Instant) -> Result<Response, MemberError> {
-        self.on_a_stream(deadline, |stream| self.post_on(stream, path, body, deadline))
-    }
-
-    fn on_a_stream<T>(
-        &self,
-        deadline: Instant,
-        ask: impl Fn(Stream) -> Result<T, MemberError>,
-    ) -> Result<T, MemberError> {
         let idle = self.kept().streams.pop_front();
-        match idle.map(&ask) {
+        match idle.map(|stream| self.post_on(stream, path, body, deadline)) {
             // The member may have restarted since the stream was made, which says nothing about this call.
             None | Some(Err(MemberError::Net(NetError::Closed | NetError::Io(_)))) => {
-                ask(self.dial(deadline)?)
+                self.post_on(self.dial(deadline)?, path, body, deadline)
             }
             Some(outcome) => outcome,
         }
@@ -116,23 +108,15 @@ impl Member {
             return Ok(kept.run);
         }
         drop(kept);
-        self.on_a_stream(deadline, |mut stream| {
-            let asked_at = Instant::now();
-            let run = match stream.get(&format!("{}{METRICS_PATH}", self.url), deadline) {
-                Ok(text) => {
-                    self.keep(stream);
-                    Run::in_metrics(&text)
-                }
-                Err(MemberError::Refused(_) | MemberError::Net(NetError::TooLong(_))) => None,
-                Err(error) => {
-                    self.note_failure(&error);
-                    return Err(error);
-                }
-            };
-            let mut kept = self.kept();
-            (kept.run, kept.run_asked_at) = (run, Some(asked_at));
-            Ok(run)
-        })
+        // A proxy may hang up on this request, so it has a stream of its own.
+        let (asked_at, url) = (Instant::now(), format!("{}{METRICS_PATH}", self.url));
+        let run = match self.connect(deadline).and_then(|mut stream| stream.get(&url, deadline)) {
+            Err(error @ MemberError::Net(NetError::TimedOut)) => return Err(error),
+            text => text.ok().and_then(|text| Run::in_metrics(&text)),
+        };
+        let mut kept = self.kept();
+        (kept.run, kept.run_asked_at) = (run, Some(asked_at));
+        Ok(run)
     }
 
     pub fn last_run(&self) -> Option<Run> {
@@ -199,18 +183,13 @@ impl Member {
         let asked_at = Instant::now();
         let response = stream.post(&format!("{}{path}", self.url), body, deadline);
         let response = response.inspect_err(|error| self.note_failure(error))?;
-        self.keep(stream);
-        let Kept { date, origin, .. } = &mut *self.kept();
+        let Kept { streams, date, origin, .. } = &mut *self.kept();
         *origin = Origin::of(&response.body);
         *date = Some((response.date, asked_at));
-        Ok(response)
-    }
-
-    fn keep(&self, stream: Stream) {
-        let streams = &mut self.kept().streams;
         if streams.len() < KEPT_STREAMS {
             streams.push_back(stream);
         }
+        Ok(response)
     }
 
     fn note_failure(&self, error: &MemberError) {

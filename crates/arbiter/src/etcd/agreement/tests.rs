@@ -28,7 +28,11 @@ fn member(epoch: u64, began_at: u64) -> Option<Scripted> {
     Some(Scripted { epoch, began_at })
 }
 
+/// A member that began at second 0 hangs up on those who ask.
 fn metrics(began_at: u64) -> String {
+    if began_at == 0 {
+        return String::new();
+    }
     format!("# TYPE process_start_time_seconds gauge\nprocess_start_time_seconds {began_at}\n")
 }
 
@@ -55,6 +59,9 @@ fn serve(mut socket: &TcpStream, reply: &str, metrics: &str) -> io::Result<()> {
         let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
         requests.read_exact(&mut vec![0; length.unwrap_or(0)])?;
         let body = if first.starts_with("GET /metrics ") { metrics } else { reply };
+        if body.is_empty() {
+            return Ok(());
+        }
         let head = "HTTP/1.1 200 OK\r\nDate: Thu, 01 Jan 1970 00:00:07 GMT";
         socket.write_all(format!("{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).as_bytes())?;
     }
@@ -109,6 +116,11 @@ fn a_value_of_this_term_is_sure_only_while_a_member_that_it_names_has_kept_runni
     assert_eq!(is_sure([member(3, 9); 3]).next(), Some(false));
     assert_eq!(is_sure([member(3, 9), member(3, 9), None]).next(), Some(false));
     assert!(is_sure([member(3, 9), member(3, 9), member(3, 1)]).any(|it| it));
+}
+
+#[test]
+fn members_that_give_no_metrics_can_still_be_read() {
+    assert!(reads([member(3, 0); 3]).any(|it| it.is_ok()));
 }
 
 #[test]
