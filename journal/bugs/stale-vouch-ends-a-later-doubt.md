@@ -7,8 +7,8 @@ The replica woke, ended the new doubt with what it had heard, and won an epoch f
 
 **Cause.** A doubt in etcd was named by the term and the value, and a rollback repeats both. So does every emptied etcd. The built-in arbiter draws a random name.
 
-**Fix.** The first caller to find a doubt writes a stamp with a random number under the key `doubt-S`, which names the doubt (`etcd/stamp.rs`). A stamp counts only in its term, and while one of its
-[runs](restored-etcd-clears-an-old-disk.md) shows it. A write names only the runs that its caller knew when it read, so one that was held up through a rollback leaves the value in doubt.
+**Fix.** The first caller to find a doubt writes a stamp with a random number under the key `doubt-S`, which names the doubt (`etcd/stamp.rs`). A stamp counts only in its term, and while most members show it in the
+[runs](restored-etcd-clears-an-old-disk.md) that it names. A write names only the runs that its caller knew when it read, so one that was held up through a rollback leaves the value in doubt.
 
 **Tests.** `an_etcd_that_goes_back_does_not_repeat_a_doubt`, and on real processes `stale_vouch_ends_a_later_doubt.py`.
 

@@ -4,11 +4,11 @@ from lib import Cluster, give_up
 
 
 class WithEtcd(Cluster):
-    def __init__(s, port, members):
+    def __init__(s, port, members, **sets):
         sys.excepthook = lambda kind, error, trace: give_up(repr(error))
         if not shutil.which('etcd'): give_up('etcd is missing')
         s.ports = [22300 + 10 * n for n in range(members)]
-        super().__init__(sys.argv[1], port, init=False, reserve_disk='false')
+        super().__init__(sys.argv[1], port, init=False, reserve_disk='false', **sets)
         for n in range(members): s.start_member(n)
         began = time.time()
         while s.cli('init', '--configuration').returncode:

@@ -48,7 +48,7 @@ impl Agreement {
     pub fn found(&self) -> Option<Found> {
         let majority = self.majority()?;
         let latest = &majority.iter().max_by_key(|it| it.found.term)?.found;
-        Some(latest.clone().shown_by(majority.iter().filter_map(|it| it.run).collect()))
+        Some(latest.clone().shown_by(majority.iter().map(|it| it.run).collect(), self.members / 2 + 1))
     }
 
     /// The members whose replies could still change the outcome, in the `order` in which to ask them.

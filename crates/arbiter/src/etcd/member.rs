@@ -119,6 +119,12 @@ impl Member {
         Ok(run)
     }
 
+    /// The run that it last told of, unless a stream to it has been lost since.
+    pub fn present_run(&self) -> Option<Run> {
+        let kept = self.kept();
+        kept.run.filter(|_| kept.date.map(|(_, asked_at)| asked_at) > kept.lost_at)
+    }
+
     pub fn last_run(&self) -> Option<Run> {
         self.kept().run
     }

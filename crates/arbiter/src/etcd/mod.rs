@@ -46,6 +46,7 @@ use self::member::Member;
 use self::pace::{LEAST_GAP, Pace};
 use self::pin::{Origin, Pin};
 use self::run::Run;
+use self::stamp::Stamp;
 use self::transaction::{Found, Transaction};
 use self::watch::Watch;
 use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, PROBE_LASTS, Report, decide};
@@ -262,7 +263,16 @@ impl Etcd {
             Some(stored) if self.is_node && found.has_outlived_its_members() => {
                 key.replace(found.value.as_deref(), stored, &watch.stamp(Found::NO_TERM))
             }
-            _ if found.lacks_stamp() => key.stamp(found.stamp.as_deref(), &watch.stamp(found.term)),
+            Some(stored) if self.is_node && report.doubt.is_none() && self.has_new_run(watch) => {
+                let renewed = watch.stamp(found.term).and_runs_in(found.first_line());
+                let renewal = key.replace(found.value.as_deref(), stored, &renewed);
+                self.attempt(self.order[0], &renewal, Instant::now() + CALL_TIMEOUT, bounded(1).0);
+                return Ok(report);
+            }
+            _ if found.lacks_stamp() => {
+                let old = found.stamp.as_deref();
+                key.stamp(old, &watch.stamp(found.term).and_runs_in(old.unwrap_or_default()))
+            }
             _ => return Ok(report),
         };
         // A caller may have no right to that, or etcd no room. The doubt is reported all the same.
@@ -272,6 +282,15 @@ impl Etcd {
             Ok((_, Ok(_))) => self.agree(key, &key.read()).or(Ok(report)),
             _ => Ok(report),
         }
+    }
+
+    /// Whether a member has started since the value was written. It counts only once the value names its [run](run).
+    fn has_new_run(&self, watch: &Watch) -> bool {
+        let (named, known) = (Stamp::runs_in(watch.found().first_line()), watch.stamp(Found::NO_TERM).runs);
+        self.members
+            .iter()
+            .filter_map(|it| it.present_run())
+            .any(|it| known.contains(&it) && !named.contains(&it))
     }
 
     fn agree(&mut self, key: Key, transaction: &Transaction) -> Result<Report, ArbiterError> {

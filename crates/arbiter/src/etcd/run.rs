@@ -1,8 +1,11 @@
 //! Which run of a member has replied: a number that changes with each start of its process (Rule 21).
 //!
-//! Members that are all restored from a snapshot count their terms afresh, and may come to the very term that an old value
-//! names. So a value also names the runs that its writer knew, and is sure only while one of them still shows it. A leader
-//! cannot restart within its term, so this adds no doubt to a sound etcd whose leader can be heard.
+//! A term proves little. Members that are restored from a snapshot count their terms afresh, and a leader that was frozen goes
+//! on in its old term if a member with an old folder follows it. So a value also names the runs that its writer knew when it read,
+//! and is sure only while most members show it in those runs. Any later swap was shown by most members too. One of them is in both
+//! majorities, and has kept running, so it cannot have forgotten that swap.
+//!
+//! When one member restarts, the others still make the value sure, and a node then writes it again with the new run.
 
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};

@@ -20,12 +20,17 @@ impl Stamp {
         line.ends_with(format!(" term {term}").as_bytes())
     }
 
-    /// Whether `line` names one of `runs`, or none at all.
-    pub fn allows(line: &[u8], runs: &[Run]) -> bool {
+    pub fn runs_in(line: &[u8]) -> Vec<Run> {
         let line = String::from_utf8_lossy(line);
-        let mut named =
-            line.split(" run ").skip(1).filter_map(|it| Run::parse(it.split(' ').next()?)).peekable();
-        named.peek().is_none() || named.any(|it| runs.contains(&it))
+        line.split(" run ").skip(1).filter_map(|it| Run::parse(it.split(' ').next()?)).collect()
+    }
+
+    /// The same with the runs of `line` too. Callers that hear different members would otherwise undo each other's writes.
+    pub fn and_runs_in(mut self, line: &[u8]) -> Self {
+        const MOST_RUNS: usize = 16;
+        let earlier: Vec<_> = Self::runs_in(line).into_iter().filter(|it| !self.runs.contains(it)).collect();
+        self.runs.extend(earlier.into_iter().take(MOST_RUNS.saturating_sub(self.runs.len())));
+        self
     }
 }
 

@@ -35,8 +35,10 @@ pub(super) struct Found {
     pub term: u64,
     /// The [stamp](super::stamp) of the last doubt.
     pub stamp: Option<Vec<u8>>,
-    /// The runs of the members that have shown all this. A guard goes by the term alone.
-    runs: Option<Vec<Run>>,
+    /// The run of each member that has shown all this, if it tells that.
+    runs: Vec<Option<Run>>,
+    /// How many members are most. For a guard it is zero, as that goes by the term alone.
+    most: usize,
     /// What names a doubt that has no stamp. No other caller has it.
     caller: u64,
 }
@@ -48,11 +50,18 @@ impl Found {
     pub fn in_reply(reply: &Value) -> Result<Self, MemberError> {
         let term = reply["header"]["raft_term"].as_str().and_then(|term| term.parse().ok());
         let term = term.ok_or_else(|| MemberError::malformed("it has no term"))?;
-        Ok(Self { value: value(reply)?, term, stamp: read_in_step(reply, 1), runs: None, caller: 0 })
+        Ok(Self {
+            value: value(reply)?,
+            term,
+            stamp: read_in_step(reply, 1),
+            runs: Vec::new(),
+            most: 0,
+            caller: 0,
+        })
     }
 
-    pub fn shown_by(self, runs: Vec<Run>) -> Self {
-        Self { runs: Some(runs), ..self }
+    pub fn shown_by(self, runs: Vec<Option<Run>>, most: usize) -> Self {
+        Self { runs, most, ..self }
     }
 
     pub fn shown_to(self, caller: u64) -> Self {
@@ -80,10 +89,12 @@ impl Found {
     }
 
     fn is_current(&self, line: &[u8]) -> bool {
-        Stamp::is_of_term(line, self.term) && self.runs.as_ref().is_none_or(|runs| Stamp::allows(line, runs))
+        let named = Stamp::runs_in(line);
+        let have_kept_running = self.runs.iter().filter(|run| run.is_none_or(|it| named.contains(&it)));
+        Stamp::is_of_term(line, self.term) && have_kept_running.count() >= self.most
     }
 
-    fn first_line(&self) -> &[u8] {
+    pub fn first_line(&self) -> &[u8] {
         self.value.iter().flat_map(|value| value.split(|&byte| byte == b'\n')).next().unwrap_or_default()
     }
 }

@@ -111,11 +111,13 @@ fn a_value_counts_only_if_most_members_show_it() {
 }
 
 #[test]
-fn a_value_of_this_term_is_sure_only_while_a_member_that_it_names_has_kept_running() {
+fn a_value_of_this_term_is_sure_only_while_most_members_have_kept_running() {
     let is_sure = |members| reads(members).flatten().map(|it| it.doubt.is_none());
     assert_eq!(is_sure([member(3, 9); 3]).next(), Some(false));
     assert_eq!(is_sure([member(3, 9), member(3, 9), None]).next(), Some(false));
-    assert!(is_sure([member(3, 9), member(3, 9), member(3, 1)]).any(|it| it));
+    // The first is a leader that was frozen, and the second follows it with an old folder.
+    assert_eq!(is_sure([member(3, 1), member(3, 9), None]).next(), Some(false));
+    assert!(is_sure([member(3, 9), member(3, 1), member(3, 1)]).any(|it| it));
 }
 
 #[test]

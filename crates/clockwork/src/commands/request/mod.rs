@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use client::{Client, Credentials, Endpoints, Options, Reply, Role};
+use client::{Client, Endpoints, Options, Reply, Role};
 use config::Cluster;
 use edge::Order;
 use edge::http::Id;
@@ -280,7 +280,8 @@ impl Connection {
 }
 
 /// A gateway of `cluster`.
-pub fn connect(cluster: &Cluster, credentials: Credentials) -> Result<Client, client::Error> {
+#[cfg(feature = "rigs")]
+pub fn connect(cluster: &Cluster, credentials: client::Credentials) -> Result<Client, client::Error> {
     Client::connect(Endpoints::follow(credentials, cluster.follow_gateways())?, Options::default())
 }
 
