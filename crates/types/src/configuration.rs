@@ -29,6 +29,8 @@ pub struct Configuration {
     /// For each former member, retired or not, how the last epoch ended in which it was one. It may have answers up to that cut,
     /// however old, or entries that the feed needs. An accepted loss clears this.
     pub retired_from: BTreeMap<ReplicaId, Ended>,
+    /// For a former member that had fetched entries past that cut, the last with which it was counted as a copy.
+    pub fetched: BTreeMap<ReplicaId, Point>,
     /// For each witness among the members and the retired, the slot after which its stretch of the log begins.
     pub bases: BTreeMap<ReplicaId, Slot>,
     /// The replica sets whose home node has been replaced in this shard, and by whom.
@@ -118,6 +120,7 @@ impl Configuration {
             members: BTreeMap::new(),
             retired: BTreeMap::new(),
             retired_from: BTreeMap::new(),
+            fetched: BTreeMap::new(),
             bases: BTreeMap::new(),
             replacements: BTreeMap::new(),
             recruits: BTreeMap::new(),

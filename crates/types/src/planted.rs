@@ -154,6 +154,8 @@ pub enum Bug {
     ShortDatagramsProveReach,
     /// No witness seals for an only member replica that is cut off from the routers and from a replica that is ready.
     CutOffReplicaStays,
+    /// Any datagram from a router proves that such a replica is not cut off.
+    ShortDatagramsKeepOnlyReplica,
     /// The datagram transport delivers a batch that has come before.
     DeliverPayloadTwice,
     /// The datagram transport does not send a lost batch again.

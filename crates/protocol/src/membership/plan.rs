@@ -534,13 +534,20 @@ impl<'a> View<'a> {
             false => !is_loss && !members.contains(**it),
         };
         let former = old.members.keys().chain(old.retired_from.keys()).filter(is_noted);
-        let retired_from = former.filter_map(|it| Some((*it, left_in(it)?.clone()))).collect();
+        let retired_from: BTreeMap<_, _> =
+            former.filter_map(|it| Some((*it, left_in(it)?.clone()))).collect();
+        let last_counted = |(it, left): (&ReplicaId, &Ended)| {
+            let point = old.retired.get(it).or(old.fetched.get(it)).filter(|_| !retired.contains_key(it))?;
+            (point.slot > left.cut.slot).then_some((*it, *point))
+        };
+        let fetched = retired_from.iter().filter_map(last_counted).collect();
         let Replacement { replacements, recruits } = self.replacement(members);
         let next = Configuration {
             epoch: old.epoch.next(),
             members: members.iter().map(|it| (it, self.heard[&it].incarnation)).collect(),
             retired,
             retired_from,
+            fetched,
             bases,
             replacements,
             recruits,

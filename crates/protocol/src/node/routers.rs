@@ -185,7 +185,10 @@ impl Node {
     }
 
     fn is_unanswered_for(&self, span: Duration) -> bool {
-        let is_unanswered = self.cx.since(self.reached_router_at.unwrap_or_default()) > span;
+        // Requests come in long datagrams, so a member needs those.
+        let needs_padding = self.is_member() && !Bug::ShortDatagramsKeepOnlyReplica.is_planted();
+        let reached_at = if needs_padding { self.padding_heard_at } else { self.reached_router_at };
+        let is_unanswered = self.cx.since(reached_at.unwrap_or_default()) > span;
         is_unanswered && self.has_routers() && !self.cx.is_witness() && self.is_linked_by_witness()
     }
 
@@ -315,7 +318,8 @@ impl Node {
     /// Replaces `out` with the next datagram for a router, and says which.
     pub(super) fn poll_router_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
         self.routers_due.first()?;
-        let wants_padding = self.report.may_be_unreachable && self.misses_member();
+        let wants_padding = (self.report.may_be_unreachable && self.misses_member())
+            || (self.is_member() && self.is_unanswered_for(self.cx.timing.hung / 4));
         let padding = if wants_padding { Padding::Wanted } else { Padding::None };
         let side = Side::Replica(self.wait_for_routers(), self.told_view, self.time_for_others(now), padding);
         while let Some(&router) = self.routers_due.first().filter(|_| !self.cx.stopped) {

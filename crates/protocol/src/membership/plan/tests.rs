@@ -198,3 +198,23 @@ fn a_cold_start_waits_for_a_member_that_the_proposer_does_not_know() {
 }
 
 mod witnesses;
+
+#[test]
+fn a_former_member_keeps_the_entries_with_which_it_was_counted_however_late_it_returns() {
+    use crate::membership::trim::{Mark, trim};
+
+    // r1 left at slot 50 and fetched up to slot 90. The shard is whole without it.
+    let (away, left) = (ReplicaId(1), Ended { epoch: Epoch(2), cut: at(50), loss: None });
+    let mut scene = Scene::new(&[0], &[sealed(110)]);
+    scene.configuration.retired.insert(away, at(90));
+    scene.configuration.retired_from.insert(away, left);
+    for _ in 0..2 * Configuration::ENDED_KEPT {
+        scene.configuration = scene.plan().unwrap().configuration;
+        scene.heard(0).epoch = scene.configuration.epoch;
+    }
+    assert!(scene.configuration.retired.is_empty());
+    let mark = |slot| Mark { epoch: Epoch(if slot > 50 { 3 } else { 2 }), point: at(slot) };
+    let trimmed =
+        trim(&scene.configuration, away, mark(40), Slot(40), [50, 80, 90, 95].into_iter().map(mark));
+    assert_eq!(trimmed.unwrap().keep, at(90));
+}
