@@ -7,8 +7,10 @@ datagrams of over 1,200 bytes. Nothing was decided for as long as that lasted.
 
 **Cause.** Any datagram from a router showed that it was not cut off.
 
-**Fix.** A member that only a witness links to another replica asks its routers for padded datagrams, and goes by those.
+**Fix.** A replica that only a witness links to another asks its routers for padded datagrams, and goes by those.
 
-**Test.** The scenario `only-member-replica-misses-long-datagrams`.
+**What failed.** At first only the member did so. When long datagrams reached neither replica, the joiner always seemed the better one, and the two took turns five times a second. A tester of the fix found that.
+
+**Tests.** The scenarios `only-member-replica-misses-long-datagrams` and `only-member-replica-and-its-peer-miss-long-datagrams`.
 
 **Cost.** In that state each router sends it a padded datagram about four times a second.

@@ -156,6 +156,8 @@ pub enum Bug {
     CutOffReplicaStays,
     /// Any datagram from a router proves that such a replica is not cut off.
     ShortDatagramsKeepOnlyReplica,
+    /// The same, but only for the replica that could take its place.
+    JoinerGoesByShortDatagrams,
     /// The datagram transport delivers a batch that has come before.
     DeliverPayloadTwice,
     /// The datagram transport does not send a lost batch again.

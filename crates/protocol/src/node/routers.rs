@@ -185,8 +185,9 @@ impl Node {
     }
 
     fn is_unanswered_for(&self, span: Duration) -> bool {
-        // Requests come in long datagrams, so a member needs those.
-        let needs_padding = self.is_member() && !Bug::ShortDatagramsKeepOnlyReplica.is_planted();
+        // Requests come in long datagrams, so it takes a padded one. A joiner that went by less would always seem the better replica.
+        let needs_padding = !Bug::ShortDatagramsKeepOnlyReplica.is_planted()
+            && (self.is_member() || !Bug::JoinerGoesByShortDatagrams.is_planted());
         let reached_at = if needs_padding { self.padding_heard_at } else { self.reached_router_at };
         let is_unanswered = self.cx.since(reached_at.unwrap_or_default()) > span;
         is_unanswered && self.has_routers() && !self.cx.is_witness() && self.is_linked_by_witness()
@@ -319,7 +320,7 @@ impl Node {
     pub(super) fn poll_router_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
         self.routers_due.first()?;
         let wants_padding = (self.report.may_be_unreachable && self.misses_member())
-            || (self.is_member() && self.is_unanswered_for(self.cx.timing.hung / 4));
+            || self.is_unanswered_for(self.cx.timing.hung / 4);
         let padding = if wants_padding { Padding::Wanted } else { Padding::None };
         let side = Side::Replica(self.wait_for_routers(), self.told_view, self.time_for_others(now), padding);
         while let Some(&router) = self.routers_due.first().filter(|_| !self.cx.stopped) {
