@@ -7,8 +7,8 @@ for about 10 s if it needed 30%, and for 50 to 90 s if it needed 40%.
 
 **Cause.** A router counted an ID for three to four minutes, since one from the future may be kept for three. Most are kept for two. So the steady holder's count was up to twice what it had in the memory, and the flood's was exact.
 
-**Fix.** A timely ID is counted for a retry window, and at most two steps of 7.5 s more. One from the future is counted for the longest life, however little it is ahead, as it may share a page with such an ID.
-A holder that needs 40% now loses nothing to a flood of any kind.
+**Fix.** A timely ID is counted for a retry window, and at most two steps of 7.5 s more. One from the future [has a rule of its own](flood-displaces-a-gateway-with-a-fast-clock.md).
+A holder that needs 40% now loses nothing to a flood that comes at once. [One that keeps a pace and hides its IDs](paced-flood-hides-in-shared-pages.md) is still open.
 
 **What failed.** Counting every ID for a minute less moved the limit only to 33%, and let a flood of IDs from the future pass for a newcomer. Steps of 15 s moved it to 39%.
 

@@ -12,7 +12,7 @@ use types::{Answer, ClusterId, Grid, Malformed, Moment, Outcome, Request};
 
 use crate::connection_limits::{Admitted, Permissions};
 use crate::holder::Holder;
-use crate::id_share::{Claim, Period, Share, bytes_to_count, may_be_early};
+use crate::id_share::{Claim, Footprint, Period, Share};
 use crate::in_flight_limit::Rivalry;
 use crate::io::{Cipher, CoreQueues, DatagramSocket};
 use crate::path::Path;
@@ -313,9 +313,8 @@ impl<C: Cipher> Connection<C> {
         let ledger_millis = shared.ledger_millis.get();
         for (tag, request) in requests {
             let shard = shared.shard_for(request.account);
-            let bytes = bytes_to_count(&request, ledger_millis, &shared.config);
-            let is_early = may_be_early(&request, ledger_millis, &shared.config);
-            let claim = Claim { shard, period, caller: request.claimed_author(), bytes, is_early };
+            let footprint = Footprint::of(&request, ledger_millis, &shared.config);
+            let claim = Claim { shard, period, caller: request.claimed_author(), footprint };
             let request = request.sent_by(&self.holder.name, &mut with_author);
             let id_share = request.takes_id_memory().then(|| self.id_share(claim, shared));
             let is_held_back = id_share == Some(Share::Beyond) && request.is_valid();

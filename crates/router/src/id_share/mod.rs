@@ -2,8 +2,8 @@
 //!
 //! An ID must be kept for the retry window, so holding a flood back once the memory is full would free nothing. Instead each holder
 //! must leave some of it free, and the more it has there, the more. The one who sends most is thus stopped first, and what is freed
-//! goes to the others for as long as they send less. A holder that is alone gets over nine tenths. A large ID, or one from the future,
-//! counts for more than a payment's, or a few of them would fill the memory while a busy gateway seemed to send most.
+//! goes to the others for as long as they send less. A holder that is alone gets over nine tenths. A large ID counts for more than a
+//! payment's, and one from the future for longer, or a few of them would fill the memory while a busy gateway seemed to send most.
 //!
 //! A router sees only what is sent through it, and a flood could move on to the next. So the replicas add up who sends most through all
 //! routers, and a sender is judged by that sum. It comes late, and a flood may have several keys. So the last part is a *reserve*, of which a holder
@@ -26,7 +26,7 @@ use std::sync::{Mutex, MutexGuard, RwLock};
 use types::{IdRoom, SenderKey, ShardId, TopSenders};
 
 use self::counts::{Counts, Sent};
-pub use self::counts::{Period, bytes_to_count, may_be_early};
+pub use self::counts::{Footprint, Period};
 use crate::RouterConfig;
 
 /// The reserve is this part of the memory.
@@ -54,10 +54,7 @@ pub struct Claim<'a> {
     pub period: Period,
     /// Whom the holder says that it has the request from, or nothing.
     pub caller: &'a str,
-    /// See [`bytes_to_count`].
-    pub bytes: u64,
-    /// See [`may_be_early`].
-    pub is_early: bool,
+    pub footprint: Footprint,
 }
 
 /// Where such a place would come from.
@@ -152,11 +149,7 @@ impl SentIds {
     #[inline]
     pub fn count(&self, io_thread: u8, claim: Claim, share: Share) {
         if share != Share::Beyond {
-            self.counts[usize::from(io_thread)][claim.shard.index()].add(
-                claim.period,
-                claim.bytes,
-                claim.is_early,
-            );
+            self.counts[usize::from(io_thread)][claim.shard.index()].add(claim.period, claim.footprint);
             if !claim.caller.is_empty() {
                 self.count_for_caller(claim, share);
             }
@@ -165,7 +158,7 @@ impl SentIds {
                     .at_pace
                     .entry(claim.shard)
                     .or_default()
-                    .add(claim.period, claim.bytes);
+                    .add(claim.period, claim.footprint.weight);
             }
         }
     }
@@ -208,10 +201,10 @@ impl SentIds {
     fn count_for_caller(&self, claim: Claim, share: Share) {
         let Callers { each, in_reserve, .. } = &mut *self.callers(claim.period);
         if each.len() < MOST_CALLERS || each.contains_key(&claim.key()) {
-            each.entry(claim.key()).or_default().add(claim.period, claim.bytes, claim.is_early);
+            each.entry(claim.key()).or_default().add(claim.period, claim.footprint);
         }
         if share == Share::Reserve {
-            in_reserve.entry(claim.shard).or_default().add(claim.period, claim.bytes);
+            in_reserve.entry(claim.shard).or_default().add(claim.period, claim.footprint.weight);
         }
     }
 

@@ -40,15 +40,17 @@ struct Sender {
     is_large: bool,
     /// How far its IDs are ahead.
     lead_s: u64,
+    /// Whether the shard keeps them for the longest life, as they share pages with IDs that are further ahead.
+    is_pinned: bool,
 }
 
 impl Sender {
-    fn bytes_to_count(&self, second: u64) -> u64 {
+    fn footprint(&self, second: u64, config: &RouterConfig) -> Footprint {
         let (kind, amount) =
             if self.is_large { (Kind::INCREASE_HOLD, 1 << 62) } else { (Kind::AUTHORIZE, 1) };
         let millis = 1 + second * 1_000;
         let id = RequestId::new(millis + self.lead_s * 1_000, 1);
-        bytes_to_count(&Request { kind, id, account: AccountId(1), amount, payload: &[] }, millis, &config())
+        Footprint::of(&Request { kind, id, account: AccountId(1), amount, payload: &[] }, millis, config)
     }
 }
 
@@ -66,37 +68,34 @@ fn admitted(senders: &[Sender], seconds: u64) -> u64 {
 }
 
 fn admitted_through(routers: u64, senders: &[Sender], seconds: u64) -> u64 {
-    admitted_despite(TopSenders::default(), routers, senders, seconds)
+    admitted_despite(TopSenders::default(), WINDOW_S, routers, senders, seconds)
 }
 
 /// One more router tells the replicas this `lie`.
-fn admitted_despite(lie: TopSenders, routers: u64, senders: &[Sender], seconds: u64) -> u64 {
-    let (config, mut kept, mut total) = (config(), BTreeMap::new(), 0);
+fn admitted_despite(lie: TopSenders, window_s: u64, routers: u64, senders: &[Sender], seconds: u64) -> u64 {
+    let config = RouterConfig { retry_window: Duration::from_secs(window_s), ..config() };
+    let (mut kept, mut total) = (BTreeMap::new(), 0);
     let mut free = CAPACITY;
     let key = |number: usize| {
         let identity = senders.iter().find(|it| it.holder == number).and_then(|it| it.identity);
         SenderKey::of_holder(identity.unwrap_or(&number.to_string()))
     };
     let holders: Vec<_> = (0..=ROUTERS as usize).map(|number| SentIds::new(key(number), &config)).collect();
-    for second in 0..seconds {
-        free += kept.remove(&second).unwrap_or(0);
-        let period = Period::at(Moment(0) + Duration::from_secs(second), &config);
-        // The routers hear of each other a second late.
+    // A short window has as many turns as a long one, or a single turn would take much of the memory.
+    let turns = WINDOW_S / window_s;
+    for turn in 0..seconds * turns {
+        free += kept.remove(&turn).unwrap_or(0);
+        let second = turn / turns;
+        let period = Period::at(Moment(0) + Duration::from_secs(turn) / turns as u32, &config);
+        // The routers hear of each other a turn late.
         let top = TopSenders::sum(holders.iter().map(|it| it.top_senders(ShardId(0), period)).chain([lie]))
             .rounded(0);
         for (place, sender) in (1..).zip(senders).filter(|(_, it)| second >= it.from_second) {
-            let (bytes, size) = (sender.bytes_to_count(second), 1 + u64::from(sender.is_large));
-            let (sent, claim) = (
-                &holders[sender.holder],
-                Claim {
-                    shard: ShardId(0),
-                    period,
-                    caller: sender.caller,
-                    bytes,
-                    is_early: sender.lead_s > 0,
-                },
-            );
-            for _ in 0..sender.per_second {
+            let (footprint, size) = (sender.footprint(second, &config), 1 + u64::from(sender.is_large));
+            let claim = Claim { shard: ShardId(0), period, caller: sender.caller, footprint };
+            let sent = &holders[sender.holder];
+            let life_s = window_s + if sender.is_pinned { 60 } else { sender.lead_s };
+            for _ in 0..sender.per_second / turns {
                 let room = IdRoom::new(CAPACITY * IdRoom::BYTES_FOR_AN_ID, free * IdRoom::PARTS / CAPACITY);
                 let share = room.map_or(Share::Own, |room| {
                     sent.share(claim, &Crowd { room, senders: top }, 0, routers, &config)
@@ -105,7 +104,7 @@ fn admitted_despite(lie: TopSenders, routers: u64, senders: &[Sender], seconds: 
                     break;
                 }
                 sent.count(0, claim, share);
-                *kept.entry(second + sender.lead_s + WINDOW_S).or_default() += size;
+                *kept.entry(turn + life_s * turns).or_default() += size;
                 free -= size;
                 total += u64::from(place == senders.len());
             }
@@ -169,6 +168,45 @@ fn a_flood_takes_nothing_from_a_holder_that_needs_almost_half() {
     }
 }
 
+/// How many IDs a steady holder misses beside a `flood`, if it needs so many hundredths of the memory.
+fn missed_of(hundredths: u64, lead_s: u64, window_s: u64, flood: Sender) -> u64 {
+    let turns = WINDOW_S / window_s;
+    let rate = CAPACITY * hundredths / 100 / (window_s + lead_s) / turns * turns;
+    let (senders, seconds) = ([flood, Sender { lead_s, ..steady(rate) }], 200 + 3 * (window_s + 60));
+    rate * seconds - admitted_despite(TopSenders::default(), window_s, ROUTERS, &senders, seconds)
+}
+
+#[test]
+fn nor_from_one_whose_clock_is_fast() {
+    for (window_s, lead_s) in [(120, 2), (120, 4), (120, 60), (30, 1), (30, 20), (10, 1), (10, 60)] {
+        for from_second in [200, 204] {
+            assert_eq!(missed_of(40, lead_s, window_s, flood(1, from_second)), 0, "{window_s}, {lead_s}");
+        }
+    }
+}
+
+#[test]
+fn nor_where_the_retry_window_is_short() {
+    assert_eq!([10, 30].map(|window_s| missed_of(40, 0, window_s, flood(1, 200))), [0, 0]);
+}
+
+#[test]
+fn nor_does_a_flood_whose_ids_are_kept_longer_than_they_say() {
+    for (window_s, lead_s) in [(120, 0), (120, 4), (30, 0), (10, 0)] {
+        let flood = Sender { lead_s: 4, is_pinned: true, ..flood(1, 200) };
+        assert_eq!(missed_of(40, lead_s, window_s, flood), 0, "{window_s}, {lead_s}");
+    }
+}
+
+/// See `journal/bugs/paced-flood-hides-in-shared-pages.md`.
+#[test]
+#[should_panic = "it is displaced"]
+fn nor_does_such_a_flood_that_keeps_a_pace() {
+    let per_second = CAPACITY * 7 / 10 / (WINDOW_S + 60);
+    let flood = Sender { lead_s: 4, is_pinned: true, per_second, ..flood(1, 200) };
+    assert_eq!(missed_of(40, 0, WINDOW_S, flood), 0, "it is displaced");
+}
+
 /// See `journal/bugs/routers-key-gets-holders-refused.md`.
 #[test]
 #[should_panic = "it is displaced"]
@@ -176,7 +214,7 @@ fn a_router_that_lies_takes_nothing_from_a_holder_at_another_router() {
     let rate = CAPACITY / 50 / WINDOW_S;
     let lie = [(SenderKey::of_holder("modest"), u64::MAX)].into_iter().collect();
     let senders = [flood(1, 200), Sender { identity: Some("modest"), ..steady(rate) }];
-    assert_eq!(admitted_despite(lie, ROUTERS, &senders, 1_000), rate * 1_000, "it is displaced");
+    assert_eq!(admitted_despite(lie, WINDOW_S, ROUTERS, &senders, 1_000), rate * 1_000, "it is displaced");
 }
 
 #[test]
@@ -272,11 +310,8 @@ fn a_holder_that_connects_again_is_known_for_as_long_as_its_ids_may_be_kept() {
     let sent_by = |(name, seconds): (&str, u64)| {
         let now = Moment(0) + Duration::from_secs(seconds);
         let (holder, period) = (holders.enter(name.into(), name, now, &config), Period::at(now, &config));
-        holder.sent_ids.count(
-            0,
-            Claim { shard: ShardId(0), period, caller: "", bytes: IdRoom::BYTES_FOR_AN_ID, is_early: true },
-            Share::Own,
-        );
+        let footprint = Sender { lead_s: 60, ..steady(1) }.footprint(seconds, &config);
+        holder.sent_ids.count(0, Claim { shard: ShardId(0), period, caller: "", footprint }, Share::Own);
         holder.sent_ids.to(ShardId(0), period)
     };
     assert_eq!([("a", 179), ("b", 180), ("c", 180), ("a", 359), ("a", 720)].map(sent_by), [1, 1, 1, 2, 1]);
