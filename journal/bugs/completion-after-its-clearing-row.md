@@ -27,12 +27,13 @@ row, and another purchase of that amount was made whose 0100 was lost. Both ledg
 the completion of a lost 0100 wherever a card pays one price again and again.
 
 The same holds the other way round, where a row without a retrieval number names a lost increment or advice, and the 0220 quotes the first 0100. The row may as well be that of a lost purchase.
+A 0220 that exceeds its open hold [is now left to its own row](completion-after-the-row-of-its-late-increment.md) for that doubt. One that its hold covers is not, since it is like most completions. Nor is a row that comes second declined, since nothing would post it later.
 
 The archive matches a forgotten row [by the retrieval number](iso-completion-after-its-forgotten-row.md), and [to a repeat with a new time](iso-repeat-after-its-row-in-part-or-late.md).
 
 Nor can the ledger know of rows that it had forgotten, or never noted, under the third rules.
 
-**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the increment that never arrived, of a hold that covered its row, is expected to fail.
+**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the increment that never arrived, of a hold that covered its row, is expected to fail, and so are those two.
 
 **Cost.** Cleared holds fill what open ones leave of their quarter of `account_memory`, and checkpoints grow with them. Their accounts do not take the short way for authorizations.
 An account that has had a posting takes 8 more bytes in a checkpoint. It no longer keeps its next expiry, so its holds are searched while any in the shard is overdue. None of this was timed.

@@ -13,5 +13,5 @@ held twice if its 0100 had been declined. And if it was reversed, the hold's own
 
 **Cost.** One more stored response for such a reversal, and one more request for an 0120 that gets `94`.
 
-**Limits.** Both need the hold's ID to be remembered. Later the hold's own advice is [still refused with `94`](iso-late-advice-of-a-vacated-hold.md). One with a name of its own may as well be the advice of another increment of
+**Limits.** The first needs the hold's ID to be remembered, and the second that or [an archive](iso-late-advice-of-a-vacated-hold.md). An advice with a name of its own may as well be the advice of another increment of
 a hold that was reversed, [which nothing tells apart](iso-advice-with-the-amount-of-its-hold.md), and holds nothing.

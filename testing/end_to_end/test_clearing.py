@@ -431,6 +431,39 @@ def test_a_row_that_names_a_lost_increment_is_known_by_its_retrieval_number(arch
     assert card.send(about("0220", other, 1_200, **known | {"f37": other["37"]})) == "00"
 
 
+NOTHING_LINKS_THEM = pytest.mark.xfail(strict=True, reason="journal/bugs/completion-after-its-clearing-row.md")
+
+
+@pytest.mark.parametrize(
+    "order, amount",
+    [
+        ("row completion", 1_200),
+        ("row advice", 1_200),
+        pytest.param("row completion", 900, marks=NOTHING_LINKS_THEM),
+        pytest.param("completion row", 1_200, marks=NOTHING_LINKS_THEM),
+    ],
+)
+def test_a_row_without_a_retrieval_number_that_names_a_late_increment_is_paid_once(archived, order, amount):
+    card = Card(archived)
+    hotel = message("0100", card.account, 1_000)
+    night, completion = about("0100", hotel, 200), about("0220", hotel, amount)
+    sent = {"completion": [completion], "advice": [completion | {"t": "0200"}, completion]}
+    card.send(hotel)
+    for step in order.split():
+        card.clear(row_of(night, amount=amount)) if step == "row" else card.send(*sent[step])
+    card.send(night)
+    assert card.books() == (amount, 0)
+
+
+def test_a_completion_that_is_declined_for_the_row_of_a_lost_purchase_is_posted_by_its_own(archived):
+    card = Card(archived)
+    dinner, lost = message("0100", card.account, 1_000), message("0100", card.account, 1_200)
+    card.send(dinner)
+    assert (card.clear(row_of(lost)), card.send(about("0220", dinner, 1_200))) == (["no_hold"], "94")
+    card.clear(row_of(dinner, amount=1_200))
+    assert card.books() == (2_400, 0)
+
+
 @pytest.mark.parametrize("forgets", [False, True])
 @pytest.mark.parametrize("row_type, code, paid", [("purchase", "000000", 1_000), ("refund", "200000", -1_000)])
 @pytest.mark.parametrize("named, quoted", [("request", "advice"), ("advice", "request"), ("advice", "advice"), ("lost repeat", "request")])

@@ -116,6 +116,19 @@ def test_a_repeat_with_a_new_time_is_matched_by_the_archive_or_refused(cluster):
     assert (line.ask(sole_copy)["39"], curl.balance(card)) == ("00", 9_250)
 
 
+def test_a_late_advice_places_the_hold_that_the_reversed_advice_of_its_increment_has_ended(cluster):
+    curl, line = Curl(cluster.http), Line(cluster.edges[0].iso8583)
+    cluster.start(ARCHIVE)
+    cards = [curl.open(10_000) for _ in range(2)]
+    hotels = [message("0100", card, 3_000) for card in cards]
+    nights = [about("0120", hotel, 2_000) for hotel in hotels]
+    assert [line.ask(each)["39"] for each in (*nights, about("0420", nights[0]))] == ["00"] * 3
+    forget_everything(cluster)
+    assert line.ask(about("0420", nights[1]))["39"] == "00"
+    assert [line.ask(hotel | {"t": "0120"})["39"] for hotel in hotels[::-1] * 2] == ["00"] * 4
+    assert [curl.balance(card) for card in cards] == [7_000] * 2
+
+
 def test_a_repeat_is_refused_if_the_archive_has_its_like_from_over_a_day_before(cluster):
     curl, line = Curl(cluster.http), Line(cluster.edges[0].iso8583)
     cluster.start(ARCHIVE)

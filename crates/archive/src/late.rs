@@ -15,7 +15,7 @@ use types::{
 };
 
 use crate::manifest::Manifest;
-use crate::{Archive, ArchiveError, History, Result};
+use crate::{Archive, ArchiveError, History, Placement, Result};
 
 /// What to do with a request that is too old for the ledger alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +42,10 @@ impl Archive {
             }
             Ok(match history.settle(request, branch) {
                 Settlement::Send(late) if request.id.has_whole_second() => {
+                    let late = match Placement::repeated_by(request, &history.changes) {
+                        Some(placement) => self.add_placement(manifest, read, request, placement, late)?,
+                        None => late,
+                    };
                     Settlement::Send(self.add_namesakes(manifest, read, request, &history, late)?)
                 }
                 settlement => settlement,

@@ -29,6 +29,8 @@ pub enum Sought {
     Name(AccountId, RequestId),
     /// By the bytes of its request, and a hash of its [clues](crate::clues) if it goes by those.
     Completion(Vec<u8>, Option<u64>),
+    /// By the ID of the hold.
+    Placement(AccountId, RequestId),
 }
 
 /// It has read the changes from `before` up to `through`.

@@ -13,7 +13,7 @@ use types::{
 use crate::{Archive, Result};
 
 /// A completion may quote the last message of a hold, and its row the first.
-const HOLD_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
+pub(crate) const HOLD_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
 
 thread_local! {
     static COMPARISONS: Cell<u64> = const { Cell::new(0) };

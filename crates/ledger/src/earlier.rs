@@ -16,7 +16,7 @@ pub struct Earlier {
     pub follow_ups: FollowUps,
     /// The increase that an advice with this ID has quoted, and stands for.
     pub stands_for: Option<RequestId>,
-    /// Whether an advice with another name has placed this hold, and its own reversal has ended it. An archive does not know it.
+    /// Whether an advice with another name has placed this hold, and its own reversal has ended it.
     pub is_vacated: bool,
     /// Whether a repeat has been given this ID. An archive does not know it.
     pub is_repeated: bool,
@@ -83,7 +83,7 @@ impl Earlier {
             day: Day(cap_day),
             follow_ups,
             stands_for: follow_ups.stands_for(),
-            is_vacated: false,
+            is_vacated: late.is_vacated,
             is_repeated: false,
             reversals,
             archived_standing,

@@ -597,6 +597,7 @@ impl State {
         if kind.opens_hold() && open.is_some() {
             return Err(Outcome::ID_CONFLICT);
         }
+        self.check_vacancy_is_archived(valid, &late)?;
         let earlier = Earlier::archived(&late);
         if earlier.redirects(kind).is_some() {
             return Err(Outcome::RENAMED);
@@ -613,6 +614,23 @@ impl State {
         self.idempotency_table.remember_late(reservation, &stored_response, now_millis);
         self.idempotency_table.note_late_name(&stored_response);
         Ok(stored_response)
+    }
+
+    /// Refuses the late advice of a hold, if the archive may have missed the reversal of another advice that has placed it.
+    fn check_vacancy_is_archived(&self, valid: &Valid, late: &Late) -> Result<(), Outcome> {
+        let request @ Request { kind, id, account, .. } = valid.command.request;
+        let is_asked =
+            self.rules >= Rules::Sixth && kind == Kind::OVERRULE_HOLD && request.hold() == Some(id);
+        let placed = late.approval.filter(|it| is_asked && it.kind == Kind::FORCE_HOLD && it.hold != id);
+        let Some(Approval { hold: advice, .. }) = placed else { return Ok(()) };
+        let (table, key) = (&self.idempotency_table, RequestKey::new(&self.hash_key, account, advice));
+        match table.recall(&key).map(|recalled| self.earlier(&key, &recalled)) {
+            Ok(it) if it.is_reversed && it.follow_ups.overruled > 0 => Err(Outcome::ARCHIVE_BEHIND),
+            Ok(_) => Ok(()),
+            Err(_) => {
+                table.check_is_archived(&self.hash_key, &key, late.complete_before_millis, valid.now_millis)
+            }
+        }
     }
 
     fn is_of_this_history(&self, late: &Late) -> bool {
@@ -697,7 +715,13 @@ impl State {
         let (placed, placement) = self.look_up(account, name, valid.now_millis)?;
         let hold =
             self.accounts.annexes().hold(self.accounts.get(self.find_account(&valid.command)?), placed)?;
-        (placement.follow_ups.original == Some(Kind::FORCE_HOLD) && hold.provenance.alias.names(id))
+        // The hold does not keep the name of an advice that is known to be an increment's.
+        let is_all_of_it = self.rules >= Rules::Sixth
+            && kind == Kind::REVERSE
+            && (hold.provenance.granted, hold.captured) == (0, 0)
+            && earlier.approval.is_some_and(|it| it.amount >= hold.remaining);
+        (placement.follow_ups.original == Some(Kind::FORCE_HOLD)
+            && (hold.provenance.alias.names(id) || is_all_of_it))
             .then_some(placed)
     }
 

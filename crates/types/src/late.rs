@@ -28,7 +28,11 @@ pub struct Late {
     pub is_ambiguous: bool,
     /// Whether a `find_original` has found nothing like its repeat, but the archive lacks a part of the half year before. It is bit 5.
     pub is_young: bool,
+    /// Whether an advice with another name has placed this hold, and its own reversal has ended it. It is bit 4, and is looked
+    /// for only if the request is an `overrule_hold` that quotes itself.
+    pub is_vacated: bool,
     /// The request that a reversal would undo, if that was approved. For a `find_original` its hold is the ID that was found.
+    /// If the hold [may yet be vacated](Self::is_vacated), it is the ID of the advice that has placed it.
     pub approval: Option<Approval>,
     /// The branch of the account's shard that the archive has read, and how far. Without one the ledger refuses.
     pub branch: Option<Branch>,
@@ -53,6 +57,7 @@ const NAMES_BRANCH: u64 = 1 << 63;
 const HAS_FOLLOW_UPS: u8 = 1 << 7;
 const IS_AMBIGUOUS: u8 = 1 << 6;
 const IS_YOUNG: u8 = 1 << 5;
+const IS_VACATED: u8 = 1 << 4;
 
 impl Late {
     /// The length of its encoding.
@@ -69,7 +74,8 @@ impl Late {
         let has_follow_ups = self.follow_ups != FollowUps::default();
         let flags = (HAS_FOLLOW_UPS * u8::from(has_follow_ups))
             | (IS_AMBIGUOUS * u8::from(self.is_ambiguous))
-            | (IS_YOUNG * u8::from(self.is_young));
+            | (IS_YOUNG * u8::from(self.is_young))
+            | (IS_VACATED * u8::from(self.is_vacated));
         buffer.extend([u8::from(self.is_reversed) | flags, kind.0]);
         buffer.extend(amount.to_le_bytes());
         buffer.extend(hold.0.to_le_bytes());
@@ -97,9 +103,10 @@ impl Late {
             complete_before_millis: first & !NAMES_BRANCH,
             branch,
             cap_day,
-            is_reversed: reversed & !(HAS_FOLLOW_UPS | IS_AMBIGUOUS | IS_YOUNG) != 0,
+            is_reversed: reversed & !(HAS_FOLLOW_UPS | IS_AMBIGUOUS | IS_YOUNG | IS_VACATED) != 0,
             is_ambiguous: reversed & IS_AMBIGUOUS != 0,
             is_young: reversed & IS_YOUNG != 0,
+            is_vacated: reversed & IS_VACATED != 0,
             follow_ups,
             approval,
         })
@@ -183,6 +190,7 @@ impl<'a> LateStep<'a> {
                 is_reversed: reversal.is_some(),
                 is_ambiguous: false,
                 is_young: false,
+                is_vacated: false,
                 approval: approval(original, &follow_ups, changes),
                 follow_ups: if follow_ups.is_empty()
                     && follow_ups.stands_for().is_none()

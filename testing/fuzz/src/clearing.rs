@@ -80,6 +80,7 @@ impl Command {
             request = Late {
                 is_ambiguous: false,
                 is_young: false,
+                is_vacated: false,
                 complete_before_millis,
                 is_reversed,
                 approval,

@@ -105,6 +105,19 @@ impl IdempotencyTable {
         if marks.iter().any(is_unseen) { Err(Outcome::ARCHIVE_BEHIND) } else { Ok(()) }
     }
 
+    /// Refuses unless the archive has all that was decided under the forgotten ID of `key`.
+    pub fn check_is_archived(
+        &self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        complete_before_millis: u64,
+        now_millis: u64,
+    ) -> Result<(), Outcome> {
+        let stand_ins = self.stand_ins_since(hash_key, key, complete_before_millis, now_millis)?;
+        let is_unseen = |stored: &StoredResponse| decided_millis(stored) >= complete_before_millis;
+        if stand_ins.iter().any(is_unseen) { Err(Outcome::ARCHIVE_BEHIND) } else { Ok(()) }
+    }
+
     /// The first answer to a late request of this kind and with these terms, if it has had one. It is refused unless nothing
     /// else can have been decided under its ID since the archive's end.
     pub fn recall_late(

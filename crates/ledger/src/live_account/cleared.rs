@@ -355,7 +355,10 @@ impl LiveAccount<'_> {
             self.find_parts(id, is_refund).is_some_and(|parts| portion.may_be_among(amount, parts))
                 || self.may_repeat_a_row(id, amount..=amount, is_refund)
                 || (is_refund && self.has_refund_by_reference(id, quoted, amount))
-                || (self.reference != Reference::NONE && self.cleared_holds().any(may_be_its_increment));
+                || (self.reference != Reference::NONE && self.cleared_holds().any(may_be_its_increment))
+                || (portion != Portion::Capture
+                    && !is_refund
+                    && self.has_row_of_missing_increment(id, quoted, amount));
         if is_declined { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
     }
 

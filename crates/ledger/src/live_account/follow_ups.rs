@@ -218,6 +218,7 @@ impl LiveAccount<'_> {
         earlier: &Earlier,
     ) -> Decided {
         let FollowUps { original, hold: increased, overruled, .. } = earlier.follow_ups;
+        let is_open = self.rules >= Rules::Sixth && self.annexes.hold(self.account, id).is_some();
         let hold = match (original, quoted) {
             _ if overruled > 0 => Err(Outcome::ID_CONFLICT),
             (None, Some(quoted)) => self.match_advice(id, amount, quoted, advice, earlier),
@@ -228,7 +229,7 @@ impl LiveAccount<'_> {
             }
             (Some(Kind::INCREASE_HOLD), _) => self.overrule_increase(id, amount, increased, earlier),
             (Some(Kind::FORCE_HOLD), Some(quoted))
-                if quoted == id && earlier.is_vacated && !earlier.is_reversed =>
+                if quoted == id && earlier.is_vacated && !earlier.is_reversed && !is_open =>
             {
                 self.place_again(id, amount).map(|()| id)
             }

@@ -100,6 +100,20 @@ impl LiveAccount<'_> {
         self.cleared_holds().find(has_named_it).filter(|_| id.has_whole_second())
     }
 
+    /// Whether the completion `id` exceeds its open hold, and a final row of its `amount` has named something unknown from between
+    /// the two. That may be the increment which the hold lacks, unless their references tell them apart.
+    pub(super) fn has_row_of_missing_increment(&self, id: RequestId, hold: RequestId, amount: u64) -> bool {
+        let may_be_its_row = |(name, row): (RequestId, Hold)| {
+            (row.remaining, row.captured, row.is_refund, row.has_found_its_hold())
+                == (amount, 0, false, false)
+                && name.has_whole_second()
+                && (hold.millis()..=id.millis()).contains(&name.millis())
+                && [self.reference, row.provenance.reference].contains(&Reference::NONE)
+        };
+        self.annexes.hold(self.account, hold).is_some_and(|it| it.remaining < amount)
+            && self.cleared_holds().any(may_be_its_row)
+    }
+
     /// Whether a row has the reference and the `amount` of the refund `id`, and one of the two has a name that found no pending refund.
     pub(super) fn has_refund_by_reference(&self, id: RequestId, quoted: RequestId, amount: u64) -> bool {
         let is_pending = self.annexes.hold(self.account, quoted).is_some();

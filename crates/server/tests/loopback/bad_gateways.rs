@@ -68,6 +68,7 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     let late = Late {
         is_ambiguous: false,
         is_young: false,
+        is_vacated: false,
         complete_before_millis: 0,
         is_reversed: false,
         approval: None,

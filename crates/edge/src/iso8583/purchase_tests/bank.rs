@@ -115,6 +115,8 @@ pub struct Bank {
     pub has_archive: bool,
     /// How many of the changes came before it began.
     unarchived: usize,
+    /// Where it has stopped, if it has.
+    archive_end: Option<UnixTime>,
     /// After this many more requests the edge loses the cluster.
     pub requests_left: usize,
 }
@@ -134,6 +136,7 @@ impl Bank {
             changes,
             has_archive: false,
             unarchived: 0,
+            archive_end: None,
             requests_left: usize::MAX,
         };
         bank.open_next_card();
@@ -163,6 +166,11 @@ impl Bank {
     /// Gives the edge an archive that has nothing from before now.
     pub fn begin_archive(&mut self) {
         (self.has_archive, self.unarchived) = (true, self.changes.len());
+    }
+
+    /// Has the archive miss what comes from now on, or catch up.
+    pub fn stall_archive(&mut self, is_stalled: bool) {
+        self.archive_end = is_stalled.then_some(self.now);
     }
 
     pub fn block_card(&mut self) {
@@ -367,7 +375,8 @@ impl Bank {
         // The archive has everything before this moment.
         self.now = self.now + Duration::from_millis(1);
         let changes = self.archived(|id| id == request.id);
-        match LateStep::of(&request, &changes, self.now, self.ledger.lineage().newest().unwrap()) {
+        let end = self.archive_end.unwrap_or(self.now);
+        match LateStep::of(&request, &changes, end, self.ledger.lineage().newest().unwrap()) {
             LateStep::Answered { change, payload } => {
                 let position = Position { slot: change.position.slot, place: change.position.place as u64 };
                 Reply::Decided(Decision {
@@ -379,7 +388,10 @@ impl Bank {
                 })
             }
             LateStep::Conflict => Reply::Refused(Outcome::ID_CONFLICT),
-            LateStep::Send(late) => {
+            LateStep::Send(mut late) => {
+                if let Some(placement) = archive::Placement::repeated_by(&request, &changes) {
+                    late = placement.complete(late, &self.archived(|_| true));
+                }
                 let namesakes = self.archived(|id| id.has_name_of(request.id));
                 let late =
                     late.with_namesakes(&request, if changes.is_empty() { &namesakes } else { &changes });
@@ -399,6 +411,7 @@ impl Bank {
         let changes = self.changes[self.unarchived..]
             .iter()
             .filter(|it| it.account == self.card.account && !it.is_expiry());
+        let changes = changes.filter(|it| self.archive_end.is_none_or(|end| it.time < end));
         changes.filter(|it| is_wanted(it.id)).cloned().collect()
     }
 

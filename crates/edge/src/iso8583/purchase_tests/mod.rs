@@ -9,3 +9,4 @@ mod forgotten_rows;
 mod network;
 mod open_bugs;
 mod retrieval_numbers;
+mod vacated_holds;

@@ -125,14 +125,3 @@ fn the_repeat_of_a_lost_advice_is_not_taken_for_that_of_an_earlier_hold_with_its
     let held = if bank.code(&repeat) == "00" { 5_000 } else { 3_000 };
     assert_eq!(bank.books().held, held, "the books are wrong");
 }
-
-#[test]
-#[should_panic = "the books are wrong"]
-fn a_hold_is_placed_by_its_late_advice_after_its_increment_has_come_first_and_been_reversed() {
-    let (mut bank, increment) = (Bank::new(), stay().quoted_by(120, 2).of(2_000));
-    bank.has_archive = true;
-    assert_eq!([bank.code(&increment), bank.code(&increment.quoted_by(420, 3))], ["00"; 2]);
-    bank.forget();
-    bank.ask(&stay().again(120));
-    assert_eq!(bank.books().held, 3_000, "the books are wrong");
-}
