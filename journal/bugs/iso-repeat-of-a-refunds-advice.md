@@ -10,4 +10,5 @@ Severity: wrong money. Status: fixed.
 
 **Test.** `a_refund_is_credited_once_if_the_repeat_of_its_advice_has_another_amount_and_a_new_time`.
 
-**Cost.** Where a terminal uses a trace number for two refunds of one card, without different retrieval numbers, the repeat of the second gets `94` if its first copy was lost. Its row then credits it.
+**Cost.** Where a terminal uses a trace number for two refunds of one card, without different retrieval numbers, the second is [taken for the first](iso-fresh-repeat-with-a-reused-trace-number.md) if it comes only as an 0221.
+At first [a 0201 was too](iso-refund-taken-for-another-of-its-trace-number.md).

@@ -455,6 +455,24 @@ def test_a_row_without_a_retrieval_number_that_names_a_late_increment_is_paid_on
     assert card.books() == (amount, 0)
 
 
+@pytest.mark.parametrize("kind, amount", [("0220", 1_000), ("0221", 2_500), ("0201", 2_500)])
+def test_a_sale_is_not_taken_for_the_row_of_a_hold_with_its_trace_number(archived, kind, amount):
+    card = Card(archived)
+    dinner = message("0100", card.account, 1_000)
+    sale = message(kind, card.account, amount, f11=dinner["11"]) | sent_in(20)
+    assert (card.send(dinner), card.clear(row_of(dinner)), card.send(sale)) == ("00", ["matched"], "00")
+    assert (card.clear(row_of(sale)), card.books()) == (["posted_before"], (1_000 + amount, 0))
+
+
+@pytest.mark.parametrize("kind, repeat, amount", [("0100", "0101", 200), ("0120", "0121", 1_000)])
+def test_a_row_is_not_posted_after_a_completion_that_quotes_a_lost_copy_of_its_increment_or_advice(archived, kind, repeat, amount):
+    card = Card(archived)
+    hotel = message("0100", card.account, 1_000)
+    lost = about(kind, hotel, amount)
+    card.send(hotel, lost | {"t": repeat} | sent_in(20), about("0220", lost, 1_000))
+    assert (card.clear(row_of(hotel)), card.books()) == (["posted_before"], (1_000, 0))
+
+
 def test_a_completion_that_is_declined_for_the_row_of_a_lost_purchase_is_posted_by_its_own(archived):
     card = Card(archived)
     dinner, lost = message("0100", card.account, 1_000), message("0100", card.account, 1_200)

@@ -91,6 +91,7 @@ impl Archive {
     pub fn repeat_in_place_of(
         &self,
         request: &Request,
+        undone: Option<u64>,
         lineage: &Reply,
     ) -> Result<Result<RequestId, Outcome>> {
         let Reply::Decided(read) = lineage else { return Ok(Err(Outcome::ARCHIVE_BEHIND)) };
@@ -99,7 +100,7 @@ impl Archive {
                 return Ok(Err(Outcome::ARCHIVE_BEHIND));
             }
             let namesakes = self.namesakes_in(manifest, request.account, request.id, request.id.millis())?;
-            Ok(request.repeat_in_its_place(&namesakes).ok_or(Outcome::TOO_OLD))
+            Ok(request.repeat_in_its_place(undone, &namesakes).ok_or(Outcome::TOO_OLD))
         })
     }
 

@@ -71,6 +71,13 @@ impl Purchase {
             let quoted = changes.iter().filter(|it| it.kind == Kind::OVERRULE_HOLD && purchase.has(it));
             let copies =
                 quoted.filter_map(|it| it.hold).flat_map(|name| namesakes(name, Span::Near, changes));
+            // So may a completion quote a lost copy of an increment or of an advice.
+            let is_link = |it: &&Change| matches!(it.kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD);
+            let links = changes.iter().filter(|it| is_link(it) && purchase.has(it));
+            let lost = links.flat_map(|it| namesakes(it.id, Span::Near, changes)).filter(|&name| {
+                !changes.iter().any(|it| it.id == name && (is_link(&it) || it.kind.opens_hold()))
+            });
+            let copies = copies.chain(lost);
             let more: Vec<_> = changes.iter().filter_map(completion).chain(copies.filter(is_alike)).collect();
             if more.iter().all(|name| purchase.0.contains(name)) {
                 return purchase;

@@ -27,6 +27,8 @@ pub struct Caller {
     archive: Option<Arc<Archived>>,
     /// How a clearing row would name the ISO 8583 posting that it sends for.
     id_in_rows: Option<RequestId>,
+    /// The amount that its ISO 8583 message undoes. See [`Request::repeat_in_its_place`](types::Request::repeat_in_its_place).
+    undone: Option<u64>,
 }
 
 impl Caller {
@@ -47,6 +49,7 @@ impl Caller {
             card_key: None,
             archive: None,
             id_in_rows: None,
+            undone: None,
         }
     }
 
@@ -68,6 +71,10 @@ impl Caller {
 
     pub(crate) fn with_id_in_rows(self, id_in_rows: Option<RequestId>) -> Self {
         Self { id_in_rows, ..self }
+    }
+
+    pub(crate) fn with_undone(self, undone: Option<u64>) -> Self {
+        Self { undone, ..self }
     }
 
     pub fn archive(&self) -> Option<&Arc<Archived>> {
@@ -148,7 +155,11 @@ impl Caller {
         if !is_ambiguous || reply != Reply::Refused(Outcome::TOO_OLD) {
             return reply;
         }
-        let renamed = match self.consult(order, Archive::repeat_in_place_of).await.flatten() {
+        let undone = self.undone;
+        let found = self.consult(order, move |archive, request, lineage| {
+            archive.repeat_in_place_of(request, undone, lineage)
+        });
+        let renamed = match found.await.flatten() {
             Ok(repeat) => order.clone().renamed(repeat),
             Err(refusal) => return Reply::Refused(refusal),
         };

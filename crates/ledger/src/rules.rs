@@ -570,6 +570,7 @@ impl State {
                     reference,
                     earlier_hold,
                     is_refund,
+                    repeats_a_request: valid.is_repeat,
                 }
             }
             Some(Change::FollowUp(FollowUp::FindOriginal)) => Likeness { reference, ..Likeness::default() },

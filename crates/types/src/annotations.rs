@@ -67,6 +67,7 @@ pub struct Annotations<'a> {
     /// the archive began within half a year, no longer says so. It is not in the feed.
     pub has_archive: bool,
     /// Whether a card network's message is marked as a repeat, and so may have another time than its row or its reversal gives.
+    /// In a `find_original` it says that the message is no advice, and so has the amount of any earlier copy.
     pub is_repeat: bool,
 }
 

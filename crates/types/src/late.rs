@@ -212,7 +212,7 @@ impl Late {
     #[must_use]
     pub fn with_namesakes(self, request: &Request, changes: &[Change]) -> Self {
         let Some(Unwrapped { request, annotations, .. }) = request.unwrapped() else { return self };
-        let original = original_of(&request, annotations.retrieval_number, changes);
+        let original = original_of(&request, &annotations, changes);
         let late = Self { is_ambiguous: original.is_none(), ..self };
         if request.kind != Kind::FIND_ORIGINAL {
             return late;

@@ -32,7 +32,7 @@ impl Request<'_> {
 /// repeats, and that is [asked afterwards](Request::repeat_in_its_place).
 pub(crate) fn original_of(
     request: &Request,
-    retrieval_number: &str,
+    &Annotations { retrieval_number, is_repeat, .. }: &Annotations,
     changes: &[Change],
 ) -> Option<RequestId> {
     let own = request.id;
@@ -44,8 +44,9 @@ pub(crate) fn original_of(
         let mut its_own = changes.iter().filter(|change| change.id == id);
         let is_before =
             |hold: RequestId| id.millis() < hold.millis() && its_own.clone().all(|it| it.hold != Some(hold));
+        let repeats_a_request = request.kind == Kind::FIND_ORIGINAL && is_repeat && id < own;
         sought.earlier_hold().is_some_and(is_before)
-            || its_own.any(|change| belongs_to_another(change, &sought, retrieval_number))
+            || its_own.any(|change| belongs_to_another(change, &sought, retrieval_number, repeats_a_request))
     };
     match changes.iter().map(|change| change.id).filter(|&id| !is_another(id)).max() {
         None => Some(own),
@@ -68,7 +69,10 @@ pub(crate) fn original_of(
 impl Request<'_> {
     /// The repeat that has taken the place of the lost message which this request is about, by the `changes` of its namesakes.
     /// It holds only if the ledger has nothing under the request's own ID either, and so refuses it as `too_old`.
-    pub fn repeat_in_its_place(&self, changes: &[Change]) -> Option<RequestId> {
+    ///
+    /// If its message undoes that one, `undone` is the amount that it states, or 0. The repeat may as well be that of another
+    /// payment with the same trace number, so it must have that amount, or failing that the retrieval number.
+    pub fn repeat_in_its_place(&self, undone: Option<u64>, changes: &[Change]) -> Option<RequestId> {
         let Unwrapped { request, annotations, .. } = self.unwrapped()?;
         let sought = FollowUp::sought_by(&request).unwrap_or(request);
         let is_later_message = |it: &&Change| it.id > request.id && !is_about_another(it.kind);
@@ -79,10 +83,17 @@ impl Request<'_> {
             !retrieval_number.is_empty() && ["", retrieval_number].contains(&annotations.retrieval_number);
         let most =
             if has_its_number { FollowUp::FAR_REPEAT_MILLIS } else { FollowUp::REPEAT_SECONDS * 1_000 };
+        let numbers = [retrieval_number, annotations.retrieval_number];
+        let is_undone = match undone {
+            None => true,
+            Some(0) => has_its_number && numbers[0] == numbers[1],
+            Some(amount) => next.amount == amount.cast_signed() && (has_its_number || numbers.contains(&"")),
+        };
         let is_in_its_place = is_repeat
+            && is_undone
             && is_about_another(sought.kind)
             && next.id.millis() - request.id.millis() <= most
-            && !belongs_to_another(next, &sought, annotations.retrieval_number)
+            && !belongs_to_another(next, &sought, annotations.retrieval_number, false)
             && changes.iter().all(|it| it.id != request.id);
         is_in_its_place.then_some(next.id)
     }
@@ -93,7 +104,12 @@ fn is_about_another(kind: Kind) -> bool {
 }
 
 /// A reversal or a follow-up has another message's ID, and says nothing of that one.
-fn belongs_to_another(change: &Change, sought: &Request, retrieval_number: &str) -> bool {
+fn belongs_to_another(
+    change: &Change,
+    sought: &Request,
+    retrieval_number: &str,
+    repeats_a_request: bool,
+) -> bool {
     if is_about_another(change.kind) || (is_about_another(sought.kind) && sought.kind != Kind::FIND_ORIGINAL)
     {
         return false;
@@ -101,7 +117,8 @@ fn belongs_to_another(change: &Change, sought: &Request, retrieval_number: &str)
     let theirs = change.annotations().retrieval_number;
     // The advice of an increment may have placed a hold under this ID, with its own amount. That of a refund may have another.
     let has_its_amount = change.kind == sought.kind
-        && !matches!(change.kind, Kind::FORCE_HOLD | Kind::CLOSE_HOLD | Kind::CREDIT | Kind::POST_REFUND);
+        && !matches!(change.kind, Kind::FORCE_HOLD | Kind::CLOSE_HOLD)
+        && (repeats_a_request || !matches!(change.kind, Kind::CREDIT | Kind::POST_REFUND));
     (!theirs.is_empty() && !retrieval_number.is_empty() && theirs != retrieval_number)
         || (has_its_amount && change.amount != sought.amount.cast_signed())
 }

@@ -83,7 +83,7 @@ async fn read_requests(
 /// Calls `done` with the ending. A message that is one request does without a task of its own, which takes processor time.
 fn begin(mut task: Task, caller: &Caller, done: impl FnOnce(Ending) + Send + 'static) {
     task.has_archive = caller.archive().is_some();
-    let caller = &caller.clone().with_id_in_rows(task.id_in_rows);
+    let caller = &caller.clone().with_id_in_rows(task.id_in_rows).with_undone(task.undone);
     let (runtime, own_caller) = (Handle::current(), caller.clone());
     let order = task.only_order().filter(|_| caller.card_key().is_none());
     let in_full = move |done| _ = runtime.spawn(perform_and_tell(task, own_caller, done));

@@ -43,6 +43,10 @@ pub struct Task {
     pub former_id: Option<RequestId>,
     /// The hold that a clearing row names if it has this posting's fields 7, 11, 32 and 41.
     pub id_in_rows: Option<RequestId>,
+    /// If it is a reversal or the advice of a decline, the amount that it gives for what it undoes, or 0.
+    pub undone: Option<u64>,
+    /// Whether it is an advice, which may have another amount than its request.
+    pub is_advice: bool,
     /// Whether it is a final completion with a retrieval number, which may name holds that it does not quote.
     pub ends_purchase: bool,
     /// Its field 38, as [`types::Paid`] has that.
@@ -77,7 +81,8 @@ impl Meaning {
             };
         }
         let (purpose, card) = (Purpose::of(message)?, card(message)?);
-        let Some(action) = Reading { message, purpose, now }.action()? else { return Ok(Self::Notice) };
+        let reading = Reading { message, purpose, now };
+        let Some(action) = reading.action()? else { return Ok(Self::Notice) };
         // A full reversal often leaves the billing fields out, and must not be declined for that.
         let currency = if action.names_an_amount() { billing_currency(message)? } else { None };
         let pricing = pricing(message, action)?;
@@ -106,6 +111,8 @@ impl Meaning {
             has_own_id,
             former_id,
             id_in_rows,
+            undone: reading.undone(),
+            is_advice: purpose.is_advice,
             ends_purchase,
             approval_code,
             is_marked,
@@ -141,6 +148,14 @@ impl Reading<'_> {
             (Stage::Financial, Transaction::Debit) => self.financial()?,
             (_, Transaction::Refund) => self.refund()?,
         }))
+    }
+
+    /// See [`Task::undone`].
+    fn undone(&self) -> Option<u64> {
+        let Purpose { stage, transaction, .. } = self.purpose;
+        let moved = if transaction == Transaction::Refund { Price::credit } else { Price::debit };
+        let is_undoing = stage == Stage::Reversal || matches!(self.verdict(), Ok(Verdict::Declined));
+        is_undoing.then(|| Price::of(self.message).and_then(moved).unwrap_or(0))
     }
 
     fn own(&self) -> Result<Origin<'_>, Flaw> {

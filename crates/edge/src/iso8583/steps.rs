@@ -40,7 +40,8 @@ impl Task {
             return by_name;
         }
         let search = self.action.own_order(account).map_or(by_name, |own| own.search());
-        if self.has_archive { search } else { search.without_archive() }.annotated(&self.annotations.get())
+        let annotations = Annotations { is_repeat: !self.is_advice, ..self.annotations.get() };
+        if self.has_archive { search } else { search.without_archive() }.annotated(&annotations)
     }
 
     /// Makes its requests with `send`, on the account of `card`.

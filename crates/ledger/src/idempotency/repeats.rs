@@ -73,6 +73,8 @@ pub struct Likeness {
     pub earlier_hold: Option<RequestId>,
     /// Whether it is a refund. The advice of one may have another amount than its request, and is of the same kind.
     pub is_refund: bool,
+    /// Whether it is the repeat of a request, which no advice comes before.
+    pub repeats_a_request: bool,
 }
 
 impl Likeness {
@@ -283,6 +285,7 @@ impl IdempotencyTable {
                 .all_under(&RequestKey::new(hash_key, key.account, RequestId::new(millis, key.id.0)))
                 .is_empty()
         };
+        let likeness = Likeness { is_refund: likeness.is_refund && !likeness.repeats_a_request, ..likeness };
         let is_alike = |millis| !self.is_another(hash_key, key, millis, likeness);
         let seconds = (first / SECOND..end / SECOND).rev().map(|second| second * SECOND);
         let used = seconds.filter(is_used).find(|&millis| is_alike(millis));

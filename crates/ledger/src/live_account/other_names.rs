@@ -24,8 +24,8 @@ impl LiveAccount<'_> {
         let (names, is_open) = (self.names_of(id, name), self.annexes.hold(self.account, name).is_some());
         let is_among_names = |alias: Alias| names.iter().any(|&it| it.is_like(alias));
         let is_its_row = |(key, row): (RequestId, Hold)| {
-            // Two holds that were both open are two purchases, whatever their trace numbers.
-            let may_be_one = !(is_open && row.has_found_its_hold());
+            // Two holds that were both open are two purchases, whatever their trace numbers. So are a hold and a sale.
+            let may_be_one = !((is_open || name == id) && row.has_found_its_hold());
             let has_its_amount = match row.captured {
                 0 => row.remaining == amount || self.is_repeat || is_among_names(row.provenance.increment),
                 _ => portion.may_be_among(amount, row),

@@ -117,6 +117,8 @@ pub struct Bank {
     unarchived: usize,
     /// Where it has stopped, if it has.
     archive_end: Option<UnixTime>,
+    /// That of the latest message.
+    undone: Option<u64>,
     /// After this many more requests the edge loses the cluster.
     pub requests_left: usize,
 }
@@ -137,6 +139,7 @@ impl Bank {
             has_archive: false,
             unarchived: 0,
             archive_end: None,
+            undone: None,
             requests_left: usize::MAX,
         };
         bank.open_next_card();
@@ -343,6 +346,7 @@ impl Bank {
             Step::Respond(response) | Step::Object(response) => return response,
             other => panic!("{other:?}"),
         };
+        self.undone = task.undone;
         let (card, bank) = (self.card, RefCell::new(self));
         let ending = pin!(task.carry_out(card, |order| ready(bank.borrow_mut().send(&order))));
         let Poll::Ready(ending) = ending.poll(&mut Context::from_waker(Waker::noop())) else {
@@ -397,7 +401,7 @@ impl Bank {
                     late.with_namesakes(&request, if changes.is_empty() { &namesakes } else { &changes });
                 let is_young = self.unarchived > 0 && late.approval.is_none() && !late.is_ambiguous;
                 let reply = self.apply(Late { is_young, ..late }.wrap(request, &mut Vec::new()));
-                match request.repeat_in_its_place(&namesakes) {
+                match request.repeat_in_its_place(self.undone, &namesakes) {
                     Some(repeat) if late.is_ambiguous && reply == Reply::Refused(Outcome::TOO_OLD) => {
                         self.send(&Order::copy_of(request).renamed(repeat))
                     }

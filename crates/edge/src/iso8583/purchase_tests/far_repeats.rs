@@ -458,6 +458,44 @@ fn a_refund_is_credited_once_if_the_repeat_of_its_advice_has_another_amount_and_
 }
 
 #[test]
+fn a_late_reversal_does_not_give_back_a_repeat_with_another_amount_or_retrieval_number() {
+    let (lost, [ours, theirs]) = (Wire::new(200, 1, 1_000), ["700512345678", "700512345679"]);
+    let (reversal, repeat) = (lost.quoted_by(420, 2), repeat_at(&lost, 60));
+    for (repeat, reversal, debited) in [
+        (repeat.clone().of(2_000), reversal.clone(), 2_000),
+        (repeat.clone().of(2_000), lost.again(220).with(39, "05"), 2_000),
+        (repeat.clone().of(2_000).with(37, ours), reversal.clone().with(37, ours), 2_000),
+        (repeat.clone().with(37, theirs), reversal.clone().with(37, ours), 1_000),
+        (repeat.clone(), reversal.clone().of(0), 1_000),
+        (repeat.with(37, ours), reversal.of(0).with(37, ours), 0),
+    ] {
+        let bank = &mut Bank::new();
+        bank.has_archive = true;
+        bank.wait(60);
+        bank.ask(&repeat);
+        bank.forget();
+        let code = if debited == 0 { "00" } else { "12" };
+        assert_eq!((bank.code(&reversal), bank.books().debited), (code.into(), debited), "{reversal:?}");
+    }
+}
+
+#[test]
+fn the_repeat_of_a_lost_refund_is_not_taken_for_an_earlier_one_of_another_amount() {
+    let refund = Wire::new(200, 1, 1_000).with(3, "200000").with(37, "700512345678");
+    for (gap, is_forgotten) in [(60, false), (3_600, false), (60, true), (3_600, true)] {
+        let (bank, lost) = (&mut Bank::new(), refund.clone().of(2_000).at(gap));
+        bank.has_archive = true;
+        bank.ask(&refund);
+        bank.wait(gap);
+        if is_forgotten {
+            bank.forget();
+        }
+        assert_eq!((bank.code(&lost.again(201)), bank.books().debited), ("00".into(), -3_000));
+        assert_eq!((bank.code(&lost.quoted_by(420, 2)), bank.books().debited), ("00".into(), -1_000));
+    }
+}
+
+#[test]
 fn partial_reversals_leave_the_same_whichever_of_them_are_settled_with_an_archive() {
     let sale = Wire::new(200, 1, 5_000);
     let part = |trace, replaced, leaving| sale.quoted_by(420, trace).of(replaced).leaving(leaving);

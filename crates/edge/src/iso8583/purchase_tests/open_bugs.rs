@@ -86,6 +86,27 @@ fn the_repeat_of_a_lost_sale_is_not_approved_as_an_earlier_one_with_its_trace_nu
 
 #[test]
 #[should_panic = "the books are wrong"]
+fn the_reversal_of_a_lost_sale_leaves_the_repeat_of_another_with_its_trace_number() {
+    let (mut bank, lost) = (Bank::new(), Wire::new(200, 1, 1_000));
+    let repeat = lost.again(201).of(2_000).at(bank.wait(60));
+    bank.ask(&repeat);
+    bank.ask(&lost.quoted_by(420, 2));
+    assert_eq!(bank.books().debited, 2_000, "the books are wrong");
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn the_repeated_advice_of_a_lost_refund_is_not_taken_for_an_earlier_refund_with_its_trace_number() {
+    let (mut bank, refund) = (Bank::new(), Wire::new(220, 1, 1_000).with(3, "200000"));
+    bank.ask(&refund);
+    let lost = refund.of(2_000).at(bank.wait(60));
+    bank.ask(&lost.again(221));
+    bank.ask(&lost.quoted_by(420, 2));
+    assert_eq!(bank.books().debited, -1_000, "the books are wrong");
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
 fn an_offline_sale_leaves_the_hold_of_another_purchase_with_its_retrieval_number() {
     let [stay, sale] = [stay(), Wire::new(220, 2, 3_000)].map(|it| it.with(37, "700512345678"));
     ends_with(&[&stay, &sale], 3_000, 3_000);
