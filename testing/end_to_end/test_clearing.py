@@ -554,6 +554,21 @@ def test_a_refund_is_known_by_its_retrieval_number_if_it_or_its_row_names_a_lost
 
 
 @pytest.mark.parametrize("forgets", [False, True])
+@pytest.mark.parametrize("is_pending", [False, True])
+@pytest.mark.parametrize("kind, is_completed", [("0200", False), ("0220", False), ("0200", True)])
+def test_a_second_equal_refund_of_a_purchase_is_credited_after_the_row_of_the_first(archived, forgets, is_pending, kind, is_completed):
+    card, known = Card(archived, forgets), {"f37": "700512345678"}
+    shoes = message("0100", card.account, 3_000, -1_000, **known)
+    first, second = (about(it, shoes, 1_000, f3="200000", **known) for it in ("0100", kind))
+    card.send(shoes)
+    card.send(about("0220", shoes, **known)) if is_completed else card.clear(row_of(shoes))
+    if is_pending:
+        card.send(first)
+    card.clear(row_of(first, type="refund"))
+    assert (card.send(second), card.books()[0]) == ("00", 1_000)
+
+
+@pytest.mark.parametrize("forgets", [False, True])
 def test_a_0220_is_known_by_its_retrieval_number_if_neither_it_nor_its_row_names_what_has_arrived(archived, forgets):
     card, known = Card(archived, forgets), {"f37": "700512345678"}
     hotel = message("0100", card.account, 1_000, -20, **known)

@@ -368,8 +368,18 @@ fn objection_to(posting: &Posting, changes: &[Change]) -> Option<Outcome> {
             posting.name().millis() <= named.millis() && is_unknown(named)
         }
     };
-    let is_named =
-        changes.iter().any(|it| posting.may_be_named_by(it) && it.hold.is_some_and(may_be_its_name));
+    let quotes_a_refund =
+        changes.iter().any(|it| (it.id, it.kind) == (posting.name(), Kind::AUTHORIZE_REFUND));
+    // A purchase may have several equal refunds, which all quote it and have its number.
+    let is_another_refund = |named: RequestId| {
+        let is_soon = named.millis() <= posting.name().millis() + FollowUp::REPEAT_SECONDS * 1_000;
+        let is_copy = posting.id_in_rows.is_some_and(|own| named.has_name_of(own));
+        is_refund && !(is_copy || quotes_a_refund || (is_quote_unknown && is_soon))
+    };
+    let is_named = changes.iter().any(|it| {
+        posting.may_be_named_by(it)
+            && it.hold.is_some_and(|named| may_be_its_name(named) && !is_another_refund(named))
+    });
     (repeats_parts || may_be_lost || is_named || may_be_quoted_by_a_row(posting, changes, is_refund))
         .then_some(Outcome::POSTED_OTHERWISE)
 }

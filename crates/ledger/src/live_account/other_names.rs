@@ -5,7 +5,7 @@
 //! come after the row, or never. A terminal may use a trace number again too, so such a completion is never said to be done:
 //! if it was another purchase, its own row posts it.
 
-use types::{Alias, Outcome, RequestId};
+use types::{Alias, FollowUp, Outcome, RequestId};
 
 use super::LiveAccount;
 use super::cleared::Portion;
@@ -116,11 +116,20 @@ impl LiveAccount<'_> {
 
     /// Whether a row has the reference and the `amount` of the refund `id`, and one of the two has a name that found no pending refund.
     pub(super) fn has_refund_by_reference(&self, id: RequestId, quoted: RequestId, amount: u64) -> bool {
-        let is_pending = self.annexes.hold(self.account, quoted).is_some();
+        let known = self.annexes.any_hold(self.account, quoted);
+        if known.is_some_and(|it| !it.is_refund) {
+            return false;
+        }
+        // An advice follows its request, and soon. A purchase may have several equal refunds, which quote it from further off.
+        let is_pending = known.is_some_and(|it| !it.is_cleared);
         let is_its_row = |(name, row): (RequestId, Hold)| {
             let reference = row.provenance.reference;
-            let has_reference = (reference == self.reference && !is_pending)
-                || (reference == self.reference.in_doubt() && quoted.millis() <= name.millis());
+            let gap_millis = name.millis().checked_sub(quoted.millis());
+            let may_name_its_advice =
+                gap_millis.is_some_and(|it| is_pending || it <= FollowUp::REPEAT_SECONDS * 1_000);
+            let has_reference =
+                (reference == self.reference && !is_pending && name.millis() <= quoted.millis())
+                    || (reference == self.reference.in_doubt() && may_name_its_advice);
             row.is_refund && row.remaining == amount && name.millis() <= id.millis() && has_reference
         };
         self.reference != Reference::NONE && self.rows().any(is_its_row)
