@@ -72,6 +72,8 @@ const IS_CLEARED: u64 = 1 << 8;
 const IS_INCREASED: u64 = 1 << 7;
 /// Likewise, for [`Provenance::may_be_completed`].
 const MAY_BE_COMPLETED: u64 = 1 << 6;
+/// Likewise, for [`Provenance::has_no_forgotten_row`].
+const HAS_NO_FORGOTTEN_ROW: u64 = 1 << 5;
 
 /// Set there if the provenance goes on with what came with the fourth rules.
 const HAS_MORE: u64 = 1 << 2;
@@ -143,6 +145,8 @@ pub struct Provenance {
     /// Whether a later posting with its reference has left it open. Only history can tell its row whether that was this purchase.
     /// It is set too if it was placed late, after some completion, and once a `partial` row has taken from it.
     pub may_be_completed: bool,
+    /// Whether no row that was posted since its time, and is forgotten, can have named a later message of its purchase.
+    pub has_no_forgotten_row: bool,
 }
 
 /// Stands for the retrieval number and the merchant by which a card network knows a purchase.
@@ -183,13 +187,15 @@ impl Reference {
 }
 
 /// The increments that a partial reversal has counted, and that have not arrived.
+/// It is packed to keep a [`Hold`] within its size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C, packed(4))]
 pub struct Overtaken {
     pub amount: u64,
     /// How much the reversal has given back of that, and of those that have come since and are held in full.
     pub given_back: u64,
     /// The Unix time in the reversal's ID.
-    pub second: u64,
+    pub second: u32,
 }
 
 impl Hold {
@@ -426,12 +432,15 @@ impl Annexes {
                     reference,
                     is_forced,
                     may_be_completed,
+                    has_no_forgotten_row,
                 } = provenance;
-                let more = Some([increment.0, fee, overtaken.amount, overtaken.given_back, overtaken.second])
-                    .filter(|more| *more != [0; 5]);
+                let more =
+                    Some([increment.0, fee, overtaken.amount, overtaken.given_back, overtaken.second.into()])
+                        .filter(|more| *more != [0; 5]);
                 let marks = u64::from(is_repeated)
                     | (IS_INCREASED * u64::from(is_increased))
                     | (MAY_BE_COMPLETED * u64::from(may_be_completed))
+                    | (HAS_NO_FORGOTTEN_ROW * u64::from(has_no_forgotten_row))
                     | (IS_FORCED * u64::from(is_forced))
                     | (u64::from(reference.0) << REFERENCE_SHIFT)
                     | (u64::from(approval_code) << APPROVAL_CODE_SHIFT)
@@ -481,10 +490,11 @@ impl Annexes {
                 increment,
                 is_increased: marks & IS_INCREASED != 0,
                 fee,
-                overtaken: Overtaken { amount, given_back, second },
+                overtaken: Overtaken { amount, given_back, second: second as u32 },
                 reference: Reference((marks >> REFERENCE_SHIFT) as u32),
                 is_forced: marks & IS_FORCED != 0,
                 may_be_completed: marks & MAY_BE_COMPLETED != 0,
+                has_no_forgotten_row: marks & HAS_NO_FORGOTTEN_ROW != 0,
             };
             let approval_code = (marks >> APPROVAL_CODE_SHIFT) as u16;
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };

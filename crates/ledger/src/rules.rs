@@ -1061,6 +1061,9 @@ impl State {
         {
             live.note_possible_completion(&request, Reference::of(valid.retrieval_number, valid.merchant));
         }
+        if (kind.opens_hold() || is_link) && decided.is_ok() {
+            live.note_no_forgotten_row(id);
+        }
         if may_be_completed && decided.is_ok() {
             live.mark_as_possibly_completed(id);
         } else if is_late_hold && decided.is_ok() {

@@ -255,6 +255,7 @@ impl LiveAccount<'_> {
         let own = Some(key.0 as Name).filter(|_| !cleared.has_found_its_hold() && alias != Alias::NONE);
         let names =
             [own, alias.low_bits(), reference.name(), reference.with_amount(cleared.remaining).name()];
+        self.note_row_of_open_holds(cleared.name_under(key), cleared);
         for name in names.into_iter().flatten().filter(|_| self.rules >= Rules::Sixth) {
             self.annexes.forgotten_rows.insert(self.account.number(), name, second_of(posted_millis));
         }
@@ -376,7 +377,8 @@ impl LiveAccount<'_> {
         let names = self.names_of(id, quoted).map(Alias::low_bits).into_iter().chain([by_number]);
         names.flatten().any(|name| self.has_forgotten_row_named(name, millis) == Some(true))
             || (self.has_forgotten_row_named(id.0 as Name, own_millis).is_none()
-                && self.account.has_forgotten_row_since(own_millis))
+                && self.account.has_forgotten_row_since(own_millis)
+                && !self.shows_no_forgotten_row(quoted, id))
     }
 
     /// Whether the sender has asked an archive, and does not say that it reaches back half a year.

@@ -16,6 +16,7 @@ mod increments;
 mod other_names;
 mod postings;
 mod reductions;
+mod rows_of_open_holds;
 
 use types::planted::Bug;
 use types::{

@@ -6,6 +6,7 @@ use super::{Decided, LiveAccount};
 use crate::Rules;
 use crate::annex::{Hold, Overtaken, Provenance};
 use crate::earlier::Earlier;
+use crate::idempotency::second_of;
 
 impl LiveAccount<'_> {
     /// Brings the hold `id` down to a `total`, for the request `reversal`.
@@ -71,13 +72,13 @@ fn overtaken_by(millis: u64, hold: Hold, replaced: u64, total: u64) -> Overtaken
     if amount == 0 || asked == 0 || replaced == asked {
         return Overtaken::default();
     }
-    Overtaken { amount, given_back: amount.saturating_sub(room), second: millis / 1_000 }
+    Overtaken { amount, given_back: amount.saturating_sub(room), second: second_of(millis) }
 }
 
 impl Overtaken {
     /// An increment that was sent after the reversal cannot have been counted.
     fn may_count(&self, increment: RequestId, amount: u64) -> bool {
-        amount <= self.amount && increment.millis() / 1_000 <= self.second
+        amount <= self.amount && second_of(increment.millis()) <= self.second
     }
 
     /// What an advice that approves `amount` more adds to the hold.

@@ -125,7 +125,11 @@ pub struct Bank {
 
 impl Bank {
     pub fn new() -> Self {
-        let settings = Settings { id_memory: 32 << 10, account_memory: 64 << 20, ..Settings::default() };
+        Self::with_id_memory(32 << 10)
+    }
+
+    pub fn with_id_memory(id_memory: u64) -> Self {
+        let settings = Settings { id_memory, account_memory: 64 << 20, ..Settings::default() };
         let mut ledger = Ledger::new(ShardId(0), &settings, HASH_KEY, &Memory::default()).unwrap();
         ledger.leave_trails();
         let (card, changes) = (LinkedCard { account: AccountId(0), is_blocked: false }, Vec::new());

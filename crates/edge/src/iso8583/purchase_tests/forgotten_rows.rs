@@ -118,6 +118,35 @@ fn a_posting_is_refused_after_a_row_that_is_forgotten_and_older_than_the_archive
     }
 }
 
+/// Has so many rows of earlier sales forgotten within one second that the shard drops names.
+fn clear_large_file(bank: &mut Bank) {
+    (100..8_500).for_each(|trace| bank.clear_sale(&Wire::new(200, trace, 1), 1));
+}
+
+#[test]
+fn a_large_file_refuses_only_the_completions_that_may_be_among_its_rows() {
+    for message_type in [200, 220] {
+        let bank = &mut Bank::with_id_memory(4 << 20);
+        let now = bank.wait(1_000);
+        let [posted, late] = [1, 2].map(|trace| Wire::new(100, trace, 100).at(now));
+        let [posting, late_posting] =
+            [(&posted, 3), (&late, 4)].map(|(hold, trace)| hold.quoted_by(message_type, trace).at(now + 5));
+        bank.ask(&posted);
+        let fresh = Wire::new(100, 5, 100).at(bank.wait(100));
+        bank.ask(&fresh);
+        bank.clear_sale(&posting, 100);
+        bank.clear_sale(&late_posting, 100);
+        bank.wait(1);
+        clear_large_file(bank);
+        bank.ask(&late);
+        bank.restart();
+        assert_eq!(result(bank, &posting), ("94".into(), 0));
+        assert_eq!(result(bank, &late_posting), ("94".into(), 0));
+        let completion = fresh.quoted_by(message_type, 6).at(bank.wait(1));
+        assert_eq!(result(bank, &completion), ("00".into(), 100));
+    }
+}
+
 #[test]
 fn a_young_archive_is_enough_for_a_fresh_repeat_where_names_have_been_dropped() {
     let bank = &mut Bank::new();
