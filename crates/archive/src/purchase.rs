@@ -62,6 +62,16 @@ impl Purchase {
         let is_alike = |&repeat: &RequestId| {
             Self::quoting([repeat], changes).has_number(retrieval_number, changes) != Some(false)
         };
+        // A row's other names are those of a sale. One from before its hold was asked for is another purchase.
+        let is_first_copy = |it: &&Change| {
+            names.contains(&it.id)
+                && it.kind.opens_hold()
+                && it.outcome == Outcome::OK
+                && !it.annotations().is_repeat
+        };
+        let hold = changes.iter().find(is_first_copy).map(|it| it.id);
+        let repeats =
+            repeats.filter(|it| hold.is_none_or(|hold| it.has_name_of(hold) || it.millis() >= hold.millis()));
         let mut purchase = Self::quoting(repeats.filter(is_alike).chain(names.iter().copied()), changes);
         loop {
             let holds: Vec<_> =

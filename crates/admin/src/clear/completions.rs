@@ -325,6 +325,17 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn the_row_of_a_hold_is_not_taken_for_an_earlier_sale_with_its_trace_number() {
+        let names = [HOLD, FINANCIAL, FINANCIAL].map(|it| RequestId(it.0 + LATER));
+        let changes = [
+            change(Kind::AUTHORIZE, FINANCIAL.0, None, -46),
+            change(Kind::PLACE_HOLD, names[0].0, Some(names[0]), 0),
+        ];
+        let row = Suspect { names, ..suspect(RowType::Purchase) };
+        assert_eq!(row.judge(&changes, Since::EVER, &mut Matches::default()), None);
+    }
+
+    #[test]
     fn a_row_takes_no_pass_for_each_posting_with_a_retrieval_number() {
         assert!(comparisons(400, &[Kind::POST]) <= 2 * comparisons(200, &[Kind::POST]));
     }
