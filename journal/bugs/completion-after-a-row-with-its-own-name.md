@@ -12,5 +12,5 @@ which does the same. A completion that a final row has posted then ends the hold
 
 **Test.** `test_a_completion_that_quotes_its_0100_is_not_posted_after_a_row_with_its_own_name` and the two tests after it, in `testing/end_to_end/test_clearing.py`.
 
-**Cost.** A completion that is `already_posted` takes one more request, and leaves a `close_hold` in the feed. The hold or pending refund of one that is `posted_otherwise` stays until it expires.
-By reading, a repeat with a new time is still missed if its row is forgotten, that row's name has been dropped too, and the hold that it quotes is untouched. It would otherwise take an archive to complete any hold of such a card.
+**Cost.** A completion that is `already_posted` takes one more request, and leaves a `close_hold` in the feed. Without an archive, [some are refused just after a large file](completion-is-refused-just-after-a-large-file.md).
+Later fixes [end the hold after other declines](hold-after-the-row-of-its-increment.md), and [know a repeat whose row's name is dropped](repeat-quotes-its-hold-after-its-rows-name-is-dropped.md).

@@ -12,3 +12,4 @@ A tester of the clients found it on real processes, with no fault.
 **Test.** `test_a_final_row_ends_its_hold_although_a_capture_has_posted_it` and the test before it, in `testing/end_to_end/test_clearing.py`.
 
 **Cost.** One more request and one more `close_hold` in the feed for each final row of a capture. A row that is not its hold's last must say `partial`, or later captures find no hold.
+For a row that names an approved capture [this was undone](split-shipment-is-never-posted.md).

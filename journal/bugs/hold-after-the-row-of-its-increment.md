@@ -1,12 +1,16 @@
-# A hold stays if its row has named another message of its purchase
+# A hold stayed if its row had named another message of its purchase
 
-Severity: wrong money. Status: open.
+Severity: wrong money. Status: fixed.
 
-**How it shows.** An increment overtakes its 0100 and is declined. The row that names the increment is posted, and only then does the 0100 arrive. It holds its amount for a week. The purchase is debited once.
-The same goes for a row that names a 0200 which overtook its 0100. A hold or a pending refund also stays if its completion is declined as `posted_otherwise` or `exceeds_hold` after its row. A tester's fuzzer showed these on real processes.
+**How it showed.** An increment or a 0200 overtook its 0100 and was declined. The row that named it was posted, and only then did the 0100 arrive. It held its amount for a week. The purchase was debited once.
+A hold or a pending refund also stayed if its completion was declined as `posted_otherwise` or `exceeds_hold` after the row that had named it. A tester's fuzzer showed these on real processes.
 
-**Cause.** The row's request has only the name in the file. `clear` closes the hold that history links to that, but a hold that has yet to come cannot be closed. And a completion that only may be a row's must not end a hold that may be another purchase's.
+**Cause.** `clear` closed the hold that history links to the row, but a hold that has yet to come cannot be closed. And an edge could not tell a completion that a row had named from one that is only like a row.
 
-**What was tried.** [It is fixed](row-and-completion-with-different-names.md) where the hold has come before the row, or the message that the row names is the next to come after it. `clear` could reverse the awaited hold instead of closing it. That was not built.
+**Fix.** `clear` also sends the end that a completion leaves for an 0100 which it has overtaken, by the archive's word if that ID is forgotten (`forestall` in `clear/poster.rs`).
+Under the sixth rules `find_completion` also says whether a row has named this very message. An edge asks that after either decline, and then ends the hold or the pending refund.
 
-**Test.** The last case of `test_the_row_of_an_increment_ends_its_hold`, in `testing/end_to_end/test_clearing.py`, which is expected to fail.
+**Test.** `test_the_row_of_an_increment_ends_its_hold` and the four tests after it, in `testing/end_to_end/test_clearing.py`.
+
+**Cost.** One more request for such a row, and up to three for such a decline. A completion that gets `94` or `13` moves no money, but can now end the hold that its row has paid for.
+[Some holds still stay](hold-after-a-row-that-may-be-its-own.md).

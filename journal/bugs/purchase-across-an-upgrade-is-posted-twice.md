@@ -13,10 +13,6 @@ Severity: wrong money. Status: fixed.
 
 **Test.** The two tests with `upgrade` in their names in `purchase_tests/forgotten_rows.rs`, and those that name an earlier or the first release in `clear/completions.rs`, `clear/repeats.rs` and `archive/src/writer/tests/completions.rs`.
 
-**Cost.** After such an upgrade an edge without an archive answers `94` to a 0220 whose hold had ended before, or that was sent up to a minute after the backup. A row without a hold is refused with its file if a gateway has posted the same amount under its retrieval number.
+**Cost.** After such an upgrade an edge without an archive answers `94` to a 0220 whose hold had ended before, or that was sent up to a minute after the backup. A row without a hold is refused with its file if a gateway had posted the same amount under its retrieval number [before the restore](gateway-posting-refuses-a-whole-file.md).
 
-**What the old data cannot show.** These are as they were at e3b3163.
-
-- Its rows without holds or retrieval numbers look like any other posting, so an edited copy of such a file passes. Copies with retrieval numbers are found only with `--archive`.
-- About one of its batches in a thousand has a whole second in its IDs, and its rows then pass for a card network's postings.
-- A 0220 that quoted nothing and came before the upgrade has left no mark on its hold.
+[Three forms are still open](postings-from-before-an-upgrade-are-not-known.md).

@@ -19,5 +19,5 @@ An advice or increment that a final row has named is `already_posted`, and ends 
 
 **Test.** `test_a_completion_is_not_posted_after_a_row_with_another_name_of_its_authorization` and the eight tests after it, in `testing/end_to_end/test_clearing.py`.
 
-**Cost.** A terminal that uses a trace number again within 180 s can have a late 0220 left to its own row. [Some holds stay](hold-after-the-row-of-its-increment.md) until they expire. A forgotten row that found no hold takes one more name.
+**Cost.** A terminal that uses a trace number again within 180 s can have a late 0220 left to its own row. [Some holds stay](hold-after-a-row-that-may-be-its-own.md) until they expire. A forgotten row that found no hold takes one more name.
 If the advice that links the two comes only after the completion, or never, and they have no retrieval number, [nothing shows that they are one](completion-after-its-clearing-row.md).

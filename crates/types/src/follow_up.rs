@@ -54,7 +54,7 @@ pub enum FollowUp {
     },
     /// Ends this hold, or the one that this increase or advice is about. If that is yet to come, it will be declined.
     EndHold,
-    /// Asks whether an `EndHold` is waiting for this request, whose hold only the asker knows.
+    /// Asks whether an `EndHold` is waiting for this request, whose hold only the asker knows, or a final row has named it.
     FindCompletion,
     /// Ends the holds of a card network that have this request's retrieval number and merchant. It has an ID of its own.
     EndPurchase {

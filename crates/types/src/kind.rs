@@ -100,7 +100,7 @@ named_codes! {
     FIND_ORIGINAL = 52, "find_original";
     /// Notes that the advice with the same ID stands for the increase whose ID is the payload.
     NAME_INCREASE = 53, "name_increase";
-    /// Says `ok` if a final completion has quoted this ID before its request came.
+    /// Says `ok` if a final completion has quoted this ID before its request came, or a final row has named it.
     FIND_COMPLETION = 54, "find_completion";
     /// Ends the holds that have its retrieval number and merchant.
     END_PURCHASE = 55, "end_purchase";

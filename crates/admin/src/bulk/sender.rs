@@ -123,6 +123,7 @@ impl Sender {
             [
                 Outcome::TOO_OLD,
                 Outcome::ID_CONFLICT,
+                Outcome::RENAMED,
                 Outcome::ARCHIVE_BEHIND,
                 Outcome::HOLD_ENDED,
                 Outcome::HISTORY_NEEDED,

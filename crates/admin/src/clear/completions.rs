@@ -58,7 +58,7 @@ pub struct Suspect {
     /// release posted the 0220 of a declined 0200.
     pub names: [RequestId; 3],
     row_type: RowType,
-    amount: u64,
+    pub amount: u64,
     pub retrieval_number: Box<str>,
     /// Statements do not list pending refunds. If they add up to enough, its own may be among them.
     may_be_pending: bool,
@@ -225,7 +225,14 @@ impl Suspect {
 
     /// Whether one of the `postings` is this very row, and no other's.
     fn take_one_of(&self, postings: &[Posted], changes: &[Change], matches: &mut Matches) -> bool {
-        let same = postings.iter().filter(|it| RowId::of(it.id).is_none() && self.is_same_and_final(it));
+        // A capture leaves the rest of its hold, as a `partial` row does.
+        let is_its_capture = |posting: &Posted| {
+            (self.row_type, posting.amount) == (RowType::Partial, self.amount.into())
+                && changes.iter().any(|it| (it.id, it.kind) == (posting.id, Kind::CAPTURE))
+        };
+        let same = postings
+            .iter()
+            .filter(|it| RowId::of(it.id).is_none() && (self.is_same_and_final(it) || is_its_capture(it)));
         matches.take(self, same.map(|it| it.id), changes)
     }
 

@@ -175,13 +175,10 @@ impl Sample {
         self.file
     }
 
-    /// Another file that has one of them.
-    pub fn other_owner(&self, ledger: &mut impl Markers) -> anyhow::Result<Option<u64>> {
-        Ok(self
-            .walk(&self.fingerprints, |claims| read(claims, ledger))?
-            .taken
-            .first()
-            .map(|&(_, owner)| owner))
+    /// The other files that have some of them.
+    pub fn other_owners(&self, ledger: &mut impl Markers) -> anyhow::Result<BTreeSet<u64>> {
+        let taken = self.walk(&self.fingerprints, |claims| read(claims, ledger))?.taken;
+        Ok(taken.into_iter().map(|(_, owner)| owner).collect())
     }
 
     /// Fails if another file has one of them.

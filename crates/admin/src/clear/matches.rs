@@ -29,6 +29,15 @@ impl Match {
     }
 }
 
+/// A hold that a final row is to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HoldLeft {
+    pub account: AccountId,
+    pub id: RequestId,
+    /// Whether a card network's message has quoted it, and history lacks its own 0100, which may yet come.
+    pub is_awaited: bool,
+}
+
 /// Those of one file.
 #[derive(Debug, Default)]
 pub struct Matches {
@@ -40,7 +49,7 @@ pub struct Matches {
     /// The others that have been looked up.
     open_rows: BTreeSet<RowId>,
     /// See [`Self::note_holds_left`].
-    holds_left: BTreeMap<u64, BTreeSet<(AccountId, RequestId)>>,
+    holds_left: BTreeMap<u64, BTreeSet<HoldLeft>>,
 }
 
 impl Matches {
@@ -54,7 +63,11 @@ impl Matches {
     pub fn note_holds_left(&mut self, row: &Suspect, purchase: &Purchase, changes: &[Change]) {
         let taken = self.of_row(row.index).map(|it| it.posting);
         let quotes_its_hold = |it: &&Change| match it.kind {
-            Kind::CAPTURE => Some(it.id) == taken || it.id == row.names[1],
+            // A row that names a capture may be that of one shipment of several.
+            Kind::CAPTURE if it.outcome == Outcome::OK => {
+                Some(it.id) == taken && (it.hold == Some(row.names[0]) || !it.id.has_name_of(row.names[1]))
+            }
+            Kind::CAPTURE => it.id == row.names[1],
             Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD => it.id == row.names[0] && it.hold != Some(it.id),
             _ => false,
         };
@@ -62,20 +75,33 @@ impl Matches {
         let is_its_hold =
             |it: &&Change| it.kind.opens_hold() && it.outcome == Outcome::OK && it.id == row.names[0];
         let holds = changes.iter().filter(quotes_its_hold).chain(since_taken.filter(is_its_hold));
-        let is_lost = changes.iter().all(|it| it.id != row.names[0]);
+        // The row of a sale has the fields of an 0100 too, and a terminal may use a trace number again.
+        let is_lost = !changes.iter().any(|it| {
+            row.names.contains(&it.id) || it.id.has_name_of(row.names[1]) && row.names[1] != row.names[0]
+        });
         let is_its_copy = |it: &&Change| {
             is_lost
                 && it.kind.opens_hold()
                 && it.outcome == Outcome::OK
                 && it.id.has_name_of(row.names[0])
+                && it.amount.cast_unsigned() == row.amount
                 && purchase.has(it)
         };
-        for hold in holds.chain(changes.iter().filter(is_its_copy)).filter_map(|it| it.hold) {
-            self.holds_left.entry(row.index).or_default().insert((row.account, hold));
+        for change in holds.chain(changes.iter().filter(is_its_copy)) {
+            let Some(id) = change.hold else { continue };
+            // The ledger takes no ID from the future, and a message may quote any time.
+            let is_awaited = id.has_whole_second()
+                && id.millis() <= change.id.millis()
+                && !changes.iter().any(|it| it.id == id && it.kind.opens_hold());
+            self.holds_left.entry(row.index).or_default().insert(HoldLeft {
+                account: row.account,
+                id,
+                is_awaited,
+            });
         }
     }
 
-    pub fn holds_left_by(&self, index: u64) -> impl Iterator<Item = (AccountId, RequestId)> {
+    pub fn holds_left_by(&self, index: u64) -> impl Iterator<Item = HoldLeft> {
         self.holds_left.get(&index).into_iter().flatten().copied()
     }
 

@@ -14,7 +14,7 @@ use types::AccountId;
 
 use super::Row;
 use super::fingerprints::{GROUP_COUNTS, LEAST_IN_A_GROUP, Sample, WAY_OUT, hash_of};
-use super::marker::Markers;
+use super::marker::{Marker, Markers};
 use super::names;
 
 /// One account often pays one price twice, so a single row shows nothing.
@@ -25,10 +25,6 @@ const WHOLE: (u128, u128) = (1, 0);
 
 /// The hashes of a row's authorization, retrieval number, merchant and note, of those that it has.
 pub type Marks = [Option<u64>; COLUMNS];
-
-pub fn has_note(marks: Marks) -> bool {
-    marks[NOTE.ilog2() as usize].is_some()
-}
 
 /// A bit for each of the [`Marks`].
 type Columns = u8;
@@ -60,13 +56,31 @@ impl Outline {
 
     /// Fails if an earlier file may have had these rows. `file` stands for their own.
     pub fn check(&self, file: u64, ledger: &mut impl Markers) -> anyhow::Result<()> {
-        let sample = Sample::of_hashes(file, self.groups().flat_map(Group::sought));
-        let Some(earlier) = sample.other_owner(ledger)? else { return Ok(()) };
-        bail!(
-            "nothing was posted, since many of its amounts came before in {}, for the same accounts, and no hold, \
-             retrieval number, merchant or note that both have tells them apart; finish that run as it was, and {WAY_OUT}",
-            names::describe(earlier, ledger)?
-        )
+        for rival in self.rivals(file, ledger)? {
+            if !may_go_before(file, rival, ledger)?
+                || ledger.read(turn_of(rival))?.is_some_and(|turn| turn.value != file)
+            {
+                return refuse_for(rival, ledger);
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks again once it is claimed, so that of two copies that begin at once, one at least sees the other. The lower
+    /// `file` then takes the other's turn if that is still free, and a file goes on only if it gets its own.
+    pub fn take_turn(&self, file: u64, ledger: &mut impl Markers) -> anyhow::Result<()> {
+        for rival in self.rivals(file, ledger)? {
+            if !may_go_before(file, rival, ledger)? || ledger.claim(turn_of(rival), file)?.value != file {
+                return refuse_for(rival, ledger);
+            }
+        }
+        let owner =
+            if self.groups().next().is_some() { ledger.claim(turn_of(file), file)?.value } else { file };
+        if owner == file { Ok(()) } else { refuse_for(owner, ledger) }
+    }
+
+    fn rivals(&self, file: u64, ledger: &mut impl Markers) -> anyhow::Result<BTreeSet<u64>> {
+        Sample::of_hashes(file, self.groups().flat_map(Group::sought)).other_owners(ledger)
     }
 
     /// Lets later files find them. Those of an earlier file with other marks stand for this one too.
@@ -118,6 +132,23 @@ impl Group {
         let words: Vec<_> = [had.into(), shared.into(), self.money].into_iter().chain(sums).collect();
         hash_of("outline", &words)
     }
+}
+
+fn turn_of(file: u64) -> Marker {
+    Marker::of_fingerprint(hash_of("turn", &[file.into()]), 0)
+}
+
+/// Whether the `file` may take the turn of its `rival`. It has its own already if an earlier run has stopped just after taking that.
+fn may_go_before(file: u64, rival: u64, ledger: &mut impl Markers) -> anyhow::Result<bool> {
+    Ok(file < rival || ledger.read(turn_of(file))?.is_some_and(|turn| turn.value == file))
+}
+
+fn refuse_for(earlier: u64, ledger: &mut impl Markers) -> anyhow::Result<()> {
+    bail!(
+        "nothing was posted, since many of its amounts came before in {}, for the same accounts, and no hold, \
+         retrieval number, merchant or note that both have tells them apart; finish that run as it was, and {WAY_OUT}",
+        names::describe(earlier, ledger)?
+    )
 }
 
 fn all_sets() -> impl Iterator<Item = Columns> {
@@ -177,6 +208,31 @@ mod tests {
             (",,,CAFE,", ",,,CAFE,again", false),
         ] {
             assert_eq!(is_refused(&outline(0..300, earlier), &outline(0..300, later)), is_a_copy, "{later}");
+        }
+    }
+
+    #[test]
+    fn of_two_copies_that_begin_at_once_exactly_one_goes_on() {
+        for copy in [",,,CAFE,", ",,,,"] {
+            for (order, has_seen_the_other) in
+                [([1, 2], true), ([2, 1], true), ([1, 2], false), ([2, 1], false)]
+            {
+                let (ledger, outlines) =
+                    (&mut Ledger::new(), [",,,CAFE,", copy].map(|it| outline(0..300, it)));
+                let outline_of = |file: u64| &outlines[file as usize - 1];
+                let [first, second] = order;
+                outline_of(first).claim(first, ledger).unwrap();
+                if !has_seen_the_other {
+                    outline_of(first).take_turn(first, ledger).unwrap();
+                }
+                outline_of(second).claim(second, ledger).unwrap();
+                let winner = if has_seen_the_other { 1 } else { first };
+                for file in [second, first, second, first] {
+                    let outline = outline_of(file);
+                    let run = outline.check(file, ledger).and_then(|()| outline.take_turn(file, ledger));
+                    assert_eq!(run.is_ok(), file == winner, "{copy} {order:?} {has_seen_the_other} {file}");
+                }
+            }
         }
     }
 

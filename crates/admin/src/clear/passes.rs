@@ -253,6 +253,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         if repeats.is_empty() {
             return Ok(());
         }
+        repeats.restored_from = poster.restored_from()?;
         let has_seen_long_files = search_long_files(&mut repeats, is_begun || may_leave_doubts, poster)?;
         let repeated = repeats.repeated();
         self.completions.extend(repeated.keys().map(|&index| (index, Completion::Disputed)));
@@ -396,7 +397,6 @@ impl<'a, O: Observer> Clearing<'a, O> {
         poster.pass_barrier().map(drop)
     }
 
-    /// The outline is checked again once it is claimed, so that of two copies that begin at once, one at least sees the other.
     fn claim_rows(&self, name: &str, ledger: &mut impl Markers) -> anyhow::Result<()> {
         let file = self.sample.file();
         if self.row_count >= outline::LEAST_ROWS {
@@ -404,7 +404,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         }
         self.sample.claim(ledger)?;
         self.outline.claim(file, ledger)?;
-        self.outline.check(file, ledger)
+        self.outline.take_turn(file, ledger)
     }
 
     /// A file that is corrected has other IDs, so all that the first version posted would be posted again.

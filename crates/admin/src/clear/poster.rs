@@ -17,7 +17,7 @@ use super::completions::{Completion, Completions, Suspect};
 use super::history::{self, Since};
 use super::layouts::Layouts;
 use super::marker::{Marker, finish_in_epoch, reopen_all};
-use super::matches::{Match, Matches};
+use super::matches::{HoldLeft, Match, Matches};
 use super::repeats::Repeats;
 use super::report::{DISPUTED, Entry, POSTED_BEFORE, READY};
 use super::rows::{Holder, Row, RowType, Terms};
@@ -180,10 +180,19 @@ impl Poster {
     /// Ends the holds that these final `rows` have left open, although their purchases are now posted.
     pub(super) fn end_holds(&mut self, rows: impl Iterator<Item = u64>) -> anyhow::Result<()> {
         let holds: Vec<_> = rows.flat_map(|index| self.matches.holds_left_by(index)).collect();
-        let close = |client: &Client, id: RequestId, &(account, hold): &(AccountId, RequestId)| {
-            client.send(Order::instruct(account, id, Instruction::CloseHold(hold)).request())
+        let close = |client: &Client, id: RequestId, hold: &HoldLeft| {
+            client.send(Order::instruct(hold.account, id, Instruction::CloseHold(hold.id)).request())
         };
-        self.sender.settle(&holds, |_| 0, close).map(drop)
+        self.sender.settle(&holds, |_| 0, close)?;
+        self.forestall(holds.iter().filter(|it| it.is_awaited))
+    }
+
+    /// Has the 0100s of these `holds` declined if they still come, as a completion does that overtakes one.
+    fn forestall<'a>(&mut self, holds: impl Iterator<Item = &'a HoldLeft>) -> anyhow::Result<()> {
+        let ends: Vec<_> = holds.map(|it| Order::follow_up(it.account, it.id, FollowUp::EndHold)).collect();
+        let replies = self.sender.settle_once(&ends, |client, end| client.send(end.request()))?;
+        let mut late = ends.iter().zip(replies).filter(|(_, reply)| reply.outcome() == Outcome::TOO_OLD);
+        late.try_for_each(|(end, _)| self.settle_late(end).map(drop))
     }
 
     /// Gives each entry its result. One that neither the ledger nor an archive can tell of stays in doubt. Returns false if
@@ -340,6 +349,13 @@ impl Poster {
             }
             (None, None) => Ok(unchecked()),
         }
+    }
+
+    /// The slot of the backup that the cluster was restored from, if it was.
+    pub(super) fn restored_from(&mut self) -> anyhow::Result<Option<Slot>> {
+        let read = |client: &Client, _, &account: &AccountId| client.send(types::Lineage::request(account));
+        let answer = self.sender.settle([&AccountId(0)], |_| 0, read)?.remove(0).decision;
+        Ok(types::Lineage::decode(&answer.payload)?.origin.map(|it| it.slot))
     }
 
     pub(super) fn has_history(&self) -> bool {

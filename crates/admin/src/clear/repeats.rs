@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use archive::Purchase;
 use client::feed::Change;
-use types::{AccountId, EncodedAnnotations, Kind, Outcome, RequestId, RowId, UnixTime};
+use types::{AccountId, EncodedAnnotations, Kind, Outcome, RequestId, RowId, Slot, UnixTime};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::fingerprints::{RUN_ROWS, SHORT_FILE_ROWS, hash_of};
 use super::marker::Marker;
-use super::outline::has_note;
 use super::rows::without_leading_zeros;
 use super::{Row, RowType};
 use crate::bulk::Line;
@@ -39,6 +38,8 @@ pub struct Repeats {
     /// By the time and the serial number in their IDs.
     postings: HashMap<(u64, u64), Key>,
     reversed: HashSet<(u64, u64)>,
+    /// The slot of the backup that the cluster was restored from. Only a restore leads here from such a release.
+    pub restored_from: Option<Slot>,
     /// The rows that such a release may have posted, by their keys without a tag.
     untagged: HashMap<Key, (u64, Line)>,
     untagged_postings: HashMap<RequestId, Key>,
@@ -59,6 +60,7 @@ impl Repeats {
             accounts,
             postings,
             reversed,
+            restored_from: None,
             untagged,
             untagged_postings,
             untagged_reversals,
@@ -81,7 +83,7 @@ impl Repeats {
     /// Has the row that was added last looked for without its tag too. A note is the operator's word that it is another purchase.
     pub fn add_untagged(&mut self, row: &Row, account: AccountId) {
         let has_number = Purchase::significant(row.annotations.get().retrieval_number).is_some();
-        if let Some(Some(sought)) = self.rows.last().filter(|_| has_number && !has_note(row.marks)) {
+        if let Some(Some(sought)) = self.rows.last().filter(|_| has_number && !row.has_own_note) {
             let key = key_of(
                 account,
                 row.amount,
@@ -133,7 +135,7 @@ impl Repeats {
             key_of(change.account, change.amount.cast_unsigned(), tag, change.hold, &change.annotations);
         if change.kind == Kind::REVERSE {
             self.untagged_reversals.extend(self.accounts.contains(&change.account).then_some(change.id));
-        } else if self.untagged.contains_key(&key) {
+        } else if Some(change.position.slot) <= self.restored_from && self.untagged.contains_key(&key) {
             self.untagged_postings.insert(change.id, key);
         }
     }
@@ -203,6 +205,7 @@ mod tests {
         let mut rows = Rows::new(text.as_bytes(), None, UnixTime(0)).unwrap();
         let (line, row, mut repeats) =
             (rows.advance().unwrap().unwrap(), rows.row().unwrap(), Repeats::new(0));
+        repeats.restored_from = Some(Slot(1));
         repeats.add(line, Some((&row, AccountId(1))));
         repeats.add_untagged(&row, AccountId(1));
         changes.iter().for_each(|change| repeats.see(change));
@@ -220,8 +223,21 @@ mod tests {
         ];
         assert!(is_repeated("25,,007,", &changes[..1]));
         assert!(!is_repeated("25,,7,", &changes));
+        let position = client::feed::FeedPosition::start_of(Slot(2));
+        assert!(
+            !is_repeated("25,,7,", &[Change { position, ..changes[0].clone() }]),
+            "a gateway's, since the restore"
+        );
         for other in ["26,,7,", "25,refund,7,", "25,,8,", "25,,7,again"] {
             assert!(!is_repeated(other, &changes[..1]), "{other}");
         }
+    }
+
+    /// It is expected to fail. journal/bugs/postings-from-before-an-upgrade-are-not-known.md says why.
+    #[test]
+    #[should_panic = "the row is missed"]
+    fn a_row_that_the_first_release_posted_is_known_without_a_retrieval_number() {
+        let posting = change(Kind::POST, RequestId::new(1_001, 1).0, None, -25);
+        assert!(is_repeated("25,,,", &[posting]), "the row is missed");
     }
 }

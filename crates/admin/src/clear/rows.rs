@@ -90,6 +90,8 @@ pub struct Row {
     pub(super) annotations: EncodedAnnotations,
     pub(super) hashes: Hashes,
     pub(super) marks: Marks,
+    /// Whether the file itself gives it a note.
+    pub(super) has_own_note: bool,
 }
 
 /// What a row says apart from its holder, however the file spells it. Every version must agree on these.
@@ -233,13 +235,25 @@ impl<'a, R: Read> Rows<'a, R> {
         };
         let (amount, annotations) = (amount.cast_unsigned(), self.annotations()?);
         let (hashes, marks) = (self.hashes(row_type, amount, hold), self.marks());
-        Ok(Row { holder, row_type, amount, hold, financial_id, former_id, annotations, hashes, marks })
+        let has_own_note = !self.records.field("note").is_empty();
+        Ok(Row {
+            holder,
+            row_type,
+            amount,
+            hold,
+            financial_id,
+            former_id,
+            annotations,
+            hashes,
+            marks,
+            has_own_note,
+        })
     }
 
     /// A field of the present row, as the file would have it if the operator's note were written in.
-    fn noted_field(&self, column: &str, is_unique: bool) -> Cow<'_, [u8]> {
+    fn noted_field(&self, column: &str, has_reference: bool) -> Cow<'_, [u8]> {
         let field = self.records.field(column);
-        if column != "note" || is_unique || self.note.is_empty() {
+        if column != "note" || has_reference || self.note.is_empty() {
             return field.into();
         }
         [field, b" ", self.note.as_bytes()].concat().trim_ascii().to_vec().into()
@@ -269,7 +283,7 @@ impl<'a, R: Read> Rows<'a, R> {
         let has_retrieval_number = !text("retrieval_number").is_empty();
         // Two parts of one hold may well be equal.
         let is_unique = has_retrieval_number || hold.is_some() && row_type != RowType::Partial;
-        let note = self.noted_field("note", is_unique);
+        let note = self.noted_field("note", has_retrieval_number || hold.is_some());
         let texts = [text("terminal"), text("retrieval_number"), text("merchant"), &note];
 
         let [terminal, retrieval_number, merchant, note] = texts.map(without_leading_zeros);
@@ -324,7 +338,8 @@ impl<'a, R: Read> Rows<'a, R> {
         digest.update(&[row.is_ok().into()]);
         let Ok(row) = row else { return };
         digest.update([row.holder.number(), row.amount.into()].map(u128::to_le_bytes).as_flattened());
-        let fields = OPTIONAL.iter().map(|name| self.noted_field(name, row.hashes.is_unique));
+        let fields =
+            OPTIONAL.iter().map(|name| self.noted_field(name, row.hashes.is_unique || row.hold.is_some()));
         for (field, column) in fields.zip(2_u64..) {
             if !field.is_empty() {
                 digest.update([column, field.len() as u64].map(u64::to_le_bytes).as_flattened());

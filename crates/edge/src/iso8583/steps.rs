@@ -110,7 +110,13 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             Action::PostRefund { id, amount, pending } => {
                 let credited =
                     self.instruct(id, Instruction::PostRefund { amount, pending: Some(pending) }).await;
-                self.end_refund(credited, Some(pending)).await
+                match self.find_own_row(&credited, id).await {
+                    Some(found) if found.outcome() == Outcome::OK => {
+                        unless_unfinished(credited, &self.follow_up(pending, FollowUp::ReverseRefund).await)
+                    }
+                    Some(not_found) => unless_unfinished(credited, &not_found),
+                    None => self.end_refund(credited, Some(pending)).await,
+                }
             }
             Action::StandIn { id, amount, quoted: None, advice } => self.stand_in(id, amount, advice).await,
             Action::StandIn { id, amount, quoted: Some(quoted), advice } => {
@@ -186,10 +192,21 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
 
     /// The `reply` to the completion, increment or advice `id`. A final row that has named that message could not end its `hold`.
     async fn after_its_row(&self, reply: Reply, id: RequestId, hold: RequestId) -> Reply {
-        if reply.outcome() != Outcome::ALREADY_POSTED {
-            return reply;
+        match self.find_own_row(&reply, id).await {
+            Some(not_found) if not_found.outcome() != Outcome::OK => {
+                return unless_unfinished(reply, &not_found);
+            }
+            None if reply.outcome() != Outcome::ALREADY_POSTED => return reply,
+            _ => {}
         }
         unless_unfinished(reply, &self.instruct(RequestId(id.0 ^ 1), Instruction::CloseHold(hold)).await)
+    }
+
+    /// Asks whether a row has named the completion `id` itself, if its `reply` leaves that open. One that is merely like a row
+    /// may be another purchase, whose hold must stay for its own row.
+    async fn find_own_row(&self, reply: &Reply, id: RequestId) -> Option<Reply> {
+        let may_have_one = matches!(reply.outcome(), Outcome::POSTED_OTHERWISE | Outcome::EXCEEDS_HOLD);
+        if may_have_one { Some(self.follow_up(id, FollowUp::FindCompletion).await) } else { None }
     }
 
     /// Ends the holds that the completion `id` has paid for without quoting them, if it has paid for more than it found.

@@ -364,7 +364,7 @@ impl LiveAccount<'_> {
     }
 
     /// Whether such a row, from `millis` on, may have been forgotten. Where names have been dropped, only one that can have had
-    /// the completion's own time counts.
+    /// the completion's own time counts, unless that is a repeat, whose original may have had any time since its hold's.
     fn may_have_forgotten_own_name(
         &self,
         id: RequestId,
@@ -372,7 +372,8 @@ impl LiveAccount<'_> {
         amount: u64,
         millis: u64,
     ) -> bool {
-        let own_millis = millis.max(id.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD));
+        let sent_millis = if self.is_repeat { quoted.millis() } else { id.millis() };
+        let own_millis = millis.max(sent_millis.saturating_sub(RequestId::MOST_MILLIS_AHEAD));
         let by_number = self.reference.in_doubt().with_amount(amount).name();
         let names = self.names_of(id, quoted).map(Alias::low_bits).into_iter().chain([by_number]);
         names.flatten().any(|name| self.has_forgotten_row_named(name, millis) == Some(true))

@@ -131,7 +131,8 @@ impl LiveAccount<'_> {
             FollowUp::EndHold => self.end_hold(id, earlier),
             FollowUp::EndPurchase { only_forced, paid } => self.end_purchase(id, only_forced, paid),
             FollowUp::FindCompletion => {
-                earlier.follow_ups.is_ended.then(Detail::default).ok_or(Outcome::ID_CONFLICT)
+                let is_over = earlier.follow_ups.is_ended || self.has_own_row(id, earlier);
+                is_over.then(Detail::default).ok_or(Outcome::ID_CONFLICT)
             }
             FollowUp::NameIncrease(_) if earlier.is_reversed => Err(Outcome::ALREADY_REVERSED),
             FollowUp::NameIncrease(_)

@@ -5,12 +5,13 @@
 //! come after the row, or never. A terminal may use a trace number again too, so such a completion is never said to be done:
 //! if it was another purchase, its own row posts it.
 
-use types::{Alias, FollowUp, Outcome, RequestId};
+use types::{Alias, FollowUp, Kind, Outcome, RequestId};
 
 use super::LiveAccount;
 use super::cleared::Portion;
 use crate::Rules;
 use crate::annex::{Hold, Reference};
+use crate::earlier::Earlier;
 
 impl LiveAccount<'_> {
     /// Whether a remembered row may have posted the card network's completion `id`, which is about `name`, under another name.
@@ -80,6 +81,16 @@ impl LiveAccount<'_> {
         }
         row.provenance.increment = Alias::of(quoted);
         self.annexes.set_hold(self.account, key, row);
+    }
+
+    /// Whether a row has ended the purchase or the refund of the message `id`, by naming that very message.
+    pub(super) fn has_own_row(&self, id: RequestId, earlier: &Earlier) -> bool {
+        // A refund's row may name any message of the purchase that it refunds, and does not end that.
+        let is_refund = earlier.follow_ups.original == Some(Kind::POST_REFUND);
+        let has_credited_it =
+            |(_, row): (RequestId, Hold)| row.is_refund && row.provenance.alias == Alias::of(id);
+        self.rules >= Rules::Sixth
+            && if is_refund { self.rows().any(has_credited_it) } else { self.row_without_hold(id).is_some() }
     }
 
     /// Whether a final row has come to go by the name of this new hold.

@@ -140,3 +140,16 @@ fn the_row_of_a_completion_is_found_although_the_first_release_gave_it_an_id_lik
     assert_eq!(card.check(cleared, None, Annotations::default()), Err(Outcome::POSTED_OTHERWISE));
     assert!(card.check(message(300, 40), Some(captured), Annotations::default()).is_ok());
 }
+
+/// It is expected to fail. journal/bugs/postings-from-before-an-upgrade-are-not-known.md says why.
+#[test]
+#[should_panic = "the row is missed"]
+fn the_row_of_a_completion_is_found_although_the_first_release_gave_it_an_id_with_a_whole_second() {
+    let (mut card, cleared) = (Card::new(), message(100, 10));
+    let row = Change { id: message(200, 7), ..card.row(cleared) };
+    card.add(vec![row]);
+    assert!(
+        card.check(message(300, 40), Some(cleared), Annotations::default()).is_err(),
+        "the row is missed"
+    );
+}

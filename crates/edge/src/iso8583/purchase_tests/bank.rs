@@ -295,6 +295,11 @@ impl Bank {
     pub fn drop_names_of_rows(&mut self) -> u64 {
         self.wait(8 * u64::from(types::SECONDS_IN_A_DAY));
         self.statement();
+        self.drop_names_of_forgotten_rows()
+    }
+
+    /// The same within hours, for rows that are forgotten already.
+    pub fn drop_names_of_forgotten_rows(&mut self) -> u64 {
         let other = AccountId(u64::MAX);
         assert_eq!(self.apply(Order::open(other, self.new_id(), 0, 0, &[]).request()).outcome(), Outcome::OK);
         for round in 0..170 {

@@ -93,6 +93,33 @@ fn a_fresh_repeat_is_refused_where_the_name_of_its_row_was_dropped_or_never_kept
 }
 
 #[test]
+fn a_repeat_that_quotes_its_open_hold_is_refused_where_the_name_of_its_row_was_dropped() {
+    let (bank, stay, other) = (&mut Bank::new(), Wire::new(100, 1, 3_000), Wire::new(100, 3, 500));
+    let lost = stay.quoted_by(220, 2);
+    bank.ask(&stay);
+    bank.ask(&other);
+    bank.clear_sale(&lost, 3_000);
+    crowd_out(bank);
+    let later = bank.drop_names_of_forgotten_rows();
+    for repeat in [221, 201].map(|it| lost.again(it).at(later)) {
+        assert_eq!(result(bank, &repeat), ("94".into(), 0));
+    }
+    assert_eq!(result(bank, &other.quoted_by(220, 4).at(later)), ("00".into(), 500));
+}
+
+/// It is expected to fail. journal/bugs/completion-is-refused-just-after-a-large-file.md says why.
+#[test]
+#[should_panic = "it is refused"]
+fn the_completion_of_an_open_hold_is_posted_just_after_rows_whose_names_were_not_kept() {
+    let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000));
+    bank.follow(Rules::Fifth);
+    bank.ask(&stay);
+    crowd_out(bank);
+    bank.restore();
+    assert_eq!(bank.code(&stay.quoted_by(220, 2).at(1)), "00", "it is refused");
+}
+
+#[test]
 fn a_posting_is_refused_after_a_row_that_is_forgotten_and_older_than_the_archive() {
     let numbered = |wire: Wire| wire.with(37, "700512345678");
     let (stay, lost) = (numbered(Wire::new(100, 1, 3_000)), Wire::new(220, 2, 1_000));
@@ -194,4 +221,18 @@ fn a_hold_from_before_an_upgrade_is_not_posted_by_both_its_row_and_a_completion_
     bank.wait(100);
     bank.clear_with_number(&stay, 3_000);
     assert_eq!(result(bank, &completion), ("94".into(), 0));
+}
+
+/// It is expected to fail. journal/bugs/postings-from-before-an-upgrade-are-not-known.md says why.
+#[test]
+#[should_panic = "the row is not looked up"]
+fn the_row_of_a_hold_is_looked_up_after_a_completion_from_before_an_upgrade_that_quoted_nothing() {
+    let [stay, completion] =
+        [Wire::new(100, 1, 3_000), Wire::new(220, 2, 3_000)].map(|it| it.with(37, "700512345678"));
+    let bank = &mut Bank::new();
+    bank.follow(Rules::Second);
+    bank.ask(&stay);
+    bank.post_as_earlier_releases_did(&completion, 3_000);
+    bank.restore();
+    assert_eq!(bank.try_to_clear(&stay, 3_000), types::Outcome::HOLD_ENDED, "the row is not looked up");
 }
