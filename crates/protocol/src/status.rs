@@ -85,6 +85,11 @@ pub struct Status {
     pub feed_has_gap: bool,
     /// Whether it is a member that lacks changes which another replica has, or may have. Its shard is then short of a copy.
     pub feed_is_short: bool,
+    /// Whether it is short because a replica that it has heard has more, or has yet to answer.
+    pub feed_is_fetching: bool,
+    /// The processes that make it short only because it has not heard them since it started. They may have nothing more.
+    #[serde(with = "types::node_list")]
+    pub feed_not_compared_with: NodeSet,
     /// How much of the feed it keeps for the archiver. From 1 on it refuses all but reads.
     pub feed_unarchived: f64,
     /// Whether it has what it takes to make changes again that its feed lacks. A restart does that, if nothing else has.

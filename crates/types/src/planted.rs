@@ -359,6 +359,8 @@ pub enum Bug {
     SilentHolderIsForgotten,
     /// A replica that has crashed is taken to have erased its folder, as its process's witness still counts as alive.
     CrashedHolderLooksErased,
+    /// A replica that has drained is taken to have erased its folder, as its process's witness was heard a moment ago.
+    StoppedHolderLooksErased,
     /// The feed keeps the blocks of entries that an accepted loss gave up.
     FeedKeepsWhatWasGivenUp,
     /// The last entries of an idle log have no batch behind them.

@@ -400,6 +400,62 @@ fn a_node_that_is_down_is_not_moved_while_the_members_lack_its_feed() {
     harness.run(&format!("{moving} --lose-older-feed")).exits(0);
 }
 
+/// No replica has the first changes, and each has space for them. So a member is short until it has heard every possible holder.
+fn with_the_feed_turned_on_late(spares: u16) -> Harness {
+    let layout = Layout::small(Grid { spares, ..PAIR }).set("replace_after_millis", 5_000);
+    let harness = Harness::started(&layout.set("feed_bytes", "0MiB").set("log_bytes", "1MiB"));
+    let has_checkpoints = |node| {
+        let report = server::admin::status(harness.cluster(), node);
+        report.is_ok_and(|it| it.status.counters.checkpoints > 1)
+    };
+    eventually("the first changes to leave the log", || {
+        harness.run(&format!("load {TERMS} --gateways 2 --rate 20000 --seconds 1"));
+        (has_checkpoints(R0S0) && has_checkpoints(R1S0)).then_some(())
+    });
+    let file = fs::read_to_string(harness.local().file()).unwrap();
+    fs::write(harness.local().file(), file.replace("feed_bytes = \"0MiB\"", "feed_bytes = \"16MiB\""))
+        .unwrap();
+    harness.run("restart").exits(0);
+    harness.run("wait --seconds 90").exits(0);
+    harness
+}
+
+#[test]
+fn a_dead_node_is_moved_once_any_member_knows_that_it_has_no_more_of_the_feed() {
+    let mut harness = with_the_feed_turned_on_late(1);
+    harness.kill(R0S0);
+    eventually("the spare to have all that it can fetch", || {
+        let spare = harness.cluster().find("spare0").unwrap();
+        let status = server::admin::process_status(harness.cluster(), spare).ok()?.status?;
+        (status.feed_is_short && !status.feed_is_fetching).then_some(())
+    });
+    harness.run(&format!("move {}", elsewhere(&harness, R0S0))).exits(0);
+}
+
+#[test]
+fn a_spare_that_is_down_does_not_keep_a_sound_node_from_being_moved() {
+    let mut harness = with_the_feed_turned_on_late(2);
+    harness.kill("spare1");
+    harness.run(&format!("move {}", elsewhere(&harness, R0S0))).exits(0);
+}
+
+#[test]
+fn a_dead_node_is_not_moved_if_no_member_has_compared_feeds_with_it() {
+    let mut harness = with_the_feed_turned_on_late(1);
+    harness.kill("spare0");
+    for node in [R0S0, R1S0] {
+        harness.kill(node);
+        harness.start(node).unwrap();
+        status_when(harness.path(), "both to serve", |status| states(status) == ["serving"; 2]);
+    }
+    let moving = format!("move {}", elsewhere(&harness, harness.cluster().find("spare0").unwrap()));
+    eventually("the refusal", || {
+        let refusal = harness.run(&moving).exits(1).stderr;
+        refusal.contains("no member has compared its feed with that of spare0").then_some(())
+    });
+    harness.run(&format!("{moving} --lose-older-feed")).exits(0);
+}
+
 #[test]
 fn nodes_keep_the_feed_for_the_archiver_and_refuse_payments_until_it_catches_up() {
     let harness =

@@ -51,8 +51,8 @@ pub struct Gaps {
     own: Ranges,
     /// What each other replica last said. That of one which has fallen silent still counts, as its disk may be intact.
     theirs: BTreeMap<ReplicaId, Ranges>,
-    /// Whether it has yet to learn, since it started, what some possible holder has.
-    misses_a_holder: bool,
+    /// The possible holders that have not said what they have since it started.
+    unheard: ReplicaSet,
     /// No replica has any entry up to this slot, as the cluster was restored from a backup of it.
     origin: Slot,
     /// Those that have answered in this round, and have not failed it since.
@@ -77,7 +77,7 @@ impl Gaps {
             pace: Pace::default(),
             own: Ranges::default(),
             theirs: BTreeMap::new(),
-            misses_a_holder: false,
+            unheard: ReplicaSet::EMPTY,
             origin,
             sources: ReplicaSet::EMPTY,
             asked_for: Slot::NEVER,
@@ -113,11 +113,16 @@ impl Gaps {
 
     /// Whether another replica has entries that this one lacks and has space for, or may have, even one that is down.
     pub fn is_short(&self) -> bool {
-        self.expects_more() || self.misses_a_holder && self.own.gaps().any(|gap| gap.through > self.origin)
+        self.expects_more() || !self.not_compared_with().is_empty()
     }
 
-    /// The same, of the replicas that it has heard.
-    fn expects_more(&self) -> bool {
+    /// Those that it has never heard, if it lacks entries that they may have. Perhaps no replica has those.
+    pub fn not_compared_with(&self) -> ReplicaSet {
+        self.unheard.filter(|_| self.own.gaps().any(|gap| gap.through > self.origin))
+    }
+
+    /// Whether it is short of what the replicas that it has heard have, or has yet to ask them.
+    pub fn expects_more(&self) -> bool {
         let may_lack = self.own.runs.is_empty() || self.own.gaps().next().is_some();
         (may_lack && self.is_informed != Some(true))
             || self.theirs.values().any(|theirs| self.own.lacking_of(theirs).next().is_some())
@@ -143,8 +148,7 @@ impl Gaps {
         let Holders { epoch, heard, gone, possible, is_hurried } = holders;
         self.is_hurried = is_hurried;
         self.theirs.extend(gone.iter().map(|peer| (peer, Ranges::default())));
-        self.misses_a_holder =
-            !(possible - self.holders()).is_empty() && !Bug::SilentHolderIsForgotten.is_planted();
+        self.unheard = (possible - self.holders()).filter(|_| !Bug::SilentHolderIsForgotten.is_planted());
         let is_new_member = self.is_informed.is_none() && heard.is_some();
         match (&mut self.step, heard) {
             (Step::Resting, _) if self.pace.allows(cx.awake) || is_new_member => {

@@ -89,9 +89,9 @@ impl Node {
             && !Bug::SuccessorLacksTheFeed.is_planted()
     }
 
-    /// Whether it is a member that has yet to fetch a part of the feed.
-    pub(super) fn is_short_of_feed(&self) -> bool {
-        self.is_member() && self.feed().is_some_and(|feed| feed.gaps.is_short())
+    /// Its feed, if it is a member. Only a member's can leave the shard short of a copy.
+    pub(super) fn feed_as_member(&self) -> Option<&Feed> {
+        self.feed().filter(|_| self.is_member())
     }
 
     /// Once a slot: writes and scrubs the feed, and fills its gaps from other replicas.
@@ -247,8 +247,14 @@ impl Node {
             true => alive,
             false => self.peers.heard_within(&self.cx, self.cx.timing.crash / 2),
         };
-        let is_gone =
-            |it: ReplicaId| !known.contains(it) || running.contains(it.as_witness()) && !alive.contains(it);
+        // A replica that has drained or failed is silent too, but its witness then says that the process still has it.
+        let ignores_that =
+            Bug::StoppedHolderLooksErased.is_planted() || Bug::CrashedHolderLooksErased.is_planted();
+        let without_replica =
+            running.filter(|it| self.peers.heard(it).is_some_and(|it| !it.report.has_place) || ignores_that);
+        let is_gone = |it: ReplicaId| {
+            !known.contains(it) || without_replica.contains(it.as_witness()) && !alive.contains(it)
+        };
         let asked = self.feed().map(|feed| feed.gaps.holders()).unwrap_or_default();
         let is_hurried = !self.is_member() && !self.has_lost_place() && self.lacks_feed_to_join();
         let heard = (self.report.standing == Standing::Open || is_hurried).then_some(heard);

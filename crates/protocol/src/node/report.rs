@@ -260,7 +260,11 @@ impl Node {
             checkpoint: replica.map(|replica| replica.checkpoints.status()),
             feed_has_gap: self.feed().is_some_and(|feed| feed.gaps.has_gap()),
             feed_unarchived: self.unarchived_share(),
-            feed_is_short: self.is_short_of_feed(),
+            feed_is_short: self.feed_as_member().is_some_and(|it| it.gaps.is_short()),
+            feed_is_fetching: self.feed_as_member().is_some_and(|it| it.gaps.expects_more()),
+            feed_not_compared_with: processes(
+                self.feed_as_member().map_or(ReplicaSet::EMPTY, |it| it.gaps.not_compared_with()),
+            ),
             can_remake_feed: self.feed().is_some_and(|it| it.remaking.can_fill()),
             keeps_feed_for_members: self.is_displaced()
                 && (self.handover.is_needed() || self.may_make_lost_feed()),

@@ -87,7 +87,7 @@ impl OlderFeed {
     /// old one had, so `wait` would end. This is therefore the last moment at which anybody can tell.
     pub fn expect_members_have_it(self, cluster: &Cluster, leaving: NodeSet) -> anyhow::Result<()> {
         self.ask_members(cluster, leaving, |shard, staying| {
-            expect_none_fetches(cluster, staying)?;
+            expect_no_need_of(cluster, staying, leaving)?;
             ensure!(
                 staying.iter().any(|(_, status)| !status.feed_has_gap),
                 "no other member of shard {} says that it has the feed without a gap",
@@ -99,7 +99,7 @@ impl OlderFeed {
 
     /// The same for a dead member that its shard waits for. That shard may have no other member that answers.
     pub fn expect_no_member_short(self, cluster: &Cluster, leaving: NodeSet) -> anyhow::Result<()> {
-        self.ask_members(cluster, leaving, |_, staying| expect_none_fetches(cluster, staying))
+        self.ask_members(cluster, leaving, |_, staying| expect_no_need_of(cluster, staying, leaving))
     }
 
     /// Has `judge` look at the other member replicas of each shard whose feed may be on a disk of `leaving`.
@@ -121,7 +121,7 @@ impl OlderFeed {
         Timeout::of(TIME_TO_COMPARE).until(look).with_context(|| {
             format!(
                 "the disk of {} may have changes that the members' feeds lack; keep it, start what is down, and repeat this when \
-                 `clockwork status` no longer says that a feed is short, or add --lose-older-feed",
+                 they have fetched its feed, or add --lose-older-feed, as for a disk that is gone for good",
                 names(cluster, leaving)
             )
         })
@@ -140,10 +140,15 @@ impl OlderFeed {
         let look = || {
             let replicas = statuses(cluster, leaving & cluster.grid.with_disks());
             for configuration in read_configurations(cluster, leaving)? {
-                if replicas.iter().any(|(_, status)| status.shard == configuration.shard) {
+                let of_shard = replicas.iter().filter(|(_, status)| status.shard == configuration.shard);
+                let sources: NodeSet = of_shard.map(|(node, _)| *node).collect();
+                if !sources.is_empty() {
                     let staying = other_members(cluster, &configuration, leaving);
-                    if staying.iter().all(|(_, status)| status.feed_is_short) {
-                        expect_none_fetches(cluster, &staying)?;
+                    let may_lack = |it: &Status| {
+                        it.feed_is_fetching || !(it.feed_not_compared_with & sources).is_empty()
+                    };
+                    if staying.iter().all(|(_, status)| may_lack(status)) {
+                        expect_no_need_of(cluster, &staying, sources)?;
                     }
                 }
             }
@@ -213,9 +218,22 @@ fn other_members(
     found
 }
 
-fn expect_none_fetches(cluster: &Cluster, members: &[(NodeId, Status)]) -> anyhow::Result<()> {
-    let short: NodeSet = members.iter().filter(|(_, it)| it.feed_is_short).map(|(node, _)| *node).collect();
+/// One member that has compared its feed with a disk speaks for all, since none of them has anything left to fetch from it.
+fn expect_no_need_of(
+    cluster: &Cluster,
+    members: &[(NodeId, Status)],
+    leaving: NodeSet,
+) -> anyhow::Result<()> {
+    let short: NodeSet =
+        members.iter().filter(|(_, it)| it.feed_is_fetching).map(|(node, _)| *node).collect();
     ensure!(short.is_empty(), "{} has yet to fetch the older feed", names(cluster, short));
+    let by_all = members.iter().map(|(_, it)| it.feed_not_compared_with).reduce(|all, it| all & it);
+    let unknown = by_all.unwrap_or(NodeSet::EMPTY) & leaving;
+    ensure!(
+        unknown.is_empty(),
+        "no member has compared its feed with that of {} since it started",
+        names(cluster, unknown)
+    );
     Ok(())
 }
 
