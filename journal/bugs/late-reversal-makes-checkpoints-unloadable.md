@@ -11,4 +11,4 @@ no sound archive does for an account without controls. After a restart both repl
 
 **Tests.** `a_false_day_in_a_late_reversal_takes_no_memory_and_leaves_a_checkpoint_that_loads`, and on real processes `late_reversal_makes_checkpoints_unloadable.py`.
 
-**Cost.** The fix costs nothing. A backup that is over its budget needs a larger `account_memory` to be restored, as the command says.
+**Cost.** The fix costs nothing.

@@ -16,4 +16,4 @@ came back with its folder of that time. With two processes that had been paused,
 **What failed.** At first one such member was enough, which [a frozen leader defeated](frozen-etcd-leader-and-an-old-member.md). And a proxy that hung up on the request for metrics made etcd unreachable,
 which `members_that_give_no_metrics_can_still_be_read` now tests. A tester of the fix found both.
 
-**Limit.** An etcd that is reached without a guard, and whose URLs give no metrics, has only the earlier fix.
+**Limit.** An etcd that is reached without a guard, and whose URLs give no metrics, has only the earlier fix. So has one behind a proxy whose streams outlive a member's restart, by reading.

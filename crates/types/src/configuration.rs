@@ -29,7 +29,7 @@ pub struct Configuration {
     /// For each former member, retired or not, how the last epoch ended in which it was one. It may have answers up to that cut,
     /// however old, or entries that the feed needs. An accepted loss clears this.
     pub retired_from: BTreeMap<ReplicaId, Ended>,
-    /// For a former member that had fetched entries past that cut, the last with which it was counted as a copy.
+    /// For a node that was retired, and had fetched entries past any such cut, the last with which it was counted as a copy.
     pub fetched: BTreeMap<ReplicaId, Point>,
     /// For each witness among the members and the retired, the slot after which its stretch of the log begins.
     pub bases: BTreeMap<ReplicaId, Slot>,

@@ -264,15 +264,11 @@ impl Etcd {
                 key.replace(found.value.as_deref(), stored, &watch.stamp(Found::NO_TERM))
             }
             Some(stored) if self.is_node && report.doubt.is_none() && self.has_new_run(watch) => {
-                let renewed = watch.stamp(found.term).and_runs_in(found.first_line());
-                let renewal = key.replace(found.value.as_deref(), stored, &renewed);
+                let renewal = key.replace(found.value.as_deref(), stored, &watch.stamp(found.term));
                 self.attempt(self.order[0], &renewal, Instant::now() + CALL_TIMEOUT, bounded(1).0);
                 return Ok(report);
             }
-            _ if found.lacks_stamp() => {
-                let old = found.stamp.as_deref();
-                key.stamp(old, &watch.stamp(found.term).and_runs_in(old.unwrap_or_default()))
-            }
+            _ if found.lacks_stamp() => key.stamp(found.stamp.as_deref(), &watch.stamp(found.term)),
             _ => return Ok(report),
         };
         // A caller may have no right to that, or etcd no room. The doubt is reported all the same.

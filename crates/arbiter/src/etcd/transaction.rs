@@ -68,6 +68,11 @@ impl Found {
         Self { caller, ..self }
     }
 
+    /// Whether most members have told their runs. If not, a write names none, as it could never be sure.
+    pub fn has_runs(&self) -> bool {
+        self.runs.iter().flatten().count() >= self.most
+    }
+
     /// Whether only its runs put it in doubt.
     pub fn has_outlived_its_members(&self) -> bool {
         Stamp::is_of_term(self.first_line(), self.term) && !self.is_current(self.first_line())
@@ -90,8 +95,8 @@ impl Found {
 
     fn is_current(&self, line: &[u8]) -> bool {
         let named = Stamp::runs_in(line);
-        let have_kept_running = self.runs.iter().filter(|run| run.is_none_or(|it| named.contains(&it)));
-        Stamp::is_of_term(line, self.term) && have_kept_running.count() >= self.most
+        let have_kept_running = self.runs.iter().flatten().filter(|it| named.contains(it));
+        Stamp::is_of_term(line, self.term) && (named.is_empty() || have_kept_running.count() >= self.most)
     }
 
     pub fn first_line(&self) -> &[u8] {

@@ -35,8 +35,11 @@ impl Watch {
         &self.found
     }
 
+    /// For a write that replaces what it has found. It keeps the runs named there, which others may need.
     pub fn stamp(&self, term: u64) -> Stamp {
-        Stamp { term, runs: self.runs.clone() }
+        let stamp = Stamp { term, runs: self.runs.clone() }.and_runs_in(self.found.first_line());
+        let stamp = stamp.and_runs_in(self.found.stamp.as_deref().unwrap_or_default());
+        if self.found.has_runs() { stamp } else { Stamp { term, runs: Vec::new() } }
     }
 
     /// The term in which `next` is sure, if it replaces what `replier` has shown.

@@ -536,11 +536,12 @@ impl<'a> View<'a> {
         let former = old.members.keys().chain(old.retired_from.keys()).filter(is_noted);
         let retired_from: BTreeMap<_, _> =
             former.filter_map(|it| Some((*it, left_in(it)?.clone()))).collect();
-        let last_counted = |(it, left): (&ReplicaId, &Ended)| {
-            let point = old.retired.get(it).or(old.fetched.get(it)).filter(|_| !retired.contains_key(it))?;
-            (point.slot > left.cut.slot).then_some((*it, *point))
+        let is_past_own_cut = |(it, point): &(ReplicaId, Point)| {
+            let is_listed = members.contains(*it) || retired.contains_key(it);
+            !is_loss && !is_listed && retired_from.get(it).is_none_or(|left| point.slot > left.cut.slot)
         };
-        let fetched = retired_from.iter().filter_map(last_counted).collect();
+        let counted = old.fetched.iter().chain(&old.retired).map(|(it, point)| (*it, *point));
+        let fetched = counted.filter(is_past_own_cut).filter(|it| it.1 != Point::default()).collect();
         let Replacement { replacements, recruits } = self.replacement(members);
         let next = Configuration {
             epoch: old.epoch.next(),

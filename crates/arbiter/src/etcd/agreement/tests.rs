@@ -126,6 +126,20 @@ fn members_that_give_no_metrics_can_still_be_read() {
 }
 
 #[test]
+fn a_member_that_does_not_tell_its_run_has_not_kept_running() {
+    assert!(reads([member(3, 1), member(3, 0), None]).find_map(Result::ok).unwrap().doubt.is_some());
+}
+
+#[test]
+fn a_write_keeps_the_runs_that_its_caller_does_not_know() {
+    let cluster = cluster_with([member(3, 9); 3]);
+    let mut caller = Etcd::new(&cluster, cluster.arbiter.etcd().unwrap());
+    (0..20).find_map(|_| caller.report(ShardId(0)).ok()).unwrap();
+    let named = caller.watches[&ShardId(0)].stamp(TERM).runs;
+    assert!([1, 9].iter().all(|&it| named.contains(&Run::in_metrics(metrics(it).as_bytes()).unwrap())));
+}
+
+#[test]
 fn a_member_with_other_contents_is_found() {
     let strays = |epochs: [u64; 3], expected: [bool; 3]| {
         let cluster = cluster_with(epochs.map(|epoch| member(epoch, 1)));

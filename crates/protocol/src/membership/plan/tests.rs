@@ -201,13 +201,22 @@ mod witnesses;
 
 #[test]
 fn a_former_member_keeps_the_entries_with_which_it_was_counted_however_late_it_returns() {
+    keeps_what_was_counted(true);
+}
+
+#[test]
+fn so_does_a_replica_that_the_first_epoch_left_out() {
+    keeps_what_was_counted(false);
+}
+
+fn keeps_what_was_counted(was_member: bool) {
     use crate::membership::trim::{Mark, trim};
 
     // r1 left at slot 50 and fetched up to slot 90. The shard is whole without it.
     let (away, left) = (ReplicaId(1), Ended { epoch: Epoch(2), cut: at(50), loss: None });
     let mut scene = Scene::new(&[0], &[sealed(110)]);
     scene.configuration.retired.insert(away, at(90));
-    scene.configuration.retired_from.insert(away, left);
+    scene.configuration.retired_from.extend(was_member.then_some((away, left)));
     for _ in 0..2 * Configuration::ENDED_KEPT {
         scene.configuration = scene.plan().unwrap().configuration;
         scene.heard(0).epoch = scene.configuration.epoch;
