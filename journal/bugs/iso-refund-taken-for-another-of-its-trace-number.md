@@ -11,6 +11,6 @@ A tester who tried to break [an earlier fix](iso-repeat-of-a-refunds-advice.md) 
 
 **Test.** `the_repeat_of_a_lost_refund_is_not_taken_for_an_earlier_one_of_another_amount`, in `purchase_tests/far_repeats.rs`.
 
-**Cost.** A 0201 whose field 7 is later than that of its own advice, and whose amount differs, is credited beside it, as it was before that fix.
+**Cost.** A 0201 whose field 7 is later than that of its own advice, and whose amount differs, is credited beside it, as it was before that fix. That is [an open bug](iso-refund-repeat-after-its-advice.md).
 
 **Limits.** [An 0221 is still taken for the earlier refund's advice](iso-fresh-repeat-with-a-reused-trace-number.md), and so is a request that a repeat with a later time has overtaken.

@@ -12,5 +12,6 @@ A tester who tried to break [an earlier fix](row-and-completion-with-different-n
 **Test.** `test_a_second_equal_refund_of_a_purchase_is_credited_after_the_row_of_the_first` in `testing/end_to_end/test_clearing.py`.
 
 **Cost.** A refund is credited beside its row, as it was before that fix, if both its 0100 and its advice are lost, the row names the advice, and that was sent over 180 s later.
+So is one whose 0220 quotes the purchase while its row names its 0100. That is [an open bug](refund-advice-that-quotes-its-purchase.md).
 
 **Limits.** The second still gets `94` if the first had only a row, and was sent within 180 s of a purchase whose hold a completion has ended. So it does at an edge without an archive, once the first one's row is forgotten.

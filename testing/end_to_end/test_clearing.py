@@ -661,6 +661,25 @@ def test_a_second_equal_refund_of_a_purchase_is_credited_after_the_row_of_the_fi
     assert (card.send(second), card.books()[0]) == ("00", 1_000)
 
 
+LIKE_A_SECOND_REFUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/refund-advice-that-quotes-its-purchase.md")
+
+
+@pytest.mark.parametrize("is_row_first", [False, True])
+@pytest.mark.parametrize("quotes_purchase", [False, pytest.param(True, marks=LIKE_A_SECOND_REFUND)])
+def test_a_refund_whose_0100_quotes_its_purchase_is_credited_once_by_its_advice_and_its_row(archived, quotes_purchase, is_row_first):
+    card, known = Card(archived), {"f37": "700512345678"}
+    shoes = message("0100", card.account, 1_000, -1_000, **known)
+    request = about("0100", shoes, 300, f3="200000", **known) | sent_in(-20)
+    advice = about("0220", shoes if quotes_purchase else request, 300, f3="200000", **known)
+    card.send(shoes)
+    card.clear(row_of(shoes))
+    card.send(request)
+    steps = [lambda: card.clear(row_of(request, type="refund")), lambda: card.send(advice)]
+    for step in steps if is_row_first else reversed(steps):
+        step()
+    assert card.books() == (700, 0)
+
+
 @pytest.mark.parametrize("forgets", [False, True])
 def test_a_0220_is_known_by_its_retrieval_number_if_neither_it_nor_its_row_names_what_has_arrived(archived, forgets):
     card, known = Card(archived, forgets), {"f37": "700512345678"}

@@ -146,3 +146,13 @@ fn the_repeat_of_a_lost_advice_is_not_taken_for_that_of_an_earlier_hold_with_its
     let held = if bank.code(&repeat) == "00" { 5_000 } else { 3_000 };
     assert_eq!(bank.books().held, held, "the books are wrong");
 }
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn the_repeat_of_a_lost_refund_is_not_credited_after_its_advice_of_another_amount() {
+    let (mut bank, lost) = (Bank::new(), Wire::new(200, 1, 300).with(3, "200000").with(37, "700512345678"));
+    assert_eq!((bank.code(&lost.again(220).of(250)), bank.books().debited), ("00".into(), -250));
+    let repeat = lost.again(201).at(bank.wait(15));
+    bank.ask(&repeat);
+    assert_eq!(bank.books().debited, -250, "the books are wrong");
+}
