@@ -80,6 +80,20 @@ beside a spare that has a place showed no endless changes of epoch.
 
 Each of the 24 fuzz targets ran for two minutes at 422b011c, with 21 million inputs in all, and found nothing.
 
+## At 0387cf31
+
+21,730 fresh seeds ran, from 1200000000 on: 13,042 as drawn, 2,200 of `lasting-faults`, 3,250 of `old-arbiter`, 2,200 of `lost-feed`, and 1,038 of the other profiles that run only by name.
+None lost data or gave a wrong answer. Three failed, and none of them was fixed or has a script of its own:
+
+| Seed | What happened |
+| --- | --- |
+| 1200017695 of `lasting-faults` | One replica's disk hung, and the other was then cut off from all but the arbiter, where it won an epoch that answers nothing. This is [the known stall](bugs/only-member-of-a-short-epoch-is-destroyed.md) for such a member. |
+| 1200019135 of `lasting-faults` | The only steady member's clock ran 15% fast, with a retry window of 47 ms and 32 KiB for IDs. The shard served, but one new request got no decision in 20 s. Ledger time was a second ahead, which may be the cause. It was not traced. |
+| 1200011298 of `old-arbiter` | A replica that had missed an epoch, while the arbiter was empty, warned that no spare had room to replace a replica that was in fact a member. It was not traced further. |
+
+Every search of the model ended at that commit, and none broke a promise. Before that, 8,100 seeds ran at ffc4e730, of which one found [a stall](bugs/new-replica-never-asks-a-standby.md), 1,200 at d9d9461a, of which one stalled as Rule 21 must,
+and 700 at c986db49.
+
 ## What we learned
 
 - **No run gave a wrong answer, but one lost a shard.** It took rot in one entry, a restart and a power cut in the right order, and

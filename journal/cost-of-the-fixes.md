@@ -1,5 +1,22 @@
 # What the fixes since e3b3163 cost in speed
 
+## With 80 million accounts, at 12cb525b
+
+The same job as below was timed at e3b3163 and at 12cb525b, alternately and three times each, on a quiet host. Nothing was tuned.
+
+| | e3b3163 | 12cb525b |
+| --- | --- | --- |
+| The machine's wait for its host | 2, 2, 3 s | 2, 2, 2 s |
+| Calm, p50 | 5.7, 5.9, 5.9 ms | 6.1, 6.2, 6.2 ms |
+| Calm, p99 | 12.9, 14.6, 13.4 ms | 15.8, 14.5, 15.9 ms |
+| Calm, the nodes' cores | 10.0, 10.1, 10.0 | 10.3, 10.3, 10.3 |
+| Through a kill, p50 | 11.3, 12.3, 11.5 ms | 11.0, 11.7, 11.7 ms |
+| Through a kill, p99 | 75, 83, 74 ms | 48, 77, 78 ms |
+| Through a kill, the slowest answer | 176, 166, 172 ms | 149, 169, 162 ms |
+| Opening the accounts, before the calm run | 29, 27, 28 s | 39, 41, 40 s |
+
+No request was refused or unknown. **The calm median is 0.2 ms higher and the calm p99 is about 2 ms higher.** The nodes use 3% more CPU, and opening the accounts takes about two fifths longer. The latencies through a kill are the same.
+
 ## With 80 million accounts, at 0f8ffde4
 
 The same job as below was timed at e3b3163 and at 0f8ffde4, alternately and three times each. Nothing was tuned.

@@ -476,3 +476,52 @@ It ran here without any of the changes above, and cannot give a verdict. Each di
 | Cards | It crashed. | Change 5. |
 | Security | It stopped after nine checks had held, and one of P85 had not. | Change 6. |
 | The other four runs of single promises | 46 of 46 | |
+
+## At d9d9461a and 3b11d33b, by a new tester
+
+The host's load reached 280 on 32 cores, and the runs shared six. Files were in memory, except for the power cuts. **No random run lost, doubled or contradicted an answer. Staged faults forked a shard in three ways, and lost one in a fourth.**
+
+| Run | d9d9461a | 3b11d33b |
+| --- | --- | --- |
+| Random faults, with 2 to 4 replicas, 1 to 4 shards, 0 to 3 spares, routers and etcd | 23 runs, 2,434 faults, 2,903,359 answers. 20 held, and 3 stalled | 8 runs, 550 faults, 752,000 answers. All held |
+| Single promises | 62 of 62 | 63 of 63 |
+| Scenarios of testing/audit, one drawn from each of 12 kinds | 12 of 12 | 12 of 12 |
+| Power cuts | Seed 718663: 54 cuts, 17 full disks, 387,893 answers. Held | Seed 1031917: 39 cuts, 13 full disks, 600,331 answers. Held |
+| Every kind of request on small memories, while replicas restart | 38 of 39. Seed 208 found the checkpoint that does not load | 1 of 1 |
+
+The three stalls had seeds 722345425 (3x1, etcd), 655011905 (3x2) and 103339820 (2x1). By their logs each is the [known stall](bugs/restart-beside-the-arbiter-while-f-are-down.md) of a restart beside the arbiter while f machines are down.
+
+| Promises | Verdict |
+| --- | --- |
+| P1 | **Broken** by the three forks with etcd: the two sides each have an order of their own. |
+| P2, P3, P6 | **Broken** by those forks, in which one 1,000 was paid twice. The frozen list assumes that the arbiter never goes back, but guarantees.md now promises that it may. Held in all other runs. |
+| P4, P5, P7 to P15 | Held. |
+| P16 | **Broken** by the forks, and by the checkpoint that does not load. |
+| P17 to P22 | Held. Of P21 power cuts, failed syncs and full disks were tried. |
+| P23 | **Broken:** the three known stalls, and the known destroyed replica beside a restart, which was staged on both builds. |
+| P24 | Held. Exits of etcd's members are excused, but all three must serve again after an old or empty folder. |
+| P25 | Held in both full checks. In an earlier run on busy cores, 1 of 16 pauses of 40 ms led to an eviction, with no refusal. That was not traced. |
+| P26 | Held. |
+| P27 | **Broken** by the checkpoint that does not load. Held otherwise. |
+| P28, P30 | Held. |
+| P29 | **Broken** with an `archiver`: one dead shard stops the others once their feeds fill. Held without one. |
+| P31 | **Broken** by the known stalls: the shard did not resume when the arbiter returned. |
+| P32 | Held where two machines fail and nothing else restarts. |
+| P33 | Held. |
+| P34 | **Broken** by the forks, in which both sides of a partition decided. Held otherwise. |
+| P35 | **Broken** by the checkpoint that does not load, which a client's request causes. No replicas disagreed, and none panicked. |
+| P36 | Held for floods of payments. feed.md's "all but reads" is **broken** while the unarchived feed is full. |
+| P37 to P60 | Held. No archive or backup was in a bucket. |
+| P61 | **Broken:** the backup of that shard exits with 0, and does not restore. Held otherwise. |
+| P62 to P81 | Held in these runs, which have only plain ISO 8583 flows and clearing files. Other testers **broke** promises about money and upkeep, which [the index of bugs](bugs/README.md) has. Of P78 the Python client had one script. |
+| P82 | **Broken:** `status` exits with 0 while etcd's members have different configurations. Held as it is worded. |
+| P83 to P93 | Held. Of P87 only missing and foreign certificates were tried. The demo took 6 s on two busy cores. |
+| P94 | Not tried. |
+| P95 | Held for `dev` and the README's first payments. The guides' other examples were not tried. |
+
+*Held* means that these runs tried the promise and saw no breach. The README's other known issues were not staged, and stay broken promises.
+
+The three forks, the checkpoint and the refused reads have since been fixed.
+
+**The checker** was that of e3b3163, with changes 1 to 11 made again from this journal. It noticed all 20 planted breaches, of which none is aimed at those changes. Another tester read the changes, and found them all as strict.
+The checker now also demands that etcd's members serve again after an old or empty folder, and goes on after a stall, which it still reports.

@@ -2,7 +2,7 @@
 
 Severity: stall. Status: fixed.
 
-**How it showed.** Under random faults, `clear` was started while its shard stalled for 20 s, and ended with "no node is serving" (seed 156668831). Its guide promises a minute. The next run posted the file.
+**How it showed.** The outside check of the promises found it. Under random faults, `clear` was started while its shard stalled for 20 s, and ended with "no node is serving" (seed 156668831). Its guide promises a minute. The next run posted the file.
 A failure with seed 74733006 left no log. That seed was run again on the same build, and showed this one.
 
 **Cause.** The minute was for requests. The first connection had a gateway's limit of ten seconds.

@@ -2,7 +2,7 @@
 
 Severity: stall. Status: fixed.
 
-**How it showed.** A file had nearly the rows of the day before, in another order, and without references or notes. It was refused, where 422b011c posted it. The only way on was to edit every row.
+**How it showed.** It was found as a cost of an earlier fix. A file had nearly the rows of the day before, in another order, and without references or notes. It was refused, where 422b011c posted it. The only way on was to edit every row.
 
 **Cause.** It has the very bytes of [a file that was sorted and corrected](clear-posts-a-sorted-and-corrected-file-again.md), which must not be posted again. Only the operator knows which it is, so the refusal has to stay.
 

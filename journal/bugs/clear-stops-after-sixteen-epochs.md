@@ -2,7 +2,7 @@
 
 Severity: stall. Status: fixed.
 
-**How it showed.** Under random faults, `clear` stopped with "shard 0 may have given up some of what this run has done; run this again", although no loss was accepted. It was staged again by pausing `clear` through 44 changes of epoch,
+**How it showed.** The outside check of the promises found it. Under random faults, `clear` stopped with "shard 0 may have given up some of what this run has done; run this again", although no loss was accepted. It was staged again by pausing `clear` through 44 changes of epoch,
 which a run at 422b011c outlasts. Running it again gave exact books both times.
 
 **Cause.** A run checks that each shard still has the history in which it had its answers, since one that outlived an accepted loss had posted rows twice. A shard's lineage keeps 16 epochs with entries, and can confirm nothing older.
