@@ -15,4 +15,5 @@ And a swap named only the runs that its caller knew, so a witness that heard oth
 
 **Tests.** `a_value_of_this_term_is_sure_only_while_most_members_have_kept_running`, and on real processes `frozen_etcd_leader_and_an_old_member.py`. `etcd_members_restart_in_turn_without_a_doubt.py` shows that followers may still restart in turn.
 
-**Cost.** Each restart of a member costs one write for each shard.
+**Cost.** Each restart of a member costs one write for each shard. Without guards, a member counts for a node only while that can read its metrics. If it cannot, and another member dies, that node doubts every epoch,
+and its shard can stop until either is mended. A tester showed that with a proxy that reset those requests. The metrics are asked for again each second, which has no test of its own.

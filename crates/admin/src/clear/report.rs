@@ -141,7 +141,7 @@ impl Report {
             OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
         let file = file.with_context(cannot_write)?;
         file.try_lock().with_context(|| format!("another `clockwork clear` is writing {name}"))?;
-        if file.metadata()?.len() == 0 {
+        if is_blank(&file)? {
             file.write_all_at(HEADER.as_bytes(), 0)
                 .and_then(|()| file.sync_data())
                 .with_context(cannot_write)?;
@@ -217,4 +217,31 @@ fn entries_of(file: &File) -> io::Result<csv::Reader<File>> {
     let mut file = file.try_clone()?;
     file.seek(SeekFrom::Start(HEADER.len() as u64))?;
     Ok(csv::ReaderBuilder::new().has_headers(false).from_reader(file))
+}
+
+/// Whether it is new. A power cut while the header was written may have kept its length, and none of its bytes.
+fn is_blank(file: &File) -> io::Result<bool> {
+    let (mut header, length) = ([0; HEADER.len()], file.metadata()?.len());
+    let Some(written) = usize::try_from(length).ok().and_then(|it| header.get_mut(..it)) else {
+        return Ok(false);
+    };
+    file.read_exact_at(written, 0)?;
+    Ok(written.iter().all(|&byte| byte == 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_report_whose_header_was_lost_in_a_power_cut_is_begun_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let opens = |bytes: &[u8]| {
+            let path = folder.path().join("report.csv");
+            std::fs::write(&path, bytes).unwrap();
+            Report::open(&path, |_| true).is_ok()
+        };
+        assert!(opens(&[0; HEADER.len()]));
+        assert!(!opens(&[0; HEADER.len() + 1]) && !opens(b"somebody's notes"));
+    }
 }

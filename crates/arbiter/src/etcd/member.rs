@@ -25,6 +25,9 @@ const WARM_GAP_FOR_A_NODE: Duration = Duration::from_millis(8);
 /// But a member's clock must be heard again before its last reading is too old to count (Rule 5).
 const LONGEST_WARM_GAP: Duration = MachineTime::MAX_AGE.saturating_sub(CALL_TIMEOUT.saturating_mul(2));
 
+/// A member that has given no metrics is asked again after this long, as it does not count until it has.
+const METRICS_FAIL_FOR: Duration = Duration::from_secs(1);
+
 /// A member answers this by itself, with or without a leader.
 pub(super) const STATUS_PATH: &str = "/v3/maintenance/status";
 
@@ -104,7 +107,9 @@ impl Member {
         if let Some(run) = Run::in_reply(&response.body) {
             (kept.run, kept.run_asked_at) = (Some(run), None);
             return Ok(kept.run);
-        } else if kept.run_asked_at > kept.dialled_at {
+        }
+        let has_just_failed = kept.run_asked_at.is_some_and(|at| at.elapsed() < METRICS_FAIL_FOR);
+        if kept.run_asked_at > kept.dialled_at && (kept.run.is_some() || has_just_failed) {
             return Ok(kept.run);
         }
         drop(kept);

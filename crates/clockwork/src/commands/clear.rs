@@ -39,6 +39,9 @@ pub struct Args {
     /// The ledger takes only one file under each name [default: the file's name, without its folder]
     #[arg(long)]
     name: Option<String>,
+    // This lets a file of standing charges be posted although it has the rows of the day before. Nothing was measured. It is
+    // off because a copy of a file, under another note, is then posted again. Turn it on for such files, with their date.
+    // See journal/bugs/clear-refuses-standing-charges.md.
     /// A note for the rows, such as the file's date, which says that they are other purchases than equal rows of
     /// earlier files. It does not change a row that has a hold or a retrieval number
     #[arg(long, value_name = "TEXT")]

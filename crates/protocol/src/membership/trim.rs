@@ -49,7 +49,8 @@ pub fn trim(
     let cut_of = |epoch| configuration.ended.iter().chain(own).find(|it| it.epoch == epoch).map(|it| it.cut);
     // A digest vouches for all that comes before it, even for entries whose own cuts the configuration has forgotten.
     // So a retired node keeps all that the configuration counts on (Rule 18).
-    let counted = configuration.retired.get(&me).or(configuration.fetched.get(&me)).copied();
+    let fetched = configuration.fetched.get(&me).filter(|_| !Bug::FormerMembersCutIsForgotten.is_planted());
+    let counted = configuration.retired.get(&me).or(fetched).copied();
     let vouched = [Some(configuration.last_cut()), counted, own.map(|it| it.cut)];
     for point in vouched.into_iter().flatten().filter(|_| !Bug::TrimPastForgottenCut.is_planted()) {
         if tail.clone().any(|entry| entry.point == point) {
