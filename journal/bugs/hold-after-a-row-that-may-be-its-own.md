@@ -11,6 +11,6 @@ Severity: wrong money. Status: open.
 In the second, another shipment may follow, with a 0200 that needs the hold. Nothing up to the row differs.
 
 **What was tried.** Ending the hold in the second form [kept second shipments from being posted](split-shipment-is-never-posted.md), and was undone. So was [ending it for a lost repeat of any amount](row-of-a-sale-ends-another-hold.md).
-[It is fixed](hold-after-the-row-of-its-increment.md) where a message that has arrived links the row to the hold. By reading, that fix needs the message to come before `clear` looks the row up or after the row, and `--archive` once the 0100's ID is forgotten.
+[It is fixed](hold-after-the-row-of-its-increment.md) where a message that has arrived links the row to the hold. By reading, that fix needs the message to come before `clear` looks the row up, or to be [an advice that gets `00`](hold-after-a-declined-message-of-its-row.md), and `--archive` once the 0100's ID is forgotten.
 
 **Test.** `test_a_completion_ends_its_hold_after_the_row_of_its_lost_increment` and the second case of `test_a_final_row_ends_its_hold_although_a_capture_has_posted_it`, in `testing/end_to_end/test_clearing.py`, are expected to fail.

@@ -8,9 +8,10 @@ A hold or a pending refund also stayed if its completion was declined as `posted
 **Cause.** `clear` closed the hold that history links to the row, but a hold that has yet to come cannot be closed. And an edge could not tell a completion that a row had named from one that is only like a row.
 
 **Fix.** `clear` also sends the end that a completion leaves for an 0100 which it has overtaken, by the archive's word if that ID is forgotten (`forestall` in `clear/poster.rs`).
-Under the sixth rules `find_completion` also says whether a row has named this very message. An edge asks that after either decline, and then ends the hold or the pending refund.
+Under the sixth rules `find_completion` also says whether a row has named this very message. An edge asked that after either decline, and then ended the hold or the pending refund.
+That [gave `94` an effect](iso-94-ends-a-hold.md) and was undone, so the second form [is open](hold-after-a-declined-message-of-its-row.md).
 
-**Test.** `test_the_row_of_an_increment_ends_its_hold` and the four tests after it, in `testing/end_to_end/test_clearing.py`.
+**Test.** `test_the_row_of_an_increment_ends_its_hold` and the test after it, in `testing/end_to_end/test_clearing.py`.
 
-**Cost.** One more request for such a row, and up to three for such a decline. A completion that gets `94` or `13` moves no money, but can now end the hold that its row has paid for.
+**Cost.** One more request for such a row.
 [Some holds still stay](hold-after-a-row-that-may-be-its-own.md).

@@ -15,7 +15,7 @@ Its fuzzer also showed that the row of an 0120 missed a completion which had quo
 
 **Fix.** Under the sixth rules all the names of a completion and its hold are compared with all those of a row, whatever their times within 180 s (`ledger/src/live_account/other_names.rs`). A cleared hold learns the name of an advice or
 increment that quotes it. Such a completion gets `94`. History links the copies of an 0100 that an advice quotes, `clear` ends the hold whose lost copy a row names, and a refund that rows have credited is not made pending.
-An advice or increment that a final row has named is `already_posted`, and ends its hold. A refund is matched by its retrieval number and amount where its advice is lost.
+An advice or increment that a final row has named is `already_posted`, and the advice ends its hold. A refund is matched by its retrieval number and amount where its advice is lost.
 
 **Test.** `test_a_completion_is_not_posted_after_a_row_with_another_name_of_its_authorization` and the eight tests after it, in `testing/end_to_end/test_clearing.py`.
 

@@ -375,14 +375,14 @@ def test_a_completion_that_quotes_its_0100_is_not_posted_after_a_row_with_its_ow
     assert card.books()[0] == paid
 
 
-@pytest.mark.parametrize("kind, code", [("0200", "94"), ("0201", "94"), ("0220", "00")])
-def test_a_completion_ends_the_hold_that_its_row_could_not_name(archived, kind, code):
+@pytest.mark.parametrize("kind, code, held", [("0200", "94", 1_000), ("0201", "94", 1_000), ("0220", "00", 0)])
+def test_only_a_completion_that_gets_00_ends_the_hold_that_its_row_could_not_name(archived, kind, code, held):
     card = Card(archived)
     hotel, other = (message("0100", card.account, 1_000) for _ in range(2))
     lost = about("0200", hotel)
     card.send(hotel, other)
-    assert (card.clear(row_of(lost)), card.send(lost | {"t": kind}), card.books()) == (["no_hold"], code, (1_000, 1_000))
-    assert (card.send(about(kind, other)), card.books()) == ("00", (2_000, 0))
+    assert (card.clear(row_of(lost)), card.send(lost | {"t": kind}), card.books()) == (["no_hold"], code, (1_000, 1_000 + held))
+    assert (card.send(about(kind, other)), card.books()) == ("00", (2_000, held))
 
 
 def test_the_row_of_a_declined_0200_ends_its_hold_and_its_0220_moves_nothing(archived):
@@ -490,6 +490,8 @@ def test_a_row_without_a_retrieval_number_that_names_a_late_increment_is_paid_on
     for step in order.split():
         card.clear(row_of(night, amount=amount)) if step == "row" else card.send(*sent[step])
     card.send(night)
+    assert card.books()[0] == amount
+    card.send(night | {"t": "0120"})
     assert card.books() == (amount, 0)
 
 
@@ -562,7 +564,7 @@ def test_the_row_of_a_lost_repeat_ends_the_hold_of_its_original(archived):
     [
         "hotel night again row",
         "night hotel row",
-        "hotel row night",
+        pytest.param("hotel row night", marks=pytest.mark.xfail(strict=True, reason="journal/bugs/hold-after-a-declined-message-of-its-row.md")),
         "row night hotel",
         "hotel row advice",
         "night row hotel",
@@ -595,25 +597,57 @@ def test_an_0100_holds_nothing_after_the_row_of_a_message_that_has_overtaken_it(
         assert (card.send(hotel), card.send(other), card.books()) == ("05", "00", (200, 300))
 
 
-@pytest.mark.parametrize("kind, amount, code", [("0200", 1_150, "13"), ("0200", 900, "94"), ("0220", 900, "94")])
-def test_a_completion_ends_its_hold_after_its_own_row_whatever_their_amounts(archived, kind, amount, code):
+@pytest.mark.xfail(strict=True, reason="journal/bugs/hold-after-a-declined-message-of-its-row.md")
+@pytest.mark.parametrize("kind, amount, paid", [("0200", 1_000, 1_000), ("0200", 1_150, 1_150), ("0200", 900, 1_150), ("0220", 900, 1_150)])
+def test_nothing_is_held_after_a_row_and_the_completion_that_it_has_named(archived, kind, amount, paid):
     card = Card(archived)
     dinner = message("0100", card.account, 1_000)
     completion = about(kind, dinner, amount)
     card.send(dinner)
-    card.clear(row_of(completion, amount=1_150))
-    assert (card.send(completion), card.books()) == (code, (1_150, 0))
+    card.clear(row_of(completion, amount=paid))
+    card.send(completion)
+    assert card.books() == (paid, 0)
 
 
-@pytest.mark.parametrize("processing_code, held", [("200000", 0), ("000000", 1_000)])
-def test_a_refund_ends_its_pending_refund_after_its_own_row_and_no_purchase(archived, processing_code, held):
+@pytest.mark.parametrize("forgets", [False, True])
+@pytest.mark.parametrize(
+    "kind, amount, code",
+    [("0100", 200, "94"), ("0200", 1_000, "94"), ("0201", 1_000, "94"), ("0200", 900, "94"), ("0220", 900, "94"), ("0200", 1_150, "13")],
+)
+def test_a_message_that_is_declined_after_its_own_row_has_no_effect_and_nothing_is_posted_after_it(archived, forgets, kind, amount, code):
+    card = Card(archived)
+    hotel = message("0100", card.account, 1_000)
+    late = about(kind, hotel, amount)
+    card.send(hotel)
+    card.clear(row_of(late, amount=1_000))
+    before = card.books()
+    assert (card.send(late), card.books()) == (code, before)
+    card.forgets = forgets
+    card.clear({"account": card.account, "amount": 1, "hold": new_key()})
+    card.send(about("0200", hotel), about("0220", hotel))
+    assert card.books()[0] == 1_001
+
+
+@pytest.mark.parametrize("request_type, advice_type", [("0100", "0120"), ("0200", "0220")])
+def test_an_advice_ends_the_hold_that_its_declined_request_has_left_after_their_row(archived, request_type, advice_type):
+    card = Card(archived)
+    hotel = message("0100", card.account, 1_000)
+    late = about(request_type, hotel, 400)
+    card.send(hotel)
+    card.clear(row_of(late))
+    assert (card.send(late), card.books()) == ("94", (400, 1_000))
+    assert (card.send(late | {"t": advice_type}), card.books()) == ("00", (400, 0))
+
+
+@pytest.mark.parametrize("processing_code, held, pending", [("200000", 0, "1000"), ("000000", 1_000, "0")])
+def test_a_refund_that_is_declined_after_its_own_row_has_no_effect(archived, processing_code, held, pending):
     card = Card(archived)
     request = message("0100", card.account, 1_000, f3=processing_code)
     completion = about("0220", request, f3="200000")
     card.send(request)
     card.clear(row_of(completion, type="refund"))
     assert (card.send(completion), card.books()) == ("94", (-1_000, held))
-    assert card.curl.decide("GET", card.account)["statement"]["pending_refunds"] == "0"
+    assert card.curl.decide("GET", card.account)["statement"]["pending_refunds"] == pending
 
 
 def test_a_completion_that_is_only_like_a_row_leaves_its_hold_for_its_own_row(archived):

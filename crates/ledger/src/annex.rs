@@ -74,6 +74,8 @@ const IS_INCREASED: u64 = 1 << 7;
 const MAY_BE_COMPLETED: u64 = 1 << 6;
 /// Likewise, for [`Provenance::has_no_forgotten_row`].
 const HAS_NO_FORGOTTEN_ROW: u64 = 1 << 5;
+/// Likewise, for [`Provenance::has_row`].
+const HAS_ROW: u64 = 1 << 4;
 
 /// Set there if the provenance goes on with what came with the fourth rules.
 const HAS_MORE: u64 = 1 << 2;
@@ -147,6 +149,8 @@ pub struct Provenance {
     pub may_be_completed: bool,
     /// Whether no row that was posted since its time, and is forgotten, can have named a later message of its purchase.
     pub has_no_forgotten_row: bool,
+    /// Whether a final row has named a message that then quoted it, and was declined. It is paid for, although it is open.
+    pub has_row: bool,
 }
 
 /// Stands for the retrieval number and the merchant by which a card network knows a purchase.
@@ -433,6 +437,7 @@ impl Annexes {
                     is_forced,
                     may_be_completed,
                     has_no_forgotten_row,
+                    has_row,
                 } = provenance;
                 let more =
                     Some([increment.0, fee, overtaken.amount, overtaken.given_back, overtaken.second.into()])
@@ -441,6 +446,7 @@ impl Annexes {
                     | (IS_INCREASED * u64::from(is_increased))
                     | (MAY_BE_COMPLETED * u64::from(may_be_completed))
                     | (HAS_NO_FORGOTTEN_ROW * u64::from(has_no_forgotten_row))
+                    | (HAS_ROW * u64::from(has_row))
                     | (IS_FORCED * u64::from(is_forced))
                     | (u64::from(reference.0) << REFERENCE_SHIFT)
                     | (u64::from(approval_code) << APPROVAL_CODE_SHIFT)
@@ -495,6 +501,7 @@ impl Annexes {
                 is_forced: marks & IS_FORCED != 0,
                 may_be_completed: marks & MAY_BE_COMPLETED != 0,
                 has_no_forgotten_row: marks & HAS_NO_FORGOTTEN_ROW != 0,
+                has_row: marks & HAS_ROW != 0,
             };
             let approval_code = (marks >> APPROVAL_CODE_SHIFT) as u16;
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };

@@ -90,11 +90,7 @@ fn begin(mut task: Task, caller: &Caller, done: impl FnOnce(Ending) + Send + 'st
     let Some(order) = order else { return in_full(done) };
     caller.submit(order.request(), move |reply| match reply.outcome() {
         // These take further requests. The first one is then merely retried.
-        Outcome::RENAMED
-        | Outcome::ALREADY_REVERSED
-        | Outcome::ALREADY_POSTED
-        | Outcome::POSTED_OTHERWISE
-        | Outcome::EXCEEDS_HOLD => in_full(done),
+        Outcome::RENAMED | Outcome::ALREADY_REVERSED | Outcome::ALREADY_POSTED => in_full(done),
         _ => done(reply.into()),
     });
 }

@@ -54,8 +54,17 @@ impl Task {
         let has_archive = self.has_archive && (self.ends_purchase || (is_repeat && self.action.is_posting()));
         let annotations = Annotations { is_card_blocked, has_archive, is_repeat, ..self.annotations.get() };
         let (account, former_id, mut action) = (card.account, self.former_id, self.action);
-        let &Self { ends_purchase, approval_code, is_marked, .. } = self;
-        let steps = Steps { account, former_id, ends_purchase, approval_code, is_marked, annotations, send };
+        let &Self { ends_purchase, approval_code, is_marked, is_advice, .. } = self;
+        let steps = Steps {
+            account,
+            former_id,
+            ends_purchase,
+            approval_code,
+            is_marked,
+            is_advice,
+            annotations,
+            send,
+        };
         if let Some(id) = action.id_mut().filter(|_| self.is_repeat) {
             match steps.original_of(self.search(account, *id)).await {
                 Ok(original) => *id = original,
@@ -98,6 +107,8 @@ struct Steps<'a, Send> {
     approval_code: Option<u32>,
     /// See [`Task::is_marked`].
     is_marked: bool,
+    /// See [`Task::is_advice`].
+    is_advice: bool,
     annotations: Annotations<'a>,
     send: Send,
 }
@@ -110,13 +121,7 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             Action::PostRefund { id, amount, pending } => {
                 let credited =
                     self.instruct(id, Instruction::PostRefund { amount, pending: Some(pending) }).await;
-                match self.find_own_row(&credited, id).await {
-                    Some(found) if found.outcome() == Outcome::OK => {
-                        unless_unfinished(credited, &self.follow_up(pending, FollowUp::ReverseRefund).await)
-                    }
-                    Some(not_found) => unless_unfinished(credited, &not_found),
-                    None => self.end_refund(credited, Some(pending)).await,
-                }
+                self.end_refund(credited, Some(pending)).await
             }
             Action::StandIn { id, amount, quoted: None, advice } => self.stand_in(id, amount, advice).await,
             Action::StandIn { id, amount, quoted: Some(quoted), advice } => {
@@ -125,9 +130,6 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             }
             Action::Instruct(id, increase @ Instruction::IncreaseHold(hold, _)) => {
                 self.unless_completed(self.instruct(id, increase).await, id, hold).await
-            }
-            Action::Instruct(id, capture @ Instruction::Capture(hold, _)) => {
-                self.after_its_row(self.instruct(id, capture).await, id, hold).await
             }
             Action::DeclineHold { id, amount, quoted } => self.decline_hold(id, amount, quoted).await,
             Action::AdviseRefund { id, amount, quoted, is_declined } => {
@@ -190,23 +192,13 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         unless_unfinished(posted, &rest)
     }
 
-    /// The `reply` to the completion, increment or advice `id`. A final row that has named that message could not end its `hold`.
+    /// The `reply` to the completion or advice `id`. A final row that has named that message could not end its `hold`.
+    /// Only an advice may end it, since only that gets `00` then. A request gets `94`, which promises that it had no effect.
     async fn after_its_row(&self, reply: Reply, id: RequestId, hold: RequestId) -> Reply {
-        match self.find_own_row(&reply, id).await {
-            Some(not_found) if not_found.outcome() != Outcome::OK => {
-                return unless_unfinished(reply, &not_found);
-            }
-            None if reply.outcome() != Outcome::ALREADY_POSTED => return reply,
-            _ => {}
+        if !self.is_advice || reply.outcome() != Outcome::ALREADY_POSTED {
+            return reply;
         }
         unless_unfinished(reply, &self.instruct(RequestId(id.0 ^ 1), Instruction::CloseHold(hold)).await)
-    }
-
-    /// Asks whether a row has named the completion `id` itself, if its `reply` leaves that open. One that is merely like a row
-    /// may be another purchase, whose hold must stay for its own row.
-    async fn find_own_row(&self, reply: &Reply, id: RequestId) -> Option<Reply> {
-        let may_have_one = matches!(reply.outcome(), Outcome::POSTED_OTHERWISE | Outcome::EXCEEDS_HOLD);
-        if may_have_one { Some(self.follow_up(id, FollowUp::FindCompletion).await) } else { None }
     }
 
     /// Ends the holds that the completion `id` has paid for without quoting them, if it has paid for more than it found.

@@ -355,6 +355,8 @@ impl LiveAccount<'_> {
         let is_declined =
             self.find_parts(id, is_refund).is_some_and(|parts| portion.may_be_among(amount, parts))
                 || self.may_repeat_a_row(id, amount..=amount, is_refund)
+                || (!is_refund
+                    && self.annexes.hold(self.account, quoted).is_some_and(|it| it.provenance.has_row))
                 || (is_refund && self.has_refund_by_reference(id, quoted, amount))
                 || (self.reference != Reference::NONE && self.cleared_holds().any(may_be_its_increment))
                 || (portion != Portion::Capture

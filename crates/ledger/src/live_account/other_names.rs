@@ -65,7 +65,7 @@ impl LiveAccount<'_> {
         }
     }
 
-    /// Declines the advice or increment `id` if a final row has named it before it came. Its sender then ends the hold.
+    /// Declines the advice or increment `id` if a final row has named it before it came. The sender of an advice then ends the hold.
     pub fn check_link_not_cleared(&self, id: RequestId) -> Result<(), Outcome> {
         let is_cleared = self.rules >= Rules::Sixth && self.row_without_hold(id).is_some();
         if is_cleared { Err(Outcome::ALREADY_POSTED) } else { Ok(()) }
@@ -81,6 +81,12 @@ impl LiveAccount<'_> {
         }
         row.provenance.increment = Alias::of(quoted);
         self.annexes.set_hold(self.account, key, row);
+        // A declined request ends no hold. That must not pass for unpaid once the row is forgotten.
+        let name = self.resolve_completed(quoted);
+        if let Some(mut hold) = self.annexes.hold(self.account, name).filter(|hold| !hold.is_refund) {
+            (hold.provenance.has_row, hold.provenance.may_be_completed) = (true, true);
+            self.annexes.set_hold(self.account, name, hold);
+        }
     }
 
     /// Whether a row has ended the purchase or the refund of the message `id`, by naming that very message.
