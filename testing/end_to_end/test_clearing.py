@@ -345,12 +345,17 @@ class Card:
 
     def clear(self, *rows):
         """Returns their results."""
-        file, crowd = (self.cluster.folder / f"{secrets.token_hex()}.csv" for _ in range(2))
+        file = self.cluster.folder / f"{secrets.token_hex()}.csv"
         clear(self.cluster, str(write(file, rows)))
         if self.forgets:
-            pair = [{"account": self.account, "amount": 1, "type": it} for it in ("purchase", "refund")]
-            assert clear(self.cluster, str(write(crowd, [it | {"hold": new_key()} for it in pair * 55])))[0] == 0
+            self.crowd_out()
         return results_of(file)
+
+    def crowd_out(self):
+        """Has the ledger forget its rows."""
+        file = self.cluster.folder / f"{secrets.token_hex()}.csv"
+        pair = [{"account": self.account, "amount": 1, "type": it} for it in ("purchase", "refund")]
+        assert clear(self.cluster, str(write(file, [it | {"hold": new_key()} for it in pair * 55])))[0] == 0
 
     def send(self, *messages):
         """Returns the response code of the last."""
@@ -532,6 +537,47 @@ def test_a_completion_is_not_posted_after_a_row_with_another_name_of_its_authori
     card.send(request)
     card.clear(row_of(sent[named], type=row_type))
     card.send(sent["advice"], about("0220", sent[quoted], f3=code))
+    assert card.books()[0] == paid
+
+
+@pytest.fixture(scope="module")
+def lagging(tmp_path_factory):
+    """A cluster whose archive goes on only when a test runs the archiver."""
+    with Cluster(tmp_path_factory.mktemp("lagging"), crash_after=5000, options=NAMED_ARCHIVE) as cluster:
+        cluster.run("archive --to archive --until-now")
+        cluster.iso8583 = cluster.start_edge("--archive archive").iso8583
+        yield cluster
+
+
+def archive_all(cluster):
+    """The ledger rounds the times of forgotten rows up to a second."""
+    time.sleep(1.1)
+    cluster.run("archive --to archive --until-now")
+
+
+@pytest.mark.parametrize("is_forgotten_first", [False, True])
+@pytest.mark.parametrize("row_type, code, paid", [("purchase", "000000", 1_000), ("refund", "200000", -1_000)])
+@pytest.mark.parametrize("named, quoted", [("request", "advice"), ("advice", "request")])
+def test_a_completion_waits_for_an_archive_that_has_its_row_but_not_the_advice_that_links_them(
+    lagging, is_forgotten_first, row_type, code, paid, named, quoted
+):
+    card = Card(lagging, is_forgotten_first)
+    request = message("0100", card.account, 1_000, f3=code)
+    sent = {"request": request, "advice": about("0120", request, f3=code)}
+    card.send(request)
+    card.clear(row_of(sent[named], type=row_type))
+    archive_all(lagging)
+    card.send(sent["advice"])
+    if not is_forgotten_first:
+        card.crowd_out()
+    completion = about("0220", sent[quoted], f3=code)
+
+    def is_answered():
+        card.line.send(completion)
+        return card.line.receive()["39"] not in ("91", "68")
+
+    assert (is_answered(), card.books()[0]) == (False, paid)
+    eventually("an answer", lambda: archive_all(lagging) or is_answered())
     assert card.books()[0] == paid
 
 

@@ -1078,6 +1078,10 @@ impl State {
             }
             _ => {}
         }
+        let is_decided = decided.err().is_none_or(|it| it.class() == Class::Decided);
+        if let Some(quoted) = quoted.filter(|_| is_link && is_decided) {
+            live.renew_rows_linked_by(id, quoted);
+        }
         let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));
         (if has_missed { Err(self.miss_of_advice(valid, earlier)) } else { decided }, before)
     }

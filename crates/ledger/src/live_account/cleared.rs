@@ -261,6 +261,38 @@ impl LiveAccount<'_> {
         }
     }
 
+    /// Dates the rows that may be of one purchase with the advice or increment `id` from now. An archive can match them to a
+    /// completion only by that message, so its word must not count until it has that too.
+    pub fn renew_rows_linked_by(&mut self, id: RequestId, quoted: RequestId) {
+        if self.rules < Rules::Sixth || !id.has_whole_second() {
+            return;
+        }
+        let hold = self.resolve_completed(quoted);
+        let names: Vec<_> = self.names_of(id, hold).into_iter().chain([Alias::of(quoted)]).collect();
+        let is_linked = |&(key, row): &(RequestId, Hold)| {
+            let own = [Alias::of(row.name_under(key)), row.provenance.alias, row.provenance.increment];
+            own.into_iter().any(|it| names.iter().any(|name| name.is_like(it)))
+        };
+        for (key, row) in self.cleared_holds().filter(is_linked).collect::<Vec<_>>() {
+            self.remove(key, row);
+            let expires_millis = self.now_millis + REMEMBERED_MILLIS;
+            self.annexes.set_hold(self.account, key, Hold { expires_millis, ..row });
+        }
+        let earliest_millis = hold.millis().saturating_sub(RequestId::MOST_MILLIS_AHEAD);
+        if !self.account.has_forgotten_row_since(earliest_millis) {
+            return;
+        }
+        if !self.annexes.hold(self.account, hold).is_some_and(|it| self.has_had_no_row(hold, it.is_refund)) {
+            self.note_forgotten(self.now_millis);
+        }
+        for name in names.into_iter().filter_map(Alias::low_bits) {
+            if self.has_forgotten_row_named(name, earliest_millis) == Some(true) {
+                self.note_forgotten(self.now_millis);
+                self.annexes.forgotten_rows.insert(self.account.number(), name, second_of(self.now_millis));
+            }
+        }
+    }
+
     /// Whether a row with this `name`, from `millis` on, has been forgotten. `None` if that is not known.
     fn has_forgotten_row_named(&self, name: Name, millis: u64) -> Option<bool> {
         let found = self.annexes.forgotten_rows.has_since(self.account.number(), name, second_of(millis));
