@@ -525,3 +525,59 @@ The three forks, the checkpoint and the refused reads have since been fixed.
 
 **The checker** was that of e3b3163, with changes 1 to 11 made again from this journal. It noticed all 20 planted breaches, of which none is aimed at those changes. Another tester read the changes, and found them all as strict.
 The checker now also demands that etcd's members serve again after an old or empty folder, and goes on after a stall, which it still reports.
+
+## At 8f286b3d
+
+A check by a tester who wrote none of the code: the runs of the last section once with fresh seeds, and the review's 128 scripts once, at the same time. **No run lost, doubled or contradicted an answer.**
+Of those 36 runs 33 held, one met a known stall, and two found new bugs. The random runs had 492 faults, 21 replacements, 16 restores and 845,560 decided answers. Each had only 60 s of faults, and none stalled.
+The host's load reached 292 on 32 cores. The checker is the one of the last section.
+
+| Run | Seed | Faults | Answers | Result |
+| --- | --- | --- | --- | --- |
+| Random faults: 2x1, a spare | 828305479 | 59 | 142,634 | Held |
+| 2x2, a spare, two routers | 883159985 | 62 | 79,273 | Held |
+| 3x1, two spares, etcd | 253287974 | 34 | 58,691 | Held |
+| 2x1, a spare, replaced after 1.5 s | 768418792 | 46 | 140,550 | Held |
+| 3x1, two spares, replaced after 1.5 s | 301590616 | 71 | 123,532 | Held |
+| 2x2, two spares, two routers, replaced after 1.5 s | 984021833 | 89 | 71,389 | Held |
+| `old_arbiter`: 2x1, two spares | 1021145011 | 85 | 126,655 | Held |
+| `old_arbiter`: 2x1, two spares, etcd | 708449615 | 46 | 102,836 | Held |
+| Single promises, in seven runs | | | | 62 of 63, and **Q** |
+| testing/audit: one scenario drawn from each of 12 kinds | | | 2,195,691 | 12 of 12 |
+| Power cuts | 499257 | 51 power cuts and 23 full disks | 355,535 | No answer lost, and **R** |
+| Every kind of request, while replicas restart | 1019366 | | | Held |
+| The three forks through etcd, and the checkpoint that did not load | | | | 4 of 4 |
+| Three regression scripts | | | | 2 of 3, and **S** |
+| The review's scripts | | | | 127 of 128, and **S**. None missed its stage |
+| Of those, the power cuts | 473206 | 56 power cuts and 24 full disks | 265,045 | Held |
+| In addition, the scripts of 19 other finds of three testers | | | | 17 of 19, **T**, and **U** |
+
+- **Q, new.** `restore` and `backup --verify` call the sample backup of format 8 damaged, every time. bc194be2, ac3c989d and 0387cf31 restore it, and formats 1 to 7 still restore.
+  By reading, d6ff8f6d put a new mark on holds under the sixth rules, which changed the digest of the state. No release has written format 8. The backups that these runs took themselves restored.
+- **R, new.** After a power cut just after `clear` had written its report's header, the same command failed with "is no report of this command". With another report every row was posted once.
+  The header is only written into an empty file, and a cut can leave its length without its bytes. The cut's file was not kept. Such a file made by hand gives the same error, at d9d9461a too, and an empty one does not.
+- **S** is the [known stall](bugs/destroyed-replica-and-a-restart.md) of a destroyed replica beside a restart. Both sets have that script.
+- **T** is the [known stall](bugs/one-shard-stops-all-through-the-archiver.md) of all shards through the archiver.
+- **U, the harness.** A script that kills replicas under `clear` met the tester's own limit of 150 s after four of its five rounds, which had held. **It was run again** with 280 s, and held in 170 s.
+
+The relay in `clock_beside_an_etcd_member_counts_twice.py` hangs up on the new `GET /metrics`, so its pass might have meant nothing. A copy whose relay passes that request on was run once, and held too.
+
+### Verdicts
+
+*Held* means that these runs tried the promise and saw no breach. The README's other known issues were not staged, and stay broken promises. Neither were the finds of the testers who attacked the fixes.
+
+| Promises | Verdict |
+| --- | --- |
+| P1 to P22 | Held. Of P21 power cuts, failed syncs and full disks were tried. The known losses of Rules 20 and 21 still break P1 to P3, P6 and P16. |
+| P23 | **Broken:** S. |
+| P24 to P28 | Held. The known stalls after a power cut still break P27. |
+| P29 | **Broken** with an `archiver`: T. Held without one. |
+| P30 to P64 | Held. No run met the known stalls beside the arbiter, which still break P31. Buckets were tried only by the review's scripts. |
+| P65 | **Broken** for the sample of format 8: Q. Held for formats 1 to 7. |
+| P66 | Held. The known issues about clearing files still break it. |
+| P67 | **Broken:** R, where the same command never succeeds. Held otherwise. |
+| P68 to P93 | Held. The known issues about ISO 8583 still break P74 to P76. Others found P77 **broken** at this commit, as a `94` could end a hold. These runs did not notice that. The demo took 6 s on two cores. |
+| P94 | Not run. By reading, Q fails the test `backups_that_earlier_releases_took_still_restore`. |
+| P95 | Held for `dev` and the README's first payments. The guides' other examples were not tried. |
+
+These runs say nothing of later commits, such as the fixes of Q and R. Nor did they meet the double posting that a test of `test_clearing.py` showed at the same time, which breaks P75 or P66 at this commit (fixed in d1fcc180).
