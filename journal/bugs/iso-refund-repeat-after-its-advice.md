@@ -13,7 +13,8 @@ ba5803db therefore compares the amounts again for the repeat of a request, which
 
 **Proof that no exact fix is possible.** In a second history the 0220 is an offline refund of 2.50. The terminal uses its trace number again for a refund of 3.00, whose 0200 is lost. The two messages that arrive have the same bytes, and 5.50 are due.
 
-**What was not tried.** A refund's advice and its request are of one kind in the ledger. If it recorded which had come, it could refuse the 0201 only after an advice. That would fix this case, and keep ba5803db's fix
-where the first refund came as a 0200. It would be wrong in the second history, which needs a trace number that is used twice.
+**A narrower attempt.** The ledger was made to note which refunds had come as advices, and to refuse a 0201 of another amount only within 180 s after one of those. That gave this case its 2.50, on real processes too.
+But it made the proof's second history wrong: after an offline refund with the same trace number, a true 0201 got `94`, and its reversal took back the first refund. It also did nothing once the advice was forgotten.
+So it only moved the wrong money, and was not kept.
 
 **Test.** `the_repeat_of_a_lost_refund_is_not_credited_after_its_advice_of_another_amount`, in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs`, is expected to fail.
