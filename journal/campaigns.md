@@ -91,6 +91,7 @@ None lost data or gave a wrong answer. Three failed, and none of them was fixed 
 | 1200019135 of `lasting-faults` | The only steady member's clock ran 15% fast, with a retry window of 47 ms and 32 KiB for IDs. The shard served, but one new request got no decision in 20 s. Ledger time was a second ahead, which may be the cause. It was not traced. |
 | 1200011298 of `old-arbiter` | A replica that had missed an epoch, while the arbiter was empty, warned that no spare had room to replace a replica that was in fact a member. It was not traced further. |
 
+Another 5,076 seeds of all those profiles ran at de6a50ef, from 1300000000 on, and none failed.
 Each of the 25 fuzz targets ran for two minutes at 8f286b3d, sharing nine busy cores, and found nothing.
 
 Every search of the model ended at that commit, and none broke a promise. Before that, 8,100 seeds ran at ffc4e730, of which one found [a stall](bugs/new-replica-never-asks-a-standby.md), 1,200 at d9d9461a, of which one stalled as Rule 21 must,

@@ -581,3 +581,18 @@ The relay in `clock_beside_an_etcd_member_counts_twice.py` hangs up on the new `
 | P95 | Held for `dev` and the README's first payments. The guides' other examples were not tried. |
 
 These runs say nothing of later commits, such as the fixes of Q and R. Nor did they meet the double posting that a test of `test_clearing.py` showed at the same time, which breaks P75 or P66 at this commit (fixed in d1fcc180).
+
+## At de6a50ef
+
+The same 36 runs, once each, with fresh seeds, by another tester. **35 held, and no run lost, doubled or contradicted an answer.** The other is the [known stall](bugs/destroyed-replica-and-a-restart.md) of a destroyed replica beside a restart.
+
+| Runs | Result |
+| --- | --- |
+| Eight runs of random faults | Held, with 627 faults and 836,326 answers |
+| Twelve scenarios of testing/audit | Held, with 2,303,997 answers |
+| Single promises | 63 of 63 |
+| Power cuts | Held, with 37 cuts and 518,952 answers |
+| Eight other scripts | 7 of 8 |
+
+The verdicts are those of the last section, except that Q and R did not show. The review's scripts were not run again. The same tester found [one more double debit](bugs/completion-overtakes-its-advice-in-the-archive.md) by reading and staged it,
+and its fix is the only change to the programs since.

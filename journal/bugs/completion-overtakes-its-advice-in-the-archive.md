@@ -16,4 +16,5 @@ the names of forgotten rows, and for the account's time of its latest forgotten 
 **Cost.** Such a row is remembered for a week from the advice. On a card that has forgotten a row since a minute before the hold, an advice or an increment of a hold that is missing, has ended or is partly posted counts as a newly forgotten row.
 Completions of that card which find no untouched hold, and are named before it or within a minute after it, then need the archive, and get `94` without one. This was not timed.
 
-**Limit.** The row that named an advice of a hold that is still open is known by its name. Once the shard has dropped that name, after 16,384 others, the advice does not renew it. This was seen by reading, and not tried.
+**What failed.** At first the advice renewed only names that the shard still had. A tester of the fix showed the double debit on real processes once the row's name had been dropped, after 16,384 others. A name that may have been dropped
+now counts too, unless the open hold shows that no such row was forgotten. `test_a_completion_waits_for_the_advice_that_links_it_to_a_row_whose_name_is_dropped` tests that.

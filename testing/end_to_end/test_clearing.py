@@ -581,6 +581,31 @@ def test_a_completion_waits_for_an_archive_that_has_its_row_but_not_the_advice_t
     assert card.books()[0] == paid
 
 
+def test_a_completion_waits_for_the_advice_that_links_it_to_a_row_whose_name_is_dropped(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options=NAMED_ARCHIVE) as cluster:
+        cluster.run("archive --to archive --until-now")
+        cluster.iso8583 = cluster.start_edge("--archive archive").iso8583
+        card = Card(cluster, True)
+        request = message("0100", card.account, 1_000)
+        advice = about("0120", request)
+        card.send(request)
+        card.clear(row_of(advice))
+        others = [Card(cluster).account for _ in range(100)]
+        sales = (message("0200", account, 1) | {"11": f"{trace:06}"} for trace in range(1, 301) for account in others)
+        assert clear(cluster, str(write(tmp_path / "large.csv", [row_of(it) for it in sales])))[0] == 0
+        archive_all(cluster)
+        card.send(advice)
+        completion = about("0220", request)
+
+        def is_answered():
+            card.line.send(completion)
+            return card.line.receive()["39"] not in ("91", "68")
+
+        assert (is_answered(), card.books()[0]) == (False, 1_000)
+        eventually("an answer", lambda: archive_all(cluster) or is_answered())
+        assert card.books()[0] == 1_000
+
+
 @pytest.mark.parametrize("arrived, named", [(slice(2), 1), (slice(1, 2), 0)])
 def test_the_advice_of_a_declined_0200_is_not_posted_after_the_row_of_another_copy(archived, arrived, named):
     card = Card(archived)

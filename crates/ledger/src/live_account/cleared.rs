@@ -286,7 +286,9 @@ impl LiveAccount<'_> {
             self.note_forgotten(self.now_millis);
         }
         for name in names.into_iter().filter_map(Alias::low_bits) {
-            if self.has_forgotten_row_named(name, earliest_millis) == Some(true) {
+            // A name that may have been dropped counts too, unless the hold shows that no such row was forgotten.
+            let may_be_dropped = || !self.shows_no_forgotten_row(quoted, id);
+            if self.has_forgotten_row_named(name, earliest_millis).unwrap_or_else(may_be_dropped) {
                 self.note_forgotten(self.now_millis);
                 self.annexes.forgotten_rows.insert(self.account.number(), name, second_of(self.now_millis));
             }
