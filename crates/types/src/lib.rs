@@ -36,6 +36,7 @@ mod sets;
 mod settings;
 mod shard_map;
 mod statement;
+pub mod tagged;
 mod time;
 mod top_senders;
 
