@@ -42,4 +42,4 @@ pub use saved::{Saved, Saving};
 pub use store::Store;
 
 /// The version of the on-disk formats that this program reads and writes.
-pub const FORMAT: u32 = 13;
+pub const FORMAT: u32 = 14;

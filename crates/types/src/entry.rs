@@ -42,6 +42,29 @@ pub struct Point {
     pub digest: Digest,
 }
 
+/// Which rules decide an entry's commands.
+///
+/// Replicas of two builds must never decide one entry differently. So the version is a part of each entry, and new rules begin
+/// at a position in the log. A program that meets a version that it does not know stops before it applies anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RulesVersion(pub u16);
+
+impl RulesVersion {
+    /// The newest that this program knows, and that of a new cluster. Logs under the six before it did not name theirs.
+    pub const CURRENT: Self = Self(7);
+
+    /// Whether this program can decide an entry by these rules.
+    pub fn is_known(self) -> bool {
+        self == Self::CURRENT
+    }
+}
+
+impl fmt::Display for RulesVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 /// Every sequencer's commands for one shard in one slot.
 ///
 /// A slot with no commands has no entry, unless a reader waits for one (Rule 15). That entry's frames are empty.
@@ -53,6 +76,8 @@ pub struct Entry {
     pub point: Point,
     /// The slot's ledger time.
     pub time: UnixTime,
+    /// The rules that decide its commands.
+    pub rules: RulesVersion,
     /// For each sequencer that had commands, lowest first: `sequencer u8 | length u32 | commands`.
     pub body: Bytes,
 }
@@ -61,9 +86,21 @@ impl Entry {
     /// What a body needs for each sequencer besides its commands.
     pub const FRAME_OVERHEAD: usize = 5;
 
-    /// The entry that follows a log whose digest is `previous`.
+    /// The entry that follows a log whose digest is `previous`, under the newest rules.
     pub fn new(previous: Digest, epoch: Epoch, slot: Slot, time: UnixTime, body: Bytes) -> Self {
-        let mut entry = Self { epoch, point: Point { slot, digest: previous }, time, body };
+        Self::under(RulesVersion::CURRENT, previous, epoch, slot, time, body)
+    }
+
+    /// The same under these `rules`, which in a running shard are its configuration's.
+    pub fn under(
+        rules: RulesVersion,
+        previous: Digest,
+        epoch: Epoch,
+        slot: Slot,
+        time: UnixTime,
+        body: Bytes,
+    ) -> Self {
+        let mut entry = Self { epoch, point: Point { slot, digest: previous }, time, rules, body };
         entry.point.digest = entry.digest_after(previous);
         entry
     }
@@ -74,7 +111,7 @@ impl Entry {
     }
 
     fn digest_after(&self, previous: Digest) -> Digest {
-        let head = [self.epoch.0, self.point.slot.0, self.time.0].map(u64::to_le_bytes);
+        let head = [self.epoch.0, self.point.slot.0, self.time.0, self.rules.0.into()].map(u64::to_le_bytes);
         previous.then(head.as_flattened()).then(&self.body)
     }
 

@@ -47,7 +47,7 @@ pub use card::{CardId, CardRequest, LinkedCard};
 pub use checked::{Checked, CheckedRow};
 pub use codec::{Malformed, Reader};
 pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Doubt, Ended, Fingerprint, Loss};
-pub use entry::{Digest, Entry, Point};
+pub use entry::{Digest, Entry, Point, RulesVersion};
 pub use follow_up::{Advice, Alias, ClearedRow, FollowUp, FollowUps, Paid, are_one_message};
 pub use grid::{ClusterId, Grid, Incarnation, MemberId, NodeId, Place, ReplicaId, ShardId};
 pub use hash_key::{HashKey, HashUse};

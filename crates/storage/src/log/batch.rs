@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{Configuration, Digest, Entry, Epoch, Malformed, Point, Reader, Slot, UnixTime};
+use types::{Configuration, Digest, Entry, Epoch, Malformed, Point, Reader, RulesVersion, Slot, UnixTime};
 
 use super::dense;
 use super::ring::{HEADER, PAYLOAD, Ring};
@@ -33,7 +33,7 @@ pub struct Synced(pub(super) Range<LogPosition>);
 #[derive(Debug, Default)]
 pub(crate) struct Contents {
     pub notes: Notes,
-    /// Each is `epoch u64 | slot u64 | digest u64 | time u64 | length u32 | body`, with the body
+    /// Each is `epoch u64 | slot u64 | digest u64 | time u64 | rules u16 | length u32 | body`, with the body
     /// in its dense form if that is shorter.
     pub entries: Vec<Entry>,
     /// Live entries of this batch and earlier ones are committed up to here.
@@ -56,7 +56,7 @@ impl Notes {
 }
 
 pub(super) fn entry_bytes(body_bytes: usize) -> usize {
-    4 * 8 + 4 + body_bytes
+    4 * 8 + 2 + 4 + body_bytes
 }
 
 /// What the entry takes of a batch, which is at most the [`entry_bytes`] of its body.
@@ -119,8 +119,9 @@ impl Contents {
         put(&notes);
         put(&(self.entries.len() as u32).to_le_bytes());
         let mut dense = Vec::new();
-        for entry @ Entry { epoch, point, time, body } in &self.entries {
+        for entry @ Entry { epoch, point, time, rules, body } in &self.entries {
             put([epoch.0, point.slot.0, point.digest.0, time.0].map(u64::to_le_bytes).as_flattened());
+            put(&rules.0.to_le_bytes());
             dense::encode(entry, &mut dense);
             let (form, stored) = if dense.len() < body.len() { (DENSE, &dense[..]) } else { (0, &body[..]) };
             put(&(form | stored.len() as u32).to_le_bytes());
@@ -139,6 +140,7 @@ impl Contents {
                 epoch: Epoch(reader.u64()?),
                 point: Point { slot: Slot(reader.u64()?), digest: Digest(reader.u64()?) },
                 time: UnixTime(reader.u64()?),
+                rules: RulesVersion(reader.u16()?),
                 body: match reader.u32()? {
                     length if length & DENSE == 0 => payload.slice_ref(reader.bytes(length as usize)?),
                     length => dense::decode(reader.bytes((length ^ DENSE) as usize)?)?.into(),
