@@ -45,7 +45,7 @@ class FaultyBucket:
             return self.list(name)
         if action == "DELETE":
             self.objects.pop(name, None)
-            return 200, f"<DeleteResult><Deleted><Key>{name}</Key></Deleted></DeleteResult>".encode(), {}
+            return 204, b"", {}
         found = self.objects.get(unquote(headers["x-amz-copy-source"]).split("/", 1)[1] if action == "COPY" else name)
         if found is None and (action != "PUT" or headers["If-Match"]):
             return error(404, "NoSuchKey")
@@ -71,17 +71,15 @@ class Handler(BaseHTTPRequestHandler):
     def log_message(self, *_):
         pass
 
-    def what(self, body):
+    def what(self):
         url = urlsplit(self.path)
         if "list-type" in (query := dict(parse_qsl(url.query))):
             return "LIST", query.get("prefix", "")
-        if self.command == "POST":
-            return "DELETE", re.search("<Key>(.*?)</Key>", body.decode())[1]
         return "COPY" if "x-amz-copy-source" in self.headers else self.command, unquote(url.path).split("/", 2)[2]
 
     def serve(self):
         bucket, body = self.server.bucket, self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        call = re.search(r"Credential=(\w+)", self.headers["Authorization"])[1], *self.what(body)
+        call = re.search(r"Credential=(\w+)", self.headers["Authorization"])[1], *self.what()
         if not (reply := bucket.before(*call)):
             with bucket.lock:
                 reply = bucket.act(*call[1:], self.headers, body)
@@ -93,4 +91,4 @@ class Handler(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(body)
 
-    do_GET = do_PUT = do_POST = do_DELETE = serve
+    do_GET = do_PUT = do_DELETE = serve

@@ -1,7 +1,11 @@
 //! A prefix in an S3 bucket.
+//!
+//! S3 has many errors that pass, with a status of 200, 400, 409, 500 or 503, or as a reply that breaks off. So no list of them is kept.
+//! Every call here is safe to repeat, and is repeated after any error that is not known to last.
 
 use std::iter;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -9,17 +13,22 @@ use futures_util::future::try_join_all;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path as Key;
 use object_store::{
-    Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, Result, UpdateVersion,
+    Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, Result, RetryConfig, UpdateVersion,
 };
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{PlaceError, Tail, TooLong, Version};
+use crate::{Creation, PlaceError, Tail, TooLong, Version};
 
 /// The callers' threads do the hashing and the copying. These only drive the sockets.
 const THREADS: usize = 2;
 
-/// Status 409 means that the call met another, and did nothing. The client does not try that one again.
 const TRIES_AFTER_CONFLICT: u32 = 4;
+/// With the pauses below, a bucket that refuses at once is given up after about ten seconds.
+const MOST_TRIES: u32 = 12;
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// No try begins later than this. It ends a call to a bucket that hangs.
+const LONGEST_CALL: Duration = Duration::from_secs(180);
 
 type AnyError = Box<dyn std::error::Error>;
 
@@ -42,15 +51,29 @@ impl Drop for Bucket {
 impl Bucket {
     pub fn at(bucket_and_prefix: &str) -> Result<Self, AnyError> {
         let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
+        let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+        // Not every store has the call that deletes many objects, and files are removed one at a time anyway.
+        let store = AmazonS3Builder::from_env().with_disable_bulk_delete(true).with_retry(no_retries);
         Ok(Self {
-            store: AmazonS3Builder::from_env().with_bucket_name(bucket).build()?,
+            store: store.with_bucket_name(bucket).build()?,
             prefix: Key::parse(prefix)?,
             runtime: Some(Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?),
         })
     }
 
-    pub fn block_on<T>(&self, call: impl Future<Output = T>) -> T {
-        self.runtime.as_ref().expect("it is there until the drop").block_on(call)
+    /// Makes `call` until it succeeds, fails for good, or has been tried for long enough.
+    pub fn persist<T>(&self, call: impl AsyncFn(&Self) -> Result<T>) -> Result<T> {
+        let runtime = self.runtime.as_ref().expect("it is there until the drop");
+        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+        for _ in 1..MOST_TRIES {
+            match runtime.block_on(call(self)) {
+                Err(error) if may_pass(&error) && began.elapsed() < LONGEST_CALL => {}
+                ended => return ended,
+            }
+            std::thread::sleep(pause.mul_f64(rand::random_range(0.5..1.5)));
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+        runtime.block_on(call(self))
     }
 
     fn key(&self, name: &str) -> Key {
@@ -64,6 +87,23 @@ impl Bucket {
 
     pub async fn write(&self, name: &str, bytes: &Bytes) -> Result<()> {
         self.store.put(&self.key(name), bytes.clone().into()).await.map(drop)
+    }
+
+    /// No reply to the write is believed. What is read back decides.
+    pub async fn create(&self, name: &str, bytes: &Bytes) -> Result<Creation> {
+        let key = self.key(name);
+        let refusal = match self.store.put_opts(&key, bytes.clone().into(), PutMode::Create.into()).await {
+            Ok(_) => None,
+            Err(error @ (Error::Precondition { .. } | Error::AlreadyExists { .. })) => Some(error),
+            Err(error) => return Err(error),
+        };
+        let not_stored = || Error::Generic { store: "S3", source: "it did not keep what was written".into() };
+        match self.read_within(name, bytes.len() as u64).await? {
+            Some(Ok(found)) if found == *bytes => Ok(Creation::Made),
+            Some(_) => Ok(Creation::Taken),
+            // Status 409 means that the call met another, and did nothing.
+            None => Err(refusal.unwrap_or_else(not_stored)),
+        }
     }
 
     /// `None` if the object was not as expected.
@@ -128,32 +168,28 @@ impl Bucket {
         }
     }
 
-    pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        let objects: Vec<_> = self.store.list(Some(&self.key(prefix))).try_collect().await?;
+    pub async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>> {
+        let prefix = self.key(prefix);
+        let objects = match after {
+            Some(after) => self.store.list_with_offset(Some(&prefix), &self.key(after)),
+            None => self.store.list(Some(&prefix)),
+        };
+        let objects: Vec<_> = objects.try_collect().await?;
         let keys = objects.iter().filter_map(|object| object.location.prefix_match(&self.prefix));
         Ok(keys.map(|parts| Key::from_iter(parts).to_string()).collect())
     }
 
     pub async fn rename(&self, from: &str, to: &str) -> Result<()> {
-        let (from, to) = (self.key(from), self.key(to));
-        despite_conflicts(|| self.store.rename(&from, &to)).await
+        if_found(self.store.rename(&self.key(from), &self.key(to)).await).map(drop)
     }
 
     pub async fn remove(&self, name: &str) -> Result<()> {
-        let key = self.key(name);
-        despite_conflicts(|| self.store.delete(&key)).await
+        if_found(self.store.delete(&self.key(name)).await).map(drop)
     }
 }
 
-/// Makes a call that has nothing to do if its object is missing.
-async fn despite_conflicts<F: Future<Output = Result<()>>>(call: impl Fn() -> F) -> Result<()> {
-    for _ in 1..TRIES_AFTER_CONFLICT {
-        match call().await {
-            Err(Error::AlreadyExists { .. }) => {}
-            ended => return if_found(ended).map(drop),
-        }
-    }
-    if_found(call().await).map(drop)
+fn may_pass(error: &Error) -> bool {
+    matches!(error, Error::Generic { .. } | Error::AlreadyExists { .. } | Error::Precondition { .. })
 }
 
 /// `None` if the object is missing.
@@ -167,9 +203,10 @@ fn if_found<T>(result: Result<T>) -> Result<Option<T>> {
 }
 
 /// The innermost cause is the one that an operator can act on. It may be lines of the server's XML.
-pub fn failed(name: &str) -> impl FnOnce(AnyError) -> PlaceError {
+pub fn failed(name: &str, action: &'static str) -> impl FnOnce(AnyError) -> PlaceError {
     move |error| {
         let cause = iter::successors(Some(&*error), |error| error.source()).last().unwrap_or(&*error);
-        PlaceError::Bucket(name.into(), cause.to_string().split_whitespace().collect::<Vec<_>>().join(" "))
+        let cause = cause.to_string().split_whitespace().collect::<Vec<_>>().join(" ");
+        PlaceError::Bucket { place: name.into(), action, cause }
     }
 }

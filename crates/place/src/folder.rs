@@ -9,16 +9,21 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, RenameFlags, linkat, mkdirat, openat, renameat, renameat_with, unlinkat,
+};
 use rustix::io::Errno;
-use tempfile::Builder;
+use tempfile::{Builder, NamedTempFile};
 
-use crate::{Tail, TooLong, Version};
+use crate::{Creation, Tail, TooLong, Version};
 
 /// How the name of a file begins until it is whole.
 const UNFINISHED: &str = ".unfinished-";
+/// An unfinished file that has not grown for this long was left by a writer that was killed.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
 /// One sync of a whole large file would delay the log of a node that shares the disk.
 const SYNC_EVERY_BYTES: usize = 4 << 20;
 /// Opens for reading. It follows no link, and waits for no named pipe.
@@ -27,13 +32,13 @@ const WITHIN: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CL
 #[derive(Clone, Debug)]
 pub struct Folder {
     pub path: PathBuf,
-    /// The device and inode of the folder that was locked, if one was.
-    locked: Arc<OnceLock<(u64, u64)>>,
+    /// The device and inode of the folder that a writer began in.
+    pinned: Arc<OnceLock<(u64, u64)>>,
 }
 
 impl Folder {
     pub fn at(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), locked: Arc::default() }
+        Self { path: path.into(), pinned: Arc::default() }
     }
 
     pub fn is_empty(&self) -> io::Result<bool> {
@@ -48,7 +53,7 @@ impl Folder {
             Err(TryLockError::WouldBlock) => return Ok(None),
             locked => locked?,
         }
-        _ = self.locked.set(identity(&lock.metadata()?));
+        _ = self.pinned.set(identity(&lock.metadata()?));
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             if entry.file_name().to_string_lossy().starts_with(UNFINISHED) {
@@ -58,18 +63,58 @@ impl Folder {
         Ok(Some(lock))
     }
 
+    pub fn begin_writing(&self) -> io::Result<()> {
+        create_durably(&self.path)?;
+        _ = self.pinned.set(identity(&self.path.metadata()?));
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+            if entry.file_name().to_string_lossy().starts_with(UNFINISHED) && age() > Some(ABANDONED_AFTER) {
+                if_found(fs::remove_file(entry.path()))?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<Version> {
         let (folder, leaf) = self.make_way_to(name)?;
+        let mut file = self.write_unfinished(bytes)?;
+        renameat(CWD, file.path(), &folder, leaf)?;
+        file.disable_cleanup(true);
+        folder.sync_all()?;
+        Ok(version(&file.as_file().metadata()?))
+    }
+
+    /// The file server makes a link, or refuses it, for all hosts at once. A lock on a folder would bind only this host.
+    pub fn create(&self, name: &str, bytes: &[u8]) -> io::Result<Creation> {
+        let (folder, leaf) = self.make_way_to(name)?;
+        let file = self.write_unfinished(bytes)?;
+        let named = match linkat(CWD, file.path(), &folder, leaf, AtFlags::empty()) {
+            // The file system has no links, as on many removable disks.
+            Err(Errno::PERM | Errno::NOTSUP) => {
+                renameat_with(CWD, file.path(), &folder, leaf, RenameFlags::NOREPLACE)
+            }
+            linked => linked,
+        };
+        let creation = match named {
+            Ok(()) => Creation::Made,
+            Err(Errno::EXIST) => match self.read_within(name, bytes.len() as u64)? {
+                Some(Ok(found)) if found == bytes => Creation::Made,
+                _ => Creation::Taken,
+            },
+            Err(error) => return Err(error.into()),
+        };
+        folder.sync_all().map(|()| creation)
+    }
+
+    fn write_unfinished(&self, bytes: &[u8]) -> io::Result<NamedTempFile> {
         let mut file = Builder::new().prefix(UNFINISHED).tempfile_in(&self.path)?;
         self.hand_to_owner(file.as_file())?;
         for piece in bytes.chunks(SYNC_EVERY_BYTES) {
             file.write_all(piece)?;
             file.as_file().sync_data()?;
         }
-        renameat(CWD, file.path(), &folder, leaf)?;
-        file.disable_cleanup(true);
-        folder.sync_all()?;
-        Ok(version(&file.as_file().metadata()?))
+        Ok(file)
     }
 
     fn create_subfolder(&self, above: &File, name: &str) -> io::Result<File> {
@@ -156,10 +201,10 @@ impl Folder {
 
     /// The same, after making the folders that are missing.
     fn make_way_to<'a>(&self, name: &'a str) -> io::Result<(File, &'a str)> {
-        match self.locked.get() {
+        match self.pinned.get() {
             None => create_durably(&self.path)?,
             // What it wrote before is elsewhere by now, so neither part would be whole.
-            Some(&locked) if if_found(self.path.metadata())?.as_ref().map(identity) != Some(locked) => {
+            Some(&pinned) if if_found(self.path.metadata())?.as_ref().map(identity) != Some(pinned) => {
                 return Err(io::Error::other(
                     "it was moved, removed or unmounted while it was being written",
                 ));
@@ -249,14 +294,39 @@ mod tests {
     }
 
     #[test]
-    fn a_writer_does_not_go_on_in_another_folder_than_the_one_that_it_locked() {
+    fn a_writer_does_not_go_on_in_another_folder_than_the_one_that_it_began_in() {
         let above = tempfile::tempdir().unwrap();
         let folder = Folder::at(above.path().join("mounted"));
-        let _lock = folder.lock().unwrap();
+        folder.begin_writing().unwrap();
         folder.write("first", b"text").unwrap();
         fs::rename(&folder.path, above.path().join("away")).unwrap();
         assert!(folder.write("second", b"text").is_err() && !folder.path.exists());
         fs::create_dir(&folder.path).unwrap();
         assert!(folder.write("second", b"text").is_err() && folder.is_empty().unwrap());
+    }
+
+    #[test]
+    fn of_many_writers_that_create_one_name_exactly_one_makes_it_and_may_say_so_again() {
+        let place = tempfile::tempdir().unwrap();
+        let create = |writer: u8| Folder::at(place.path()).create("one/file", &[writer]).unwrap();
+        let first: Vec<_> = std::thread::scope(|scope| {
+            let writers: Vec<_> = (0..8).map(|writer| scope.spawn(move || create(writer))).collect();
+            writers.into_iter().map(|writer| writer.join().unwrap()).collect()
+        });
+        let winner = fs::read(place.path().join("one/file")).unwrap()[0];
+        let expected = (0..8).map(|writer| if writer == winner { Creation::Made } else { Creation::Taken });
+        assert_eq!(first, Vec::from_iter(expected));
+        assert_eq!(Vec::from_iter((0..8).map(create)), first);
+        assert_eq!(fs::read_dir(place.path()).unwrap().count(), 1, "no unfinished file stays");
+    }
+
+    #[test]
+    fn a_new_writer_removes_what_a_killed_one_left_but_not_what_another_is_writing() {
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder::at(place.path());
+        let [left, growing] = [(); 2].map(|()| folder.write_unfinished(b"text").unwrap());
+        left.as_file().set_modified(std::time::SystemTime::now() - 2 * ABANDONED_AFTER).unwrap();
+        folder.begin_writing().unwrap();
+        assert_eq!([left.path().exists(), growing.path().exists()], [false, true]);
     }
 }

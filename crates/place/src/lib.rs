@@ -27,14 +27,38 @@ pub enum PlaceError {
     #[error("cannot use {0}: {1}")]
     Folder(PathBuf, io::Error),
     /// A call to S3 failed, even after its retries.
-    #[error("cannot use {0}: {1}; check the bucket, and AWS_ENDPOINT, AWS_REGION and the keys")]
-    Bucket(String, String),
+    #[error(
+        "cannot {action} {place}: {cause}; check the bucket, AWS_ENDPOINT and AWS_REGION, and that the keys may do that"
+    )]
+    Bucket {
+        /// The bucket and prefix.
+        place: String,
+        /// What was tried, such as "delete from".
+        action: &'static str,
+        /// What the store said.
+        cause: String,
+    },
+    /// Two writers could both believe that they had made one file.
+    #[error(
+        "{0} overwrote a file despite If-None-Match; use a store that has conditional writes, as S3 does"
+    )]
+    NoConditionalWrites(String),
     /// It is for one writer at a time.
     #[error("another process writes to {0}; stop one of the two")]
     Contended(String),
 }
 
 type Result<T, E = PlaceError> = std::result::Result<T, E>;
+
+/// What came of [`Place::create`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Creation {
+    /// The file has these very bytes, durably. An earlier try, or another writer, may have put them there.
+    Made,
+    /// A file with other bytes has the name, and was left as it is.
+    Taken,
+}
 
 /// Tells a file from any that has had its name before, or will.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,7 +102,9 @@ impl Place {
     pub fn at(name: &str) -> Result<Self> {
         let kind = match name.split_once("://") {
             None => Kind::Folder(Folder::at(name)),
-            Some(("s3", rest)) => Kind::Bucket(Arc::new(Bucket::at(rest).map_err(bucket::failed(name))?)),
+            Some(("s3", rest)) => {
+                Kind::Bucket(Arc::new(Bucket::at(rest).map_err(bucket::failed(name, "use"))?))
+            }
             Some(_) => return Err(PlaceError::UnknownScheme(name.into())),
         };
         Ok(Self { name: name.into(), kind })
@@ -97,30 +123,62 @@ impl Place {
 
     /// Whether it has nothing in it, or does not exist.
     pub fn is_empty(&self) -> Result<bool> {
-        self.either(Folder::is_empty, Bucket::is_empty)
+        self.either("list", Folder::is_empty, Bucket::is_empty)
     }
 
     /// Keeps other writers out of a folder until the result is dropped. A bucket has no locks, and relies on
     /// [`swap`](Self::swap).
     pub fn lock(&self) -> Result<Option<File>> {
         let lock =
-            self.either(|folder| folder.lock().map(|lock| lock.map(Some)), async |_| Ok(Some(None)))?;
+            self.either("use", |folder| folder.lock().map(|lock| lock.map(Some)), async |_| Ok(Some(None)))?;
         lock.ok_or_else(|| PlaceError::Contended(self.name.clone()))
     }
 
-    /// Takes a place that was found empty for this one writer, for good. A folder has been [locked](Self::lock) instead. In a bucket
-    /// it leaves a small file, which only one of any number of writers can create.
+    /// A writer calls this first. It makes the folder, and clears away what killed writers had begun. Later writes fail if the folder
+    /// has been moved or unmounted.
+    pub fn begin_writing(&self) -> Result<()> {
+        self.either("use", Folder::begin_writing, async |_| Ok(()))
+    }
+
+    /// Fails unless [`create`](Self::create) leaves a taken name alone, which some stores do not. It tries that on a file of its own under `prefix`.
+    pub fn expect_conditional_writes(&self, prefix: &str) -> Result<()> {
+        let name = format!("{prefix}/probe-{:032x}", rand::random::<u128>());
+        let creations = [self.create(&name, &"first".into())?, self.create(&name, &"again".into())?];
+        self.remove(&name)?;
+        match creations {
+            [Creation::Made, Creation::Taken] => Ok(()),
+            _ => Err(PlaceError::NoConditionalWrites(self.name.clone())),
+        }
+    }
+
+    /// Takes a place that was found empty for this one writer, for good. It leaves a small file, which only one of any number of writers can create.
     pub fn claim(&self) -> Result<()> {
-        let token = format!("{:032x}\n", rand::random::<u128>());
-        match self.kind {
-            Kind::Folder(_) => Ok(()),
-            Kind::Bucket(_) => self.swap(CLAIM, None, &token.into()).map(drop),
+        self.begin_writing()?;
+        self.create_alone(CLAIM, &format!("{:032x}\n", rand::random::<u128>()).into())
+    }
+
+    /// Makes a file unless its name is taken, atomically for all hosts and mounts. It is safe to repeat. In a bucket the file has been
+    /// read back when this returns.
+    pub fn create(&self, name: &str, bytes: &Bytes) -> Result<Creation> {
+        self.either(
+            "write to",
+            |folder| folder.create(name, bytes),
+            async |bucket| bucket.create(name, bytes).await,
+        )
+    }
+
+    /// The same, for a writer that expects no other.
+    pub fn create_alone(&self, name: &str, bytes: &Bytes) -> Result<()> {
+        match self.create(name, bytes)? {
+            Creation::Made => Ok(()),
+            Creation::Taken => Err(PlaceError::Contended(self.name.clone())),
         }
     }
 
     /// Makes or replaces a file, durably.
     pub fn write(&self, name: &str, bytes: &Bytes) -> Result<()> {
         self.either(
+            "write to",
             |folder| folder.write(name, bytes).map(drop),
             async |bucket| bucket.write(name, bytes).await,
         )
@@ -130,6 +188,7 @@ impl Place {
     /// that. A file that already has these very `bytes` counts as written, so no two writers may have the same.
     pub fn swap(&self, name: &str, expected: Option<&Version>, bytes: &Bytes) -> Result<Version> {
         let swapped = self.either(
+            "write to",
             |folder| folder.write(name, bytes).map(Some),
             async |bucket| bucket.swap(name, expected, bytes).await,
         )?;
@@ -146,6 +205,7 @@ impl Place {
     /// It asks for no range, since some servers refuse one that is longer than the file.
     pub fn read_within(&self, name: &str, most: u64) -> Result<Option<Result<Bytes, TooLong>>> {
         self.either(
+            "read from",
             |folder| folder.read_within(name, most),
             async |bucket| bucket.read_within(name, most).await,
         )
@@ -154,6 +214,7 @@ impl Place {
     /// The last `length` bytes of a file, or else all of it. `None` if there is no such file.
     pub fn read_tail(&self, name: &str, length: Option<u64>) -> Result<Option<Tail>> {
         self.either(
+            "read from",
             |folder| folder.read_tail(name, length),
             async |bucket| bucket.read_tail(name, length).await,
         )
@@ -167,6 +228,7 @@ impl Place {
         ranges: &[Range<u64>],
     ) -> Result<Option<Vec<Bytes>>> {
         self.either(
+            "read from",
             |folder| folder.read_ranges(name, version, ranges),
             async |bucket| bucket.read_ranges(name, version, ranges).await,
         )
@@ -174,33 +236,47 @@ impl Place {
 
     /// The names of all files at any depth under `prefix`, in order.
     pub fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        let mut names =
-            self.either(|folder| folder.list(prefix), async |bucket| bucket.list(prefix).await)?;
+        self.list_after(prefix, None)
+    }
+
+    /// Those of them that sort after the name `after`. A bucket sends only these.
+    pub fn list_after(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>> {
+        let mut names = self.either(
+            "list",
+            |folder| folder.list(prefix),
+            async |bucket| bucket.list(prefix, after).await,
+        )?;
+        names.retain(|name| Some(name.as_str()) > after);
         names.sort();
         Ok(names)
     }
 
     /// Renames a file, if there is one, so it can be repeated. In a bucket the file has both names for a moment.
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {
-        self.either(|folder| folder.rename(from, to), async |bucket| bucket.rename(from, to).await)
+        self.either(
+            "write to",
+            |folder| folder.rename(from, to),
+            async |bucket| bucket.rename(from, to).await,
+        )
     }
 
     /// Removes a file, if there is one.
     pub fn remove(&self, name: &str) -> Result<()> {
-        self.either(|folder| folder.remove(name), async |bucket| bucket.remove(name).await)
+        self.either("delete from", |folder| folder.remove(name), async |bucket| bucket.remove(name).await)
     }
 
     fn either<T>(
         &self,
+        action: &'static str,
         in_folder: impl FnOnce(&Folder) -> io::Result<T>,
-        in_bucket: impl AsyncFnOnce(&Bucket) -> object_store::Result<T>,
+        in_bucket: impl AsyncFn(&Bucket) -> object_store::Result<T>,
     ) -> Result<T> {
         match &self.kind {
             Kind::Folder(folder) => {
                 in_folder(folder).map_err(|error| PlaceError::Folder(folder.path.clone(), error))
             }
             Kind::Bucket(bucket) => {
-                bucket.block_on(in_bucket(bucket)).map_err(|error| bucket::failed(&self.name)(error.into()))
+                bucket.persist(in_bucket).map_err(|error| bucket::failed(&self.name, action)(error.into()))
             }
         }
     }

@@ -111,7 +111,7 @@ impl Manifest {
 
     /// Finishes the backup in `place`, whose other files have all been written.
     pub(crate) fn write_to(&self, place: &Place) -> Result<(), BackupError> {
-        Ok(place.swap(FILE_NAME, None, &self.encode().into()).map(drop)?)
+        Ok(place.create_alone(FILE_NAME, &self.encode().into())?)
     }
 
     pub(crate) fn read_from(place: &Place) -> Result<Self, BackupError> {

@@ -46,7 +46,6 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
     if credentials.identity().role() != Role::Backup {
         return Err(BackupError::WrongRole(credentials.identity().clone()));
     }
-    let _lock = place.lock()?;
     if !place.is_empty()? {
         return Err(BackupError::NotEmpty(place.to_string()));
     }
