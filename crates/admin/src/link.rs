@@ -4,13 +4,14 @@
 
 use std::path::Path;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use client::{AccountId, CardId, CardKey, Outcome};
 use serde::Serialize;
 
-use crate::bulk::{Line, Observer, Pass, Records, Sender, Source};
+use crate::bulk::{Columns, Line, Observer, Pass, ROUNDED, Records, Sender, Source};
 
 const BATCH_ROWS: usize = 16_384;
+const COLUMNS: Columns = Columns { required: &[&["card"], &["account"]], weighty: &[], optional: &[] };
 
 /// What became of the rows. The last three add up to the first.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -42,16 +43,22 @@ pub fn link_cards(
     file: &Path,
     key: &CardKey,
     sender: Sender,
-    observer: impl Observer,
+    mut observer: impl Observer,
 ) -> anyhow::Result<Tally> {
     let source = Source::at(file)?;
-    let mut records = Records::new(source.open()?)?;
-    ensure!(records.has_header(&["card", "account"], &[]), "the first line must be `card,account`");
+    let mut records = Records::new(source.open()?, &COLUMNS)?;
+    observer.passed_over(records.remarks());
     let (mut linker, mut batch) = (Linker { sender, observer, tally: Tally::default() }, Vec::new());
     while let Some(line) = records.advance()? {
         linker.tally.rows += 1;
         match records.parse("card").zip(records.parse("account")).filter(|_| records.miscount().is_none()) {
-            None => linker.report(line, "it must have two whole numbers"),
+            None if records.is_rounded("card") || records.is_rounded("account") => {
+                linker.report(line, ROUNDED)
+            }
+            None => linker.report(
+                line,
+                "it must have the header's fields, with the card and the account in digits alone",
+            ),
             Some((card, account)) if card == account => {
                 linker.report(line, "an account that has its card's number would disclose it");
             }

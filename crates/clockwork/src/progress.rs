@@ -46,4 +46,10 @@ impl Observer for Progress<'_> {
     fn found(&mut self, line: Line, why: &dyn Display) {
         self.bar.suspend(|| say!("{}:{}: {why}", self.file.display(), line.0));
     }
+
+    fn passed_over(&mut self, remarks: &[(Line, String)]) {
+        for (line, remark) in remarks {
+            tracing::warn!("{}:{}: {remark}", self.file.display(), line.0);
+        }
+    }
 }

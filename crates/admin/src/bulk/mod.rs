@@ -1,16 +1,18 @@
 //! What the tools that send a CSV file to the ledger share: reading it, pacing their requests, and telling of their progress.
 
+mod columns;
 mod history;
 mod observer;
 mod records;
 mod sender;
 mod source;
 
+pub(crate) use columns::Columns;
 pub use history::again_if_outrun;
 pub(crate) use history::{Branches, History};
 pub use observer::{Observer, Pass};
 pub use records::Line;
-pub(crate) use records::Records;
+pub(crate) use records::{ROUNDED, Records};
 pub use sender::Sender;
 pub(crate) use sender::Settled;
 pub(crate) use source::Source;

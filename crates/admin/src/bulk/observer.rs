@@ -26,4 +26,7 @@ pub trait Observer {
 
     /// This line is wrong, or is in doubt.
     fn found(&mut self, line: Line, why: &dyn Display);
+
+    /// These parts of the file are passed over.
+    fn passed_over(&mut self, remarks: &[(Line, String)]);
 }

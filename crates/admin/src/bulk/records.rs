@@ -1,15 +1,26 @@
 //! Reading a CSV file whose header names its columns, with the line numbers that an editor shows.
+//!
+//! The header decides how the file is read: it is the first line that has the required columns, by any of the separators. No column
+//! needs a line break, and a stray quote would hide the rows behind it in one field, so a row is always one line.
 
-use std::io::{self, Chain, Read, Take};
+use std::io::{BufRead, BufReader, Chain, Cursor, Read};
 use std::str::FromStr;
 
-use anyhow::{Context, ensure};
-use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
+use anyhow::{Context, bail, ensure};
+use csv_core::{ReadRecordResult, ReaderBuilder, Terminator};
 use types::Digest;
 
-/// A quote that is never closed would otherwise make one row of the whole file.
+use super::columns::{Columns, Header};
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+/// The header must end within this much of the file, and be one of this many lines.
+const HEAD_BYTES: u64 = 64 << 10;
+const HEAD_LINES: usize = 32;
 const MOST_ROW_BYTES: u64 = 1 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
+
+/// What is wrong with a field that [is rounded](Records::is_rounded).
+pub const ROUNDED: &str = "a spreadsheet has rounded a long number, as in 7.4E+22; use the original file, or open its columns as text";
 
 /// A line of the file, counted from 1 as an editor does.
 #[derive(
@@ -20,82 +31,287 @@ pub struct Line(pub u64);
 /// A cursor over the rows of a file.
 #[derive(Debug)]
 pub struct Records<R> {
-    reader: Reader<Take<Chain<R, &'static [u8]>>>,
-    record: ByteRecord,
-    /// The header's names, in lower case.
-    columns: Vec<String>,
+    input: BufReader<Chain<Cursor<Vec<u8>>, R>>,
+    ending: u8,
+    /// The present line.
+    line: Line,
+    text: Vec<u8>,
+    fields: Fields,
+    bytes_read: u64,
+    header: Header,
+    header_text: Vec<u8>,
+    remarks: Vec<(Line, String)>,
 }
 
 impl<R: Read> Records<R> {
-    /// Reads the header.
-    pub fn new(input: R) -> anyhow::Result<Self> {
-        // With one kind of ending, and one after the last row too, a row's line follows from where it ends.
-        let mut builder = ReaderBuilder::new();
-        builder.terminator(Terminator::Any(b'\n')).has_headers(false).flexible(true);
-        let reader = builder.buffer_capacity(BUFFER_BYTES).from_reader(input.chain(&b"\n"[..]).take(0));
-        let mut records = Self { reader, record: ByteRecord::new(), columns: Vec::new() };
-        records.advance()?;
-        let name = |name: &[u8]| String::from_utf8_lossy(name.trim_ascii()).to_lowercase();
-        records.columns = records.record.iter().map(name).collect();
+    /// Finds the header, and stops on it.
+    pub(crate) fn new(mut input: R, columns: &Columns) -> anyhow::Result<Self> {
+        let mut head = Vec::new();
+        input.by_ref().take(HEAD_BYTES).read_to_end(&mut head).context("cannot read the file")?;
+        let ending = if head.contains(&b'\n') { b'\n' } else { b'\r' };
+        let (header_line, separator, header) = find_header(&head, ending, columns)?;
+        let mut records = Self {
+            input: BufReader::with_capacity(BUFFER_BYTES, Cursor::new(head).chain(input)),
+            ending,
+            line: Line(0),
+            text: Vec::new(),
+            fields: Fields::new(separator),
+            bytes_read: 0,
+            header,
+            header_text: Vec::new(),
+            remarks: Vec::new(),
+        };
+        while records.read_line()? && records.line < header_line {
+            records.pass_title(header_line)?;
+        }
+        ensure!(records.fields.split(&records.text), "line {} does not end", header_line.0);
+        records.header_text = records.text.trim_ascii().into();
+        let others: Vec<_> =
+            records.header.others().map(|name| format!("`{}`", name.escape_debug())).collect();
+        if !others.is_empty() {
+            records.remarks.push((header_line, format!("these columns are not used: {}", others.join(", "))));
+        }
         Ok(records)
     }
 
-    /// Whether the header has all of `required`, and otherwise only `optional` columns, each once.
-    pub fn has_header(&self, required: &[&str], optional: &[&str]) -> bool {
-        let named = |names: &[&str]| names.iter().filter(|name| self.has_column(name)).count();
-        named(required) == required.len() && required.len() + named(optional) == self.columns.len()
+    /// A spreadsheet that sorts the header with the rows puts rows above it.
+    fn pass_title(&mut self, header_line: Line) -> anyhow::Result<()> {
+        let is_whole = self.fields.split(&self.text);
+        if is_whole && self.fields.is_blank() {
+            return Ok(());
+        }
+        let used = self.header.known_places().map(|place| self.fields.get(place).trim_ascii());
+        let used: Vec<_> = used.filter(|field| !field.is_empty()).collect();
+        ensure!(
+            used.len() < 2 || !used.iter().any(|field| field.iter().all(u8::is_ascii_digit)),
+            "line {} looks like a row, but is above the header on line {}; move the header to the top",
+            self.line.0,
+            header_line.0
+        );
+        self.remarks.push((self.line, "this line is above the header, and is taken for a title".into()));
+        Ok(())
+    }
+
+    /// What the reader passes over, for the user to see once.
+    pub fn remarks(&self) -> &[(Line, String)] {
+        &self.remarks
     }
 
     pub fn has_column(&self, name: &str) -> bool {
-        self.columns.iter().any(|column| column == name)
+        self.header.place_of(name).is_some()
     }
 
-    /// Moves to the next row that is not blank, and returns the line on which it starts.
+    /// Moves to the next row, and returns its line. Empty rows are none, and nor is the header of a file that was appended.
     pub fn advance(&mut self) -> anyhow::Result<Option<Line>> {
-        loop {
-            let from = self.reader.position().line();
-            self.reader.get_mut().set_limit(MOST_ROW_BYTES);
-            let has_row = self.reader.read_byte_record(&mut self.record).map_err(io::Error::from);
-            let has_row = has_row.with_context(|| format!("cannot read line {from}"))?;
-            ensure!(self.reader.get_ref().limit() > 0, "line {from} does not end; look for a missing quote");
-            if !has_row {
-                return Ok(None);
-            }
-            let breaks = self.record.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
-            // A quote that is still open has taken in the ending that we add.
-            let lacks_ending = self.record.as_slice().ends_with(b"\n")
-                && self.reader.get_ref().get_ref().get_ref().1.is_empty();
-            let line = self.reader.position().line() - breaks - u64::from(!lacks_ending);
-            // No column needs a line break, and a stray quote would hide the rows behind it in one field.
-            ensure!(breaks == 0, "line {line} does not end; look for a missing quote");
-            if self.record.len() > 1 || !self.record[0].trim_ascii().is_empty() {
-                return Ok(Some(Line(line.max(from))));
+        while self.read_line()? {
+            ensure!(
+                self.fields.split(&self.text),
+                "line {} does not end; look for a missing quote",
+                self.line.0
+            );
+            if !self.fields.is_blank() && self.text.trim_ascii() != self.header_text {
+                return Ok(Some(self.line));
             }
         }
+        Ok(None)
+    }
+
+    fn read_line(&mut self) -> anyhow::Result<bool> {
+        self.text.clear();
+        self.line.0 += 1;
+        let read = self.input.by_ref().take(MOST_ROW_BYTES).read_until(self.ending, &mut self.text);
+        let bytes = read.with_context(|| format!("cannot read line {}", self.line.0))? as u64;
+        ensure!(bytes < MOST_ROW_BYTES, "line {} has over {MOST_ROW_BYTES} bytes", self.line.0);
+        self.text.pop_if(|last| *last == self.ending);
+        self.bytes_read += bytes;
+        Ok(bytes > 0)
     }
 
     /// How far into the file it has read.
     pub fn bytes_read(&self) -> u64 {
-        self.reader.position().byte()
+        self.bytes_read
     }
 
     /// `before`, continued with the present row as it is written.
     pub fn digest(&self, before: Digest) -> Digest {
-        self.record.iter().fold(before, Digest::then)
+        self.fields.iter().fold(before, Digest::then)
     }
 
-    /// How many fields the present row has and how many it should have, if those differ.
+    /// How many fields the present row has and how many it should have, if those differ. An amount such as `1,250` moves the
+    /// fields behind it, so nothing may stand to the right of the last named column.
     pub fn miscount(&self) -> Option<(usize, usize)> {
-        Some((self.record.len(), self.columns.len())).filter(|(found, expected)| found != expected)
+        let (found, named) = (self.fields.count, self.header.named_width());
+        let is_beyond = self.fields.iter().skip(named).any(|field| !field.trim_ascii().is_empty());
+        (is_beyond || found != named && found != self.header.width()).then_some((found, named))
     }
 
     /// A field of the present row. It is empty if the file has no such column.
     pub fn field(&self, name: &str) -> &[u8] {
-        let place = self.columns.iter().position(|column| column == name);
-        place.and_then(|place| self.record.get(place)).unwrap_or_default().trim_ascii()
+        self.header.place_of(name).map_or(&[], |place| self.fields.get(place).trim_ascii())
     }
 
     pub fn parse<T: FromStr>(&self, name: &str) -> Option<T> {
         str::from_utf8(self.field(name)).ok()?.parse().ok()
+    }
+
+    /// Whether a spreadsheet has saved a long number in this field as `7.4E+22`, and so lost its last digits.
+    pub fn is_rounded(&self, name: &str) -> bool {
+        let Ok(field) = str::from_utf8(self.field(name)) else { return false };
+        (field.contains("E+") || field.contains("e+")) && field.replace(',', ".").parse::<f64>().is_ok()
+    }
+}
+
+/// Returns the header's line and separator. Failing that, the error is about the line that is most like a header.
+fn find_header(head: &[u8], ending: u8, columns: &Columns) -> anyhow::Result<(Line, u8, Header)> {
+    ensure!(
+        !head.contains(&0),
+        "the file is not text in UTF-8; if it is UTF-16 or a workbook, save it as \"CSV UTF-8\""
+    );
+    let (mut splitters, mut nearest) = (SEPARATORS.map(Fields::new), (0, String::new()));
+    for (text, line) in head.split(|&byte| byte == ending).take(HEAD_LINES).zip(1..) {
+        for (fields, separator) in splitters.iter_mut().zip(SEPARATORS) {
+            fields.split(text);
+            let header = Header::new(fields.iter(), columns);
+            let Some(fault) = header.fault(columns) else {
+                // A faulty header that is followed by a sound one has rows between them.
+                ensure!(nearest.0 < 2, nearest.1);
+                return Ok((Line(line), separator, header));
+            };
+            if header.known_places().len() > nearest.0 {
+                nearest = (header.known_places().len(), format!("the header on line {line} {fault}"));
+            }
+        }
+    }
+    ensure!(nearest.0 == 0, nearest.1);
+    let required: Vec<_> = columns.required.iter().map(|group| group.join(" or ")).collect();
+    let found = if head.trim_ascii().is_empty() { "the file is empty" } else { "the file has no header" };
+    bail!(
+        "{found}; its first line must name the columns {}, separated by commas, semicolons, tabs or bars",
+        required.join(", ")
+    )
+}
+
+/// The fields of one line, without their quotes.
+#[derive(Debug)]
+struct Fields {
+    parser: csv_core::Reader,
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+    count: usize,
+}
+
+impl Fields {
+    fn new(separator: u8) -> Self {
+        let parser = ReaderBuilder::new().delimiter(separator).terminator(Terminator::Any(b'\n')).build();
+        Self { parser, bytes: Vec::new(), ends: Vec::new(), count: 0 }
+    }
+
+    /// Takes a line without its ending. False if a quote is left open.
+    fn split(&mut self, text: &[u8]) -> bool {
+        let room = self.bytes.len().max(text.len() + 2);
+        self.bytes.resize(room, 0);
+        self.ends.resize(room, 0);
+        self.parser.reset();
+        self.count = 0;
+        if text.trim_ascii().is_empty() || text == "\u{feff}".as_bytes() {
+            return true;
+        }
+        let (_, _, written, ended) = self.parser.read_record(text, &mut self.bytes, &mut self.ends);
+        let (result, .., last) =
+            self.parser.read_record(b"\n", &mut self.bytes[written..], &mut self.ends[ended..]);
+        self.count = ended + last;
+        result == ReadRecordResult::Record
+    }
+
+    fn get(&self, place: usize) -> &[u8] {
+        if place >= self.count {
+            return &[];
+        }
+        &self.bytes[place.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[place]]
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.count).map(|place| self.get(place))
+    }
+
+    fn is_blank(&self) -> bool {
+        self.iter().all(|field| field.trim_ascii().is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const COLUMNS: Columns = Columns {
+        required: &[&["account", "card"], &["amount"]],
+        weighty: &["currency", "hold", "life_cycle"],
+        optional: &["note"],
+    };
+
+    /// Each row as `LINE:ACCOUNT:AMOUNT`, or `LINE:?` if its fields do not fit the header.
+    fn read(text: impl AsRef<[u8]>) -> anyhow::Result<String> {
+        let (mut records, mut rows) = (Records::new(text.as_ref(), &COLUMNS)?, Vec::new());
+        while let Some(Line(line)) = records.advance()? {
+            let [account, amount] = ["account", "amount"].map(|it| records.field(it).escape_ascii());
+            rows.push(
+                records.miscount().map_or(format!("{line}:{account}:{amount}"), |_| format!("{line}:?")),
+            );
+        }
+        Ok(rows.join(" "))
+    }
+
+    #[test]
+    fn a_file_is_read_as_spreadsheets_save_it() {
+        for (text, rows) in [
+            ("account;amount\r\n7;100\r\n8;5", "2:7:100 3:8:5"),
+            ("account\tamount\tnote\n7\t100\ta, b; c\n", "2:7:100"),
+            ("account|amount\r7|100\r", "2:7:100"),
+            ("\u{feff}\"Amount\", ACCOUNT ,Card holder\n\"100\",7,\"Ada, \"\"A\"\"\"\n", "2:7:100"),
+            ("sep=;\nMonday's 12\" file, by account;\n;\naccount;amount\n;\n\n7;100\n ; \n", "7:7:100"),
+            (",account,amount,,\n0,7,100,,\n1,8,5\n", "2:7:100 3:8:5"),
+            ("account,amount\n7,100\naccount,amount\n8,5\n", "2:7:100 4:8:5"),
+            ("account,amount\n", ""),
+        ] {
+            assert_eq!(read(text).unwrap(), rows, "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_separator_in_an_amount_never_moves_it_to_another_column() {
+        for text in ["account,amount\n7,1,250", "account,amount,\n7,1,250", "account,amount,note\n7,1,250,"] {
+            assert_eq!(read(text).unwrap(), "2:?", "{text:?}");
+        }
+    }
+
+    #[test]
+    fn what_is_passed_over_is_remarked_on() {
+        let records =
+            Records::new(&b"Monday\n\naccount,town,amount,currency,old currency\n"[..], &COLUMNS).unwrap();
+        let [(Line(1), title), (Line(3), columns)] = records.remarks() else { panic!("{records:?}") };
+        assert!(title.contains("title") && columns.ends_with("`town`, `old currency`"));
+    }
+
+    #[test]
+    fn an_error_names_its_cause() {
+        let utf16: Vec<_> = "\u{feff}account,amount\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert!(read(utf16).unwrap_err().to_string().contains("UTF-16"));
+        for (text, cause) in [
+            ("", "is empty"),
+            ("4111111111111111,100\n", "has no header"),
+            ("Title\naccount;amuont\n", "line 2 has no column `amount`; if `amuont` is that"),
+            ("account,amount,Amount\n", "`amount` twice"),
+            ("account,card,amount\n", "not both"),
+            ("account,amount,curency\n", "`curency`, which looks like `currency`"),
+            ("account,amount,Currency Code\n", "looks like `currency`"),
+            ("account,amount,hold_id\n", "looks like `hold`"),
+            ("account,amount,hodl\n7,1,2\naccount,amount\n", "looks like `hold`"),
+            ("7,100\naccount,amount\n8,5\n", "line 1 looks like a row"),
+            ("account,amount,note\n7,1,\"a, b\"\n\n7,1,\"Chez Ada\n8,5,12\"\n", "line 4 does not end"),
+            (&format!("account,amount\n7,{}", "1".repeat(2 << 20)), "line 2 has over"),
+        ] {
+            let error = read(text).unwrap_err().to_string();
+            assert!(error.contains(cause) && !error.contains("4111"), "{cause}: {error}");
+        }
     }
 }

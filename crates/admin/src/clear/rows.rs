@@ -189,13 +189,13 @@ pub struct Rows<'a, R> {
 impl<'a, R: Read> Rows<'a, R> {
     /// Reads the header, which names the columns in any order. An authorization is taken to be from the year before `now`.
     pub fn new(input: R, card_key: Option<&'a CardKey>, now: UnixTime) -> anyhow::Result<Self> {
-        let records = Records::new(input)?;
+        let columns = crate::bulk::Columns {
+            required: &[&["account", "card"], &["amount"]],
+            weighty: &OPTIONAL,
+            optional: &[],
+        };
+        let records = Records::new(input, &columns)?;
         let has_cards = records.has_column("card");
-        ensure!(
-            records.has_header(&[if has_cards { "card" } else { "account" }, "amount"], &OPTIONAL),
-            "the first line must name the columns: account or card, amount, and any of {}",
-            OPTIONAL.join(", ")
-        );
         // Taking the numbers for accounts would write them into the ledger.
         ensure!(
             !has_cards || card_key.is_some(),
@@ -461,6 +461,6 @@ mod tests {
     #[test]
     fn card_numbers_are_never_taken_for_accounts() {
         assert!(read("card,amount\n").unwrap_err().to_string().contains("--card-key"));
-        assert!(read("card,account,amount\n").unwrap_err().to_string().contains("first line"));
+        assert!(read("card,account,amount\n").unwrap_err().to_string().contains("not both"));
     }
 }

@@ -1,11 +1,16 @@
-//! Reading the file. Account numbers are card numbers, so no message repeats a field.
+//! Reading the file. It may have card numbers, so no message repeats a field.
 
 use std::io::Read;
 
-use anyhow::ensure;
 use types::{AccountId, Currency, Request};
 
-use crate::bulk::{Line, Records};
+use crate::bulk::{Columns, Line, ROUNDED, Records};
+
+const COLUMNS: Columns = Columns {
+    required: &[&["number"], &["balance"], &["limit"]],
+    weighty: &["currency", "profile"],
+    optional: &[],
+};
 
 /// An account to be opened.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,7 +21,7 @@ pub struct Row {
     pub balance: i64,
     /// Negative for a credit line.
     pub limit: i64,
-    /// Without one, it takes payments in any.
+    /// Without one, it takes no request that names a currency.
     pub currency: Option<Currency>,
     /// Empty if it has none.
     pub profile: Vec<u8>,
@@ -38,6 +43,8 @@ pub enum Flaw {
     Fields { found: usize, expected: usize },
     #[error("the number must be a whole number from 0 to {}", u64::MAX)]
     Number,
+    #[error("{ROUNDED}")]
+    Rounded,
     #[error("the {0} must be a whole number of minor units, such as 1250 for 12.50, that fits in 64 bits")]
     Amount(&'static str),
     #[error("the currency must be its number in ISO 4217, such as 978 for the euro")]
@@ -71,12 +78,7 @@ pub struct Rows<R>(pub(super) Records<R>);
 impl<R: Read> Rows<R> {
     /// Reads the header, which names the columns in any order.
     pub fn new(input: R) -> anyhow::Result<Self> {
-        let records = Records::new(input)?;
-        ensure!(
-            records.has_header(&["number", "balance", "limit"], &["currency", "profile"]),
-            "the first line must be `number,balance,limit`, and may add `currency` and `profile`, in any order"
-        );
-        Ok(Self(records))
+        Records::new(input, &COLUMNS).map(Self)
     }
 
     /// Moves to the next row that is not blank, and returns the line on which it starts.
@@ -93,6 +95,9 @@ impl<R: Read> Rows<R> {
     pub fn row(&self) -> Result<Row, Flaw> {
         if let Some((found, expected)) = self.0.miscount() {
             return Err(Flaw::Fields { found, expected });
+        }
+        if ["number", "balance", "limit", "profile"].iter().any(|column| self.0.is_rounded(column)) {
+            return Err(Flaw::Rounded);
         }
         let account = self.account().ok_or(Flaw::Number)?;
         let amount = |column| self.0.parse(column).ok_or(Flaw::Amount(column));
@@ -137,7 +142,8 @@ mod tests {
     fn each_bad_field_has_its_flaw() {
         for (row, flaw) in [
             ("1,2,0", Flaw::Fields { found: 3, expected: 4 }),
-            ("4.11111E+15,2,0,", Flaw::Number),
+            ("4.11111E+15,2,0,", Flaw::Rounded),
+            ("4111 1111,2,0,", Flaw::Number),
             ("1,12.50,0,", Flaw::Amount("balance")),
             ("1,2,-9223372036854775809,", Flaw::Amount("limit")),
             ("1,2,3,", Flaw::BelowLimit),
@@ -146,16 +152,5 @@ mod tests {
         ] {
             assert_eq!(read(&format!("number,balance,limit,profile\n{row}\n")).unwrap(), [(2, Err(flaw))]);
         }
-    }
-
-    #[test]
-    fn a_wrong_header_or_an_endless_row_stops_the_reading() {
-        for header in
-            ["", "1,2,0", "number,balance", "number,balance,limit,name", "number,balance,limit,limit"]
-        {
-            assert!(read(header).unwrap_err().to_string().contains("first line"), "{header}");
-        }
-        let endless = format!("number,balance,limit\n1,2,0\n\"{}", "2,2,0\n".repeat(400_000));
-        assert!(read(&endless).unwrap_err().to_string().starts_with("line 3 does not end"));
     }
 }

@@ -22,6 +22,7 @@ impl Repeats {
 /// The digest of the rows, and the numbers that repeat. Sorting takes 8 bytes a row, a third of what a set would.
 pub fn survey(source: &Source, observer: &mut impl Observer) -> anyhow::Result<(Digest, Repeats)> {
     let (mut rows, mut accounts) = (Rows::new(source.open()?)?, Vec::new());
+    observer.passed_over(rows.0.remarks());
     let mut digest = rows.0.digest(Digest::default());
     while let Some(line) = rows.advance()? {
         digest = rows.0.digest(digest.then(&line.0.to_le_bytes()));

@@ -1,0 +1,100 @@
+//! Which columns a kind of file has, and how its header may spell them.
+
+/// The columns that a reader uses. A file may have others, in any order.
+#[derive(Debug)]
+pub(crate) struct Columns {
+    /// The header needs exactly one name of each group.
+    pub required: &'static [&'static [&'static str]],
+    /// Optional columns whose absence changes what a row does, so that a misspelling of one stops the command.
+    pub weighty: &'static [&'static str],
+    /// The other optional columns.
+    pub optional: &'static [&'static str],
+}
+
+/// A line, read as a header.
+#[derive(Debug, Default)]
+pub(super) struct Header {
+    /// As the file spells them.
+    names: Vec<String>,
+    /// Where each known column is.
+    places: Vec<(&'static str, usize)>,
+}
+
+impl Header {
+    pub fn new<'a>(fields: impl Iterator<Item = &'a [u8]>, columns: &Columns) -> Self {
+        let names: Vec<_> = fields.map(|name| String::from_utf8_lossy(name).trim().to_owned()).collect();
+        let all = columns.required.iter().chain([&columns.weighty, &columns.optional]).copied().flatten();
+        let known = |name| all.clone().copied().find(|known| letters(known) == letters(name));
+        let places = names.iter().zip(0..).filter_map(|(name, place)| Some((known(name)?, place))).collect();
+        Self { names, places }
+    }
+
+    pub fn width(&self) -> usize {
+        self.names.len()
+    }
+
+    /// The width without the nameless columns at the end, which a spreadsheet may add.
+    pub fn named_width(&self) -> usize {
+        self.names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1)
+    }
+
+    pub fn place_of(&self, column: &str) -> Option<usize> {
+        self.places.iter().find(|(known, _)| *known == column).map(|&(_, place)| place)
+    }
+
+    pub fn known_places(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.places.iter().map(|&(_, place)| place)
+    }
+
+    /// The named columns that no reader uses.
+    pub fn others(&self) -> impl Iterator<Item = &str> {
+        let is_other = |&(name, place): &(&String, _)| {
+            !name.is_empty() && self.known_places().all(|known| known != place)
+        };
+        self.names.iter().zip(0..).filter(is_other).map(|(name, _)| name.as_str())
+    }
+
+    /// What keeps it from being the header of such a file.
+    pub fn fault(&self, columns: &Columns) -> Option<String> {
+        if let Some((twice, _)) =
+            self.places.iter().find(|&&(name, place)| self.place_of(name) != Some(place))
+        {
+            return Some(format!("has the column `{twice}` twice; remove one"));
+        }
+        let lookalike = |column: &str| self.others().find(|name| resembles(name, column));
+        for group in columns.required {
+            let wanted = group.join("` or `");
+            match group.iter().filter(|column| self.place_of(column).is_some()).count() {
+                1 => {}
+                0 => {
+                    let near = group.iter().find_map(|column| lookalike(column));
+                    let advice =
+                        near.map_or(String::new(), |name| format!("; if `{name}` is that, rename it"));
+                    return Some(format!("has no column `{wanted}`{advice}"));
+                }
+                _ => return Some(format!("may have the column `{wanted}`, but not both; remove one")),
+            }
+        }
+        let mut absent = columns.weighty.iter().filter(|column| self.place_of(column).is_none());
+        let (column, name) = absent.find_map(|column| Some((column, lookalike(column)?)))?;
+        Some(format!(
+            "has a column `{name}`, which looks like `{column}`; rename it if it is that, and otherwise remove it"
+        ))
+    }
+}
+
+/// `Life cycle`, `life-cycle` and `LifeCycle` are one name.
+fn letters(name: &str) -> String {
+    name.chars().filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+/// Whether `name` is `column` with a slip, cut short, or with more words, such as `curency`, `curr` or `currency_code`.
+fn resembles(name: &str, column: &str) -> bool {
+    let (name, column) = (letters(name), letters(column));
+    let slips = if column.len() > 5 { 2 } else { 1 };
+    let has_more_words = name.contains(&column) && !name.contains("holder");
+    has_more_words
+        || name.len() >= 3 && column.starts_with(&name)
+        || (name == "ccy" && column == "currency")
+        || strsim::damerau_levenshtein(&name, &column) <= slips
+}
