@@ -115,6 +115,13 @@ pub enum ArchiveError {
     Stopped,
 }
 
+impl ArchiveError {
+    /// Whether a person must put a file back, so that trying again is of no use.
+    pub fn is_lasting(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Replaced(_) | Self::Damaged(..) | Self::NoManifest(_))
+    }
+}
+
 pub(crate) fn damaged<E: Display>(name: &str) -> impl Fn(E) -> ArchiveError {
     move |cause| ArchiveError::Damaged(name.into(), cause.to_string())
 }

@@ -23,6 +23,7 @@ mod placement;
 mod purchase;
 mod table;
 mod time;
+mod view;
 mod writer;
 
 pub use client::feed::{Change, FeedPosition, Progress};
@@ -34,6 +35,7 @@ pub use place::Place;
 pub use placement::Placement;
 pub use purchase::{NoRow, Posted, Purchase, Span};
 pub use time::{format_time, parse_time};
+pub use view::{Confirmed, View};
 pub use writer::{Batcher, Limits, Options, Writer, follow};
 
 type Result<T, E = ArchiveError> = std::result::Result<T, E>;

@@ -422,7 +422,7 @@ impl Archive {
         Ok(found)
     }
 
-    fn open(&self, run: &Entry) -> Result<Arc<Table>> {
+    pub(crate) fn open(&self, run: &Entry) -> Result<Arc<Table>> {
         // In this order, a rename cannot slip between the two names.
         let mut tables = run.staged_as.iter().chain([&run.name]).map(|name| Table::open(&self.place, name));
         let table =
