@@ -29,13 +29,6 @@ enum Fetch {
     WithNeeds(&'static [&'static str]),
 }
 
-pub const ETCD: Program = Program {
-    name: "etcd",
-    variable: "CLOCKWORK_ETCD",
-    fetch: Fetch::Alone("etcd-server"),
-    path: "usr/bin/etcd",
-};
-
 pub const PROMTOOL: Program = Program {
     name: "promtool",
     variable: "CLOCKWORK_PROMTOOL",
@@ -72,14 +65,7 @@ pub const SYSTEMD_ANALYZE: Program = Program {
 };
 
 /// What the regression scripts call by name. The rest is on any machine that can build the project.
-pub const FOR_REGRESSIONS: [Program; 7] = [
-    ETCD,
-    Program {
-        name: "etcdctl",
-        variable: "CLOCKWORK_ETCDCTL",
-        fetch: Fetch::WithNeeds(&["etcd-client"]),
-        path: "usr/bin/etcdctl",
-    },
+pub const FOR_REGRESSIONS: [Program; 5] = [
     Program {
         name: "faketime",
         variable: "CLOCKWORK_FAKETIME",

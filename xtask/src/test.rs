@@ -44,7 +44,7 @@ fn run_fast(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
 }
 
 fn run_all(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
-    let programs = [debian::ETCD.obtain()?, debian::SYSTEMD_ANALYZE.obtain()?];
+    let programs = [debian::SYSTEMD_ANALYZE.obtain()?];
     let python = Python::obtain()?;
     for packages in [LIBRARIES, &["--package", BINARY]] {
         let mut command = python.surround(nextest(args)?)?;

@@ -7,11 +7,8 @@
 //! A forgotten swap would let two configurations claim one epoch. So nothing is shown before it is on disk. A disk may go
 //! back all the same, so an arbiter that has restarted is [in doubt](ArbiterReply::InDoubt), and grants no swap until the shard's
 //! nodes or an operator have caught it up (Rule 21).
-//!
-//! There are two backends: one process of our own, and [`etcd`], which outlives the loss of a machine.
 
 mod built_in;
-pub mod etcd;
 mod part;
 mod stored;
 
@@ -20,7 +17,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use built_in::serve;
-use config::{Address, Backend, Cluster, Mistake};
+use config::{Address, Cluster};
 use net::NetError;
 use tls::{Credentials, TrustError};
 use types::{
@@ -110,10 +107,7 @@ impl From<Report> for ArbiterReply {
 /// The arbiter that the cluster file names. Nothing is sent until the first call. Somebody else's etcd has
 /// certificates of its own, and no use for `credentials`.
 pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> {
-    match &cluster.arbiter.backend {
-        Backend::BuiltIn(address) => Box::new(built_in::BuiltIn::new(cluster, address, credentials)),
-        Backend::Etcd(config) => Box::new(etcd::Etcd::new(cluster, &cluster.etcd_as(config, &credentials))),
-    }
+    Box::new(built_in::BuiltIn::new(cluster, &cluster.voters[0], credentials))
 }
 
 /// Creates a new cluster's configurations, as [`Arbiter::create_missing`] does: in etcd, or in the built-in arbiter's
@@ -129,12 +123,7 @@ pub fn initialize_with(cluster: &Cluster, configurations: &[Configuration]) -> R
 }
 
 fn before_first_start(cluster: &Cluster) -> Result<Box<dyn Arbiter>, ArbiterError> {
-    Ok(match &cluster.arbiter.backend {
-        Backend::BuiltIn(_) => {
-            Box::new(built_in::Folder::open(&cluster.arbiter.data_dir, cluster.id, cluster.grid)?)
-        }
-        Backend::Etcd(config) => Box::new(etcd::Etcd::new(cluster, config)),
-    })
+    Ok(Box::new(built_in::Folder::open(&cluster.voters[0].data_dir, cluster.id, cluster.grid)?))
 }
 
 /// The whole rule of an arbiter: the configuration that `request` puts in place of `stored`, if any. That also ends the `doubt`.
@@ -159,34 +148,6 @@ pub enum ArbiterError {
     /// A call failed.
     #[error("cannot reach the arbiter at {0}: {1}; see that `clockwork arbiter` runs there")]
     Unreachable(Address, NetError),
-    /// No member of etcd replied, each for the reason given.
-    #[error("cannot reach etcd ({0}); see that most of its members run and reach each other")]
-    EtcdUnreachable(String),
-    /// etcd takes no writes.
-    #[error("etcd is full; free space in it or raise its quota, and run `etcdctl alarm disarm`")]
-    EtcdFull,
-    /// No value is on most of the members.
-    #[error(
-        "the members of etcd that reply have different configurations; start the others, and see `clockwork status`"
-    )]
-    EtcdDisagrees,
-    /// The URLs do not lead to one etcd.
-    #[error("arbiter.etcd names members of separate etcds; name only those of one")]
-    SeparateEtcds,
-    /// The value of this key in etcd is damaged.
-    #[error(
-        "etcd's key {0} holds no configuration that can be read; delete it and run `clockwork recover rebuild-configuration`"
-    )]
-    UnreadableKey(String),
-    /// The built-in arbiter was asked for, and the cluster has etcd.
-    #[error("this cluster's arbiter is etcd; to run one of its members, add --member and its number")]
-    NotBuiltIn,
-    /// The cluster file has no such member of etcd.
-    #[error("arbiter.etcd has no https URL number {0}; they count from 0")]
-    NoSuchMember(usize),
-    /// A member of etcd cannot have its address.
-    #[error("members of etcd talk on the port after their URL's, and {0}")]
-    PeerPort(#[from] Mistake),
     /// There is a configuration already, of this epoch.
     #[error("the arbiter already has a configuration, of epoch {0}, and it was left as it is")]
     Exists(Epoch),
@@ -196,9 +157,6 @@ pub enum ArbiterError {
     /// Its port could not be opened.
     #[error("cannot listen on {0}: {1}; free that port, or change it in [arbiter] in the cluster file")]
     Listen(Address, io::Error),
-    /// A process that a member of etcd needs could not be started.
-    #[error("this member of etcd cannot start {0}: {1}")]
-    Start(&'static str, io::Error),
     /// Another process holds its folder.
     #[error("another process is using {0}; stop it first, as one folder can have only one arbiter")]
     InUse(PathBuf),

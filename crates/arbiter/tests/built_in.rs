@@ -8,7 +8,6 @@ use std::time::Duration;
 use clockwork_arbiter::{Arbiter, ArbiterError, connect, initialize, serve};
 use config::{Address, Cluster, Draft};
 use tempfile::TempDir;
-use tls::Authority;
 use types::{ArbiterRequest, ClusterId, Configuration, Epoch, Grid, ShardId};
 
 fn lay_out() -> (TempDir, Cluster) {
@@ -16,10 +15,12 @@ fn lay_out() -> (TempDir, Cluster) {
     let free = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
     let grid = Grid { replicas: 1, shards: 2, routers: 1, spares: 0 };
     let at = |port| Address::new("127.0.0.1", port).unwrap();
-    let draft = Draft::new(grid, &at(free), |node| [1, 2, 3, 4, 5].map(|port| at(node.0 % 100 * 10 + port)))
-        .with(&[config::Override::new("min_copies", 1)]);
+    let draft = Draft::new(grid, &[[at(free), at(9)]], |node| {
+        [1, 2, 3, 4, 5].map(|port| at(node.0 % 100 * 10 + port))
+    })
+    .with(&[config::Override::new("min_copies", 1)]);
     let cluster = draft.check(&folder.path().join("cluster.toml")).unwrap();
-    Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid).unwrap();
+    tls::Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid).unwrap();
     (folder, cluster)
 }
 
@@ -30,7 +31,7 @@ fn connect_as(name: &str, cluster: &Cluster) -> Box<dyn Arbiter> {
 
 fn start(cluster: &Cluster) -> JoinHandle<Result<Infallible, ArbiterError>> {
     let served = cluster.clone();
-    let server = thread::spawn(move || serve(&served));
+    let server = thread::spawn(move || serve(&served, &served.voters[0]));
     while connect_as("operator", cluster).report(ShardId(0)).is_err() {
         assert!(!server.is_finished(), "{:?}", server.join());
         thread::sleep(Duration::from_millis(5));
@@ -93,7 +94,7 @@ fn after_a_failed_write_the_arbiter_stops_and_shows_nothing_more() {
     initialize(&cluster, types::HashKey::new([1; 16])).unwrap();
     let server = start(&cluster);
     catch_up(&cluster);
-    std::os::unix::fs::symlink("/dev/full", cluster.arbiter.data_dir.join("record-0.next")).unwrap();
+    std::os::unix::fs::symlink("/dev/full", cluster.voters[0].data_dir.join("record-0.next")).unwrap();
     while !server.is_finished() {
         assert!(connect_as("r0s0", &cluster).ask(&ArbiterRequest::Swap(configuration(&cluster, 1))).is_err());
     }
@@ -108,7 +109,7 @@ fn a_swap_that_hangs_on_its_disk_holds_up_no_other_shards() {
     start(&cluster);
     catch_up(&cluster);
     // Opening a pipe that nobody reads blocks for ever.
-    let pipe = cluster.arbiter.data_dir.join("record-0.next");
+    let pipe = cluster.voters[0].data_dir.join("record-0.next");
     assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
     while connect_as("r0s0", &cluster).report(ShardId(0)).is_ok() {
         assert!(connect_as("r0s0", &cluster).ask(&ArbiterRequest::Swap(configuration(&cluster, 1))).is_err());
@@ -128,7 +129,7 @@ fn a_read_says_whether_a_swap_could_be_written() {
         while !report().is_ok_and(|report| report.is_full == is_full && report.configuration.is_some()) {}
     };
     // No file can be made in the place of a folder.
-    let probe = cluster.arbiter.data_dir.join("probe");
+    let probe = cluster.voters[0].data_dir.join("probe");
     while std::fs::create_dir(&probe).is_err() {}
     await_full(true);
     std::fs::remove_dir(probe).unwrap();

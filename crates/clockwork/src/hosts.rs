@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use anyhow::bail;
-use config::{Address, NodeConfig};
+use config::{Address, NodeConfig, VoterConfig};
 
 /// The first port on a host, unless the operator chooses another.
 pub const FIRST_PORT: u16 = 7400;
@@ -43,4 +43,43 @@ pub fn addresses_on<'a>(
         }
     }
     Ok(addresses.as_chunks().0.to_vec())
+}
+
+/// Which of a process's `addresses` a voter takes, so that metrics are at the same offset for all.
+pub fn for_voter([first, .., metrics]: &[Address; NodeConfig::PORTS]) -> [Address; VoterConfig::PORTS] {
+    [first.clone(), metrics.clone()]
+}
+
+/// The hosts for the voters of a cluster that should survive `failures`, from the distinct hosts of each zone.
+///
+/// With 4f+1 voters a quorum outlasts f that are down while all others restart. Fewer are taken if hosts are lacking, or if a
+/// zone would have half of them, but never fewer than 2f+1, even if some must then share a host.
+pub fn hosts_for_voters<'a>(zones: &[Vec<&'a str>], failures: usize) -> Vec<&'a str> {
+    let rounds = zones.iter().map(Vec::len).max().unwrap_or(0);
+    let in_rotation = (0..rounds)
+        .flat_map(|round| zones.iter().filter_map(move |hosts| Some((round, *hosts.get(round)?))))
+        .collect::<Vec<_>>();
+    let outlasts_any_zone = |&count: &usize| 2 * (in_rotation[count - 1].0 + 1) < count;
+    let (fewest, most) = (2 * failures + 1, in_rotation.len().min(4 * failures + 1));
+    let count = (fewest..=most).rev().find(outlasts_any_zone).unwrap_or(fewest);
+    in_rotation.iter().map(|&(_, host)| host).cycle().take(count).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn voters_are_as_many_as_the_machines_allow_without_half_of_them_in_one_zone() {
+        let placed = |zones: &str, failures| {
+            let zones: Vec<Vec<_>> = zones.split('|').map(|zone| zone.split(' ').collect()).collect();
+            hosts_for_voters(&zones, failures).join(" ")
+        };
+        assert_eq!(placed("s|a|b", 1), "s a b");
+        assert_eq!(placed("s|a A x|b B y", 1), "s a b A B");
+        assert_eq!(placed("s S x|a|b", 1), "s a b");
+        assert_eq!(placed("s S|a A x|b B y|c C z", 2), "s a b c S A B C x");
+        assert_eq!(placed("a|b", 1), "a b a");
+        assert_eq!(placed("a", 0), "a");
+    }
 }

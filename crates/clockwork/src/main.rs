@@ -46,7 +46,7 @@ enum Command {
     Spare(node::SpareArgs),
     /// Run one router on its own, in front of the nodes
     Router(node::RouterArgs),
-    /// Run the built-in arbiter, or one member of etcd
+    /// Run one voter of the arbiter
     Arbiter(arbiter::Args),
     /// Serve HTTP and ISO 8583 in front of a cluster
     Edge(edge::Args),

@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::IpAddr;
 
 use clap::ValueEnum;
-use config::{Address, Cluster, NodeConfig};
+use config::{Address, Cluster, NodeConfig, VoterConfig};
 use types::{NodeId, NodeSet, ShardId};
 
 use crate::survey::survey;
@@ -16,7 +16,7 @@ const MOST_NAMED: usize = 8;
 /// A way in which a layout falls short of going on through any f failures, where f is the number of replicas less one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Weakness {
-    /// Losing f machines can take the arbiter and a replica together, which stops payments
+    /// Losing f machines can take the voters' quorum and a replica together, which stops payments
     StopsWithArbiter,
     /// Losing f machines can leave a shard without the spares to go on
     StopsWithoutSpares,
@@ -37,8 +37,7 @@ impl Weakness {
     pub fn advice(self) -> &'static str {
         match self {
             Self::StopsWithArbiter => {
-                "the arbiter and a replica can fail together, so keep it off the replicas' machines, and for more than two \
-                 replicas use --etcd"
+                "the voters' quorum and a replica can fail together, so give each of 2f+1 voters a machine without another (--arbiter)"
             }
             Self::StopsWithoutSpares => {
                 "a shard has too few spares on machines of their own, so give it one fewer than its replicas (--spares)"
@@ -57,6 +56,8 @@ pub struct Placement<'a> {
     /// The machine of every node and spare.
     machines: BTreeMap<NodeId, String>,
     router_machines: BTreeSet<String>,
+    /// The machine of each voter.
+    voter_machines: Vec<String>,
 }
 
 impl<'a> Placement<'a> {
@@ -70,7 +71,9 @@ impl<'a> Placement<'a> {
             let nodes = nodes_by_machine.entry(machines[&node].clone()).or_default();
             *nodes = nodes.with(node);
         }
-        Self { cluster, nodes_by_machine, machines, router_machines }
+        let of_voter = |voter: &VoterConfig| voter.machine.clone().unwrap_or_else(|| machine(&voter.address));
+        let voter_machines = cluster.voters.iter().map(of_voter).collect();
+        Self { cluster, nodes_by_machine, machines, router_machines, voter_machines }
     }
 
     pub fn most_nodes_on_a_machine(&self) -> usize {
@@ -109,8 +112,8 @@ impl<'a> Placement<'a> {
                     .into(),
             );
         }
-        warnings.extend(self.arbiter_warnings());
-        warnings.extend(self.spare_warnings());
+        warnings.extend(self.voter_warning());
+        warnings.extend(self.spare_warning());
         warnings
     }
 
@@ -132,10 +135,9 @@ impl<'a> Placement<'a> {
         found.into_iter().filter_map(|(weakness, applies)| applies.then_some(weakness)).collect()
     }
 
-    /// The fewest machines whose loss takes both the arbiter and one of the shard's replicas.
+    /// The fewest machines whose loss takes both the voters' quorum and one of the shard's replicas.
     fn machines_to_stop_failover(&self, shard: ShardId) -> usize {
-        let Cluster { arbiter, grid, .. } = self.cluster;
-        let members: Vec<_> = arbiter.addresses().into_iter().map(|it| self.machine_at(it)).collect();
+        let (grid, members) = (self.cluster.grid, &self.voter_machines);
         let with = |first: &String| {
             let others: BTreeSet<_> = members.iter().filter(|&it| it != first).collect();
             let mut sizes: Vec<_> =
@@ -151,12 +153,6 @@ impl<'a> Placement<'a> {
             .map(|node| with(&self.machines[&node]))
             .min()
             .expect("a shard has a replica")
-    }
-
-    /// The machine of a host, by the name that the processes there give it.
-    fn machine_at(&self, address: &Address) -> String {
-        let named = self.cluster.processes().filter(|it| it.frames.host() == address.host());
-        named.filter_map(|it| it.machine.clone()).next().unwrap_or_else(|| machine(address))
     }
 
     /// Whether some shard has no spare that could take the place of whichever replica it loses.
@@ -182,7 +178,7 @@ impl<'a> Placement<'a> {
         };
         let service = match grid.shard_ids().map(|shard| self.machines_to_spare(shard)).min().unwrap_or(0) {
             0 => "Losing one machine can stop payments".to_owned(),
-            count => format!("While the arbiter is up, payments go on without {}", any_machines(count)),
+            count => format!("While most voters are up, payments go on without {}", any_machines(count)),
         };
         let zones = match &self.vital_zones()[..] {
             [] => "They go on without any one zone.".to_owned(),
@@ -194,7 +190,17 @@ impl<'a> Placement<'a> {
         } else {
             ""
         };
-        format!("{durability}\n{service}. {zones}{replacement}")
+        let (voters, failures) = (self.voter_machines.len(), usize::from(grid.replicas) - 1);
+        let stall = if (2..4 * failures).contains(&voters) {
+            format!(
+                "\nWith {voters} voters, a shard that lacks a replica stops if voters restart while others are down. \
+                 {} voters, on as many machines, avoid that.",
+                4 * failures + 1
+            )
+        } else {
+            String::new()
+        };
+        format!("{durability}\n{service}. {zones}{replacement}{stall}")
     }
 
     fn count_machines(&self, processes: NodeSet) -> usize {
@@ -208,65 +214,47 @@ impl<'a> Placement<'a> {
         all.saturating_sub(settings.min_copies.into()).min(self.count_machines(grid.replicas_of(shard)) - 1)
     }
 
-    /// The zones whose loss stops a shard. Members of etcd are taken to be in zones of their own.
+    /// The zones whose loss stops a shard.
     fn vital_zones(&self) -> Vec<&str> {
-        let Cluster { grid, settings, arbiter, .. } = self.cluster;
+        let Cluster { grid, settings, voters, .. } = self.cluster;
         let zone_of = |process| &*self.cluster.node(process).zone;
         let is_vital = |zone: &&str| {
             let left = grid.with_disks().filter(|process| zone_of(process) != *zone);
-            let loses_arbiter = arbiter.addresses().len() < 3 && arbiter.zone == *zone;
+            let loses_quorum = 2 * voters.iter().filter(|it| it.zone == *zone).count() >= voters.len();
             grid.shard_ids().any(|shard| {
                 let (replicas, spares) = (grid.replicas_of(shard), grid.spares_of(shard));
                 (replicas & left).is_empty()
-                    || loses_arbiter && !(replicas - left).is_empty()
+                    || loses_quorum && !(replicas - left).is_empty()
                     || self.count_machines((replicas | spares) & left) < settings.min_copies.into()
             })
         };
         grid.with_disks().iter().map(zone_of).collect::<BTreeSet<_>>().into_iter().filter(is_vital).collect()
     }
 
-    fn spare_warnings(&self) -> Vec<String> {
-        let Cluster { arbiter, grid, .. } = self.cluster;
-        let arbiters: BTreeSet<_> = arbiter.addresses().into_iter().map(machine).collect();
-        let is_beside = |spare| arbiters.len() == 1 && arbiters.contains(&self.machines[&spare]);
-        let beside = self.names(grid.spare_ids().filter(is_beside));
+    fn spare_warning(&self) -> Option<String> {
+        let grid = self.cluster.grid;
         let failures = usize::from(grid.replicas) - 1;
         let is_short = |&shard: &ShardId| grid.spares > 0 && self.machines_to_spare(shard) < failures;
-        let warnings = [
-            (!beside.is_empty()).then(|| {
-                format!(
-                    "the arbiter shares a machine with {beside}; if that is lost while a witness there stands in for a replica, \
-                     the shard stops until the arbiter is back, so give the spare a machine of its own if you can"
-                )
-            }),
-            grid.shard_ids().find(is_short).map(|shard| {
-                format!(
-                    "shard {} is on too few machines to go on without {}; it needs {failures} of its spares on machines \
-                     that have no other spare and none of its replicas",
-                    shard.0,
-                    any_machines(failures)
-                )
-            }),
-        ];
-        warnings.into_iter().flatten().collect()
+        grid.shard_ids().find(is_short).map(|shard| {
+            format!(
+                "shard {} is on too few machines to go on without {}; it needs {failures} of its spares on machines \
+                 that have no other spare and none of its replicas",
+                shard.0,
+                any_machines(failures)
+            )
+        })
     }
 
-    fn arbiter_warnings(&self) -> Vec<String> {
-        let Cluster { arbiter, grid, .. } = self.cluster;
-        let machines: Vec<_> = arbiter.addresses().into_iter().map(machine).collect();
-        let beside = machines.iter().filter_map(|machine| self.nodes_by_machine.get(machine));
-        let beside = self.names(beside.fold(NodeSet::EMPTY, |all, &nodes| all | nodes));
-        let is_crowded = machines.iter().collect::<BTreeSet<_>>().len() < machines.len();
-        let warnings = [
-            (!beside.is_empty() && machines.len() < 3).then(|| {
+    /// What is unwise about the voters' machines, if anything.
+    pub fn voter_warning(&self) -> Option<String> {
+        match &self.voter_machines[..] {
+            [lone] => self.nodes_by_machine.get(lone).filter(|_| self.cluster.grid.replicas > 1).map(|&nodes| {
+                let beside = self.names(nodes);
                 format!("the arbiter shares a machine with {beside}, whose loss would then stop the cluster; give it its own")
             }),
-            (!beside.is_empty() && machines.len() == 3 && grid.replicas > 2).then(|| {
-                format!("etcd shares machines with {beside}, so losing two could stop the cluster; give it its own")
-            }),
-            is_crowded.then(|| "members of etcd share a machine; move them apart".to_owned()),
-        ];
-        warnings.into_iter().flatten().collect()
+            all => (all.iter().collect::<BTreeSet<_>>().len() < all.len())
+                .then(|| "voters share a machine, so they fail together; move them apart".to_owned()),
+        }
     }
 
     fn names(&self, nodes: NodeSet) -> String {

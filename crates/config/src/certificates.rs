@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use tls::{Credentials, Folder, Identity, Role, TrustError};
 use types::NodeId;
 
-use crate::{Cluster, Etcd};
+use crate::Cluster;
 
 /// Where a cluster's certificates are.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,7 +29,12 @@ impl Cluster {
         Identity::node(self.id, self.grid, node)
     }
 
-    /// The credentials of a node, a router or the arbiter, which can speak only as itself. They follow their files.
+    /// What the certificate of a voter must say. All voters have the same one.
+    pub fn voter_identity(&self) -> Identity {
+        Identity::named_after(self.id, Role::Arbiter)
+    }
+
+    /// The credentials of a node, a router or a voter, which can speak only as itself. They follow their files.
     pub fn credentials_of(&self, process: &Identity) -> Result<Credentials, TrustError> {
         let (path, credentials) = self.load_credentials(process.name())?;
         if credentials.identity() != process {
@@ -47,19 +52,6 @@ impl Cluster {
     /// The credentials of `clockwork archive`. Unless others are chosen, they are those that the nodes keep the feed for.
     pub fn credentials_of_archiver(&self) -> Result<Credentials, TrustError> {
         Ok(self.load_credentials(self.archiver.as_deref().unwrap_or(Role::Settlement.name()))?.1)
-    }
-
-    /// The etcd, if its certificates are in the cluster's folder and not somebody else's affair.
-    pub fn own_etcd(&self) -> Option<&Etcd> {
-        let is_own = |etcd: &&Etcd| etcd.files == self.certificates.folder.etcd_client();
-        self.arbiter.etcd().filter(is_own).filter(|etcd| !etcd.secure_hosts().is_empty())
-    }
-
-    /// How the holder of `credentials` reaches `etcd`: as itself, if that is the cluster's own.
-    pub fn etcd_as(&self, etcd: &Etcd, credentials: &Credentials) -> Etcd {
-        let own =
-            self.own_etcd().map(|_| self.certificates.folder.etcd_holder(credentials.holders_file().into()));
-        Etcd { members: etcd.members.clone(), files: own.unwrap_or_else(|| etcd.files.clone()) }
     }
 
     fn load_credentials(&self, usual_name: &str) -> Result<(PathBuf, Credentials), TrustError> {

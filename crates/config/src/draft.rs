@@ -9,10 +9,14 @@ use types::{ClusterId, Grid, NodeId};
 
 use crate::edit::edit;
 use crate::file::{self, ADDRESS_KEYS, File, SECTIONS, TESTING_KEYS, table_of};
-use crate::{Address, Cluster, ConfigError, EtcdUrl, Mistake, NodeConfig, Size, absolute, invalid, resolve};
+use crate::voters::VOTER_ADDRESS_KEYS;
+use crate::{
+    Address, Cluster, ConfigError, Mistake, NodeConfig, Size, VoterConfig, absolute, invalid, resolve,
+    voter_name,
+};
 
 const OPENING: &str = "\
-# A Clockwork cluster. Every node, the arbiter and every tool reads the same file.
+# A Clockwork cluster. Every process and every tool reads the same file.
 # A setting that is commented out shows its default.
 ";
 
@@ -26,8 +30,8 @@ const PROCESSES: &str = "
 #
 # Frames use UDP, and the rest TCP. Each node keeps its files in `data_dir`: by default a folder with
 # its name, beside this file. If there are [routers.router0] and so on, gateways connect to those, and
-# otherwise to the nodes. [spares.spare0] and so on stand in for replicas that fail. A node or a spare may
-# name its `zone`, and its `machine` if its host's name does not tell that.
+# otherwise to the nodes. [spares.spare0] and so on stand in for replicas that fail. [voters.arbiter0] and so on
+# decide who the members of each shard are. A process may name its `zone`, and its `machine` if its host's name does not tell that.
 
 ";
 
@@ -51,12 +55,6 @@ impl Override {
     pub fn sets(&self, key: &str) -> bool {
         self.key == key
     }
-
-    /// Sets the URLs of etcd's members.
-    pub fn etcd(urls: &[EtcdUrl]) -> Self {
-        let urls: Vec<_> = urls.iter().map(EtcdUrl::to_string).collect();
-        Self { key: "arbiter.etcd".into(), value: urls.into() }
-    }
 }
 
 impl FromStr for Override {
@@ -78,18 +76,18 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// A new cluster with a random identity. `addresses` gives each process's, in the order of
+    /// A new cluster with a random identity. `addresses` gives each node's, router's and spare's, in the order of
     /// [`NodeConfig::addresses`].
     pub fn new(
         grid: Grid,
-        arbiter: &Address,
+        voters: &[[Address; VoterConfig::PORTS]],
         mut addresses: impl FnMut(NodeId) -> [Address; NodeConfig::PORTS],
     ) -> Self {
         let mut draft = Self { keys: Table::new(), text: None };
         draft.insert("id", ClusterId(rand::random()).to_string().into());
         draft.insert("replicas", grid.replicas.into());
         draft.insert("shards", i64::from(grid.shards).into());
-        draft.insert("arbiter.address", arbiter.to_string().into());
+        let draft = (0..=u8::MAX).zip(voters).fold(draft, |draft, (number, it)| draft.with_voter(number, it));
         grid.processes().iter().fold(draft, |draft, node| draft.with_node(&grid.name(node), &addresses(node)))
     }
 
@@ -98,6 +96,15 @@ impl Draft {
     pub fn with_node(mut self, name: &str, addresses: &[Address; NodeConfig::PORTS]) -> Self {
         for (key, address) in ADDRESS_KEYS.into_iter().zip(addresses) {
             self.insert(&format!("{}.{key}", table_of(name)), address.to_string().into());
+        }
+        self
+    }
+
+    /// The same for a voter, in the order of [`VoterConfig::addresses`].
+    #[must_use]
+    pub fn with_voter(mut self, number: u8, addresses: &[Address; VoterConfig::PORTS]) -> Self {
+        for (key, address) in VOTER_ADDRESS_KEYS.into_iter().zip(addresses) {
+            self.insert(&format!("voters.{}.{key}", voter_name(number)), address.to_string().into());
         }
         self
     }
@@ -121,12 +128,12 @@ impl Draft {
         path.split('.').try_fold(&mut self.keys, |table, key| table.get_mut(key)?.as_table_mut())
     }
 
-    /// Gives the node the `data_dir` that `model` has, if any, with its own name in place of that one's.
+    /// Gives the process the `data_dir` that `model` has, if any, with its own name in place of that one's.
     #[must_use]
     pub fn with_folder_like(mut self, name: &str, model: &str) -> Self {
-        let theirs = self.keys.get("nodes").and_then(|nodes| nodes.get(model)?.get("data_dir")?.as_str());
+        let theirs = self.table_mut(model).and_then(|table| table.get("data_dir")?.as_str());
         if let Some(folder) = theirs.map(|folder| folder.replace(model, name)) {
-            self.insert(&format!("nodes.{name}.data_dir"), folder.into());
+            self.insert(&format!("{}.data_dir", table_of(name)), folder.into());
         }
         self
     }
@@ -134,11 +141,18 @@ impl Draft {
     /// Takes out the table of the process.
     #[must_use]
     pub fn without_node(mut self, name: &str) -> Self {
-        for kind in ["nodes", "routers", "spares"] {
+        for kind in ["nodes", "routers", "spares", "voters"] {
             if let Some(tables) = self.keys.get_mut(kind).and_then(Value::as_table_mut) {
                 tables.retain(|key, _| key != name);
             }
         }
+        self
+    }
+
+    /// Takes out a top-level key or table.
+    #[must_use]
+    pub fn without(mut self, key: &str) -> Self {
+        self.keys.remove(key);
         self
     }
 
@@ -147,13 +161,6 @@ impl Draft {
         let text = crate::read(path)?;
         let keys = text.parse().map_err(|error| invalid(path, file::locate(&error, &text)))?;
         Ok(Self { keys, text: Some(text) })
-    }
-
-    /// Has the etcd at `urls` keep the configuration, in place of the built-in arbiter.
-    #[must_use]
-    pub fn with_etcd(mut self, urls: &[EtcdUrl]) -> Self {
-        self.keys.remove("arbiter");
-        self.with(&[Override::etcd(urls)])
     }
 
     /// Applies each override in turn.

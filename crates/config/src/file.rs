@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use types::{Settings, Tuning};
 
-use crate::arbiter::ArbiterTable;
+use crate::voters::VoterTable;
 use crate::{Address, Mistake, NodeConfig, Size};
 
 pub(crate) const ADDRESS_KEYS: [&str; NodeConfig::PORTS] =
@@ -32,7 +32,7 @@ macro_rules! keys {
             #[serde(skip_serializing)]
             pub testing: TestingTable,
             #[serde(skip_serializing)]
-            pub arbiter: Option<ArbiterTable>,
+            pub voters: BTreeMap<String, VoterTable>,
             #[serde(skip_serializing)]
             pub nodes: BTreeMap<String, NodeTable>,
             #[serde(skip_serializing)]
@@ -45,7 +45,7 @@ macro_rules! keys {
             fn default() -> Self {
                 let testing = TestingTable { $($test_key: $test_default,)+ };
                 let [nodes, routers, spares] = Default::default();
-                Self { $($($key: $default,)+)+ testing, arbiter: None, nodes, routers, spares }
+                Self { $($($key: $default,)+)+ testing, voters: BTreeMap::new(), nodes, routers, spares }
             }
         }
 
@@ -70,7 +70,7 @@ macro_rules! keys {
 }
 
 keys! {
-    "Fixed once the arbiter's configuration has been created" {
+    "Fixed once the cluster has begun" {
         /// Tells this cluster from every other: 16 hexadecimal digits.
         id: Option<String> = None,
         /// The parts into which accounts are hashed. Each has replicas of its own, and waits for no other.
@@ -142,6 +142,9 @@ keys! {
         /// Where that archive is: a folder, or s3://BUCKET/PREFIX. `recover accept-loss` and `restore` then stop lookups and queries
         /// in it until it is repaired, and an archiver that writes elsewhere lets the nodes drop nothing.
         archive: Option<String> = None,
+        /// The file of the secret that keeps card numbers off the disks. Only edges and the commands that name cards read it.
+        /// Keep a copy apart from the backups: without it no card leads to its account. With "" there is none.
+        card_key: Option<PathBuf> = None,
         /// The folder with the certificates. Its files are read again whenever they change.
         certificates: PathBuf = "certificates".into(),
         /// The largest packet between nodes, such as 1500. By default each route's own.
@@ -218,34 +221,23 @@ pub(crate) struct NodeTable {
 
 /// The table of the process with this name, such as `nodes.r1s0`.
 pub fn table_of(name: &str) -> String {
+    if crate::voter_number(name).is_some() {
+        return format!("voters.{name}");
+    }
     let kind = ["router", "spare"].into_iter().find(|kind| name.starts_with(kind));
     format!("{}s.{name}", kind.unwrap_or("node"))
 }
 
-/// Keys of release 0.1, each with the name that it has now.
-const RENAMED_KEYS: [(&str, &str); 4] = [
-    ("lane_bytes", "sequencer_bytes"),
-    ("door_threads", "router_threads"),
-    ("turn_budget_per_s", "send_window_budget_per_s"),
-    ("longest_turn_micros", "longest_send_window_micros"),
-];
-
-/// Fails if the top-level `keys` have any of release 0.1 that have since changed, and says what to do about each.
+/// Fails if the top-level `keys` are those of a cluster that has one arbiter in place of voters.
 pub(crate) fn check_for_old_keys(keys: &toml::Table) -> Result<(), Mistake> {
-    let advice = |key: &str| {
-        let new_name = RENAMED_KEYS.iter().find(|(old, _)| *old == key).map(|&(_, new)| new);
-        match (new_name, TESTING_KEYS.contains(&new_name.unwrap_or(key))) {
-            (Some(new), true) => Some(format!("rename `{key}` to `{new}` and move it to a [testing] table")),
-            (Some(new), false) => Some(format!("rename `{key}` to `{new}`")),
-            (None, true) => Some(format!("move `{key}` to a [testing] table")),
-            (None, false) => (key == "copy_streams").then(|| format!("remove `{key}`")),
-        }
-    };
-    let advice: Vec<_> = keys.keys().filter_map(|key| advice(key)).collect();
-    if advice.is_empty() {
+    if !keys.contains_key("arbiter") {
         return Ok(());
     }
-    Err(Mistake(format!("some keys have changed since release 0.1: {}", advice.join("; "))))
+    Err(Mistake(
+        "[arbiter] is of the previous release, and voters have taken its place; stop every process of this cluster, and \
+         run `clockwork migrate`"
+            .into(),
+    ))
 }
 
 /// Puts an error of the TOML parser on one line, with the line of `text` that it is about.

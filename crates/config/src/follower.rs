@@ -6,7 +6,7 @@ use types::{Grid, NodeSet};
 
 use crate::{Address, Cluster, ConfigError, Mistake, NodeConfig, invalid, read};
 
-/// A cluster whose grid, addresses and `min_copies` are as its file last gave them. The rest stays as it was read first.
+/// A cluster whose grid, voters, addresses and `min_copies` are as its file last gave them. The rest stays as it was read first.
 #[derive(Debug)]
 pub struct Follower {
     cluster: Cluster,
@@ -30,8 +30,9 @@ impl Follower {
             return Ok(());
         }
         self.text = text.as_ref().ok().cloned();
-        let Cluster { grid, settings, nodes, routers, spares, .. } = self.cluster.successor(&text?, path)?;
-        self.cluster = Cluster { grid, settings, nodes, routers, spares, ..self.cluster.clone() };
+        let Cluster { grid, settings, nodes, routers, spares, voters, .. } =
+            self.cluster.successor(&text?, path)?;
+        self.cluster = Cluster { grid, settings, nodes, routers, spares, voters, ..self.cluster.clone() };
         Ok(())
     }
 }

@@ -1,10 +1,9 @@
-//! The cluster file: one TOML file that every node, the arbiter and every tool reads.
+//! The cluster file: one TOML file that every process and every tool reads.
 //!
 //! [`Cluster::load`] reads and checks it, and [`Draft`] writes it. A [`Cluster`] has passed every check, so
 //! nobody else repeats them.
 
 mod address;
-mod arbiter;
 mod certificates;
 mod draft;
 mod edit;
@@ -13,12 +12,12 @@ mod follower;
 mod place;
 mod resolve;
 mod size;
+mod voters;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
 pub use address::Address;
-pub use arbiter::{ArbiterConfig, Backend, Etcd, EtcdMember, EtcdUrl};
 pub use certificates::Certificates;
 pub use draft::{Draft, Override};
 pub use file::table_of;
@@ -27,13 +26,12 @@ pub use place::MEMBERS_FOLDER;
 pub use resolve::{disk_for, disk_for_saved_entries, grid, witness_padding};
 pub use size::Size;
 use types::{Budgets, ClusterId, Grid, NodeId, Settings, Tuning};
+pub use voters::{VoterConfig, fewest_voters, voter_name, voter_number};
 
 /// The environment variable that names the cluster file when a command is not given one.
 pub const FILE_VARIABLE: &str = "CLOCKWORK_CLUSTER";
 /// The one that names a certificate to use in place of a command's usual one.
 pub const IDENTITY_VARIABLE: &str = "CLOCKWORK_IDENTITY";
-/// The one that names the program for a member of etcd, in place of the `etcd` on the path.
-pub const ETCD_VARIABLE: &str = "CLOCKWORK_ETCD";
 /// What the cluster file is called unless someone says otherwise.
 pub const FILE_NAME: &str = "cluster.toml";
 
@@ -60,8 +58,10 @@ pub struct Cluster {
     pub spares: Vec<NodeConfig>,
     /// The disk that a replica may take for its log and its checkpoints, if the file gives that.
     pub disk_budget: Option<u64>,
-    /// Who keeps the configuration.
-    pub arbiter: ArbiterConfig,
+    /// The voters, which keep the configurations, by their numbers. There is at least one.
+    pub voters: Vec<VoterConfig>,
+    /// The file of the secret that turns a card's number into its ID, if the cluster has one. The path is absolute.
+    pub card_key: Option<PathBuf>,
     /// The name in the certificate of the archiver for which nodes keep the feed, if there is one.
     pub archiver: Option<String>,
     /// The folder or the bucket of the cluster's archive, if the file names one.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use types::{Digest, MemberId, NodeId, Place};
 
-use crate::{Address, Cluster};
+use crate::{Cluster, VoterConfig};
 
 /// Where in its `data_dir` a process keeps every member but its home replica.
 pub const MEMBERS_FOLDER: &str = "members";
@@ -38,42 +38,29 @@ impl Cluster {
         let (host, is_stand_in) = (config.frames.host(), config.frames.is_loopback());
         // On loopback there is only one machine, and each process stands in for one of its own.
         let machine = config.machine.as_deref().unwrap_or(if is_stand_in { &config.name } else { host });
-        let is_here = |address: &&Address| [host, machine].contains(&address.host());
+        let is_here = |voter: &VoterConfig| [host, machine].contains(&voter.address.host());
         Place {
             machine: number(machine) as u32,
             host: number(host) as u32,
             zone: number(&config.zone) as u16,
-            is_with_arbiter: !is_stand_in && self.arbiter.addresses().iter().all(is_here),
+            is_with_arbiter: !is_stand_in && self.voters.iter().all(is_here),
         }
     }
 
-    /// The machine of the arbiter, or of each member of etcd, as [`Place`] numbers them. A clock counts once for each
-    /// machine (Rule 5).
-    pub fn arbiter_machines(&self) -> Vec<u32> {
-        let names = self.arbiter.etcd().map(|etcd| etcd.members.iter().map(|member| &*member.name).collect());
-        let machines = self.arbiter.addresses().into_iter().zip(names.unwrap_or(vec!["arbiter"]));
-        let machines: Vec<_> = machines.map(|(address, name)| self.machine_at(address, name)).collect();
-        // A shard that has only one machine, with the arbiter on it, could otherwise never serve.
-        let is_beside = |process| machines.iter().all(|&it| it == self.place_of(process).machine);
+    /// The machine of `voter`, as [`Place`] numbers them. A clock counts once for each machine (Rule 5).
+    pub fn voter_machine(&self, voter: &VoterConfig) -> u32 {
+        let machine = machine_of(voter);
+        // A shard that has only one machine, with every voter on it, could otherwise never serve.
+        let is_beside = |process| self.place_of(process).machine == machine;
         let is_confined =
             |shard| (self.grid.replicas_of(shard) | self.grid.spare_ids()).iter().all(is_beside);
-        if self.grid.shard_ids().any(is_confined) {
-            machines.iter().map(|it| !it).collect()
-        } else {
-            machines
-        }
+        let are_together = self.voters.iter().all(|it| machine_of(it) == machine);
+        if are_together && self.grid.shard_ids().any(is_confined) { !machine } else { machine }
     }
+}
 
-    /// The machine of a process that is no node, and listens at `address`.
-    fn machine_at(&self, address: &Address, name: &str) -> u32 {
-        if address.is_loopback() {
-            return number(name) as u32;
-        }
-        let is_there =
-            |&process: &NodeId| self.node(process).addresses().any(|(_, it)| it.host() == address.host());
-        let neighbour = (self.grid.nodes() | self.grid.spare_ids()).iter().find(is_there);
-        neighbour.map_or(number(address.host()) as u32, |process| self.place_of(process).machine)
-    }
+fn machine_of(VoterConfig { machine, address, name, .. }: &VoterConfig) -> u32 {
+    number(machine.as_deref().unwrap_or(if address.is_loopback() { name } else { address.host() })) as u32
 }
 
 fn number(name: &str) -> u64 {

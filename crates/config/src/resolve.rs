@@ -11,8 +11,10 @@ use tls::Folder;
 use types::{Budgets, ClusterId, Grid, NodeId, NodeSet, Request, Settings, Tuning};
 
 use crate::file::{File, table_of};
-use crate::{Certificates, Cluster, Mistake, NodeConfig, Size};
+use crate::{Certificates, Cluster, Mistake, NodeConfig, Size, voters};
 
+/// The zone of a spare that names none: a third one, beside those of the replica sets.
+const SPARES_ZONE: &str = "arbiter";
 const LEAST_LOG: u64 = MIB;
 const MOST_DERIVED_LOG: u64 = 8 * GIB;
 /// One entry holds a frame of each of the shard's replicas, each behind a sequencer number and a length.
@@ -49,10 +51,8 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         return Err(no_such_node(Grid::new(grid.replicas, grid.shards), name));
     }
     let certificates = Folder(folder.join(&file.certificates));
-    let arbiter = file.arbiter.as_ref().ok_or(Mistake("add an [arbiter] table with an `address`".into()))?;
-    let arbiter = arbiter.resolve(folder, &certificates)?;
     let each = |processes: NodeSet| {
-        processes.iter().map(|id| node(file, grid, id, folder, &arbiter.zone)).collect::<Result<_, _>>()
+        processes.iter().map(|id| node(file, grid, id, folder)).collect::<Result<_, _>>()
     };
     let mut cluster = Cluster {
         file: Some(path.into()),
@@ -64,7 +64,12 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         routers: each(grid.router_ids())?,
         spares: each(grid.spare_ids())?,
         disk_budget: file.disk_budget.map(|size| size.0),
-        arbiter,
+        voters: Vec::new(),
+        card_key: file
+            .card_key
+            .as_ref()
+            .filter(|path| !path.as_os_str().is_empty())
+            .map(|path| folder.join(path)),
         certificates: Certificates { folder: certificates, chosen: None },
         frame_key_bytes: size_within("frame_key_bytes", file.testing.frame_key_bytes, KIB, 64 * GIB)?,
         mtu: file.mtu.map(|mtu| within("mtu", mtu, 640..=65_536)).transpose()?,
@@ -91,6 +96,7 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         allow_faults: file.testing.allow_faults,
         fault_seed: file.testing.fault_seed,
     };
+    cluster.voters = voters::resolve(file, folder, cluster.processes())?;
     name_machines(&mut cluster)?;
     check_nothing_is_shared(&cluster)?;
     check_witness_bytes(&cluster)?;
@@ -319,16 +325,10 @@ pub(crate) fn data_dir(folder: &Path, written: Option<&Path>, name: &str) -> Pat
     folder.join(written.unwrap_or(Path::new(name))).components().collect()
 }
 
-fn node(
-    file: &File,
-    grid: Grid,
-    id: NodeId,
-    folder: &Path,
-    arbiters_zone: &str,
-) -> Result<NodeConfig, Mistake> {
+fn node(file: &File, grid: Grid, id: NodeId, folder: &Path) -> Result<NodeConfig, Mistake> {
     let name = grid.name(id);
     let (tables, usual_zone) = if id.is_spare() {
-        (&file.spares, arbiters_zone.to_owned())
+        (&file.spares, SPARES_ZONE.to_owned())
     } else {
         (if id.is_router() { &file.routers } else { &file.nodes }, format!("r{}", grid.home_of(id).0))
     };
@@ -369,44 +369,42 @@ fn node(
 /// Gives every process the `machine` that any on its host has, or two on one host would count as two copies. On loopback
 /// each process stands in for a machine of its own choice.
 fn name_machines(cluster: &mut Cluster) -> Result<(), Mistake> {
+    let Cluster { nodes, routers, spares, voters, .. } = cluster;
+    let processes = nodes.iter_mut().chain(routers).chain(spares);
+    let processes = processes.map(|it| (&it.name, &it.frames, &mut it.machine));
+    let mut all: Vec<_> =
+        processes.chain(voters.iter_mut().map(|it| (&it.name, &it.address, &mut it.machine))).collect();
+    all.retain(|(_, address, _)| !address.is_loopback());
     let mut named = BTreeMap::new();
-    for NodeConfig { name, frames, machine, .. } in cluster.processes().filter(|it| !it.frames.is_loopback())
-    {
+    for (name, address, machine) in &all {
         let Some(machine) = machine else { continue };
-        let (first, theirs) =
-            named.entry(frames.host().to_owned()).or_insert((name.clone(), machine.clone()));
+        let (first, theirs) = named.entry(address.host()).or_insert((*name, machine.clone()));
         require!(
             theirs == machine,
             "{first} and {name} are both on {}, but on the machines `{theirs}` and `{machine}`; give them the same `machine`",
-            frames.host()
+            address.host()
         );
     }
-    for process in cluster.nodes.iter_mut().chain(&mut cluster.routers).chain(&mut cluster.spares) {
-        if let Some((_, machine)) = named.get(process.frames.host()) {
-            process.machine = Some(machine.clone());
-        }
+    for (_, address, machine) in all {
+        *machine = named.get(address.host()).map(|(_, machine)| machine.clone());
     }
     Ok(())
 }
 
 fn check_nothing_is_shared(cluster: &Cluster) -> Result<(), Mistake> {
-    let arbiter = &cluster.arbiter;
-    let key = if arbiter.etcd().is_some() { "arbiter.etcd" } else { "arbiter.address" };
     let (mut ports, mut folders) = (BTreeMap::new(), BTreeMap::new());
-    for address in arbiter.addresses() {
-        require!(ports.insert(address, key.to_owned()).is_none(), "{key} has {address} twice; remove one");
-        folders.insert((address.host(), &arbiter.data_dir), "the arbiter");
-    }
-    for node in cluster.processes() {
-        let name = &node.name;
-        for (key, address) in node.addresses() {
-            if let Some(first) = ports.insert(address, format!("{name}.{key}")) {
-                return Err(Mistake(format!("{first} and {name}.{key} are both {address}; change one port")));
-            }
+    let of_voters = cluster.voters.iter().flat_map(|it| it.addresses().map(|address| (&it.name, address)));
+    let of_others = cluster.processes().flat_map(|it| it.addresses().map(|address| (&it.name, address)));
+    for (name, (key, address)) in of_voters.chain(of_others) {
+        if let Some(first) = ports.insert(address, format!("{name}.{key}")) {
+            return Err(Mistake(format!("{first} and {name}.{key} are both {address}; change one port")));
         }
     }
-    for node @ NodeConfig { name, .. } in cluster.nodes.iter().chain(&cluster.spares) {
-        if let Some(first) = folders.insert((node.frames.host(), &node.data_dir), name) {
+    let of_voters = cluster.voters.iter().map(|it| (&it.name, &it.address, &it.data_dir));
+    let of_others =
+        cluster.nodes.iter().chain(&cluster.spares).map(|it| (&it.name, &it.frames, &it.data_dir));
+    for (name, address, folder) in of_voters.chain(of_others) {
+        if let Some(first) = folders.insert((address.host(), folder), name) {
             return Err(Mistake(format!("{first} and {name} share a data_dir; give each its own")));
         }
     }

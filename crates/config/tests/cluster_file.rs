@@ -12,18 +12,22 @@ fn draft(replicas: u8, shards: u16, overrides: &[&str]) -> Draft {
     let at = |port| Address::new("127.0.0.1", port).unwrap();
     let overrides: Vec<Override> = overrides.iter().map(|text| text.parse().unwrap()).collect();
     let ports = |node: types::NodeId| [0, 1, 2, 3, 4].map(|port| at(7010 + node.0 * 10 + port));
-    Draft::new(Grid::new(replicas, shards), &at(7000), ports)
+    Draft::new(Grid::new(replicas, shards), &[6970, 6980, 6990].map(|port| [at(port), at(port + 1)]), ports)
         .with(&[Override::new("min_copies", replicas)])
         .with(&overrides)
 }
 
-/// Two replicas and some spares, each on the host that `host` names. The arbiter is on `c`.
+/// Two replicas and some spares, each on the host that `host` names. The voters are on `c`, `d` and `e`.
 fn with_spares(spares: u16, host: impl Fn(&str) -> &'static str) -> Draft {
     let grid = Grid { spares, ..Grid::new(2, 1) };
     let ports = |id: types::NodeId| {
         [0, 1, 2, 3, 4].map(|port| Address::new(host(&grid.name(id)), 7010 + id.0 * 10 + port).unwrap())
     };
-    Draft::new(grid, &"c:7000".parse().unwrap(), ports)
+    Draft::new(
+        grid,
+        &["c", "d", "e"].map(|host| [7000, 7001].map(|port| Address::new(host, port).unwrap())),
+        ports,
+    )
 }
 
 fn meaning(draft: &Draft) -> Cluster {
@@ -84,17 +88,22 @@ fn a_key_for_tests_is_set_by_its_bare_name_and_written_only_if_set() {
 }
 
 #[test]
-fn a_file_of_the_first_release_is_told_every_change_at_once() {
-    let text = "door_threads = 2\nturn_budget_per_s = 35000\nallow_faults = true\ncopy_streams = 4\n";
-    let error = Cluster::parse(text, Path::new("cluster.toml")).unwrap_err().to_string();
-    for advice in [
-        "rename `door_threads` to `router_threads` and move it to a [testing] table",
-        "rename `turn_budget_per_s` to `send_window_budget_per_s`",
-        "move `allow_faults` to a [testing] table",
-        "remove `copy_streams`",
-    ] {
-        assert!(error.contains(advice), "{error}");
+fn a_file_with_one_arbiter_is_sent_to_migrate() {
+    for table in ["address = 'c:7000'", "etcd = ['https://c:2379']"] {
+        let error = Cluster::parse(&format!("[arbiter]\n{table}"), Path::new("cluster.toml")).unwrap_err();
+        assert!(error.to_string().contains("`clockwork migrate`"), "{error}");
     }
+}
+
+#[test]
+fn only_a_test_cluster_may_trust_a_lone_voter_which_needs_no_name() {
+    let three = meaning(&draft(2, 1, &[]));
+    assert!(three.find_voter(None).unwrap_err().to_string().contains("--name"));
+
+    let lone = draft(2, 1, &[]).without_node("arbiter0").without_node("arbiter1");
+    assert!(lone.check(Path::new("cluster.toml")).unwrap_err().to_string().contains("only a test cluster"));
+    let lone = meaning(&lone.with(&[Override::new("allow_faults", true)]));
+    assert_eq!(lone.find_voter(None).unwrap().number, 2);
 }
 
 #[test]
@@ -140,7 +149,8 @@ fn each_mistake_is_named_with_what_to_do() {
         ("disk_budget=2 GiB", "well over 2307 MiB"),
         ("frame_bytes=8 MiB", "to 8191 KiB"),
         ("checkpoint_every=65 MiB", "to 64 MiB"),
-        ("lane_bytes=1 MiB", "rename `lane_bytes` to `sequencer_bytes`"),
+        ("voters.arbiter1.metrics=127.0.0.1:7010", "arbiter1.metrics and r0s0.frames are both"),
+        ("voters.arbiter1.data_dir=arbiter0", "arbiter0 and arbiter1 share a data_dir"),
         ("crash_afer=4", "unknown field `crash_afer`"),
         ("nodes.r1s0.admin=127.0.0.1:7010", "r0s0.frames and r1s0.admin are both"),
         ("nodes.r1s0.data_dir=r0s0", "r0s0 and r1s0 share a data_dir"),
@@ -208,19 +218,21 @@ fn a_witness_s_log_lasts_until_a_replica_is_given_up_although_every_slot_takes_a
 }
 
 #[test]
-fn the_arbiter_has_the_machine_of_a_process_on_its_host() {
+fn a_voter_has_the_machine_of_a_process_on_its_host() {
     let beside = |draft: Draft| {
         let cluster = meaning(&draft);
         let is_beside = |machine| cluster.place_of(cluster.find("spare0").unwrap()).machine == machine;
-        cluster.arbiter_machines().into_iter().map(is_beside).collect::<Vec<_>>()
+        cluster.voters.iter().map(|it| cluster.voter_machine(it)).map(is_beside).collect::<Vec<_>>()
     };
     let shared = || with_spares(1, |name| if name == "spare0" { "c" } else { "a" });
-    assert_eq!(beside(shared()), [true]);
-    assert_eq!(beside(shared().with(&[Override::new("spares.spare0.machine", "rack-7")])), [true]);
-    let urls = ["https://d:2379", "https://c:2379", "https://e:2379"].map(|url| url.parse().unwrap());
-    assert_eq!(beside(shared().with_etcd(&urls)), [false, true, false]);
+    assert_eq!(beside(shared()), [true, false, false]);
+    assert_eq!(
+        beside(shared().with(&[Override::new("spares.spare0.machine", "rack-7")])),
+        [true, false, false]
+    );
     // With one machine in all there would never be a second clock.
-    assert_eq!(beside(with_spares(1, |_| "c")), [false]);
+    let alone = with_spares(1, |_| "c").without_node("arbiter1").without_node("arbiter2");
+    assert_eq!(beside(alone.with(&[Override::new("allow_faults", true)])), [false]);
 }
 
 #[test]
@@ -242,7 +254,6 @@ fn processes_share_a_machine_if_they_share_a_host_other_than_loopback_or_say_so(
     };
     let [first, second, beside_arbiter, beside_second] = places(apart());
     assert!(first.machine != second.machine && second.machine == beside_second.machine);
-    assert!(beside_arbiter.is_with_arbiter && !beside_second.is_with_arbiter);
     assert!(first.zone != second.zone && beside_arbiter.zone == beside_second.zone);
 
     let told = [Override::new("spares.spare1.machine", "a"), Override::new("spares.spare1.zone", "r0")];

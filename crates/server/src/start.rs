@@ -220,7 +220,11 @@ mod tests {
     fn needed(shards: u16, set: &[(&str, u64)]) -> u64 {
         let address = |port| Address::new("127.0.0.1", port).unwrap();
         let ports = |node: NodeId| [1, 2, 3, 4, 5].map(|port| address(node.0 * 10 + 10 + port));
-        let draft = Draft::new(Grid { spares: 1, ..Grid::new(2, shards) }, &address(1), ports);
+        let draft = Draft::new(
+            Grid { spares: 1, ..Grid::new(2, shards) },
+            &[1, 3, 5].map(|port| [port, port + 1].map(address)),
+            ports,
+        );
         let overrides: Vec<_> = set.iter().map(|&(key, bytes)| Override::new(key, Size(bytes))).collect();
         let cluster = draft.with(&overrides).check(Path::new(config::FILE_NAME)).unwrap();
         disk_needed(&cluster, NodeId::spare(0), &[])

@@ -15,7 +15,6 @@ mod cluster;
 mod datagram_transport;
 mod edit;
 mod envelope;
-mod etcd;
 mod feed;
 mod files;
 mod folder;
@@ -45,7 +44,6 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("transfer", |input| run(input, |script| script::play(script, Channel::Transfer))),
     ("folder", |input| run(input, |script| script::play(script, Channel::Folder))),
     ("calls", |input| run(input, calls::receive)),
-    ("etcd", |input| run(input, etcd::reply)),
     ("entries", |input| run(input, ledgers::entries)),
     ("checkpoint", |input| run(input, ledgers::checkpoint)),
     ("clearing", |input| run(input, clearing::purchases)),

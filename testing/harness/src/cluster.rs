@@ -6,21 +6,19 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use config::{Cluster, Draft, EtcdMember, Override};
+use config::{Cluster, Draft, Override, VoterConfig};
 use rustix::process::{Pid, Signal, kill_process};
 use tls::{Authority, Role};
 use types::NodeId;
 
 use crate::ports::Ports;
-use crate::{ArbiterKind, Layout, LocalEdge, LocalError, etcd, spawner};
+use crate::{Layout, LocalEdge, LocalError, spawner};
 
 /// One of a cluster's processes. Wherever one is asked for, a `NodeId` will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Process {
-    /// The built-in arbiter. It sorts first, so that it is the first to start and to stop.
-    Arbiter,
-    /// A member of the cluster's own etcd, by its place in the cluster file.
-    Etcd(usize),
+    /// A voter, by its number. These sort first, so that they are the first to start and to stop.
+    Voter(u8),
     /// A node, a router or a spare.
     Node(NodeId),
     /// The edge, if one has been added.
@@ -44,7 +42,6 @@ pub struct LocalCluster {
     binary: PathBuf,
     folder: PathBuf,
     cluster: Cluster,
-    arbiters: Vec<Process>,
     edge: Option<LocalEdge>,
     /// A child stays here until it has been waited for, so its pid cannot have passed to another process.
     children: BTreeMap<Process, Child>,
@@ -60,31 +57,18 @@ impl LocalCluster {
         if path.exists() {
             return Err(LocalError::Exists(folder));
         }
-        let mut ports = Ports::reserve(layout.grid)?;
-        let draft = match &layout.arbiter_kind {
-            ArbiterKind::BuiltIn | ArbiterKind::BuiltInWithoutConfiguration => ports.draft(layout.grid),
-            ArbiterKind::OwnEtcd => ports.draft(layout.grid).with_etcd(&ports.add_etcd(etcd::MEMBERS)?),
-            ArbiterKind::Etcd(urls) => ports.draft(layout.grid).with_etcd(urls),
-        };
-        let draft = draft.with(&layout.overrides);
-        // The file comes last, so whoever sees it finds a whole cluster. Only etcd's own members need it sooner.
+        let ports = Ports::reserve(layout.grid, layout.voters.into())?;
+        let draft = ports.draft(layout.grid).with(&layout.overrides);
+        // The file comes last, so whoever sees it finds a whole cluster.
         let cluster = draft.check(&path)?;
-        match layout.arbiter_kind {
-            ArbiterKind::BuiltIn => arbiter::initialize(&cluster, layout.hash_key)?,
-            ArbiterKind::Etcd(_) => etcd::create_configuration(&cluster, layout.hash_key)?,
-            ArbiterKind::BuiltInWithoutConfiguration | ArbiterKind::OwnEtcd => {}
+        if layout.has_configuration {
+            arbiter::initialize(&cluster, layout.hash_key)?;
         }
-        etcd::certify(&cluster, &Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?)?;
-        let mut local = Self::new(binary, folder, draft.write(&path)?, ports, lock);
-        if layout.arbiter_kind == ArbiterKind::OwnEtcd {
-            local.arbiters = (0..etcd::MEMBERS).map(Process::Etcd).collect();
-            local.found_etcd(layout.hash_key)?;
-        }
-        Ok(local)
+        Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
+        Ok(Self::new(binary, folder, draft.write(&path)?, ports, lock))
     }
 
-    /// Takes up the cluster in `folder`, with `overrides` written to its file. Nothing is started, and an etcd is
-    /// left to somebody else.
+    /// Takes up the cluster in `folder`, with `overrides` written to its file. Nothing is started.
     pub fn resume(binary: &Path, folder: &Path, overrides: &[Override]) -> Result<Self, LocalError> {
         let (folder, lock) = lock_folder(folder)?;
         let path = Self::file_in(&folder);
@@ -92,7 +76,7 @@ impl LocalCluster {
         let (ports, moves) = match Ports::reclaim(&before) {
             Some(ports) => (ports, Vec::new()),
             None => {
-                let ports = Ports::reserve(before.grid)?;
+                let ports = Ports::reserve(before.grid, before.voters.len())?;
                 let moves = ports.moves(&before);
                 (ports, moves)
             }
@@ -110,12 +94,10 @@ impl LocalCluster {
 
     fn new(binary: &Path, folder: PathBuf, cluster: Cluster, ports: Ports, lock: File) -> Self {
         let children = BTreeMap::new();
-        let arbiters = cluster.arbiter.built_in().map(|_| Process::Arbiter).into_iter().collect();
         Self {
             binary: binary.into(),
             folder,
             cluster,
-            arbiters,
             edge: None,
             children,
             _ports: ports,
@@ -144,9 +126,9 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// The processes that keep the configuration, running or not.
-    pub fn arbiters(&self) -> impl Iterator<Item = Process> + use<> {
-        self.arbiters.clone().into_iter()
+    /// Its voters, running or not.
+    pub fn voters(&self) -> impl Iterator<Item = Process> + use<> {
+        self.cluster.voters.iter().map(|voter| Process::Voter(voter.number)).collect::<Vec<_>>().into_iter()
     }
 
     /// Makes `edge` one of its processes. It is in no file, so a resumed cluster has none.
@@ -158,18 +140,17 @@ impl LocalCluster {
     pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
         let nodes = self.cluster.grid.processes().iter().map(Process::Node);
         let archiver = self.archive().map(|_| Process::Archiver);
-        self.arbiters().chain(nodes).chain(self.edge.as_ref().map(|_| Process::Edge)).chain(archiver)
+        self.voters().chain(nodes).chain(self.edge.as_ref().map(|_| Process::Edge)).chain(archiver)
     }
 
     fn archive(&self) -> Option<&Path> {
         self.edge.as_ref()?.archive.as_deref()
     }
 
-    /// Such as `arbiter`, `etcd0`, `r0s0` or `router0`.
+    /// Such as `arbiter0`, `r0s0` or `router0`.
     pub fn name(&self, process: impl Into<Process>) -> &str {
         match process.into() {
-            Process::Arbiter => "arbiter",
-            Process::Etcd(member) => &self.etcd_member(member).name,
+            Process::Voter(number) => &self.voter(number).name,
             Process::Node(node) => &self.cluster.node(node).name,
             Process::Edge => "edge",
             Process::Archiver => "archiver",
@@ -179,8 +160,7 @@ impl LocalCluster {
     /// Where the process keeps its files.
     pub fn data_dir(&self, process: impl Into<Process>) -> &Path {
         match process.into() {
-            Process::Arbiter => &self.cluster.arbiter.data_dir,
-            Process::Etcd(member) => &self.etcd_member(member).data_dir,
+            Process::Voter(number) => &self.voter(number).data_dir,
             Process::Node(node) if !node.is_router() => &self.cluster.node(node).data_dir,
             Process::Archiver => self.archive().expect("the edge has an archive"),
             Process::Node(_) | Process::Edge => panic!("routers and edges keep no files"),
@@ -245,7 +225,7 @@ impl LocalCluster {
         }
     }
 
-    /// Kills everything. The arbiter goes first, so that no node evicts another on the way down.
+    /// Kills everything. The voters go first, so that no node evicts another on the way down.
     pub fn kill_all(&mut self) {
         self.kill_together(self.processes());
     }
@@ -298,8 +278,7 @@ impl LocalCluster {
     fn command(&self, process: Process) -> Command {
         let mut command = Command::new(&self.binary);
         match process {
-            Process::Arbiter => command.arg("arbiter"),
-            Process::Etcd(member) => command.args(["arbiter", "--member", &member.to_string()]),
+            Process::Voter(_) => command.args(["arbiter", "--name", self.name(process)]),
             Process::Node(node) => command.args([Role::of(node).name(), "--name", self.name(process)]),
             Process::Archiver => {
                 let is_late = self.edge.as_ref().is_some_and(|edge| edge.begins_archive_late);
@@ -311,8 +290,8 @@ impl LocalCluster {
         command
     }
 
-    fn etcd_member(&self, member: usize) -> &EtcdMember {
-        &self.cluster.arbiter.etcd().expect("only a cluster with etcd has its members").members[member]
+    fn voter(&self, number: u8) -> &VoterConfig {
+        self.cluster.voter(number).expect("the cluster file has this voter")
     }
 
     fn signal(&mut self, process: Process, signal: Signal) {

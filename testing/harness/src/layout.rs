@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::path::Path;
 
-use config::{EtcdUrl, Override, Size};
+use config::{Override, Size};
 use types::{Grid, HashKey, Tuning};
 
 use crate::LocalError;
@@ -11,25 +11,12 @@ use crate::LocalError;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 
-/// Who keeps a local cluster's configuration.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub enum ArbiterKind {
-    /// The built-in arbiter.
-    #[default]
-    BuiltIn,
-    /// The same, with no configuration yet: a restore gives it one.
-    BuiltInWithoutConfiguration,
-    /// Three members of etcd that are among the cluster's processes.
-    OwnEtcd,
-    /// An etcd that somebody else runs.
-    Etcd(Vec<EtcdUrl>),
-}
-
 /// The shape and the settings of a new local cluster. Faults are allowed in it. With no spares, a lone survivor serves.
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub(crate) grid: Grid,
-    pub(crate) arbiter_kind: ArbiterKind,
+    pub(crate) voters: u8,
+    pub(crate) has_configuration: bool,
     pub(crate) hash_key: HashKey,
     pub(crate) overrides: Vec<Override>,
 }
@@ -88,10 +75,16 @@ impl Layout {
         Self { hash_key, ..self }
     }
 
-    /// Says who keeps the configuration.
+    /// Gives it so many voters, in place of the fewest that its replicas need. A lone one is trusted.
     #[must_use]
-    pub fn with_arbiter(self, arbiter_kind: ArbiterKind) -> Self {
-        Self { arbiter_kind, ..self }
+    pub fn with_voters(self, voters: u8) -> Self {
+        Self { voters, ..self }
+    }
+
+    /// Leaves its voters empty, for a restore or an operator to begin the cluster.
+    #[must_use]
+    pub fn without_configuration(self) -> Self {
+        Self { has_configuration: false, ..self }
     }
 
     /// Turns the feed on, with space for about ten million changes of each shard.
@@ -150,7 +143,8 @@ impl Layout {
     fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {
         let layout = Self {
             grid,
-            arbiter_kind: ArbiterKind::default(),
+            voters: 1,
+            has_configuration: true,
             hash_key: HashKey::new(rand::random()),
             overrides: Vec::new(),
         }
@@ -173,7 +167,7 @@ mod tests {
     fn every_grid_fits_small_and_large_machines() {
         for (replicas, shards) in [(1, 1), (2, 1), (3, 1), (2, 8), (2, 32)] {
             let grid = Grid::new(replicas, shards);
-            let ports = Ports::reserve(grid).unwrap();
+            let ports = Ports::reserve(grid, 1).unwrap();
             for (memory, disk) in [(GIB, 2 * GIB), (24 * GIB, 20 * GIB), (128 * GIB, 80 * GIB)] {
                 let draft = ports.draft(grid).with(
                     &Layout::sharing(grid, memory, disk).sharing_cores((memory / GIB) as usize).overrides,

@@ -11,7 +11,6 @@ pub mod bench;
 pub mod chaos;
 mod cluster;
 mod edge;
-mod etcd;
 mod layout;
 mod ports;
 #[cfg(feature = "rigs")]
@@ -25,7 +24,7 @@ use std::time::Duration;
 
 pub use cluster::{LocalCluster, Process};
 pub use edge::LocalEdge;
-pub use layout::{ArbiterKind, Layout};
+pub use layout::Layout;
 
 /// Why a local cluster could not be laid out or run.
 #[derive(Debug, thiserror::Error)]

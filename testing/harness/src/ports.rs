@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::{fs, io};
 
-use config::{Address, Cluster, Draft, EtcdUrl, NodeConfig, Override};
+use config::{Address, Cluster, Draft, NodeConfig, Override};
 use rand::seq::SliceRandom;
 use socket2::{Domain, Socket, Type};
 use types::{Grid, NodeId};
@@ -21,7 +21,7 @@ const BLOCK: u16 = NodeConfig::PORTS as u16 + 1;
 /// Well-known services live below it.
 const LOWEST: u16 = 12_000;
 
-/// The arbiter's block, then each node's, router's and spare's, and then any of etcd's members.
+/// Each node's, router's and spare's block, and then each voter's.
 #[derive(Debug)]
 pub(crate) struct Ports(Vec<Block>);
 
@@ -33,16 +33,8 @@ struct Block {
 
 impl Ports {
     /// Finds free blocks for a new cluster.
-    pub(crate) fn reserve(grid: Grid) -> Result<Self, LocalError> {
-        Self::reserve_blocks(1 + grid.processes().len())
-    }
-
-    /// Adds a block for each member of an etcd, and returns their URLs.
-    pub(crate) fn add_etcd(&mut self, members: usize) -> Result<Vec<EtcdUrl>, LocalError> {
-        let Self(blocks) = Self::reserve_blocks(members)?;
-        let urls = blocks.iter().map(|block| EtcdUrl::secure(block.address(0))).collect();
-        self.0.extend(blocks);
-        Ok(urls)
+    pub(crate) fn reserve(grid: Grid, voters: usize) -> Result<Self, LocalError> {
+        Self::reserve_blocks(grid.processes().len() + voters)
     }
 
     /// A block for a process that is not in the cluster file, and its first addresses.
@@ -65,7 +57,8 @@ impl Ports {
 
     /// Locks the blocks that `cluster` had before, unless another cluster has taken one since.
     pub(crate) fn reclaim(cluster: &Cluster) -> Option<Self> {
-        let addresses = cluster.processes().map(|node| &node.frames).chain(cluster.arbiter.built_in());
+        let addresses = cluster.processes().map(|node| &node.frames);
+        let addresses = addresses.chain(cluster.voters.iter().map(|voter| &voter.address));
         let above_lowest = addresses.filter_map(|address| address.port().checked_sub(LOWEST));
         let firsts: BTreeSet<_> = above_lowest
             .filter(|offset| offset % BLOCK == 1) // Any other port was chosen by a person, and is left to them.
@@ -76,16 +69,23 @@ impl Ports {
 
     /// A new cluster file with the reserved ports.
     pub(crate) fn draft(&self, grid: Grid) -> Draft {
-        Draft::new(grid, &self.0[0].address(0), |node| {
+        let voters =
+            self.of_voters(grid).iter().map(|block| std::array::from_fn(|index| block.address(index)));
+        Draft::new(grid, &voters.collect::<Vec<_>>(), |node| {
             std::array::from_fn(|index| self.of(grid, node, index))
         })
     }
 
     /// What moves `cluster` to the reserved ports. Addresses are in no configuration and on no node's disk.
     pub(crate) fn moves(&self, cluster: &Cluster) -> Vec<Override> {
-        let arbiter =
-            cluster.arbiter.built_in().map(|_| Override::new("arbiter.address", self.0[0].address(0)));
-        let mut moves = Vec::from_iter(arbiter);
+        let mut moves = Vec::new();
+        for (voter, block) in cluster.voters.iter().zip(self.of_voters(cluster.grid)) {
+            let table = config::table_of(&voter.name);
+            let keys = voter.addresses().enumerate();
+            moves.extend(
+                keys.map(|(index, (key, _))| Override::new(&format!("{table}.{key}"), block.address(index))),
+            );
+        }
         for (id, node) in cluster.grid.processes().iter().zip(cluster.processes()) {
             for (index, (key, _)) in node.addresses().enumerate() {
                 moves.push(Override::new(
@@ -99,7 +99,11 @@ impl Ports {
 
     fn of(&self, grid: Grid, node: NodeId, index: usize) -> Address {
         let place = grid.processes().iter().take_while(|&process| process < node).count();
-        self.0[1 + place].address(index)
+        self.0[place].address(index)
+    }
+
+    fn of_voters(&self, grid: Grid) -> &[Block] {
+        &self.0[grid.processes().len()..]
     }
 }
 

@@ -18,11 +18,11 @@ impl LocalCluster {
         self.obstacle(nodes).is_none()
     }
 
-    /// Waits until they do. It gives up early if one of them, or the arbiter, ends by itself.
+    /// Waits until they do. It gives up early if one of them, or a voter, ends by itself.
     pub fn wait_until_serving(&mut self, nodes: NodeSet, limit: Duration) -> Result<(), LocalError> {
         let deadline = Instant::now() + limit;
         while let Some(obstacle) = self.obstacle(nodes) {
-            for process in nodes.iter().map(Process::Node).chain(self.arbiters()) {
+            for process in nodes.iter().map(Process::Node).chain(self.voters()) {
                 if let Some(exit) = self.exit_status(process) {
                     return Err(LocalError::Ended(self.ending(process, exit)));
                 }

@@ -17,9 +17,9 @@ fn resume(folder: &Path, overrides: &[Override]) -> Result<LocalCluster, LocalEr
 }
 
 fn ports(local: &LocalCluster) -> BTreeSet<u16> {
-    let Cluster { nodes, arbiter, .. } = local.cluster();
-    let addresses = nodes.iter().flat_map(|node| node.addresses()).map(|(_, address)| address);
-    addresses.chain(arbiter.addresses()).map(config::Address::port).collect()
+    let Cluster { nodes, voters, .. } = local.cluster();
+    let addresses = nodes.iter().flat_map(|node| node.addresses());
+    addresses.chain(voters.iter().flat_map(|voter| voter.addresses())).map(|(_, it)| it.port()).collect()
 }
 
 #[test]

@@ -80,9 +80,10 @@ fn reads_and_retries_leave_a_backup_unchanged_unless_a_hold_expires_or_a_checkpo
 
 fn new_cluster(folder: &Path) -> Cluster {
     let address = |port| Address::new("127.0.0.1", port).unwrap();
-    let draft =
-        Draft::new(GRID, &address(1), |node| [1, 2, 3, 4, 5].map(|port| address(node.0 * 10 + 10 + port)))
-            .with(&[config::Override::new("min_copies", 1), config::Override::new("allow_faults", true)]);
+    let draft = Draft::new(GRID, &[1, 3, 5].map(|port| [port, port + 1].map(address)), |node| {
+        [1, 2, 3, 4, 5].map(|port| address(node.0 * 10 + 10 + port))
+    })
+    .with(&[config::Override::new("min_copies", 1), config::Override::new("allow_faults", true)]);
     let sizes = ["account_memory", "id_memory", "log_bytes"].map(|key| Override::new(key, "1MiB"));
     draft.with(&sizes).check(&folder.join(config::FILE_NAME)).unwrap()
 }

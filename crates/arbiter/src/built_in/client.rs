@@ -1,8 +1,8 @@
 //! Calling the built-in arbiter.
 
-use config::{Address, Cluster};
+use config::{Address, Cluster, VoterConfig};
 use net::Link;
-use tls::{Credentials, Identity, Role};
+use tls::Credentials;
 use types::{ArbiterRequest, Configuration, MachineTime};
 
 use super::message::{Call, Reply, TERMS};
@@ -15,10 +15,9 @@ pub(crate) struct BuiltIn {
 }
 
 impl BuiltIn {
-    pub(crate) fn new(cluster: &Cluster, address: &Address, credentials: Credentials) -> Self {
-        let link =
-            Link::new(address.clone(), Identity::named_after(cluster.id, Role::Arbiter), TERMS, credentials);
-        Self { address: address.clone(), machine: cluster.arbiter_machines()[0], link }
+    pub(crate) fn new(cluster: &Cluster, voter: &VoterConfig, credentials: Credentials) -> Self {
+        let link = Link::new(voter.address.clone(), cluster.voter_identity(), TERMS, credentials);
+        Self { address: voter.address.clone(), machine: cluster.voter_machine(voter), link }
     }
 
     fn exchange(&mut self, call: &Call) -> Result<Report, ArbiterError> {

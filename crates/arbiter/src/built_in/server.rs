@@ -5,9 +5,9 @@ use std::net::TcpListener;
 use std::sync::mpsc;
 use std::{process, thread};
 
-use config::Cluster;
+use config::{Cluster, VoterConfig};
 use net::Server;
-use tls::{Identity, Role};
+use tls::Identity;
 use types::{ArbiterRequest, ClusterId, Configuration, Grid, ReplicaId, ShardSet};
 
 use super::folder::{Folder, Handled, wall_clock};
@@ -20,10 +20,9 @@ const MAX_CONNECTIONS: usize = 4 * Grid::MAX_NODES;
 
 /// Runs the built-in arbiter. It returns only if it cannot start or its disk fails, and then the process must
 /// exit: a sync that failed once cannot be trusted when it is tried again.
-pub fn serve(cluster: &Cluster) -> Result<Infallible, ArbiterError> {
-    let address = cluster.arbiter.built_in().ok_or(ArbiterError::NotBuiltIn)?;
-    let data_dir = &cluster.arbiter.data_dir;
-    let credentials = cluster.credentials_of(&Identity::named_after(cluster.id, Role::Arbiter))?;
+pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Infallible, ArbiterError> {
+    let VoterConfig { address, data_dir, .. } = voter;
+    let credentials = cluster.credentials_of(&cluster.voter_identity())?;
     let mut folder = Folder::open(data_dir, cluster.id, cluster.grid)?;
     let listener = address.listen_on().and_then(TcpListener::bind);
     let server = listener.and_then(|listener| Server::new(listener, TERMS, credentials, MAX_CONNECTIONS));

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use config::Cluster;
 use tls::{Authority, DEFAULT_LIFETIME, Identity, Issued, Role};
 
@@ -47,8 +47,6 @@ enum Action {
         #[command(flatten)]
         lifetime: Lifetime,
     },
-    /// Give etcd's members new keys and certificates, from an authority that is etcd's alone
-    Etcd(Lifetime),
     /// Revoke every certificate of these holders, and end their sessions
     Revoke {
         /// Such as `r0s0`, `arbiter` or a gateway's name
@@ -105,14 +103,6 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             authority.issue(&holders, lifetime.end())?;
             say_written(cluster, &holders);
             say!("Copy each file to its holder's host. {NO_RESTART}");
-        }
-        Action::Etcd(lifetime) => {
-            let etcd = cluster
-                .own_etcd()
-                .context("the cluster file has no etcd whose certificates are made here")?;
-            authority.certify_etcd(&etcd.secure_hosts(), lifetime.end())?;
-            say!("Wrote {} and the files beside it.", etcd.files.authorities.display());
-            say!("Copy each to its holders' hosts. Running processes use it for their next connection.");
         }
         Action::Revoke { names, superseded } => {
             let holders = holders(names)?;

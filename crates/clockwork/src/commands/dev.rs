@@ -7,12 +7,13 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{env, thread};
 
 use anyhow::{Context, bail, ensure};
-use config::{Address, Cluster, EtcdUrl, Override};
+use config::{Address, Cluster, Override};
 use edge::http::Key;
-use harness::{ArbiterKind, Layout, LocalCluster, LocalEdge, Process};
+use harness::{Layout, LocalCluster, LocalEdge, Process};
 use tls::Role;
 use types::{NodeId, RequestId, ShardId};
 
+use super::init::{CARD_KEY, create_card_key};
 use crate::output::{MOST_LISTED, say, say_budgets, table};
 use crate::stop::Stop;
 
@@ -41,9 +42,6 @@ pub struct Args {
     /// How many missed frames mark a node as crashed [default: 50]
     #[arg(long, value_name = "SLOTS")]
     crash_after: Option<u32>,
-    /// Keep the configurations in the running etcd with these members, in place of the built-in arbiter
-    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
-    etcd: Vec<EtcdUrl>,
     // This gives a development cluster lookups and late requests. It is off because the archive grows for ever, by
     // about 33 bytes a record. At the peak, an archiver on the nodes' machine added about 1 ms to the median. Turn it
     // on to develop against either of them. See journal/archive.md.
@@ -105,12 +103,11 @@ impl Args {
     /// An archive that the cluster file names `before` stays where it is.
     fn overrides(&self, before: Option<&Cluster>) -> Vec<Override> {
         let crash_after = self.crash_after.map(|slots| Override::new("crash_after", slots));
-        let etcd = (!self.etcd.is_empty()).then(|| Override::etcd(&self.etcd));
         let archiver = self.archive.then(|| Override::new("archiver", Role::Settlement.name()));
         let needs_place = self.archive && before.is_none_or(|it| it.archive.is_none());
         let archive = needs_place.then(|| Override::new("archive", ARCHIVE));
         let given = self.overrides.iter().cloned();
-        archiver.into_iter().chain(archive).chain(given).chain(crash_after).chain(etcd).collect()
+        archiver.into_iter().chain(archive).chain(given).chain(crash_after).collect()
     }
 
     fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
@@ -124,10 +121,11 @@ impl Args {
         )?;
         durable::create_folder(&self.dir, 0o777)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
-        let layout = Layout::for_development(grid, &self.dir, &self.overrides(None))?;
-        let arbiter_kind =
-            if self.etcd.is_empty() { ArbiterKind::BuiltIn } else { ArbiterKind::Etcd(self.etcd.clone()) };
-        Ok(LocalCluster::create(binary, &self.dir, &layout.with_arbiter(arbiter_kind))?)
+        let overrides = [&[Override::new("card_key", CARD_KEY)], &self.overrides(None)[..]].concat();
+        let local =
+            LocalCluster::create(binary, &self.dir, &Layout::for_development(grid, &self.dir, &overrides)?)?;
+        create_card_key(local.cluster())?;
+        Ok(local)
     }
 
     fn resume(&self, binary: &Path, before: &Cluster) -> anyhow::Result<LocalCluster> {

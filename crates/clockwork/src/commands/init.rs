@@ -1,18 +1,19 @@
 //! `clockwork init`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
-use config::{Address, Cluster, Draft, EtcdUrl, NodeConfig, Override};
+use client::CardKey;
+use config::{Address, Cluster, Draft, NodeConfig, Override};
 use tls::{Authority, DEFAULT_LIFETIME, Identity, Role};
 use types::{Epoch, Grid, HashKey, NodeSet, ShardSet};
 
 use crate::cluster_file::ClusterFile;
-use crate::hosts::{FIRST_PORT, Zone, addresses_on};
+use crate::hosts::{FIRST_PORT, Zone, addresses_on, for_voter, hosts_for_voters};
 use crate::network;
 use crate::output::{count, say, say_budgets, size, table};
 use crate::placement::{Placement, Weakness, any_machines};
@@ -21,13 +22,15 @@ use crate::survey::survey;
 
 /// The archiver has a certificate of its own, so that no other reader can let the nodes drop a change.
 const ARCHIVER: &str = "archiver";
+/// A new cluster's card key, beside its cluster file.
+pub const CARD_KEY: &str = "card.key";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// A host for each node: all of replica set 0, then all of replica set 1, and so on. A host may repeat
-    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "arbiter_kind")]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     #[arg(required_unless_present_any = ["configuration", "accounts"])]
     hosts: Vec<String>,
     /// A host for each router that runs on its own. List them in rotation from the zones of replica set 0, replica set 1, ...
@@ -44,15 +47,12 @@ pub struct Args {
     /// Write the file although the layout does not go on through as many failures as its replicas are meant for
     #[arg(long, value_name = "WEAKNESS,...", value_delimiter = ',', requires = "hosts")]
     accept_weaker: Vec<Weakness>,
-    /// The hosts of one zone, which may fail together [default: a zone for each replica set, and one for the arbiter and the spares]
+    /// The hosts of one zone, which may fail together [default: a zone for each replica set, and one for the spares]
     #[arg(long = "zone", value_name = "NAME=HOST,...", requires = "hosts")]
     zones: Vec<Zone>,
-    /// The arbiter's host. Give it a machine of its own
-    #[arg(long, value_name = "HOST", requires = "hosts", group = "arbiter_kind")]
-    arbiter: Option<String>,
-    /// Keep the configurations in etcd instead, such as https://a:2379,https://b:2379,https://c:2379
-    #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "hosts", group = "arbiter_kind")]
-    etcd: Vec<EtcdUrl>,
+    /// A host for each voter: at least 2f+1 for f+1 replicas [default: up to 4f+1 of the other hosts, evenly from every zone]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "hosts")]
+    arbiter: Vec<String>,
     /// The replicas of each shard. The number of hosts, divided by this, is the number of shards
     #[arg(long, value_name = "R", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     replicas: u8,
@@ -78,7 +78,7 @@ pub struct Args {
     /// Make no certificates, because they will come from an authority of your own (see SECURITY.md)
     #[arg(long, conflicts_with = "configuration")]
     own_authority: bool,
-    /// Only create the shards' configurations, for an existing file, on its running arbiter
+    /// Only begin the cluster of an existing file, once all its voters run
     #[arg(long, conflicts_with_all = ["hosts", "arbiter", "replicas", "port", "overrides", "no_configuration", "accounts"])]
     configuration: bool,
     #[command(flatten)]
@@ -100,8 +100,8 @@ fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
     let does_without = args.overrides.iter().any(|it| it.sets("min_copies"));
     let spares = |shards| if does_without { 0 } else { spares_for(replicas, shards).into() };
     let grid = config::grid(replicas, 1, 0, spares(1))?;
-    let addresses = addresses_on(vec!["localhost"; grid.processes().len() + 1], FIRST_PORT)?;
-    let trial = draft_with(grid, &addresses, &addresses[grid.processes().len()][0]);
+    let processes = grid.processes().len() + usize::from(config::fewest_voters(replicas));
+    let trial = draft_with(grid, &addresses_on(vec!["localhost"; processes], FIRST_PORT)?);
     let trial = trial.with(&args.overrides).check(&args.cluster.path)?;
     let shards = demand.fewest_shards(replicas, Spread::of(&trial, &args.overrides))?;
     let grid = config::grid(replicas, shards, 0, spares(shards))?;
@@ -109,11 +109,11 @@ fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
         let counted = if shards == 1 { "one shard".to_owned() } else { format!("{shards} shards") };
         format!("{replicas} replicas of {counted}: {} machines", Grid::new(replicas, shards).size())
     };
-    say!("This takes {}, besides the arbiter's.", nodes(shards));
+    say!("This takes {}. The voters share those machines and the spares'.", nodes(shards));
     if grid.spares > 0 {
         let spread = Spread::of(&trial, &args.overrides).with_grid(grid);
         say!(
-            "Add {} more for spares (--spares), in the arbiter's zone. With --witness-only those need only {} of disk each.",
+            "Add {} more for spares (--spares), in a zone of their own. With --witness-only those need only {} of disk each.",
             grid.spares,
             size(demand.disk_for_witnesses(spread))
         );
@@ -130,7 +130,7 @@ fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
             nodes(shards)
         );
     }
-    say!("To write the cluster file, run this again with --hosts, and --arbiter or --etcd.");
+    say!("To write the cluster file, run this again with --hosts.");
     Ok(())
 }
 
@@ -144,21 +144,21 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     let draft = args.draft()?.with(&[Override::new("feed_bytes", USUAL_FEED)]);
     let draft = draft.with(args.archive.as_ref().map(|_| Override::new("archiver", ARCHIVER)).as_slice());
     let draft = draft.with(args.archive.clone().flatten().map(|it| Override::new("archive", it)).as_slice());
+    let is_test = draft.clone().with(&args.overrides).check(path)?.allow_faults;
+    let draft = draft.with((!is_test).then(|| Override::new("card_key", CARD_KEY)).as_slice());
     let (draft, warnings) = args.fit(draft.with(&args.overrides))?;
     let cluster = draft.check(path)?;
     args.expect_promise_kept(&cluster)?;
     let has_configuration =
-        !args.no_configuration && cluster.arbiter.built_in().is_some_and(is_on_this_machine);
+        !args.no_configuration && cluster.voters.iter().all(|voter| is_on_this_machine(&voter.address));
     if !args.own_authority {
         let mut authority = Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
         if cluster.archiver.as_deref() == Some(ARCHIVER) {
             let archiver = Identity::new(cluster.id, Role::Settlement, ARCHIVER)?;
             authority.issue(&[archiver], SystemTime::now() + DEFAULT_LIFETIME)?;
         }
-        if let Some(etcd) = cluster.own_etcd() {
-            authority.certify_etcd(&etcd.secure_hosts(), SystemTime::now() + DEFAULT_LIFETIME)?;
-        }
     }
+    create_card_key(&cluster)?;
     draft.write(path)?;
     if has_configuration {
         arbiter::initialize(&cluster, HashKey::new(rand::random()))
@@ -170,7 +170,7 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     say_feed(&cluster, args.demand.as_ref());
     say!("{}", Placement::of(&cluster).what_it_survives());
     if has_configuration {
-        say!("Created the arbiter's configuration in {}.", cluster.arbiter.data_dir.display());
+        say!("Began the cluster in its voters' folders.");
     }
     say_who_needs_which_files(&cluster, args.own_authority);
     say!("Then run:\n\n{}", table(["HOST", "COMMAND"], first_commands(&cluster, path, has_configuration)));
@@ -181,6 +181,12 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     }
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(())
+}
+
+/// Makes the key that the cluster file names, unless the operator has brought one.
+pub fn create_card_key(cluster: &Cluster) -> anyhow::Result<()> {
+    let Some(path) = cluster.card_key.as_ref().filter(|path| !path.exists()) else { return Ok(()) };
+    CardKey::create(path).with_context(|| format!("cannot create the card key {}", path.display()))
 }
 
 fn say_feed(cluster: &Cluster, demand: Option<&Demand>) {
@@ -208,8 +214,11 @@ fn say_who_needs_which_files(cluster: &Cluster, has_own_authority: bool) {
         say!("Made the certificates. Keep {} away from the hosts.", certificates.authority().display());
     }
     say!("Give every host the file, authorities.pem, revoked.pem and its own file from holders/.");
-    if cluster.own_etcd().is_some() {
-        say!("From etcd/, all need authorities.pem, and each member its host's file.");
+    if let Some(key) = &cluster.card_key {
+        say!(
+            "Give the edges {} too, and keep a copy apart from the backups: no card works without it.",
+            key.display()
+        );
     }
 }
 
@@ -217,12 +226,9 @@ fn say_who_needs_which_files(cluster: &Cluster, has_own_authority: bool) {
 fn first_commands(cluster: &Cluster, path: &Path, has_configuration: bool) -> Vec<[String; 2]> {
     let command =
         |host: &str, words: &str| [host.into(), format!("clockwork {words} --cluster {}", path.display())];
-    let mut steps =
-        Vec::from_iter(cluster.arbiter.built_in().map(|address| command(address.host(), "arbiter")));
-    let members = cluster.own_etcd().into_iter().flat_map(|etcd| etcd.members.iter().enumerate());
-    steps.extend(
-        members.map(|(index, it)| command(it.url.address().host(), &format!("arbiter --member {index}"))),
-    );
+    let voters =
+        cluster.voters.iter().map(|it| command(it.address.host(), &format!("arbiter --name {}", it.name)));
+    let mut steps = Vec::from_iter(voters);
     steps.extend((!has_configuration).then(|| command("any, once", "init --configuration")));
     steps.extend(cluster.grid.processes().iter().zip(cluster.processes()).map(|(id, process)| {
         command(process.frames.host(), &format!("{} --name {}", Role::of(id), process.name))
@@ -233,6 +239,12 @@ fn first_commands(cluster: &Cluster, path: &Path, has_configuration: bool) -> Ve
 impl Args {
     /// R replicas promise to go on through any R - 1 failures. A test cluster promises nothing.
     fn expect_promise_kept(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let (voters, fewest) = (cluster.voters.len(), config::fewest_voters(cluster.grid.replicas));
+        ensure!(
+            voters >= fewest.into() || cluster.allow_faults,
+            "nothing was written, as {} replicas need {fewest} voters; give --arbiter that many hosts, or leave it out",
+            cluster.grid.replicas
+        );
         let found = Placement::of(cluster).weaknesses();
         let refused = found.iter().filter(|it| !self.accept_weaker.contains(it));
         let advice: Vec<_> = refused.map(|it| it.advice()).collect();
@@ -309,15 +321,12 @@ impl Args {
         )?;
 
         let hosts = || self.hosts.iter().chain(&self.routers).chain(&self.spares).map(String::as_str);
-        let addresses = addresses_on(hosts().chain(self.arbiter.as_deref()), self.port)?;
-        let arbiter = self.etcd.first().map_or_else(|| &addresses[hosts().count()][0], EtcdUrl::address);
-        let draft = draft_with(grid, &addresses, arbiter);
-        let mut draft = if self.etcd.is_empty() { draft } else { draft.with_etcd(&self.etcd) };
+        let voters = self.voter_hosts(grid);
+        ensure!(voters.len() <= u8::MAX.into(), "--arbiter names over {} hosts; 4f+1 are enough", u8::MAX);
+        let mut draft = draft_with(grid, &addresses_on(hosts().chain(voters.iter().copied()), self.port)?);
         for host in self.zones.iter().flat_map(|zone| &zone.hosts) {
-            let is_known = hosts().any(|it| it == host) || arbiter.host() == host;
-            let is_of_etcd = self.etcd.iter().any(|url| url.address().host() == host);
             ensure!(
-                is_known || is_of_etcd,
+                hosts().any(|it| it == host) || voters.contains(&&**host),
                 "--zone names {host}, where nothing runs; write each host in one way"
             );
         }
@@ -329,23 +338,50 @@ impl Args {
                 draft = draft.with(&[Override::new(&format!("spares.{name}.witness_only"), true)]);
             }
         }
-        Ok(draft.with(&self.keys_of("arbiter", Some("arbiter"), arbiter.host())))
+        for (number, host) in (0..).zip(&voters) {
+            let name = config::voter_name(number);
+            draft = draft.with(&self.keys_of(&config::table_of(&name), Some(&name), host));
+        }
+        // A lone voter runs without a name, and its folder has none either.
+        let is_lone = voters.len() == 1 && self.data_dir.is_none();
+        Ok(draft.with(is_lone.then(|| Override::new("voters.arbiter0.data_dir", "arbiter")).as_slice()))
+    }
+
+    /// The hosts that the operator has named for the voters, or else some of the nodes' and the spares'.
+    fn voter_hosts(&self, grid: Grid) -> Vec<&str> {
+        if !self.arbiter.is_empty() {
+            return self.arbiter.iter().map(String::as_str).collect();
+        }
+        let usual_zones = [&self.spares[..]].into_iter().chain(self.hosts.chunks(grid.shards.into()));
+        let (mut zones, mut seen) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for (usual, hosts) in usual_zones.enumerate() {
+            for host in hosts.iter().filter(|&host| seen.insert(host)) {
+                let named = self.zone_of(host).map(|zone| &zone.name);
+                zones.entry(named.ok_or(usual)).or_default().push(host.as_str());
+            }
+        }
+        hosts_for_voters(&Vec::from_iter(zones.into_values()), usize::from(grid.replicas) - 1)
+    }
+
+    fn zone_of(&self, host: &str) -> Option<&Zone> {
+        self.zones.iter().find(|zone| zone.hosts.iter().any(|it| it == host))
     }
 
     /// What the flags put in the `table` of a process on `host`, besides its addresses.
     fn keys_of(&self, table: &str, folder: Option<&str>, host: &str) -> Vec<Override> {
         let folder = self.data_dir.as_ref().zip(folder).map(|(parent, name)| parent.join(name));
-        let zone = self.zones.iter().find(|zone| zone.hosts.iter().any(|it| it == host));
+        let zone = self.zone_of(host);
         let folder = folder.map(|folder| Override::new(&format!("{table}.data_dir"), folder.display()));
         let zone = zone.map(|zone| Override::new(&format!("{table}.zone"), format_args!("{:?}", zone.name)));
         folder.into_iter().chain(zone).collect()
     }
 }
 
-/// `addresses` are in the order of [`Grid::processes`].
-fn draft_with(grid: Grid, addresses: &[[Address; NodeConfig::PORTS]], arbiter: &Address) -> Draft {
+/// `addresses` are in the order of [`Grid::processes`], and the rest are the voters'.
+fn draft_with(grid: Grid, addresses: &[[Address; NodeConfig::PORTS]]) -> Draft {
     let by_process: BTreeMap<_, _> = grid.processes().iter().zip(addresses).collect();
-    Draft::new(grid, arbiter, |process| by_process[&process].clone())
+    let voters: Vec<_> = addresses[by_process.len()..].iter().map(for_voter).collect();
+    Draft::new(grid, &voters, |process| by_process[&process].clone())
 }
 
 fn is_on_this_machine(address: &Address) -> bool {

@@ -8,7 +8,7 @@ use admin::backup::{Backup, Manifest, Rebuilt};
 use anyhow::{Context, ensure};
 use archive::{BackupHistory, Notice};
 use config::{Cluster, Override};
-use harness::{ArbiterKind, Layout, LocalCluster};
+use harness::{Layout, LocalCluster};
 use place::Place;
 use tls::Role;
 use types::{Configuration, Epoch, Slot};
@@ -108,7 +108,7 @@ impl Args {
         let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards), 0, spares.into())?;
         let window = Override::new("retry_window_millis", old.retry_window_millis);
         let layout = Layout::for_development(grid, folder, &[&[window], &self.overrides[..]].concat())?
-            .with_arbiter(ArbiterKind::BuiltInWithoutConfiguration);
+            .without_configuration();
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         let rebuilt = backup.restore(cluster, grid.nodes())?;

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::process::Command;
 
 use config::Cluster;
+use harness::Layout;
 use harness::rig::Harness;
-use harness::{Layout, Process};
 use rustix::process::Signal;
 use types::feed::FeedPosition;
 use types::{Configuration, Grid, NodeSet, ShardId};
@@ -272,7 +272,7 @@ pub fn lose_at_a_risk(harness: &mut Harness, work: impl FnOnce(&Harness)) {
     for folder in ["arbiter", "r1s0"] {
         std::fs::remove_dir_all(harness.path().join(folder)).unwrap();
     }
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     (nodes - emptied).iter().for_each(|node| harness.start(node).unwrap());
     let rebuild = "recover rebuild-configuration --risk-lost-answers-without r1s0";
     eventually("the rebuilding", || harness.run(rebuild).code.filter(|&code| code == 0));

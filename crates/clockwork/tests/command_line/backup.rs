@@ -10,8 +10,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use check::{Class, HistoryFile, Record};
 use client::{Client, Decision, Endpoints, Options, Reply, Role};
 use config::Cluster;
+use harness::Layout;
 use harness::rig::Harness;
-use harness::{ArbiterKind, Layout};
 use net::Link;
 use protocol::BackupReadRequest;
 use server::{PEER_TERMS, PeerCall, PeerReply};
@@ -210,8 +210,7 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_configuration
     old.run("restore --from first --name r0s0").fails_with("this very cluster");
 
     for (chosen, other, balance) in [("first", "second", 1_000), ("second", "first", 1_005)] {
-        let mut new =
-            Harness::laid_out(&Layout::small(PAIR).with_arbiter(ArbiterKind::BuiltInWithoutConfiguration));
+        let mut new = Harness::laid_out(&Layout::small(PAIR).without_configuration());
         let restore = |new: &Harness, backup: &str, task: &str| {
             new.run(&format!("restore --from {} {task}", old.path().join(backup).display()))
         };
@@ -242,7 +241,7 @@ fn a_shard_that_is_restored_into_one_folder_answers_only_once_two_replicas_have_
     old.run(&format!("load {accounts} --gateways 1 --rate 10 --seconds 1")).exits(0);
     old.run("backup --to backup").exits(0);
     let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("copy_bytes_per_s", "1MiB");
-    let mut new = Harness::laid_out(&layout.with_arbiter(ArbiterKind::BuiltInWithoutConfiguration));
+    let mut new = Harness::laid_out(&layout.without_configuration());
     let restore = |new: &Harness, task: &str| {
         new.run(&format!("restore --from {} {task}", old.path().join("backup").display()))
     };

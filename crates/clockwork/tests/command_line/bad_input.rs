@@ -42,11 +42,11 @@ fn a_taken_port_is_named() {
     let _squatters = (
         TcpListener::bind(gateways).unwrap(),
         UdpSocket::bind(frames).unwrap(),
-        TcpListener::bind(cluster.arbiter.addresses()[0]).unwrap(),
+        TcpListener::bind(&cluster.voters[0].address).unwrap(),
     );
     harness.run("node --name r0s0").fails_with(&format!("cannot listen on {gateways}"));
     harness.run("node --name r1s0").fails_with(&format!("cannot listen on {frames}"));
-    harness.run("arbiter").fails_with(&format!("cannot listen on {}", cluster.arbiter.addresses()[0]));
+    harness.run("arbiter").fails_with(&format!("cannot listen on {}", cluster.voters[0].address));
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn the_folder_of_another_cluster_is_refused_and_left_as_it_was() {
     let folder_of = |process: Process| owner.local().data_dir(process).display();
     let layout = Layout::small(PAIR).set("nodes.r0s0.data_dir", folder_of(R0S0.into()));
     let stranger = Harness::laid_out(&layout);
-    fs::copy(format!("{}/record-0", folder_of(Process::Arbiter)), stranger.path().join("arbiter/record-0"))
+    fs::copy(format!("{}/record-0", folder_of(Process::Voter(0))), stranger.path().join("arbiter0/record-0"))
         .unwrap();
 
     let owners_id = owner.cluster().id.to_string();

@@ -59,10 +59,10 @@ fn nodes_and_tools_name_both_versions_when_a_node_is_of_another_release() {
 #[test]
 fn nodes_and_tools_name_both_versions_when_the_arbiter_is_of_another_release() {
     let mut harness = Harness::serving();
-    harness.kill(Process::Arbiter);
+    harness.kill("arbiter");
     let cluster = harness.cluster();
-    let identity = Identity::named_after(cluster.id, Role::Arbiter);
-    be_a_later_release(cluster, &identity, cluster.arbiter.built_in().unwrap(), net::Service::Arbiter);
+    let identity = cluster.voter_identity();
+    be_a_later_release(cluster, &identity, &cluster.voters[0].address, net::Service::Arbiter);
 
     harness.run("status").says(&both_versions());
     assert_eq!(harness.run("status --json").json()["arbiter_state"], "incompatible");

@@ -5,8 +5,8 @@ use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use harness::Layout;
 use harness::rig::Harness;
-use harness::{Layout, Process};
 use serde_json::Value;
 use tls::Authority;
 use types::{Grid, NodeId};
@@ -139,8 +139,8 @@ fn a_lost_replica_a_full_disk_a_lost_arbiter_and_a_restart_of_all_are_each_repai
     harness.start(R0S0).unwrap();
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
 
-    harness.wipe(Process::Arbiter).unwrap();
-    harness.start(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
+    harness.start("arbiter").unwrap();
     status_when(harness.path(), "the new arbiter", |status| status["arbiter_state"] == "serving");
 
     harness.kill_everything();

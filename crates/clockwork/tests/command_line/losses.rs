@@ -2,8 +2,8 @@
 
 use std::fs;
 
+use harness::Layout;
 use harness::rig::Harness;
-use harness::{Layout, Process};
 use types::Grid;
 
 use crate::support::{CommandLine, PAIR, eventually, new_id, status_when};
@@ -77,7 +77,7 @@ fn a_loss_waits_for_an_arbiter_that_is_in_doubt_and_says_how_to_end_that() {
         report.witnesses.iter().any(|it| it.durable.slot > types::Slot(0)).then_some(())
     });
     harness.kill_everything();
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     ["r0s0", "spare0"].into_iter().for_each(|name| harness.start(name).unwrap());
 
     let accept = "recover accept-loss --lose-acknowledged-answers";

@@ -13,7 +13,6 @@ mod dev;
 mod disasters;
 mod doctor;
 mod durability;
-mod etcd;
 mod feed;
 mod import;
 mod large_clusters;

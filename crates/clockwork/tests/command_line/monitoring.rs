@@ -4,8 +4,8 @@ use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
 
+use harness::Layout;
 use harness::rig::Harness;
-use harness::{Layout, Process};
 use rand::{RngCore, SeedableRng};
 use types::{Grid, NodeId, NodeSet};
 
@@ -42,7 +42,7 @@ fn a_node_that_is_no_member_is_healthy_but_not_ready() {
     wait_for_page(&harness, "/readyz", 503, "joining");
     assert_eq!(metric(&harness, R0S0, r#"state{state="joining"}"#), 1.0);
 
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     harness.start(R1S0).unwrap();
     wait_for_page(&harness, "/readyz", 200, "serving");
     wait_for_page(&harness, "/health", 404, "try /, /metrics, /healthz or /readyz");
@@ -142,15 +142,15 @@ fn the_metrics_show_a_lost_arbiter_before_it_is_needed() {
         eventually(line, || get(harness, R0S0, "/metrics").filter(|(_, page)| page.contains(line)));
     };
     wait_for(&harness, "\nclockwork_arbiter_up 1");
-    harness.kill(Process::Arbiter);
+    harness.kill("arbiter");
     wait_for(&harness, "\nclockwork_arbiter_up 0");
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     wait_for(&harness, "\nclockwork_arbiter_up 1");
     // An arbiter that has lost its disk is of no use until the nodes have caught it up, which takes both replicas.
-    harness.kill(Process::Arbiter);
+    harness.kill("arbiter");
     harness.kill(R1S0);
-    harness.wipe(Process::Arbiter).unwrap();
-    harness.start(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
+    harness.start("arbiter").unwrap();
     wait_for(&harness, "\nclockwork_arbiter_up 0");
     // The node reads it once a second.
     for _ in 0..30 {

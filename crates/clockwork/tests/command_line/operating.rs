@@ -3,8 +3,8 @@
 use std::fs;
 
 use config::Cluster;
+use harness::Layout;
 use harness::rig::Harness;
-use harness::{Layout, Process};
 use serde_json::{Value, json};
 use types::{Grid, NodeId, NodeSet, ShardId};
 
@@ -22,7 +22,7 @@ fn init_spreads_the_grid_over_its_hosts_and_never_overwrites_a_file() {
     let cluster = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
     let frames: Vec<_> = cluster.nodes.iter().map(|node| node.frames.to_string()).collect();
     assert_eq!(frames, ["192.0.2.1:7400", "192.0.2.1:7410", "192.0.2.2:7400", "192.0.2.3:7400"]);
-    assert!(!cluster.arbiter.data_dir.exists() && !cluster.allow_faults);
+    assert!(!cluster.voters[0].data_dir.exists() && !cluster.allow_faults);
     clockwork(folder.path(), "fault clear").fails_with("allow_faults");
     clockwork(folder.path(), init).fails_with("exists");
 }
@@ -119,24 +119,6 @@ fn init_warns_of_processes_that_would_fail_together() {
 }
 
 #[test]
-fn init_has_no_warning_for_a_member_of_etcd_beside_a_node_as_its_clock_counts_once() {
-    let warnings = |members: [u8; 3]| {
-        let folder = tempfile::tempdir().unwrap();
-        let urls = members.map(|host| format!("https://192.0.2.{host}:2379")).join(",");
-        clockwork(
-            folder.path(),
-            &format!(
-                "init --set min_copies=1 --set allow_faults=true --hosts 192.0.2.1,192.0.2.2 --etcd {urls}"
-            ),
-        )
-        .exits(0)
-        .stderr
-    };
-    assert_eq!(warnings([7, 8, 9]), "");
-    assert_eq!(warnings([2, 8, 9]), "");
-}
-
-#[test]
 fn init_wants_spares_or_a_choice_and_says_what_the_placement_survives() {
     let init = |more: &str| {
         let folder = tempfile::tempdir().unwrap();
@@ -180,7 +162,7 @@ fn init_creates_the_configuration_itself_when_the_arbiter_is_on_this_machine() {
 #[test]
 fn a_new_cluster_waits_for_its_configuration() {
     let mut harness = Harness::laid_out(&Layout::small(PAIR));
-    harness.wipe(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
     harness.start_all().unwrap();
     let waits =
         |status: &Value| states(status) == ["joining", "joining"] && has_note(status, "init --configuration");
@@ -272,7 +254,7 @@ fn a_loss_is_accepted_for_the_shards_that_are_named_or_else_for_all_that_wait() 
 
     // Only shard 0 gets both its replicas back.
     harness.kill_everything();
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     let survivors: NodeSet = (0..5).map(NodeId).collect();
     survivors.iter().for_each(|node| harness.start(node).unwrap());
     harness.wait_until_in_service(grid.replicas_of(ShardId(0))).unwrap();
@@ -322,11 +304,11 @@ fn a_lost_configuration_is_rebuilt_only_with_the_word_of_every_node() {
     harness.run("recover rebuild-configuration").exits(0).says("nothing to rebuild");
     harness.kill(R0S0);
     harness.decide("authorize --account 1 --amount 1").exits(0);
-    harness.wipe(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
     harness.kill_everything();
 
     // The one node that is up has the older configuration.
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     harness.start(R0S0).unwrap();
     status_when(harness.path(), "r0s0", |status| {
         status["arbiter_state"] == "no configuration" && status["nodes"][0]["progress"]["stage"] == "waiting"
@@ -345,7 +327,7 @@ fn a_lost_configuration_is_rebuilt_only_with_the_word_of_every_node() {
 fn status_does_not_call_an_arbiter_in_doubt_unreachable() {
     let mut harness = Harness::serving();
     harness.kill_everything();
-    harness.wipe(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
     harness.start(R0S0).unwrap();
     let has_note = |harness: &Harness, note: &str| {
         eventually(note, || harness.run("status").stdout.contains(note).then_some(()));
@@ -353,7 +335,7 @@ fn status_does_not_call_an_arbiter_in_doubt_unreachable() {
     has_note(&harness, "r0s0: it cannot reach the arbiter");
 
     // The doubt lasts, as r1s0 may have gone on alone.
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     has_note(&harness, "r0s0: it waits for the arbiter to serve again");
 }
 
@@ -361,9 +343,9 @@ fn status_does_not_call_an_arbiter_in_doubt_unreachable() {
 fn each_shards_configuration_is_rebuilt_alone_and_one_that_the_arbiter_has_is_left() {
     let grid = Grid::new(2, 2);
     let mut harness = Harness::started(&Layout::small(grid));
-    harness.wipe(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
     harness.kill(NodeId(2));
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     status_when(harness.path(), "the arbiter", |status| status["arbiter_state"] == "no configuration");
     eventually("shard 1's configuration", || harness.configuration_of(types::ShardId(1)));
     harness.run("recover rebuild-configuration").fails_with("--risk-lost-answers-without r1s0");

@@ -2,8 +2,8 @@
 
 use std::{fs, thread};
 
+use harness::Layout;
 use harness::rig::Harness;
-use harness::{Layout, Process};
 use serde_json::{Value, json};
 use types::Grid;
 
@@ -83,8 +83,8 @@ fn routers_follow_a_rebuilt_configuration_back_to_an_earlier_epoch() {
     }
     assert_eq!(harness.balance(), 1000);
     harness.wipe("r0s0").unwrap();
-    harness.wipe(Process::Arbiter).unwrap();
-    harness.start(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
+    harness.start("arbiter").unwrap();
     harness.start("r1s0").unwrap();
     succeeds(&harness, "recover rebuild-configuration --risk-lost-answers-without r0s0");
     succeeds(&harness, "recover accept-loss --lose-acknowledged-answers");

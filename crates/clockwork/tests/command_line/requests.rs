@@ -80,7 +80,7 @@ fn a_request_whose_deadline_passes_while_it_connects_is_never_sent() {
 fn a_request_whose_answer_never_came_is_settled_with_the_id_that_it_printed() {
     let mut harness = Harness::serving();
     // Nothing can commit past a hung sync, and with no arbiter nobody can be left out.
-    harness.kill(harness::Process::Arbiter);
+    harness.kill("arbiter");
     harness.run(&format!("fault disk {} hang-sync", harness.local().name(R1S0))).exits(0);
     let in_doubt = harness.run("authorize --account 1 --amount 1 --deadline-ms 500 --json").exits(5).json();
 

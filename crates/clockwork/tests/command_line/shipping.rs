@@ -98,19 +98,10 @@ fn init_puts_the_data_where_the_units_may_write() {
     let init = "init --set min_copies=1 --set allow_faults=true --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 --data-dir /var/lib/clockwork";
     clockwork(folder.path(), init).exits(0);
     let cluster = config::Cluster::load(&folder.path().join("cluster.toml")).unwrap();
-    for (name, data_dir) in [(NODE, &cluster.nodes[1].data_dir), (ARBITER, &cluster.arbiter.data_dir)] {
+    for (name, data_dir) in [(NODE, &cluster.nodes[1].data_dir), (ARBITER, &cluster.voters[0].data_dir)] {
         let line = format!("\nStateDirectory={}\n", data_dir.strip_prefix("/var/lib").unwrap().display());
         assert!(unit(name, folder.path()).replace("%i", "r1s0").contains(&line), "{name} lacks {line}");
     }
-}
-
-#[test]
-fn members_of_etcd_keep_their_files_under_the_data_folder_too() {
-    let folder = tempfile::tempdir().unwrap();
-    let init = "init --set min_copies=1 --set allow_faults=true --hosts 192.0.2.1,192.0.2.2 --etcd https://192.0.2.9:2379 --data-dir /srv --no-configuration";
-    clockwork(folder.path(), init).exits(0);
-    let cluster = config::Cluster::load(&folder.path().join("cluster.toml")).unwrap();
-    assert_eq!(cluster.arbiter.data_dir, Path::new("/srv/arbiter"));
 }
 
 #[test]

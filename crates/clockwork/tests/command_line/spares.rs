@@ -4,8 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use config::{Address, Draft};
+use harness::Layout;
 use harness::rig::Harness;
-use harness::{Layout, Process};
 use serde_json::{Value, json};
 use types::{Grid, NodeId};
 
@@ -35,7 +35,7 @@ fn replace(harness: &mut Harness, lost: &str, by: &str) {
 #[test]
 fn a_new_cluster_waits_for_a_dead_spare_until_the_operator_goes_without() {
     let mut harness = Harness::laid_out(&Layout::small(Grid { spares: 1, ..PAIR }).with_feed());
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     ["r0s0", "r1s0"].into_iter().for_each(|node| harness.start(node).unwrap());
     harness.expect_log("r0s0", "until it has heard spare0").unwrap();
     harness.run("status").says("a new or restored cluster waits for its spares").says("start spare0");
@@ -94,8 +94,8 @@ fn every_tool_finds_a_shard_that_has_left_all_its_own_nodes() {
 fn a_lost_configuration_is_rebuilt_with_its_replacements() {
     let mut harness = cluster(1_000);
     replace(&mut harness, "r1s0", "spare0");
-    harness.wipe(Process::Arbiter).unwrap();
-    harness.start(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
+    harness.start("arbiter").unwrap();
     assert_eq!(eventually("the configuration", || harness.configuration()).replacements.len(), 1);
 
     harness.wait_until_all_serve().unwrap();
@@ -109,8 +109,8 @@ fn a_node_that_has_become_a_spare_still_shows_that_the_cluster_is_not_new() {
     replace(&mut harness, "r1s0", "spare0");
     status_when(harness.path(), "a standby", |status| status["shards"][0]["standbys"] == json!(["r1s0"]));
     harness.kill_together(["r0s0", "spare0"]);
-    harness.wipe(Process::Arbiter).unwrap();
-    harness.start(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
+    harness.start("arbiter").unwrap();
     status_when(harness.path(), "an empty arbiter", |status| status["arbiter_state"] == "no configuration");
     harness.run("init --configuration").fails_with("this cluster is not new");
 }
@@ -120,9 +120,9 @@ fn a_configuration_is_not_rebuilt_behind_the_back_of_a_witness_that_is_down() {
     let mut harness = cluster(600_000);
     harness.kill("r1s0");
     harness.decide("authorize --account 1 --amount 1").exits(0);
-    harness.wipe(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
     harness.kill_everything();
-    harness.start(Process::Arbiter).unwrap();
+    harness.start("arbiter").unwrap();
     harness.start("r1s0").unwrap();
     status_when(harness.path(), "r1s0", |status| {
         status["arbiter_state"] == "no configuration" && status["nodes"][1]["progress"]["stage"] == "waiting"
@@ -146,8 +146,8 @@ fn the_option_that_a_refused_rebuild_names_is_enough_after_a_replacement() {
     replace(&mut harness, "r1s0", "spare0");
     harness.kill_everything();
     harness.wipe("spare0").unwrap();
-    harness.wipe(Process::Arbiter).unwrap();
-    harness.start(Process::Arbiter).unwrap();
+    harness.wipe("arbiter").unwrap();
+    harness.start("arbiter").unwrap();
     harness.start("r0s0").unwrap();
     harness.start("r1s0").unwrap();
 

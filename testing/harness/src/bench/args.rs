@@ -16,9 +16,9 @@ pub struct Args {
     /// For `pause`: how long the replica set is stopped
     #[arg(long, value_name = "MS", default_value_t = 40)]
     pub(crate) pause_ms: u64,
-    /// For `kill` and `freeze`: etcd's leader goes together with the replica set
-    #[arg(long, requires = "etcd")]
-    pub(crate) with_etcd_leader: bool,
+    /// For `kill` and `freeze`: a voter goes together with the replica set
+    #[arg(long)]
+    pub(crate) with_voter: bool,
     /// For `kill` and `freeze`: how many replica sets go at once
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub(crate) replicas_lost: u8,
@@ -45,9 +45,9 @@ pub struct Args {
     /// node that is lost]
     #[arg(long, value_name = "N", help_heading = "Cluster")]
     pub(crate) spares: Option<u16>,
-    /// Keep the configurations in three members of etcd, in place of the built-in arbiter
-    #[arg(long, help_heading = "Cluster")]
-    pub(crate) etcd: bool,
+    /// The voters [default: one fewer than twice the replicas]
+    #[arg(long, value_name = "N", help_heading = "Cluster", value_parser = clap::value_parser!(u8).range(1..))]
+    pub(crate) voters: Option<u8>,
     /// Set any key of the cluster file. Sizes otherwise fit this machine, as for `dev`
     #[arg(long = "set", value_name = "KEY=VALUE", help_heading = "Cluster")]
     pub(crate) overrides: Vec<Override>,

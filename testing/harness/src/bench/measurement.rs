@@ -11,6 +11,7 @@ use load::{Plan, Progress, Source, Span, Stage};
 use tempfile::TempDir;
 use types::NodeSet;
 
+use crate::Layout;
 use crate::bench::Args;
 use crate::bench::history::History;
 use crate::bench::sample::{Sample, Sampler};
@@ -19,7 +20,6 @@ use crate::bench::setup::Setup;
 use crate::bench::units::Count;
 use crate::bench::usage::Usage;
 use crate::rig::Harness;
-use crate::{ArbiterKind, Layout};
 
 const BETWEEN_LINES: Duration = Duration::from_secs(10);
 const REPLACE_AFTER: &str = "replace_after_millis";
@@ -69,8 +69,7 @@ impl<'a> Measurement<'a> {
         let is_hasty =
             setup.scenario == Scenario::Replace && !args.overrides.iter().any(|it| it.sets(REPLACE_AFTER));
         let layout = if is_hasty { layout.set(REPLACE_AFTER, 5_000) } else { layout };
-        let arbiter_kind = if setup.etcd { ArbiterKind::OwnEtcd } else { ArbiterKind::BuiltIn };
-        let harness = Harness::create(binary, &args.parent(), "bench", &layout.with_arbiter(arbiter_kind))?;
+        let harness = Harness::create(binary, &args.parent(), "bench", &layout.with_voters(setup.voters))?;
         let (harness, began) = (harness.interrupted_by(interrupt), Instant::now());
         Ok(Self { setup, harness, sampler: None, began, opening: Duration::ZERO, told_at: began })
     }

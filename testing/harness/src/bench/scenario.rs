@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use load::{Figures, Latency};
 use serde::Serialize;
@@ -146,12 +146,8 @@ fn until_the_end(measurement: &Measurement<'_>, run: &Run, from: Instant) -> Ran
 
 fn take_away(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
     measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
-    let leader = measurement
-        .setup
-        .with_etcd_leader
-        .then(|| measurement.harness.local().etcd_leader().context("etcd has no leader"));
-    let victims =
-        leader.transpose()?.into_iter().chain(measurement.setup.victims().iter().map(Process::Node));
+    let voter = measurement.setup.with_voter.then_some(Process::Voter(0));
+    let victims = voter.into_iter().chain(measurement.setup.victims().iter().map(Process::Node));
     if measurement.setup.scenario == Scenario::Freeze {
         measurement.sampler().spare(measurement.setup.victims());
     }

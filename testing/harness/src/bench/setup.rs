@@ -42,8 +42,8 @@ pub(crate) struct Step {
 pub(crate) struct Setup {
     pub scenario: Scenario,
     pub grid: Grid,
-    pub etcd: bool,
-    pub with_etcd_leader: bool,
+    pub voters: u8,
+    pub with_voter: bool,
     pub replicas_lost: u8,
     pub one_node: bool,
     pub accounts: u32,
@@ -83,7 +83,7 @@ impl Setup {
             "`{scenario}` takes --rate, not --rates"
         );
         let takes_away = matches!(scenario, Scenario::Kill | Scenario::Freeze);
-        ensure!(!args.with_etcd_leader || takes_away, "--with-etcd-leader is for `kill` and `freeze`");
+        ensure!(!args.with_voter || takes_away, "--with-voter is for `kill` and `freeze`");
         ensure!(args.replicas_lost == 1 || takes_away, "--replicas-lost is for `kill` and `freeze`");
 
         let [memory, disk] = [machine.memory, machine.disk].map(|bytes| bytes as f64 / f64::from(replicas));
@@ -95,8 +95,8 @@ impl Setup {
         Ok(Self {
             scenario,
             grid,
-            etcd: args.etcd,
-            with_etcd_leader: args.with_etcd_leader,
+            voters: args.voters.unwrap_or(1),
+            with_voter: args.with_voter,
             replicas_lost: args.replicas_lost,
             one_node: args.one_node,
             accounts: args.accounts.unwrap_or(rounded(accounts)),
@@ -215,14 +215,11 @@ impl fmt::Display for Setup {
             scenario, grid: Grid { replicas, shards, routers, spares }, gateways, seconds, seed, ..
         } = self;
         let routers = if *routers == 0 { String::new() } else { format!(", {routers} routers") };
-        let etcd = match (self.etcd, self.with_etcd_leader) {
-            (false, _) => "",
-            (true, false) => " and etcd",
-            (true, true) => " and etcd (its leader goes too)",
-        };
+        let voters =
+            format!(", {} voters{}", self.voters, if self.with_voter { " (one goes too)" } else { "" });
         write!(
             f,
-            "{scenario:<9} {replicas}x{shards} nodes, {spares} spares{routers}{etcd}, {} accounts",
+            "{scenario:<9} {replicas}x{shards} nodes, {spares} spares{routers}{voters}, {} accounts",
             Count(self.accounts.into())
         )?;
         if self.profile_bytes > 0 {

@@ -7,8 +7,8 @@ use config::{Override, Size};
 use load::traffic::Mix;
 use types::{Grid, Settings, Tuning};
 
+use crate::Layout;
 use crate::rig::{Workload, hash_key};
-use crate::{ArbiterKind, Layout};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -19,7 +19,7 @@ pub(crate) struct Setup {
     pub workload: Workload,
     /// Why it does not have production timing, if so.
     pub relaxed: Option<Because>,
-    arbiter_kind: ArbiterKind,
+    voters: u8,
     overrides: Vec<Override>,
 }
 
@@ -51,7 +51,7 @@ pub(crate) fn grid(replicas: u8, shards: u16) -> Setup {
         grid: Grid::new(replicas, shards),
         workload: Workload::default(),
         relaxed: None,
-        arbiter_kind: ArbiterKind::BuiltIn,
+        voters: 1,
         overrides: Vec::new(),
     }
 }
@@ -63,9 +63,9 @@ impl Setup {
         self
     }
 
-    /// With three members of etcd in place of the built-in arbiter.
-    pub fn with_etcd(self) -> Self {
-        Self { arbiter_kind: ArbiterKind::OwnEtcd, ..self }
+    /// With so many voters, in place of the fewest that its replicas need.
+    pub fn with_voters(self, voters: u8) -> Self {
+        Self { voters, ..self }
     }
 
     /// With routers that run on their own, to which gateways connect.
@@ -138,7 +138,7 @@ impl Setup {
         let rate = u64::from(self.workload.rate) / u64::from(self.grid.shards);
         let window_seconds = Settings::default().retry_window_millis / 1_000;
         Layout::small(self.grid)
-            .with_arbiter(self.arbiter_kind.clone())
+            .with_voters(self.voters)
             .hashed_with(hash_key(seed))
             .set("fault_seed", seed >> 1) // The file's integers are signed.
             .set("id_memory", Size((rate * window_seconds * ID_BYTES).max(64 * MIB)))

@@ -31,21 +31,24 @@ impl Harness {
     /// Copies the process's data folder aside, as a snapshot of its disk would. It is frozen meanwhile.
     pub fn save_disk(&mut self, name: &str) -> Result<()> {
         self.note(format_args!("save the disk of {name}"));
-        let (process, saved) = (self.process(name), self.saved_disk(name));
-        let was_frozen = self.life(process).is_frozen;
-        self.set_frozen(process, true);
-        // A thread finishes the call that it is in before it stops, so a file can still vanish under the first try.
-        let copy = || replace_folder(self.local.data_dir(process), &saved);
-        let copied = copy().or_else(|_| copy());
-        self.set_frozen(process, was_frozen);
-        copied
+        self.processes(name).into_iter().try_for_each(|process| {
+            let saved = self.saved_disk(self.local.name(process));
+            let was_frozen = self.life(process).is_frozen;
+            self.set_frozen(process, true);
+            // A thread finishes the call that it is in before it stops, so a file can still vanish under the first try.
+            let copy = || replace_folder(self.local.data_dir(process), &saved);
+            let copied = copy().or_else(|_| copy());
+            self.set_frozen(process, was_frozen);
+            copied
+        })
     }
 
     /// Kills the process, and puts back the disk that was saved.
     pub fn roll_back(&mut self, name: &str) -> Result<()> {
-        self.note_fault(format_args!("roll back the disk of {name}"));
-        self.local.kill(self.process(name));
-        replace_folder(&self.saved_disk(name), self.data_dir(name))
+        self.note_fault_of("roll back the disk of", name).into_iter().try_for_each(|process| {
+            self.local.kill(process);
+            replace_folder(&self.saved_disk(self.local.name(process)), self.local.data_dir(process))
+        })
     }
 
     /// Makes the last write to a dead node's log look as if the power had gone halfway through it. Once the log has come round,

@@ -69,19 +69,18 @@ impl Harness {
         })
     }
 
-    /// Kills the arbiter, or all of etcd, while its configuration names every node. Nobody can be evicted until it is
-    /// back.
+    /// Kills every voter while the configurations name every node. Nobody can be evicted until a quorum is back.
     ///
     /// A node seals its epoch before it proposes the next. So if all still serve afterwards, there is no later configuration.
     pub fn kill_arbiter_while_all_serve(&mut self) -> Result<()> {
         self.despite_false_evictions(|harness| {
             harness.wait_until_all_serve()?;
             harness.note_fault("kill the arbiter");
-            harness.local.kill_together(harness.local.arbiters());
+            harness.local.kill_together(harness.local.voters());
             harness.let_run(LAST_REPLIES_MILLIS)?;
             let do_all_serve = harness.statuses_if_all_serve().is_some();
             if !do_all_serve {
-                harness.heal_only(harness.local.arbiters().collect(), NodeSet::EMPTY)?;
+                harness.heal_only(harness.local.voters().collect(), NodeSet::EMPTY)?;
             }
             Ok(do_all_serve)
         })

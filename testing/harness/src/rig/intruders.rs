@@ -45,8 +45,8 @@ impl Harness {
         self.note_fault(format_args!("call every port with the certificate of {who}"));
         let cluster = self.cluster();
         let (config, credit) = (Arc::new(client_config(cluster, holder)?), hello_and_credit(cluster.id));
-        let arbiter = Identity::named_after(cluster.id, Role::Arbiter);
-        let mut ports = Vec::from_iter(cluster.arbiter.built_in().map(|address| (address, arbiter)));
+        let mut ports =
+            Vec::from_iter(cluster.voters.iter().map(|it| (&it.address, cluster.voter_identity())));
         for node in cluster.grid.nodes().iter() {
             let config::NodeConfig { gateways, transfer, admin, .. } = cluster.node(node);
             ports.extend([gateways, transfer, admin].map(|address| (address, cluster.identity_of(node))));

@@ -2,7 +2,8 @@
 //!
 //! A [`Harness`] owns a [`LocalCluster`], its temporary folder and any load on it. Every fault goes through the harness,
 //! so it can tell a process that was meant to end from one that crashed, and list the steps that led to a failure.
-//! Processes are named as an operator names them: `r0s0`, `r1s0`, ..., `router0`, ... and `arbiter`, or `etcd0` to `etcd2`.
+//! Processes are named as an operator names them: `r0s0`, `r1s0`, ..., `router0`, ... and `arbiter0`, ...
+//! A fault of `arbiter` strikes every voter.
 
 mod changes;
 mod clock_errors;

@@ -18,40 +18,43 @@ const SIGTERM: i32 = 15;
 /// How much of its log the report of a crash shows.
 const LAST_LINES: usize = 6;
 
-/// What names a process: a name such as `r0s0`, a [`NodeId`] or a [`Process`].
+/// What names processes: a name such as `r0s0`, a [`NodeId`] or a [`Process`]. The name `arbiter` stands for every voter.
 pub trait Target {
-    /// The process in `local`. It panics if there is none, which is a mistake in the test.
-    fn process_in(&self, local: &LocalCluster) -> Process;
+    /// The processes in `local`. It panics if there is none, which is a mistake in the test.
+    fn processes_in(&self, local: &LocalCluster) -> Vec<Process>;
 }
 
 impl Target for Process {
-    fn process_in(&self, _: &LocalCluster) -> Process {
-        *self
+    fn processes_in(&self, _: &LocalCluster) -> Vec<Process> {
+        vec![*self]
     }
 }
 
 impl Target for NodeId {
-    fn process_in(&self, _: &LocalCluster) -> Process {
-        Process::Node(*self)
+    fn processes_in(&self, _: &LocalCluster) -> Vec<Process> {
+        vec![Process::Node(*self)]
     }
 }
 
 impl Target for str {
-    fn process_in(&self, local: &LocalCluster) -> Process {
+    fn processes_in(&self, local: &LocalCluster) -> Vec<Process> {
+        if self == "arbiter" {
+            return local.voters().collect();
+        }
         let found = local.processes().find(|&process| local.name(process) == self);
-        found.unwrap_or_else(|| panic!("the cluster has no process named {self}"))
+        vec![found.unwrap_or_else(|| panic!("the cluster has no process named {self}"))]
     }
 }
 
 impl Target for String {
-    fn process_in(&self, local: &LocalCluster) -> Process {
-        self.as_str().process_in(local)
+    fn processes_in(&self, local: &LocalCluster) -> Vec<Process> {
+        self.as_str().processes_in(local)
     }
 }
 
 impl<T: Target + ?Sized> Target for &T {
-    fn process_in(&self, local: &LocalCluster) -> Process {
-        T::process_in(self, local)
+    fn processes_in(&self, local: &LocalCluster) -> Vec<Process> {
+        T::processes_in(self, local)
     }
 }
 
@@ -83,9 +86,9 @@ impl Life {
 impl Harness {
     /// Starts the process, unless it is running, and does not wait for it.
     pub fn start(&mut self, target: impl Target) -> Result<()> {
-        let process = self.process(target);
-        self.note(format!("start {}", self.local.name(process)));
-        self.start_process(process)
+        let processes = self.processes(target);
+        self.note(format!("start {}", self.names(&processes)));
+        processes.into_iter().try_for_each(|process| self.start_process(process))
     }
 
     /// Starts every process that is not running.
@@ -106,13 +109,12 @@ impl Harness {
 
     /// Sends SIGKILL to all of them before it waits for any.
     pub fn kill_together(&mut self, targets: impl IntoIterator<Item = impl Target>) {
-        let processes: Vec<_> = targets.into_iter().map(|target| self.process(target)).collect();
-        let names: Vec<_> = processes.iter().map(|&process| self.local.name(process)).collect();
-        self.note_fault(format!("kill {}", names.join(", ")));
+        let processes: Vec<_> = targets.into_iter().flat_map(|target| self.processes(target)).collect();
+        self.note_fault(format!("kill {}", self.names(&processes)));
         self.local.kill_together(processes);
     }
 
-    /// Sends SIGKILL to the arbiter and every other process.
+    /// Sends SIGKILL to every process.
     pub fn kill_everything(&mut self) {
         self.note_fault("kill everything");
         self.local.kill_all();
@@ -120,43 +122,42 @@ impl Harness {
 
     /// Kills the process and removes its data folder.
     pub fn wipe(&mut self, target: impl Target) -> Result<()> {
-        let process = self.note_fault_of("wipe", target);
-        Ok(self.local.wipe(process)?)
+        Ok(self.note_fault_of("wipe", target).into_iter().try_for_each(|process| self.local.wipe(process))?)
     }
 
     /// Sends SIGTERM, which drains a node.
     pub fn terminate(&mut self, target: impl Target) {
-        let process = self.note_fault_of("terminate", target);
-        self.life(process).is_terminated = true;
-        self.local.terminate(process);
+        for process in self.note_fault_of("terminate", target) {
+            self.life(process).is_terminated = true;
+            self.local.terminate(process);
+        }
     }
 
     /// Sends SIGSTOP.
     pub fn freeze(&mut self, target: impl Target) {
-        let process = self.note_fault_of("freeze", target);
-        self.set_frozen(process, true);
+        self.note_fault_of("freeze", target).into_iter().for_each(|process| self.set_frozen(process, true));
     }
 
     /// Sends SIGCONT.
     pub fn thaw(&mut self, target: impl Target) {
-        let process = self.process(target);
-        self.note(format!("thaw {}", self.local.name(process)));
-        self.set_frozen(process, false);
+        let processes = self.processes(target);
+        self.note(format!("thaw {}", self.names(&processes)));
+        processes.into_iter().for_each(|process| self.set_frozen(process, false));
     }
 
     /// Freezes the process for a while.
     pub fn pause(&mut self, target: impl Target, millis: u64) {
-        let process = self.process(target);
-        self.note_fault(format!("pause {} for {millis} ms", self.local.name(process)));
-        self.set_frozen(process, true);
+        let processes = self.processes(target);
+        self.note_fault(format!("pause {} for {millis} ms", self.names(&processes)));
+        processes.iter().for_each(|&process| self.set_frozen(process, true));
         thread::sleep(Duration::from_millis(millis));
-        self.set_frozen(process, false);
+        processes.iter().for_each(|&process| self.set_frozen(process, false));
     }
 
     /// Freezes the processes for 30 ms of every 40, `times` in a row.
     pub fn stutter(&mut self, names: &[&str], times: u32) {
         self.note_fault(format!("{} stutter, {times} times", names.join(", ")));
-        let processes: Vec<_> = names.iter().map(|name| self.process(name)).collect();
+        let processes: Vec<_> = names.iter().flat_map(|name| self.processes(name)).collect();
         for (is_frozen, millis) in (0..times).flat_map(|_| [(true, 30), (false, 10)]) {
             processes.iter().for_each(|&process| self.set_frozen(process, is_frozen));
             thread::sleep(Duration::from_millis(millis));
@@ -204,7 +205,16 @@ impl Harness {
     }
 
     pub(super) fn process(&self, target: impl Target) -> Process {
-        target.process_in(&self.local)
+        let [process] = self.processes(target)[..] else { panic!("this takes the name of one voter") };
+        process
+    }
+
+    pub(super) fn processes(&self, target: impl Target) -> Vec<Process> {
+        target.processes_in(&self.local)
+    }
+
+    fn names(&self, processes: &[Process]) -> String {
+        processes.iter().map(|&process| self.local.name(process)).collect::<Vec<_>>().join(", ")
     }
 
     pub(super) fn life(&mut self, process: impl Into<Process>) -> &mut Life {
@@ -221,10 +231,10 @@ impl Harness {
         self.local.log(process).split_off(self.lives[&process].log_start)
     }
 
-    fn note_fault_of(&mut self, what: &str, target: impl Target) -> Process {
-        let process = self.process(target);
-        self.note_fault(format!("{what} {}", self.local.name(process)));
-        process
+    pub(super) fn note_fault_of(&mut self, what: &str, target: impl Target) -> Vec<Process> {
+        let processes = self.processes(target);
+        self.note_fault(format!("{what} {}", self.names(&processes)));
+        processes
     }
 
     fn reap(&mut self) {

@@ -26,7 +26,7 @@ impl Harness {
                 self.send_streams(address)?;
             }
         }
-        cluster.arbiter.addresses().into_iter().try_for_each(|address| self.send_streams(address))
+        cluster.voters.iter().try_for_each(|voter| self.send_streams(&voter.address))
     }
 
     /// Sends such datagrams from the address of a dead node, plain and then encrypted under a key that its

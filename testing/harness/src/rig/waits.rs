@@ -130,12 +130,6 @@ impl Harness {
         Ok(())
     }
 
-    /// Waits until etcd has a leader, and names it.
-    pub fn etcd_leader(&mut self) -> Result<String> {
-        let leader = self.wait_for("etcd has a leader", |harness| Ok(harness.local.etcd_leader()))?;
-        Ok(self.local.name(leader).to_owned())
-    }
-
     /// Waits until the node has copied some of a checkpoint and has more to copy. Returns its source.
     pub fn wait_until_copying(&mut self, name: &str) -> Result<String> {
         let node = self.node(name);

@@ -49,7 +49,7 @@ impl Node {
             format!("127.0.0.{host}:{}", listener.local_addr().unwrap().port()).parse().unwrap()
         };
         // Only the address for gateways, which is the second, is ever used.
-        let draft = Draft::new(Grid::new(1, 1), &address(9), |_| [2, 1, 3, 4, 5].map(address));
+        let draft = Draft::new(Grid::new(1, 1), &[[8, 9].map(address)], |_| [2, 1, 3, 4, 5].map(address));
         let folder = tempfile::tempdir().unwrap();
         let cluster = draft.check(&folder.path().join("cluster.toml")).unwrap();
         Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid).unwrap();

@@ -8,9 +8,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
 
-use arbiter::etcd::{MemberError, MemberStatus};
 use arbiter::{ArbiterError, Report};
-use config::{Cluster, EtcdMember};
+use config::Cluster;
 use protocol::{Holdup, Progress, State, Status, Unhealthy};
 use serde_json::{Value, json};
 use server::admin::{self, AdminError, Lineup, ProcessReport};
@@ -56,17 +55,12 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             say!("\n{}", notes.join("\n"));
         }
     }
-    Ok(if overview.is_serving() && !overview.has_split_etcd() && !overview.has_stray_etcd_member() {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
-    })
+    Ok(if overview.is_serving() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 struct Overview<'a> {
     cluster: &'a Cluster,
     arbiter: Result<Vec<Report>, ArbiterError>,
-    etcd: Vec<(&'a EtcdMember, Result<MemberStatus, MemberError>)>,
     /// The processes that have a replica, or should have.
     nodes: Vec<(NodeId, Found)>,
     routers: Vec<(NodeId, Found)>,
@@ -83,14 +77,6 @@ impl<'a> Overview<'a> {
         thread::scope(|scope| {
             let arbiter =
                 scope.spawn(|| arbiter::connect(cluster, operator.clone()).report_all(cluster.grid));
-            let ask_members = |etcd: &'a config::Etcd| {
-                let as_operator = cluster.etcd_as(etcd, &operator);
-                let mut statuses = arbiter::etcd::survey_past_election(&as_operator);
-                arbiter::etcd::find_strays(cluster.id, &as_operator, &mut statuses);
-                etcd.members.iter().zip(statuses)
-            };
-            let etcd =
-                scope.spawn(move || cluster.arbiter.etcd().into_iter().flat_map(ask_members).collect());
             let found = survey_patiently(cluster.grid.processes(), |process, timeout| {
                 admin::Line::with_timeout(cluster, process, timeout)?.process_status()
             });
@@ -100,8 +86,7 @@ impl<'a> Overview<'a> {
             let (nodes, others): (Vec<_>, Vec<_>) =
                 found.into_iter().partition(|(it, _)| shards.contains_key(it));
             let (routers, spares) = others.into_iter().partition(|(process, _)| process.is_router());
-            let etcd = etcd.join().expect("asking etcd does not panic");
-            Self { cluster, arbiter, etcd, nodes, routers, spares, lineups, shards }
+            Self { cluster, arbiter, nodes, routers, spares, lineups, shards }
         })
     }
 
@@ -139,18 +124,6 @@ impl<'a> Overview<'a> {
     /// Whether gateways connect to routers that run on their own, and none of those serves.
     fn lacks_router(&self) -> bool {
         !self.routers.is_empty() && !self.routers.iter().any(|(_, found)| takes_requests(found))
-    }
-
-    /// Whether the members of etcd could let two swaps win: they have two cluster IDs, or two leaders.
-    fn has_split_etcd(&self) -> bool {
-        let members: Vec<_> = self.etcd.iter().filter_map(|(_, status)| status.as_ref().ok()).collect();
-        members.iter().any(|it| it.etcd != members[0].etcd)
-            || members.iter().filter(|it| it.is_leader).count() > 1
-    }
-
-    /// Such a member counts for nothing, so etcd is one failure nearer to stopping than it seems.
-    fn has_stray_etcd_member(&self) -> bool {
-        self.etcd.iter().any(|(_, status)| status.as_ref().is_ok_and(|it| it.is_stray))
     }
 
     fn has_full_arbiter(&self) -> bool {
@@ -224,16 +197,12 @@ impl<'a> Overview<'a> {
         let [nodes, routers, spares] = [&self.nodes, &self.routers, &self.spares]
             .map(|processes| processes.iter().map(|it| self.process_to_json(it)).collect::<Vec<_>>());
         let shards = grid.shard_ids().map(|shard| self.shard_to_json(shard));
-        let etcd = self.etcd.iter().map(|(member, status)| {
-            json!({ "name": member.name, "url": member.url.to_string(), "state": member_state(status) })
-        });
         json!({
             "cluster": self.cluster.id.to_string(),
             "serving": self.is_serving(),
             "epoch": self.epoch(),
             "arbiter_pid": self.arbiter_pid(),
             "arbiter_state": self.arbiter_state(),
-            "etcd": etcd.collect::<Vec<_>>(),
             "shards": shards.collect::<Vec<_>>(),
             "nodes": nodes,
             "routers": routers,
@@ -358,9 +327,7 @@ impl<'a> Overview<'a> {
         ]);
         let header =
             ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG", "VERSION"];
-        let etcd =
-            self.etcd.iter().map(|(member, status)| row([member.name.clone(), member_state(status).into()]));
-        table(header, nodes.chain([arbiter]).chain(etcd))
+        table(header, nodes.chain([arbiter]))
     }
 
     /// A line for each thing that is out of the ordinary.
@@ -393,22 +360,8 @@ impl<'a> Overview<'a> {
             ),
         }
         notes.extend(self.has_full_arbiter().then(|| {
-            "the arbiter cannot write, so no shard can change its members; free space on its disk, or in etcd".into()
+            "the arbiter cannot write, so no shard can change its members; free space on its disk".into()
         }));
-        notes.extend(self.has_split_etcd().then(|| {
-            "the members of etcd are not of one etcd with one leader; stop the one that was restored or started apart, \
-             empty its folder, and start it again"
-                .into()
-        }));
-        for (EtcdMember { name, url, .. }, status) in &self.etcd {
-            notes.extend(status.as_ref().err().map(|error| format!("cannot reach {name} at {url}: {error}")));
-            notes.extend(status.as_ref().is_ok_and(|it| it.is_stray).then(|| {
-                format!(
-                    "{name} has other contents than the other members of etcd; once all of them run, and this is said \
-                     of it alone, stop it, empty its folder, and start it again"
-                )
-            }));
-        }
         notes.extend(self.notes_on_copies());
         for (node, report) in self.nodes.iter().chain(&self.spares).chain(&self.routers) {
             let named = |remark| format!("{}: {remark}", self.cluster.grid.name(*node));
@@ -583,15 +536,6 @@ fn version(report: &Found) -> Option<String> {
         Ok(report) => Some(report.version.clone()),
         Err(AdminError::OtherVersion { version, .. }) => Some(format!("protocol {version}")),
         Err(_) => None,
-    }
-}
-
-fn member_state(status: &Result<MemberStatus, MemberError>) -> &'static str {
-    match status {
-        Ok(MemberStatus { is_leader: true, .. }) => "leader",
-        Ok(MemberStatus { has_leader: true, .. }) => "follower",
-        Ok(_) => "no leader",
-        Err(_) => "down",
     }
 }
 

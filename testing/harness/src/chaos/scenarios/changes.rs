@@ -113,11 +113,6 @@ scenarios! {
         three_and_back(harness)
     }
 
-    /// The same with the configuration in etcd.
-    three_replicas_and_back_with_etcd(harness: grid(2, 2).relaxed(Because::NothingMayBeDisturbed).with_etcd()) {
-        three_and_back(harness)
-    }
-
     /// Two replicas that must both be there gain a third and lose it again, and never refuse a request.
     a_third_replica_with_min_copies(harness: grid(2, 2).relaxed(Because::NothingMayBeDisturbed).set("min_copies", 2)) {
         let before = harness.counts();

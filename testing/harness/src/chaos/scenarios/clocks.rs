@@ -26,8 +26,8 @@ scenarios! {
         expect_service_on_time(harness, "r0s0")
     }
 
-    /// A lone survivor's clocks run half as fast again as they should, and it has only etcd's whole seconds to go by.
-    etcd_keeps_a_drifting_survivor_on_time(harness: grid(2, 1).with_etcd().with_cards()) {
+    /// A lone survivor's clocks run half as fast again as they should, and it has only the voters' clocks to go by.
+    voters_keep_a_drifting_survivor_on_time(harness: grid(2, 1).with_cards()) {
         harness.kill_and_fail_over(&["r1s0"])?;
         harness.break_clock_source("r0s0", Duration::ZERO, 500_000)?;
         harness.let_run(12_000)?;

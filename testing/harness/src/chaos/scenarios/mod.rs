@@ -23,7 +23,6 @@ mod crashes;
 mod datagram_transport;
 mod disks;
 mod elsewhere;
-mod etcd;
 mod isolation;
 mod network;
 mod operators;
@@ -99,7 +98,6 @@ impl Scenario {
             disks::SCENARIOS,
             operators::SCENARIOS,
             changes::SCENARIOS,
-            etcd::SCENARIOS,
             security::SCENARIOS,
             datagram_transport::SCENARIOS,
             elsewhere::SCENARIOS,

@@ -127,7 +127,7 @@ scenarios! {
         let crowd = harness.crowd(&node.admin, CROWD)?;
         harness.expect_undisturbed(before)?;
         drop(crowd);
-        let crowd = harness.crowd(&harness.cluster().arbiter.addresses()[0].clone(), CROWD)?;
+        let crowd = harness.crowd(&harness.cluster().voters[0].address.clone(), CROWD)?;
         harness.wipe("r1s0")?;
         harness.expect_service()?;
         drop(crowd);

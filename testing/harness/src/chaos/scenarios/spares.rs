@@ -23,7 +23,7 @@ scenarios! {
     }
 
     /// Two of three replicas are paused, and the third is destroyed together with one of the two witnesses.
-    two_destroyed_after_two_false_evictions(harness: grid(3, 1).with_spares(2).with_etcd()) {
+    two_destroyed_after_two_false_evictions(harness: grid(3, 1).with_spares(2).with_voters(1)) {
         evict_by_a_pause(harness, &["r1s0", "r2s0"])?;
         destroy(harness, &["r0s0", "spare0"])?;
         harness.thaw("r1s0");
