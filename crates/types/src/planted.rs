@@ -8,6 +8,18 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "planted-bugs", derive(strum::EnumString))]
 pub enum Bug {
+    /// Rule V1: any majority of voters is a quorum, as in plain Paxos.
+    TrustRestartedVoters,
+    /// Rule V2: a voter that has restarted during a round counts in it.
+    RoundOutlivesRestart,
+    /// Rule V3: a quorum may have any number of blank voters.
+    CountEveryBlankVoter,
+    /// Rule V4: a voter forgets its votes when it is shown the record that it already has.
+    AnyRecordClearsVotes,
+    /// Rule V5: a record is read as current although its successor has been accepted.
+    ReadOverlooksAccepted,
+    /// Rule V6: most voters are enough to begin a chain.
+    BeginWithMostVoters,
     /// Rule 1: a replica takes a late sequencer's slot to be empty.
     SilenceIsEmpty,
     /// Rule 2: a sequencer frames commands in a slot that it has already closed.

@@ -1,0 +1,101 @@
+//! What proposers and voters say to each other. Any message may be lost, late or repeated.
+
+use serde::{Deserialize, Serialize};
+use types::{Incarnation, MachineTime};
+
+use crate::{Chain, Rank, Record, Seat};
+
+/// Orders the rounds that try to follow one record. No two rounds have the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ballot {
+    /// Higher than any that the proposer has used or met.
+    pub counter: u64,
+    /// The proposer's life.
+    pub proposer: Incarnation,
+}
+
+/// Ties a reply to the step that asked for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tag {
+    /// The asker's life.
+    pub asker: Incarnation,
+    /// The step's number in that life.
+    pub step: u64,
+}
+
+/// A request to one voter.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Request {
+    /// The reply repeats it.
+    pub tag: Tag,
+    /// The chain that it is about.
+    pub chain: Chain,
+    /// The latest chosen record that the asker knows (V4).
+    pub base: Option<Rank>,
+    /// That very record, for a voter that may lack it.
+    pub shown: Option<Record>,
+    /// What is asked.
+    pub ask: Ask,
+}
+
+/// What a voter can be asked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ask {
+    /// Has it accepted a successor to the base?
+    Read,
+    /// It should accept no lower ballot from now on.
+    Prepare(Ballot),
+    /// It should accept this successor.
+    Accept(Ballot, Record),
+    /// What does it have of every chain?
+    Survey,
+}
+
+/// A voter's reply. All that it rests on is on the voter's disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reply {
+    /// The request's.
+    pub tag: Tag,
+    /// The request's.
+    pub chain: Chain,
+    /// Who replies.
+    pub from: Seat,
+    /// Its machine's wall clock (Rule 5).
+    pub clock: MachineTime,
+    /// What it says.
+    pub answer: Answer,
+}
+
+/// What a voter can say.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Answer {
+    /// It must be shown the base.
+    Lacks,
+    /// It has this record, which is later than the base.
+    Later(Record),
+    /// It has accepted no successor to the base.
+    Current,
+    /// It has accepted one.
+    Pending,
+    /// It has promised, and this is the last that it accepted.
+    Promised(Option<(Ballot, Record)>),
+    /// It has accepted.
+    Accepted,
+    /// It has promised this higher ballot.
+    Outbid(Ballot),
+    /// The chains of which it has a record.
+    Survey(Vec<Summary>),
+}
+
+/// What a voter has of one chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Summary {
+    /// The chain.
+    pub chain: Chain,
+    /// Its latest record.
+    pub rank: Rank,
+    /// Whether that names the voter's running life.
+    pub is_named: bool,
+    /// Whether it has accepted a successor.
+    pub is_pending: bool,
+}

@@ -1,0 +1,139 @@
+//! What a proposer can be asked for, and the record that each call would put after the current one.
+
+use bytes::Bytes;
+use types::{Configuration, MachineTime, UnixTime, tagged};
+
+use crate::quorum::most_tolerance;
+use crate::{Record, Seat, VoterId, value_of};
+
+/// Is given a new value and then the current one. No value may follow itself.
+pub type Follows = fn(&[u8], &[u8]) -> bool;
+
+/// One call. Each is safe to repeat, and ends with the record that is then current.
+#[derive(Clone, Debug, Hash)]
+pub enum Call {
+    /// Changes nothing.
+    Read,
+    /// Stores `value`, if it follows the current one.
+    Swap {
+        /// The new value.
+        value: Bytes,
+        /// Whether it does.
+        follows: Follows,
+    },
+    /// Begins the chain, if every voter of the cluster file replies and none has a record (V6).
+    Begin {
+        /// The first value.
+        value: Bytes,
+        /// As in [`Record::f`].
+        f: u8,
+    },
+    /// Begins a new generation of it on every voter of the cluster file. It is for a quorum that is gone for good.
+    Rebuild {
+        /// The first value.
+        value: Bytes,
+        /// As in [`Record::f`].
+        f: u8,
+        /// The operator's wall clock.
+        time: UnixTime,
+        /// If the chain has a quorum after all, it is replaced only if `value` follows what it has.
+        follows: Follows,
+    },
+    /// Drops a voter, unless that would leave too few.
+    Remove(VoterId),
+    /// Brings the list of voters up to date.
+    Tend(Upkeep),
+}
+
+impl Call {
+    /// The swap of a shard's configuration.
+    pub fn swap(next: &Configuration) -> Self {
+        Self::Swap {
+            value: value_of(next),
+            follows: |next, current| compare(next, current, Configuration::succeeds),
+        }
+    }
+
+    /// The rebuilding of a shard's chain from the `newest` configuration that its processes know.
+    pub fn rebuild(newest: &Configuration, f: u8, time: UnixTime) -> Self {
+        let follows: Follows = |newest, current| {
+            compare(newest, current, |newest, current| {
+                newest.epoch > current.epoch || newest.is_at_odds_with(current)
+            })
+        };
+        Self::Rebuild { value: value_of(newest), f, time, follows }
+    }
+
+    /// What it wants in place of `current`, but for the rank.
+    pub(super) fn change(&self, current: &Record) -> Option<Record> {
+        let mut next = current.clone();
+        match self {
+            Self::Read | Self::Begin { .. } | Self::Rebuild { .. } => {}
+            Self::Swap { value, follows } if follows(value, &current.value) => next.value = value.clone(),
+            Self::Swap { .. } => {}
+            Self::Remove(voter) => drop_seat(&mut next, *voter),
+            Self::Tend(upkeep) => upkeep.apply(&mut next),
+        }
+        (next != *current).then_some(next)
+    }
+}
+
+fn compare(next: &[u8], current: &[u8], test: fn(&Configuration, &Configuration) -> bool) -> bool {
+    matches!([next, current].map(tagged::decode), [Ok(next), Ok(current)] if test(&next, &current))
+}
+
+/// What a voter wants of every record.
+#[derive(Clone, Debug, Hash)]
+pub struct Upkeep {
+    /// That it is named in this life. So recovery, replacement and growth are one act.
+    pub seat: Seat,
+    /// The f of its cluster file. It counts only when the voter names itself, so that two files cannot take turns.
+    pub f: u8,
+    /// That these voters are dropped.
+    pub silent: Vec<VoterId>,
+}
+
+impl Upkeep {
+    /// Whether `record` is as the voter wants it.
+    pub(crate) fn is_met_by(&self, record: &Record) -> bool {
+        let mut wanted = record.clone();
+        self.apply(&mut wanted);
+        wanted == *record
+    }
+
+    fn apply(&self, record: &mut Record) {
+        if !record.names(&self.seat) {
+            record.put(self.seat.clone());
+            record.f = self.f.min(record.f.max(most_tolerance(record.seats.len())));
+        }
+        for &voter in self.silent.iter().filter(|&&it| it != self.seat.peer.id) {
+            drop_seat(record, voter);
+        }
+    }
+}
+
+fn drop_seat(record: &mut Record, voter: VoterId) {
+    if record.seats.len() > record.fewest_seats() {
+        record.seats.retain(|seat| seat.peer.id != voter);
+    }
+}
+
+/// How a call ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Outcome {
+    /// What it found.
+    pub found: Found,
+    /// The wall clocks of the voters that replied during the call, one for each machine.
+    pub clocks: Vec<MachineTime>,
+}
+
+/// What a call found.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Found {
+    /// This record was the latest at some instant during the call.
+    Current(Record),
+    /// Most voters replied, and none that did has a record. That never means a new cluster.
+    Missing,
+    /// Too few voters replied in time. A change may still have been made, or may be made later.
+    NoQuorum,
+}

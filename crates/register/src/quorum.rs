@@ -1,0 +1,38 @@
+//! Which voters are enough.
+//!
+//! Any two quorums share a voter that has not restarted since the record was made, or else more than f voters. At most f have
+//! forgotten anything, so one of those that they share remembers.
+
+use types::planted::Bug;
+
+use crate::{Record, Seat};
+
+/// The f of a cluster with so many `voters`: the failures that its shards survive, as far as there are voters for that. A lone
+/// voter's disk is trusted.
+pub fn tolerance(voters: usize, min_copies: u8) -> u8 {
+    min_copies.saturating_sub(1).max(1).min(most_tolerance(voters))
+}
+
+/// The largest f for which so many `voters` are 2f+1.
+pub(crate) fn most_tolerance(voters: usize) -> u8 {
+    u8::try_from(voters.saturating_sub(1) / 2).unwrap_or(u8::MAX)
+}
+
+/// Rules V1 and V3. `votes` has at most one life of each voter.
+pub(crate) fn is_quorum<'a>(record: &Record, votes: impl Iterator<Item = &'a Seat>) -> bool {
+    let (mut named, mut restarted, mut blank) = (0, 0, 0);
+    for vote in votes {
+        match record.seat(vote.peer.id).map(|seat| seat.life) {
+            None => {}
+            Some(life) if life == vote.life => named += 1,
+            Some(life) if life.disk == vote.life.disk => restarted += 1,
+            Some(_) => blank += 1,
+        }
+    }
+    let (size, f) = (record.seats.len(), usize::from(record.f));
+    let majority = size / 2 + 1;
+    let of_any_life =
+        if Bug::TrustRestartedVoters.is_planted() { majority } else { majority.max(size.div_ceil(2) + f) };
+    let blank = if Bug::CountEveryBlankVoter.is_planted() { blank } else { f.min(blank) };
+    named >= majority || named + restarted + blank >= of_any_life
+}

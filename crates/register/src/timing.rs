@@ -1,0 +1,19 @@
+//! Every timeout of the register. Safety rests on none of them.
+
+use std::time::Duration;
+
+/// A proposer asks again after this long, of the voters that have not replied.
+pub const RESEND: Duration = Duration::from_millis(50);
+
+/// A proposer that meets a rival waits for about as long as its round has taken, but for this long at least. That is
+/// doubled each time.
+pub const LEAST_BACKOFF: Duration = Duration::from_millis(2);
+
+/// The doubling ends here, so that a call has several tries.
+pub const MOST_BACKOFF: Duration = Duration::from_millis(100);
+
+/// How often a steward asks every voter what it has.
+pub const SURVEY_EVERY: Duration = Duration::from_secs(1);
+
+/// A steward gives up a call after this long, and makes it again after the next survey.
+pub const UPKEEP_TIMEOUT: Duration = Duration::from_millis(900);

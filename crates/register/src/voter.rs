@@ -1,0 +1,133 @@
+//! A voter: Paxos's acceptor, for the successor of each chain's latest record.
+//!
+//! It does not judge its own memory. Each reply says in which life and on which disk it was made, and the proposer counts it
+//! accordingly.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use types::MachineTime;
+use types::planted::Bug;
+
+use crate::{Answer, Ask, Ballot, Chain, Record, Reply, Request, Seat, Summary};
+
+/// All that a voter keeps of one chain.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChainState {
+    /// The chain.
+    pub chain: Chain,
+    /// The latest record that it knows to be chosen.
+    pub record: Option<Record>,
+    /// It accepts no successor under a lower ballot.
+    pub promised: Ballot,
+    /// The last successor that it accepted.
+    pub accepted: Option<(Ballot, Record)>,
+}
+
+impl ChainState {
+    /// The state of a voter that has just learned of `record`.
+    pub fn holding(record: Record) -> Self {
+        Self { chain: record.chain, record: Some(record), promised: Ballot::default(), accepted: None }
+    }
+
+    fn empty(chain: Chain) -> Self {
+        Self { chain, record: None, promised: Ballot::default(), accepted: None }
+    }
+}
+
+/// One life of a voter.
+#[derive(Clone, Debug, Hash)]
+pub struct Voter {
+    seat: Seat,
+    chains: BTreeMap<Chain, ChainState>,
+    changed: BTreeSet<Chain>,
+}
+
+impl Voter {
+    /// A voter that has read `stored` from its disk, oldest first.
+    pub fn new(seat: Seat, stored: impl IntoIterator<Item = ChainState>) -> Self {
+        let chains = stored.into_iter().map(|state| (state.chain, state)).collect();
+        Self { seat, chains, changed: BTreeSet::new() }
+    }
+
+    /// Who it is.
+    pub fn seat(&self) -> &Seat {
+        &self.seat
+    }
+
+    /// The latest record of `chain` that it knows to be chosen.
+    pub fn record(&self, chain: Chain) -> Option<&Record> {
+        self.chains.get(&chain)?.record.as_ref()
+    }
+
+    /// All that it keeps.
+    pub fn states(&self) -> impl Iterator<Item = &ChainState> {
+        self.chains.values()
+    }
+
+    /// The chains of which it has a record.
+    pub fn summaries(&self) -> Vec<Summary> {
+        let summary = |state: &ChainState| {
+            let record = state.record.as_ref()?;
+            let (is_named, is_pending) = (record.names(&self.seat), state.accepted.is_some());
+            Some(Summary { chain: state.chain, rank: record.rank, is_named, is_pending })
+        };
+        self.states().filter_map(summary).collect()
+    }
+
+    /// The reply may leave only once every change up to now is durable, those of earlier requests too.
+    pub fn handle(&mut self, request: &Request, clock: MachineTime) -> Reply {
+        let answer = self.answer(request);
+        Reply { tag: request.tag, chain: request.chain, from: self.seat.clone(), clock, answer }
+    }
+
+    /// What has changed since the last call, and must be written.
+    pub fn take_changes(&mut self) -> Vec<ChainState> {
+        std::mem::take(&mut self.changed).iter().map(|chain| self.chains[chain].clone()).collect()
+    }
+
+    fn answer(&mut self, Request { chain, base, shown, ask, .. }: &Request) -> Answer {
+        if let Some(shown) = shown.as_ref().filter(|it| it.chain == *chain && it.is_plausible()) {
+            self.learn(shown);
+        }
+        let empty = ChainState::empty(*chain);
+        let state = self.chains.get(chain).unwrap_or(&empty);
+        match (ask, &state.record) {
+            (Ask::Survey, _) => Answer::Survey(self.summaries()),
+            (_, Some(own)) if Some(own.rank) > *base => Answer::Later(own.clone()),
+            (_, own) if own.as_ref().map(|it| it.rank) < *base => Answer::Lacks,
+            (Ask::Read, _) if state.accepted.is_none() || Bug::ReadOverlooksAccepted.is_planted() => {
+                Answer::Current
+            }
+            (Ask::Read, _) => Answer::Pending,
+            (Ask::Prepare(ballot) | Ask::Accept(ballot, _), _) if *ballot < state.promised => {
+                Answer::Outbid(state.promised)
+            }
+            (Ask::Prepare(ballot), _) => {
+                let accepted = state.accepted.clone();
+                self.store(ChainState { promised: *ballot, ..state.clone() });
+                Answer::Promised(accepted)
+            }
+            (Ask::Accept(ballot, next), _) => {
+                let accepted = Some((*ballot, next.clone()));
+                self.store(ChainState { promised: *ballot, accepted, ..state.clone() });
+                Answer::Accepted
+            }
+        }
+    }
+
+    /// Rule V4. Its votes were for a successor that has been chosen since, so they can go.
+    fn learn(&mut self, record: &Record) {
+        let own = self.record(record.chain).map(|it| it.rank);
+        if own < Some(record.rank) || (Bug::AnyRecordClearsVotes.is_planted() && own == Some(record.rank)) {
+            self.store(ChainState::holding(record.clone()));
+        }
+    }
+
+    fn store(&mut self, state: ChainState) {
+        if self.chains.get(&state.chain) != Some(&state) {
+            self.changed.insert(state.chain);
+            self.chains.insert(state.chain, state);
+        }
+    }
+}
