@@ -3,13 +3,16 @@
 //! A link is made once and never changes, so the file can be sent again at any time, and needs no bookmark.
 
 use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::bail;
-use client::{AccountId, CardId, CardKey, Outcome};
+use anyhow::{anyhow, bail};
+use client::{AccountId, CardId, CardKey, Client, FoundCard, Outcome, wait_for};
 use serde::Serialize;
 
-use crate::bulk::{Columns, Line, Observer, Pass, ROUNDED, Records, Sender, Source};
+use crate::bulk::{Columns, Line, Observer, Pass, ROUNDED, Records, Sender, Settled, Source};
 
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 const BATCH_ROWS: usize = 16_384;
 const COLUMNS: Columns = Columns { required: &[&["card"], &["account"]], weighty: &[], optional: &[] };
 
@@ -28,14 +31,54 @@ pub struct Tally {
 
 struct Link {
     line: Line,
-    card: CardId,
+    number: u64,
     account: AccountId,
 }
 
-struct Linker<O> {
+struct Linker<'a, O> {
+    key: &'a CardKey,
     sender: Sender,
     observer: O,
     tally: Tally,
+}
+
+/// The card with each of these numbers. It fails rather than call a card unknown that another key may have linked.
+pub fn find_cards(sender: &mut Sender, key: &CardKey, numbers: &[u64]) -> anyhow::Result<Vec<FoundCard>> {
+    if numbers.is_empty() {
+        return Ok(Vec::new());
+    }
+    let ids = Vec::from_iter(numbers.iter().flat_map(|&number| key.card_ids(number)));
+    let reads = sender.settle(&ids, |_| 0, |client, _, &card| client.read_card(card))?;
+    let found = |(&id, read): (&CardId, &Settled)| FoundCard { id, link: read.decision.card() };
+    let keys = ids.len() / numbers.len();
+    let of_each = ids.chunks(keys).zip(reads.chunks(keys));
+    let cards = of_each.map(|(ids, reads)| FoundCard::among(ids.iter().zip(reads).map(found))).collect();
+    let fit = patiently(|| wait_for(key.fit(sender.client())))?;
+    if fit.finds_every_card() { Ok(cards) } else { Err(key_error(Outcome::WRONG_CARD_KEY)) }
+}
+
+/// Fails unless cards may be linked under `key`, and has the ledger refuse any file that lacks it from then on.
+pub fn register_key(client: &Client, key: &CardKey) -> anyhow::Result<()> {
+    patiently(|| wait_for(key.register(client)))
+}
+
+fn patiently<T>(attempt: impl Fn() -> Result<T, Outcome>) -> anyhow::Result<T> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(Outcome::UNAVAILABLE | Outcome::OVERLOADED) if began.elapsed() < Sender::TIMEOUT => {
+                thread::sleep(BETWEEN_ATTEMPTS);
+            }
+            result => return result.map_err(key_error),
+        }
+    }
+}
+
+fn key_error(refusal: Outcome) -> anyhow::Error {
+    match refusal {
+        Outcome::WRONG_CARD_KEY => anyhow!("wrong card key: {}", CardKey::ADVICE),
+        _ => anyhow!("cannot compare the card key with the cluster's: `{refusal}`; see `clockwork status`"),
+    }
 }
 
 /// Links every row that is right, and tells `observer` of the others.
@@ -48,7 +91,8 @@ pub fn link_cards(
     let source = Source::at(file)?;
     let mut records = Records::new(source.open()?, &COLUMNS)?;
     observer.passed_over(records.remarks());
-    let (mut linker, mut batch) = (Linker { sender, observer, tally: Tally::default() }, Vec::new());
+    register_key(sender.client(), key)?;
+    let (mut linker, mut batch) = (Linker { key, sender, observer, tally: Tally::default() }, Vec::new());
     while let Some(line) = records.advance()? {
         linker.tally.rows += 1;
         match records.parse("card").zip(records.parse("account")).filter(|_| records.miscount().is_none()) {
@@ -62,9 +106,7 @@ pub fn link_cards(
             Some((card, account)) if card == account => {
                 linker.report(line, "an account that has its card's number would disclose it");
             }
-            Some((card, account)) => {
-                batch.push(Link { line, card: key.card_id(card), account: AccountId(account) })
-            }
+            Some((card, account)) => batch.push(Link { line, number: card, account: AccountId(account) }),
         }
         if batch.len() == BATCH_ROWS {
             linker.link(&std::mem::take(&mut batch))?;
@@ -76,7 +118,7 @@ pub fn link_cards(
     Ok(linker.tally)
 }
 
-impl<O: Observer> Linker<O> {
+impl<O: Observer> Linker<'_, O> {
     fn link(&mut self, batch: &[Link]) -> anyhow::Result<()> {
         // A link cannot be undone, and the card's shard cannot tell whether the account exists.
         let reads = self.sender.settle(batch, |_| 0, |client, _, link| client.balance(link.account))?;
@@ -84,24 +126,27 @@ impl<O: Observer> Linker<O> {
             batch.iter().zip(reads).partition(|(_, read)| read.decision.is_ok());
         stray.iter().for_each(|(link, _)| self.report(link.line, "there is no such account"));
 
-        let sound = || sound.iter().map(|&(link, _)| link);
+        // A card that an earlier key has linked keeps that link, and its block.
+        let numbers = Vec::from_iter(sound.iter().map(|(link, _)| link.number));
+        let cards = find_cards(&mut self.sender, self.key, &numbers)?;
+        let sound = Vec::from_iter(sound.iter().zip(cards).map(|(&(link, _), card)| (link, card.id)));
         let answers = self.sender.settle(
-            sound(),
+            &sound,
             |_| 0,
-            |client, id, link| client.link_card(link.card, id, link.account),
+            |client, id, &(link, card)| client.link_card(card, id, link.account),
         )?;
         let mut existing = Vec::new();
-        for (link, answer) in sound().zip(answers) {
+        for (&(link, card), answer) in sound.iter().zip(answers) {
             match answer.decision.outcome {
                 Outcome::OK => self.tally.linked += 1,
-                Outcome::CARD_EXISTS => existing.push((link, answer.was_in_doubt)),
+                Outcome::CARD_EXISTS => existing.push((link, card, answer.was_in_doubt)),
                 outcome => bail!("line {}: the ledger declined it as `{outcome}`", link.line.0),
             }
         }
 
         let reads =
-            self.sender.settle(&existing, |_| 0, |client, _, (link, _)| client.read_card(link.card))?;
-        for (&(link, was_in_doubt), read) in existing.iter().zip(reads) {
+            self.sender.settle(&existing, |_| 0, |client, _, &(_, card, _)| client.read_card(card))?;
+        for (&(link, _, was_in_doubt), read) in existing.iter().zip(reads) {
             match read.decision.card().filter(|card| card.account == link.account) {
                 None => self.report(link.line, "the card leads to another account"),
                 Some(_) if was_in_doubt => self.tally.linked += 1,

@@ -2,48 +2,238 @@
 //!
 //! A plain hash would not do. Once its issuer's prefix is known, a card number has about nine free digits, and trying
 //! them all takes minutes.
+//!
+//! The ledger has no numbers, so it cannot move its cards to another key. A change of key therefore adds a line to the
+//! file. New cards are linked under the last line, and every card keeps the one ID, link and block that it has.
+//!
+//! Under a wrong key every card would look unknown, and could be linked again without its block. So the ledger has a
+//! fingerprint of each key in use, and a file must have all of those before it may call a card unknown. A fingerprint is
+//! stored as the link of a card with a fixed ID, since a link is written once and is part of every backup.
 
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::{fmt, fs};
 
 use aws_lc_rs::hmac;
-use types::CardId;
+use types::{AccountId, CardId, LinkedCard, Outcome};
+
+use crate::{Client, Reply};
 
 const KEY_BYTES: usize = 32;
+/// Finding a card takes a read for each.
+const MOST_KEYS: usize = 16;
+/// The card whose link is the first fingerprint. The others follow it.
+const FIRST_FINGERPRINT: u128 = 0x63617264_206b6579_c10cc4ad_4e9f1a00;
+const FINGERPRINTED: &[u8] = b"clockwork card key";
 
-/// Turns a card's number into the [`CardId`] by which the ledger knows it. Its file has 64 hexadecimal digits.
+/// Turns a card's number into the [`CardId`] by which the ledger knows it. Its file has a line of 64 hexadecimal digits for
+/// each key, oldest first.
 #[derive(Clone)]
-pub struct CardKey(hmac::Key);
+pub struct CardKey(Vec<hmac::Key>);
+
+/// How a key's file compares with the fingerprints in the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyFit {
+    /// Both have the same keys.
+    Exact,
+    /// The file has all of the ledger's keys, and more.
+    Ahead,
+    /// The file lacks some of the ledger's keys. The cards that it finds are right, but it may miss others.
+    Outdated,
+    /// The file has none of the ledger's keys.
+    Wrong,
+}
+
+/// What a card's number leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FoundCard {
+    /// The ID under which it is linked, or else the one under which it would be.
+    pub id: CardId,
+    /// `None` if it is not linked.
+    pub link: Option<LinkedCard>,
+}
+
+impl FoundCard {
+    /// From what was read under each of a number's [IDs](CardKey::card_ids). If it has several links, a block on any counts.
+    pub fn among(reads: impl IntoIterator<Item = Self>) -> Self {
+        let weight = |found: &Self| found.link.map(|link| link.is_blocked);
+        reads.into_iter().max_by_key(weight).expect("a file has at least one key")
+    }
+}
+
+impl KeyFit {
+    /// Whether a card that the file does not find has not been linked.
+    pub fn finds_every_card(self) -> bool {
+        matches!(self, Self::Exact | Self::Ahead)
+    }
+}
 
 impl CardKey {
+    /// What to do about [`Outcome::WRONG_CARD_KEY`].
+    pub const ADVICE: &str = "this file lacks a key under which the cluster's cards are linked; use the current \
+                              copy of the cluster's card key, and change it only with `clockwork card change-key`";
+
     /// Writes a new key to a file that only its owner can read. It never replaces a file, since every card would be lost.
     pub fn create(path: &Path) -> io::Result<()> {
         let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", hex::encode(rand::random::<[u8; KEY_BYTES]>()))?;
+        file.write_all(new_line().as_bytes())?;
         file.sync_all()?;
         durable::sync_name(path)
     }
 
-    /// Reads a key's file.
-    pub fn load(path: &Path) -> io::Result<Self> {
-        let mut bytes = [0; KEY_BYTES];
-        hex::decode_to_slice(fs::read(path)?.trim_ascii(), &mut bytes).map_err(|_| {
-            io::Error::other("a card key is 64 hexadecimal digits, from `clockwork card new-key`")
-        })?;
-        Ok(Self(hmac::Key::new(hmac::HMAC_SHA256, &bytes)))
+    /// Adds a new key to the file, which keeps its owner and its mode.
+    pub fn change(path: &Path) -> io::Result<Self> {
+        let path = &path.canonicalize()?;
+        let text = format!("{}\n{}", fs::read_to_string(path)?.trim_end(), new_line());
+        let (changed, before) = (Self::parse(&text)?, fs::metadata(path)?);
+        durable::replace(path, text.as_bytes(), before.mode() & 0o777)?;
+        std::os::unix::fs::chown(path, Some(before.uid()), Some(before.gid()))?;
+        Ok(changed)
     }
 
-    /// The first half of the HMAC-SHA-256 of the number's decimal digits, as a big-endian integer.
-    pub fn card_id(&self, number: u64) -> CardId {
-        let tag = hmac::sign(&self.0, number.to_string().as_bytes());
-        CardId(u128::from_be_bytes(*tag.as_ref().first_chunk().expect("the tag has 32 bytes")))
+    /// Reads a key's file.
+    pub fn load(path: &Path) -> io::Result<Self> {
+        Self::parse(&fs::read_to_string(path)?)
+    }
+
+    fn parse(text: &str) -> io::Result<Self> {
+        let key = |line| {
+            let mut bytes = [0; KEY_BYTES];
+            hex::decode_to_slice(line, &mut bytes).ok().map(|()| hmac::Key::new(hmac::HMAC_SHA256, &bytes))
+        };
+        match text.split_ascii_whitespace().map(key).collect::<Option<Vec<_>>>() {
+            Some(keys) if keys.len() > MOST_KEYS => {
+                Err(io::Error::other(format!("a file may have at most {MOST_KEYS} card keys")))
+            }
+            Some(keys) if !keys.is_empty() => Ok(Self(keys)),
+            _ => Err(io::Error::other("a card key is 64 hexadecimal digits, from `clockwork card new-key`")),
+        }
+    }
+
+    /// The number's ID under each key, oldest first: the first half of the HMAC-SHA-256 of its decimal digits.
+    pub fn card_ids(&self, number: u64) -> impl Iterator<Item = CardId> {
+        let digits = number.to_string();
+        self.0.iter().map(move |key| CardId(u128::from_be_bytes(tag(key, digits.as_bytes()))))
+    }
+
+    /// Reads the number's link. The reply of `read` is that of a `read_card`. Unless the file is known to
+    /// [find every card](KeyFit::finds_every_card), a card without a link may yet have one.
+    pub async fn find<R: Future<Output = Reply>>(
+        &self,
+        number: u64,
+        read: impl Fn(CardId) -> R,
+    ) -> Result<FoundCard, Outcome> {
+        read_all(self.card_ids(number), read).await.map(FoundCard::among)
+    }
+
+    /// Compares the file with the ledger.
+    pub async fn fit(&self, client: &Client) -> Result<KeyFit, Outcome> {
+        Ok(self.fit_with(&self.read_fingerprints(client).await?))
+    }
+
+    /// Puts the file's fingerprints in the ledger, as must be done before a card is linked. It needs an issuer's role.
+    pub async fn register(&self, client: &Client) -> Result<(), Outcome> {
+        loop {
+            let known = self.read_fingerprints(client).await?;
+            if !self.fit_with(&known).finds_every_card() {
+                return Err(Outcome::WRONG_CARD_KEY);
+            }
+            let Some(new) = self.fingerprints().find(|it| !known.contains(it)) else { return Ok(()) };
+            // Whoever took the place first, the next reading shows it.
+            let linked = client.link_card(fingerprint_card(known.len()), client.new_id(), new).await;
+            match linked.outcome() {
+                Outcome::OK | Outcome::CARD_EXISTS => {}
+                Outcome::UNKNOWN => return Err(Outcome::UNAVAILABLE),
+                other => return Err(other),
+            }
+        }
+    }
+
+    fn fingerprints(&self) -> impl Iterator<Item = AccountId> {
+        self.0.iter().map(|key| AccountId(u64::from_be_bytes(tag(key, FINGERPRINTED))))
+    }
+
+    /// One more than the file has is enough to show that it lacks some.
+    async fn read_fingerprints(&self, client: &Client) -> Result<Vec<AccountId>, Outcome> {
+        let reads = read_all((0..=self.0.len()).map(fingerprint_card), |card| client.read_card(card)).await?;
+        Ok(reads.into_iter().map_while(|found| Some(found.link?.account)).collect())
+    }
+
+    fn fit_with(&self, known: &[AccountId]) -> KeyFit {
+        let own = Vec::from_iter(self.fingerprints());
+        match known.iter().filter(|it| own.contains(it)).count() {
+            0 if !known.is_empty() => KeyFit::Wrong,
+            shared if shared < known.len() => KeyFit::Outdated,
+            _ if own.iter().all(|it| known.contains(it)) => KeyFit::Exact,
+            _ => KeyFit::Ahead,
+        }
     }
 }
 
 impl fmt::Debug for CardKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("CardKey")
+    }
+}
+
+fn new_line() -> String {
+    hex::encode(rand::random::<[u8; KEY_BYTES]>()) + "\n"
+}
+
+fn tag<const BYTES: usize>(key: &hmac::Key, text: &[u8]) -> [u8; BYTES] {
+    *hmac::sign(key, text).as_ref().first_chunk().expect("the tag has 32 bytes")
+}
+
+fn fingerprint_card(index: usize) -> CardId {
+    CardId(FIRST_FINGERPRINT + index as u128)
+}
+
+/// Sends all the reads at once. A read has no effect, so one without an answer is not in doubt.
+async fn read_all<R: Future<Output = Reply>>(
+    cards: impl Iterator<Item = CardId>,
+    read: impl Fn(CardId) -> R,
+) -> Result<Vec<FoundCard>, Outcome> {
+    let mut found = Vec::new();
+    for (id, reply) in Vec::from_iter(cards.map(|card| (card, read(card)))) {
+        match reply.await {
+            Reply::Decided(decision) => found.push(FoundCard { id, link: decision.card() }),
+            Reply::Refused(refusal) => return Err(refusal),
+            Reply::Unknown => return Err(Outcome::UNAVAILABLE),
+        }
+    }
+    Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file(keys: &[u8]) -> CardKey {
+        CardKey::parse(&String::from_iter(keys.iter().map(|&key| hex::encode([key; KEY_BYTES]) + "\r\n")))
+            .unwrap()
+    }
+
+    #[test]
+    fn a_file_finds_every_card_only_if_it_has_every_key_of_the_ledger() {
+        let ledger = Vec::from_iter(file(&[1, 2]).fingerprints());
+        let fits =
+            [&[1, 2][..], &[2, 1], &[1, 2, 3], &[1], &[2, 3], &[3]].map(|it| file(it).fit_with(&ledger));
+        use KeyFit::*;
+        assert_eq!(fits, [Exact, Exact, Ahead, Outdated, Outdated, Wrong]);
+        assert_eq!(file(&[3]).fit_with(&[]), Ahead);
+    }
+
+    #[test]
+    fn a_block_under_any_key_counts_and_an_unknown_card_has_its_newest_id() {
+        let read = |id, blocked: Option<bool>| FoundCard {
+            id: CardId(id),
+            link: blocked.map(|is_blocked| LinkedCard { account: AccountId(7), is_blocked }),
+        };
+        let chosen = |first, second| FoundCard::among([read(1, first), read(2, second)]).id.0;
+        assert_eq!(
+            [chosen(Some(true), Some(false)), chosen(Some(false), None), chosen(None, None)],
+            [1, 1, 2]
+        );
     }
 }

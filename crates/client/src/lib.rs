@@ -38,11 +38,11 @@ mod handle;
 mod invalid;
 mod reply;
 
-pub use card_key::CardKey;
+pub use card_key::{CardKey, FoundCard, KeyFit};
 pub use driver::{Driver, Endpoints, GatewayIndex, Waker};
 pub use error::{Error, Trouble};
 pub use gateway::{Action, ConnectionId, Gateway, Options, kept_connections};
-pub use handle::{Client, Pending};
+pub use handle::{Client, Pending, wait_for};
 pub use invalid::{REFERENCE_RULE, why_invalid};
 pub use reply::{Completion, Decision, Reply};
 pub use tls::{Credentials, Folder, Role, TrustError};

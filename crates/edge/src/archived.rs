@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use archive::{Archive, ArchiveError};
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
+use crate::complaint::Complaint;
 use crate::share::Share;
 
 /// Lookups that run at once. Others wait their turn.
 pub(crate) const MAX_LOOKUPS: usize = 32;
 /// A bucket that does not answer is retried for minutes, which no caller would wait for.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
-const BETWEEN_COMPLAINTS: Duration = Duration::from_secs(10);
 
 /// Why a lookup gave no result. Each reason may pass.
 #[derive(Debug, thiserror::Error)]
@@ -36,7 +36,7 @@ pub struct Archived {
     /// For a request that is found to be late on the client's thread.
     pub runtime: Handle,
     lookups: Arc<Semaphore>,
-    next_complaint: Mutex<Instant>,
+    complaint: Complaint,
 }
 
 impl Archived {
@@ -45,7 +45,7 @@ impl Archived {
             archive: archive.with_patience(LOOKUP_TIMEOUT),
             runtime,
             lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
-            next_complaint: Mutex::new(Instant::now()),
+            complaint: Complaint::default(),
         }
     }
 
@@ -66,19 +66,12 @@ impl Archived {
         match timeout(LOOKUP_TIMEOUT, run).await {
             Ok(Ok(Ok(found))) => Ok(found),
             Ok(Ok(Err(error))) => {
-                self.complain(&error);
+                if self.complaint.is_due() {
+                    tracing::warn!("lookups and late requests are refused: {error}");
+                }
                 Err(Unanswered::Unreadable)
             }
             Ok(Err(_)) | Err(_) => Err(Unanswered::Slow),
-        }
-    }
-
-    fn complain(&self, error: &ArchiveError) {
-        if let Ok(mut next) = self.next_complaint.try_lock()
-            && Instant::now() >= *next
-        {
-            *next = Instant::now() + BETWEEN_COMPLAINTS;
-            tracing::warn!("lookups and late requests are refused: {error}");
         }
     }
 }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use archive::{Archive, ArchiveError, Settlement};
-use client::{Annotations, CardKey, Client, Kind, Outcome, Reply, Request, Role};
+use client::{Annotations, Client, Kind, Outcome, Reply, Request, Role};
 use tokio::sync::oneshot;
 use types::{AccountId, Lineage, RequestId};
 
 use crate::archived::{Archived, Unanswered};
 use crate::metrics::Metrics;
 use crate::share::Share;
-use crate::{ListenerKind, Order};
+use crate::{Cards, ListenerKind, Order};
 
 /// The edge's client, held to the role of whoever is calling. The cluster holds it to the edge's own role too.
 #[derive(Clone, Debug)]
@@ -23,7 +23,7 @@ pub struct Caller {
     metrics: Arc<Metrics>,
     /// The name in the caller's certificate. Without TLS there is none.
     name: Option<Arc<str>>,
-    card_key: Option<Arc<CardKey>>,
+    cards: Option<Arc<Cards>>,
     archive: Option<Arc<Archived>>,
     /// How a clearing row would name the ISO 8583 posting that it sends for.
     id_in_rows: Option<RequestId>,
@@ -46,7 +46,7 @@ impl Caller {
             listener_kind,
             metrics,
             name: None,
-            card_key: None,
+            cards: None,
             archive: None,
             id_in_rows: None,
             undone: None,
@@ -57,12 +57,17 @@ impl Caller {
         Self { name: name.map(Arc::from), ..self }
     }
 
-    pub fn with_card_key(self, card_key: Option<Arc<CardKey>>) -> Self {
-        Self { card_key, ..self }
+    pub fn with_cards(self, cards: Option<Arc<Cards>>) -> Self {
+        Self { cards, ..self }
     }
 
-    pub fn card_key(&self) -> Option<&CardKey> {
-        self.card_key.as_deref()
+    pub fn cards(&self) -> Option<&Cards> {
+        self.cards.as_deref()
+    }
+
+    /// For what the edge asks in its own role.
+    pub(crate) fn client(&self) -> &Client {
+        &self.client
     }
 
     pub fn with_archive(self, archive: Option<Arc<Archived>>) -> Self {
@@ -92,6 +97,18 @@ impl Caller {
     /// Counts something that it sent, and that was no request.
     pub fn count_malformed(&self) {
         self.metrics.of(self.listener_kind).malformed.increment();
+    }
+
+    /// Counts and logs that its ISO 8583 connection is closed, since `what` shows that it is not understood at all.
+    pub fn report_unreadable(&self, what: &'static str) {
+        self.count_malformed();
+        self.metrics.unreadable_connections.increment();
+        if self.metrics.unreadable_complaint.is_due() {
+            tracing::warn!(
+                "hanging up on an ISO 8583 caller: {what}. Send the 1987 format in ASCII, each message after its length \
+                 in two big-endian bytes, with no header or TPDU, and with TLS only if the edge has --tls"
+            );
+        }
     }
 
     /// As [`Client::submit`].

@@ -1,20 +1,139 @@
 //! Finding a card's account.
 //!
-//! The edge asks the ledger each time and keeps nothing, so a card that has been blocked is blocked at every edge.
+//! The edge asks the ledger each time and keeps no card, so a card that has been blocked is blocked at every edge.
 
-use client::{Outcome, Reply};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use client::{CardKey, Client, FoundCard, KeyFit, Outcome, Reply};
 use types::{CardId, CardRequest, LinkedCard, RequestId};
 
 use crate::Order;
 use crate::caller::Caller;
 
-/// The card's account, or else the reply that a payment with it is to get.
-pub async fn find_card(caller: &Caller, card: CardId) -> Result<LinkedCard, Reply> {
-    match caller.send(Order::about_card(card, RequestId::default(), CardRequest::Read).request()).await {
+/// While the ledger has not said whether the key is right, one payment in this long waits for another try.
+const BETWEEN_COMPARISONS: Duration = Duration::from_secs(1);
+
+/// An edge's card key, and what the ledger has said of it.
+#[derive(Debug)]
+pub struct Cards {
+    file: PathBuf,
+    state: Mutex<State>,
+}
+
+#[derive(Debug)]
+struct State {
+    key: Arc<CardKey>,
+    fit: Option<KeyFit>,
+    /// When a card that is found next has the key compared. `None` once the ledger has the key's fingerprints.
+    next_comparison: Option<Instant>,
+}
+
+impl Cards {
+    /// Reads the key. The file is read again whenever the ledger has a key that it lacks.
+    pub fn load(file: &Path) -> io::Result<Self> {
+        let key = Arc::new(CardKey::load(file)?);
+        let state = Mutex::new(State { key, fit: None, next_comparison: Some(Instant::now()) });
+        Ok(Self { file: file.into(), state })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while it has the lock")
+    }
+
+    fn key(&self) -> Arc<CardKey> {
+        Arc::clone(&self.state().key)
+    }
+
+    /// What the latest comparison with the ledger showed.
+    pub(crate) fn fit(&self) -> Option<KeyFit> {
+        self.state().fit
+    }
+
+    /// Compares the key with the ledger's fingerprints.
+    pub async fn compare(&self, client: &Client) -> Result<KeyFit, Outcome> {
+        self.compare_for(&self.key(), client).await
+    }
+
+    async fn compare_for(&self, key: &CardKey, client: &Client) -> Result<KeyFit, Outcome> {
+        let fit = key.fit(client).await?;
+        if self.state().fit.replace(fit) != Some(fit) && !fit.finds_every_card() {
+            tracing::warn!(
+                "refusing cards as `wrong_card_key`: {}: {}",
+                self.file.display(),
+                CardKey::ADVICE
+            );
+        }
+        Ok(fit)
+    }
+
+    /// The card with this number. It is without a link only if no key of the cluster leads to one.
+    pub(crate) async fn find(&self, caller: &Caller, number: u64) -> Result<FoundCard, Outcome> {
+        let found = self.find_with(&self.key(), caller, number).await;
+        if found == Err(Outcome::WRONG_CARD_KEY) && self.reload() {
+            return self.find_with(&self.key(), caller, number).await;
+        }
+        found
+    }
+
+    async fn find_with(&self, key: &CardKey, caller: &Caller, number: u64) -> Result<FoundCard, Outcome> {
+        let found = key.find(number, |card| read_card(caller, card)).await?;
+        let is_trusted = if found.link.is_some() {
+            self.confirm(key, caller.client()).await;
+            self.fit() != Some(KeyFit::Wrong)
+        } else {
+            self.compare_for(key, caller.client()).await?.finds_every_card()
+        };
+        is_trusted.then_some(found).ok_or(Outcome::WRONG_CARD_KEY)
+    }
+
+    /// A key that finds a card is in use. So the ledger gets its fingerprint, if whoever linked the cards left none.
+    async fn confirm(&self, key: &CardKey, client: &Client) {
+        {
+            let mut state = self.state();
+            let Some(next) = state.next_comparison.as_mut().filter(|next| **next <= Instant::now()) else {
+                return;
+            };
+            *next = Instant::now() + BETWEEN_COMPARISONS;
+        }
+        let is_settled = match self.compare_for(key, client).await {
+            Ok(KeyFit::Ahead) => key.register(client).await != Err(Outcome::UNAVAILABLE),
+            Ok(fit) => fit != KeyFit::Wrong,
+            Err(_) => false,
+        };
+        if is_settled {
+            self.state().next_comparison = None;
+        }
+    }
+
+    /// Has the ledger know the key, before a card is linked under it.
+    pub(crate) async fn register(&self, client: &Client) -> Result<(), Outcome> {
+        match self.key().register(client).await {
+            Err(Outcome::WRONG_CARD_KEY) if self.reload() => self.key().register(client).await,
+            registered => registered,
+        }
+    }
+
+    /// Returns whether the file could be read.
+    fn reload(&self) -> bool {
+        let loaded = tokio::task::block_in_place(|| CardKey::load(&self.file));
+        loaded.map(|key| self.state().key = Arc::new(key)).is_ok()
+    }
+}
+
+fn read_card(caller: &Caller, card: CardId) -> impl Future<Output = Reply> + use<> {
+    caller.send(Order::about_card(card, RequestId::default(), CardRequest::Read).request())
+}
+
+/// The account of the card with this ID, or else why a payment with it is refused.
+pub(crate) async fn find_by_id(caller: &Caller, card: CardId) -> Result<LinkedCard, Outcome> {
+    match read_card(caller, card).await {
         // Only the read was decided. Nothing remembers the payment, so its retry may find the card linked.
-        Reply::Decided(decision) => decision.card().ok_or(Reply::Refused(decision.outcome)),
+        Reply::Decided(decision) => decision.card().ok_or(decision.outcome),
         // The payment has not been sent, so it is not in doubt.
-        Reply::Unknown => Err(Reply::Refused(Outcome::UNAVAILABLE)),
-        refused => Err(refused),
+        Reply::Unknown => Err(Outcome::UNAVAILABLE),
+        Reply::Refused(refusal) => Err(refusal),
     }
 }

@@ -14,6 +14,7 @@ mod archived;
 mod caller;
 mod cards;
 mod closing;
+mod complaint;
 pub mod http;
 pub mod iso8583;
 mod metrics;
@@ -28,10 +29,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use archive::Archive;
-use client::{CardKey, Client, Credentials};
+use client::{Client, Credentials};
 use tokio::runtime::Runtime;
 
 use archived::Archived;
+pub use cards::Cards;
 use closing::Closing;
 use metrics::Metrics;
 pub use order::Order;
@@ -47,7 +49,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct Edge {
     runtime: Runtime,
     credentials: Credentials,
-    card_key: Option<Arc<CardKey>>,
+    cards: Option<Arc<Cards>>,
     metrics: Arc<Metrics>,
     closing: Closing,
     readiness: Arc<monitor::Readiness>,
@@ -65,7 +67,7 @@ impl Edge {
             runtime,
             credentials,
             archive: None,
-            card_key: None,
+            cards: None,
             metrics,
             closing,
             readiness,
@@ -84,9 +86,10 @@ impl Edge {
         monitor::serve(listener, self)
     }
 
-    /// Has the ports that are opened from now on look each card's account up, instead of taking its number for that.
-    pub fn use_card_key(&mut self, card_key: CardKey) {
-        self.card_key = Some(Arc::new(card_key));
+    /// Has the ports and the monitor that are opened from now on find each card's account by its keyed hash. Without this,
+    /// which is for tests, a card's number is its account's.
+    pub fn use_cards(&mut self, cards: Arc<Cards>) {
+        self.cards = Some(cards);
     }
 
     /// Lets callers in. `client` speaks with the edge's credentials.

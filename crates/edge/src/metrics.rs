@@ -8,6 +8,7 @@ use client::Outcome;
 use net::metrics::{Exposition, Resolution, SharedHistogram};
 
 use crate::ListenerKind;
+use crate::complaint::Complaint;
 
 /// A number that any thread may change.
 #[derive(Debug, Default)]
@@ -53,6 +54,8 @@ impl Default for ListenerMetrics {
 pub struct Metrics {
     listeners: [ListenerMetrics; 2],
     latencies: SharedHistogram,
+    pub unreadable_connections: Count,
+    pub unreadable_complaint: Complaint,
 }
 
 impl Metrics {
@@ -70,7 +73,7 @@ impl Metrics {
         self.latencies.record(latency, 1);
     }
 
-    pub fn render(&self, is_ready: bool, certificate_expires: SystemTime) -> String {
+    pub fn render(&self, is_ready: bool, is_key_refused: bool, certificate_expires: SystemTime) -> String {
         let listeners = [("http", self.of(ListenerKind::Http)), ("iso8583", self.of(ListenerKind::Iso8583))];
         let by_listener = |page: &mut Exposition, count: fn(&ListenerMetrics) -> &Count| {
             listeners.iter().for_each(|(listener_kind, metrics)| {
@@ -80,6 +83,16 @@ impl Metrics {
         let mut page = Exposition::default();
         let expires = certificate_expires.duration_since(UNIX_EPOCH).unwrap_or_default();
         page.flag("edge_ready", "1 if it takes callers and a node serves it", is_ready);
+        page.flag(
+            "edge_card_key_refused",
+            "1 if its card key is not the cluster's, or is out of date",
+            is_key_refused,
+        );
+        page.counter(
+            "edge_unreadable_connections",
+            "ISO 8583 connections closed for another framing or encoding",
+            self.unreadable_connections.get(),
+        );
         page.gauge(
             "edge_certificate_expiry_timestamp_seconds",
             "When its certificate expires",

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use client::Client;
+use client::{Client, KeyFit};
 use net::http::{self, Response};
 use net::metrics::Exposition;
 use tokio::runtime::Handle;
@@ -26,9 +26,11 @@ impl Readiness {
     }
 
     /// Why callers should use another edge, if they should.
-    fn objection(&self, closing: &Closing) -> Option<&'static str> {
+    fn objection(&self, closing: &Closing, key: Option<KeyFit>) -> Option<&'static str> {
         if closing.is_announced() {
             return Some("draining");
+        } else if key == Some(KeyFit::Wrong) {
+            return Some("wrong card key");
         }
         (!self.0.get().is_some_and(Client::is_served)).then_some("no node serves")
     }
@@ -38,15 +40,21 @@ pub fn serve(listener: TcpListener, edge: &Edge) -> io::Result<()> {
     let (metrics, readiness) = (Arc::clone(&edge.metrics), Arc::clone(&edge.readiness));
     let (runtime, closing, credentials) =
         (edge.runtime.handle().clone(), edge.closing.clone(), edge.credentials.clone());
+    let cards = edge.cards.clone();
+    let key = move || cards.as_ref().and_then(|cards| cards.fit());
     let get = move |path: &str| match path {
         "/metrics" => Response {
             status: Response::OK,
             content_type: Exposition::CONTENT_TYPE,
-            body: metrics.render(readiness.objection(&closing).is_none(), credentials.certificate().expires),
+            body: metrics.render(
+                readiness.objection(&closing, key()).is_none(),
+                key().is_some_and(|it| !it.finds_every_card()),
+                credentials.certificate().expires,
+            ),
         },
         // A restart cures nothing that is wrong with the cluster, so this asks only about the edge.
         "/healthz" => verdict("running", (!runs_tasks(&runtime)).then_some("stuck")),
-        "/readyz" => verdict("serving", readiness.objection(&closing)),
+        "/readyz" => verdict("serving", readiness.objection(&closing, key())),
         _ => Response::text(Response::NOT_FOUND, "try /metrics, /healthz or /readyz"),
     };
     thread::Builder::new().name("monitor".into()).spawn(move || http::serve(listener, get))?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io, thread};
 
-use client::{CardKey, Client, Credentials};
+use client::{Client, Credentials};
 use net::{HandshakeQueue, HandshakeQueueLimits, RoleQuotas};
 use socket2::{SockRef, TcpKeepalive};
 use tls::{Dismissal, Peer, Session};
@@ -17,7 +17,7 @@ use crate::caller::Caller;
 use crate::closing::Closing;
 use crate::metrics::Metrics;
 use crate::share::Shares;
-use crate::{Edge, Stream, http, iso8583};
+use crate::{Cards, Edge, Stream, http, iso8583};
 
 const MAX_CONNECTIONS: usize = 4_096;
 const MAX_HANDSHAKES: usize = 1_024;
@@ -92,7 +92,7 @@ impl Port {
             client: client.clone(),
             archive: edge.archive.clone(),
             credentials: edge.credentials.clone(),
-            card_key: edge.card_key.clone(),
+            cards: edge.cards.clone(),
             connection_permits,
             share: capacity - capacity / 4,
             quotas: RoleQuotas::new(capacity),
@@ -150,7 +150,7 @@ struct Acceptor {
     client: Client,
     archive: Option<Arc<Archived>>,
     credentials: Credentials,
-    card_key: Option<Arc<CardKey>>,
+    cards: Option<Arc<Cards>>,
     connection_permits: Arc<Semaphore>,
     /// The most connections for one holder, so that one caller gone wrong cannot lock out the rest.
     share: usize,
@@ -200,7 +200,7 @@ impl Acceptor {
             Arc::clone(&self.metrics),
         )
         .with_name(peer.map(|peer| peer.identity().name()))
-        .with_card_key(self.card_key.clone())
+        .with_cards(self.cards.clone())
         .with_archive(self.archive.clone());
         let dismissal = peer.map(Peer::dismissal);
         let options = SockRef::from(&socket);

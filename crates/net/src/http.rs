@@ -1,4 +1,4 @@
-//! The HTTP server for a monitoring system: one `GET` on each connection, answered by one thread.
+//! The HTTP server for a monitoring system: one `GET` or `HEAD` on each connection, answered by one thread.
 //!
 //! Anybody may call. The thread serves all its connections at once, and a newcomer pushes out the oldest. So callers that
 //! say nothing, or read nothing, cost a bounded amount, and cannot make a healthy process fail its health check.
@@ -10,7 +10,7 @@ use std::net::TcpListener;
 use std::rc::Rc;
 use std::time::Duration;
 
-use hyper::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_TYPE};
+use hyper::header::{ACCESS_CONTROL_ALLOW_ORIGIN, ALLOW, CACHE_CONTROL, CONTENT_TYPE};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
@@ -54,6 +54,7 @@ impl Response {
             .header(CONTENT_TYPE, self.content_type)
             // The pages are public, and one node's status page reads the metrics of all the others.
             .header(ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+            .header(ALLOW, "GET, HEAD")
             .header(CACHE_CONTROL, "no-store")
             .body(self.body)
             .expect("a media type is a valid header")
@@ -91,8 +92,9 @@ async fn accept(listener: TcpListener, get: impl Fn(&str) -> Response + 'static)
 pub async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, get: impl Fn(&str) -> Response) {
     let respond = |request: Request<_>| {
         let response = match *request.method() {
-            Method::GET => get(request.uri().path()),
-            _ => Response::text(StatusCode::BAD_REQUEST, "send an HTTP GET"),
+            // The library leaves the body out of its answer to a `HEAD`.
+            Method::GET | Method::HEAD => get(request.uri().path()),
+            _ => Response::text(StatusCode::METHOD_NOT_ALLOWED, "send GET or HEAD"),
         };
         future::ready(Ok::<_, Infallible>(response.with_headers()))
     };
@@ -145,6 +147,15 @@ mod tests {
             response.starts_with("HTTP/1.1 200 OK\r\n") && response.ends_with("\r\n\r\n/ready\n"),
             "{response}"
         );
+    }
+
+    #[test]
+    fn head_gets_the_headers_of_a_get_and_other_methods_are_told_what_is_allowed() {
+        let address = echo_server();
+        let ask = |method: &str| exchange(address, &[method.as_bytes(), b" /ready?probe=1 HTTP/1.1\r\n\r\n"]);
+        assert_eq!(ask("HEAD") + "/ready\n", ask("GET"));
+        let refusal = ask("POST");
+        assert!(refusal.starts_with("HTTP/1.1 405") && refusal.contains("Allow: GET, HEAD\r\n"), "{refusal}");
     }
 
     #[test]

@@ -96,6 +96,8 @@ named_codes! {
     HISTORY_NEEDED = 78, "history_needed";
     /// The hold that a row of a clearing file counted on has ended meanwhile, so something else may have posted it.
     HOLD_ENDED = 79, "hold_ended";
+    /// The sender's card key is not the cluster's, or is out of date. No ledger says this.
+    WRONG_CARD_KEY = 90, "wrong_card_key";
 }
 
 impl Outcome {

@@ -63,6 +63,11 @@ impl Sender {
         Self { client, between_requests, next_due: Instant::now(), age_of_ids, latest_slot: Slot(0) }
     }
 
+    /// Its gateway, for requests that are not paced.
+    pub(crate) fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// The latest slot in which any of its requests was decided.
     pub(crate) fn latest_slot(&self) -> Slot {
         self.latest_slot

@@ -98,7 +98,10 @@ pub struct Sampler {
 impl Sampler {
     pub fn new(card_key: Option<&CardKey>) -> Self {
         // No card has this number.
-        Self { key: card_key.map(|key| key.card_id(0).check()), ..Self::default() }
+        Self {
+            key: card_key.map(|key| key.card_ids(0).next().expect("a file has a key").check()),
+            ..Self::default()
+        }
     }
 
     pub fn add(&mut self, place: Place, row: &Row) {

@@ -221,7 +221,7 @@ impl<'a, R: Read> Rows<'a, R> {
         }
         let number = |column| self.records.parse(column).ok_or(Flaw::Number(column));
         let holder = match self.card_key {
-            Some(key) => Holder::Card(key.card_id(number("card")?)),
+            Some(key) => Holder::Card(key.card_ids(number("card")?).last().expect("a file has a key")),
             None => Holder::Account(AccountId(number("account")?)),
         };
         let amount = self.records.parse("amount").filter(|&amount: &i64| amount > 0).ok_or(Flaw::Amount)?;

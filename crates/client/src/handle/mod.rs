@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use types::{AccountId, Annotations, EncodedAnnotations, Kind, Request, RequestId};
 
-pub use self::pending::Pending;
+pub use self::pending::{Pending, wait_for};
 use self::worker::{Job, Worker};
 use crate::driver::wall_clock;
 use crate::{Endpoints, Error, Options, Reply};

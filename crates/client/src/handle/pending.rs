@@ -1,6 +1,6 @@
 //! A reply that has not come yet.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -42,13 +42,18 @@ impl Pending {
     }
 
     /// Blocks until the request ends, which it does by its deadline.
-    pub fn wait(mut self) -> Reply {
-        let waker = Waker::from(Arc::new(Unpark(thread::current())));
-        loop {
-            match Pin::new(&mut self).poll(&mut Context::from_waker(&waker)) {
-                Poll::Ready(reply) => return reply,
-                Poll::Pending => thread::park(),
-            }
+    pub fn wait(self) -> Reply {
+        wait_for(self)
+    }
+}
+
+/// Blocks until a task that awaits only [`Pending`] replies has ended.
+pub fn wait_for<T>(task: impl Future<Output = T>) -> T {
+    let (mut task, waker) = (pin!(task), Waker::from(Arc::new(Unpark(thread::current()))));
+    loop {
+        match task.as_mut().poll(&mut Context::from_waker(&waker)) {
+            Poll::Ready(result) => return result,
+            Poll::Pending => thread::park(),
         }
     }
 }

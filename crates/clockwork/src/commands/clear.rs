@@ -77,7 +77,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 
 fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let poster = poster(args)?;
-    let card_key = args.card_key.as_deref().map(load_key).transpose()?;
+    let card_key = load_key(&args.cluster.load()?, args.card_key.as_deref())?;
     let note = args.note.as_deref().unwrap_or_default();
     let clearing = Clearing::read(&args.file, card_key.as_ref(), note, Progress::new(&args.file))?;
     let malformed = clearing.malformed();

@@ -1,18 +1,18 @@
 //! `clockwork edge`.
 
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use archive::{Archive, Place};
-use client::{Client, Credentials, Endpoints, Options, Role};
+use client::{CardKey, Client, Credentials, Endpoints, KeyFit, Options, Role, wait_for};
 use config::Cluster;
-use edge::{Edge, ListenerKind, Port};
+use edge::{Cards, Edge, ListenerKind, Port};
 
-use super::request::cards::load_key;
+use super::request::cards::{KeyFile, read_key};
 use crate::cluster_file::ClusterFile;
 use crate::output::say;
 use crate::stop::Stop;
@@ -43,18 +43,10 @@ pub struct Args {
     /// allowed, and callers have the edge's own role
     #[arg(long)]
     tls: bool,
-    // This keeps card numbers off the disks, the backups and the feed. It is off because every card must first be
-    // linked to its account, and each payment takes a second round trip: the median rose from 2.2-2.6 ms to 4.4-5.5 ms.
-    // Turn it on for real card numbers. See journal/card-key.md.
-    /// Find each card's account with this key, from `clockwork card new-key` [default: a card's number is its
-    /// account's]
-    #[arg(long, value_name = "FILE")]
-    card_key: Option<PathBuf>,
-    // This settles requests that the ledger has forgotten, and answers lookups, by ID in a median of under 3 ms. It is
-    // off because it needs a running archiver and an issuer's certificate. Turn it on wherever a retry or a reversal
-    // can outlast the retry window. See journal/late-requests.md and journal/archive.md.
-    /// Answer lookups, and settle late retries and reversals, from the folder or s3://BUCKET/PREFIX that
-    /// `clockwork archive` writes
+    #[command(flatten)]
+    key: KeyFile,
+    /// The folder or s3://BUCKET/PREFIX that `clockwork archive` writes, for lookups and for requests that the ledger
+    /// has forgotten [default: the cluster file's]
     #[arg(long, value_name = "DIR")]
     archive: Option<String>,
     /// Its number as a gateway, which chooses its home router [default: any]
@@ -70,29 +62,50 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
     let credentials = cluster.credentials_for(Role::Issuer)?.watch()?;
     let holder = credentials.identity();
-    anyhow::ensure!(
+    ensure!(
         matches!(holder.role(), Role::Gateway | Role::Issuer),
         "{holder} may not send requests; use a gateway's or an issuer's certificate"
     );
     net::host::raise_descriptor_limit();
     let mut edge = Edge::new(credentials.clone())?;
-    if let Some(place) = &args.archive {
-        anyhow::ensure!(
-            holder.role() == Role::Issuer,
-            "{holder} may not use --archive; use an issuer's certificate"
-        );
-        edge.use_archive(Archive::at(Place::at(place)?).of_cluster(cluster.id).ignoring_notices());
+    // A test may do without the card key, which saves a round trip for each message, or the archive. See journal/card-key.md.
+    let needs_both = args.iso8583.is_some() && !cluster.allow_faults;
+    let cards = match args.key.path(&cluster) {
+        Ok(file) => Some(Arc::new(read_key(file, Cards::load)?)),
+        Err(missing) if needs_both => {
+            return Err(missing.context("ISO 8583 would write card numbers into the ledger"));
+        }
+        Err(_) => None,
+    };
+    cards.iter().for_each(|cards| edge.use_cards(Arc::clone(cards)));
+    match args.archive.as_ref().or(cluster.archive.as_ref()) {
+        Some(place) if holder.role() == Role::Issuer => {
+            edge.use_archive(Archive::at(Place::at(place)?).of_cluster(cluster.id).ignoring_notices());
+        }
+        Some(_) if needs_both || args.archive.is_some() => {
+            bail!("{holder} may not use the archive; use an issuer's certificate");
+        }
+        Some(_) => {
+            tracing::warn!("{holder} may not use the archive, so it refuses lookups and late requests")
+        }
+        None => ensure!(
+            !needs_both,
+            "ISO 8583 needs an archive for the later steps of a purchase; name one as `archive` in the cluster file, \
+             and run `clockwork archive`"
+        ),
     }
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);
         edge.monitor(listener)?;
     }
-    if let Some(file) = &args.card_key {
-        edge.use_card_key(load_key(file)?);
-    }
     let options = Options { number: args.number.unwrap_or_else(rand::random), ..Options::default() };
     let client = start_client(&cluster, &credentials, options)?;
+    // A cluster that is down is asked when the first card comes.
+    if let Some(cards) = cards.filter(|_| client.is_served()) {
+        let fit = wait_for(cards.compare(&client.with_timeout(FIRST_WAIT)));
+        ensure!(fit != Ok(KeyFit::Wrong), "wrong card key: {}", CardKey::ADVICE);
+    }
     // Only now, since a port that listens and is not served would collect payments to carry out long after their callers have left.
     let bind = |(listener_kind, address): (_, Option<_>)| Some(Port::bind(listener_kind, address?, args.tls));
     let listeners = [(ListenerKind::Http, args.http), (ListenerKind::Iso8583, args.iso8583)];

@@ -16,14 +16,14 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::answer::Answer;
-use super::input::{Body, from_path, parameter};
+use super::input::{Body, NoBody, from_path, parameter};
 use super::operation::Operation;
 use super::routes::{NewHold, Payment, ask};
 use super::value::{Account, CardNumber};
 use super::{Key, Problem};
-use crate::Order;
 use crate::caller::Caller;
-use crate::cards::find_card;
+use crate::cards::find_by_id;
+use crate::{Cards, Order};
 
 pub fn all() -> OpenApiRouter {
     OpenApiRouter::new()
@@ -72,10 +72,13 @@ impl IntoParams for Card {
     }
 }
 
-fn card_of(caller: &Caller, number: CardNumber) -> Result<Card, Problem> {
-    let missing =
-        || Problem::new(StatusCode::CONFLICT, "this edge has no card key; start it with --card-key");
-    Ok(Card(caller.card_key().ok_or_else(missing)?.card_id(number.0)))
+fn cards_of(caller: &Caller) -> Result<&Cards, Problem> {
+    let advice = "this edge has no card key; name one as `card_key` in the cluster file, or with --card-key";
+    caller.cards().ok_or_else(|| Problem::new(StatusCode::CONFLICT, advice))
+}
+
+async fn card_of(caller: &Caller, number: CardNumber) -> Result<Card, Problem> {
+    cards_of(caller)?.find(caller, number.0).await.map(|found| Card(found.id)).map_err(Problem::of)
 }
 
 async fn ask_about(caller: &Caller, card: Card, id: RequestId, asked: CardRequest) -> Answer {
@@ -94,7 +97,7 @@ struct Link {
 /// The answer's `card` is the card's ID. To replace a card, link the new one and block the old.
 #[utoipa::path(post, path = "/v1/cards", tag = "issuer", params(Key), request_body = Link)]
 async fn link_card(caller: Caller, id: Key, Body(body): Body<Link>) -> Result<Answer, Problem> {
-    let (card, account) = (card_of(&caller, body.number)?, AccountId(body.account.0));
+    let (cards, account) = (cards_of(&caller)?, AccountId(body.account.0));
     if !caller.may_request(Kind::LINK_CARD) {
         return Err(Problem::of(Outcome::FORBIDDEN));
     } else if body.number.0 == account.0 {
@@ -106,6 +109,8 @@ async fn link_card(caller: Caller, id: Key, Body(body): Body<Link>) -> Result<An
     // A link cannot be undone, and the card's shard cannot tell whether the account exists.
     Ok(match caller.send(Order::read(Kind::READ, account).request()).await {
         Reply::Decided(read) if read.is_ok() => {
+            cards.register(caller.client()).await.map_err(Problem::of)?;
+            let card = card_of(&caller, body.number).await?;
             ask_about(&caller, card, id.0, CardRequest::Link(account)).await
         }
         // The link has not been sent, so it is neither decided nor in doubt.
@@ -124,13 +129,13 @@ struct CardLookup {
 /// Find a card's ID and account by its number
 #[utoipa::path(post, path = "/v1/card-lookups", tag = "gateway", request_body = CardLookup)]
 async fn look_up_card(caller: Caller, Body(body): Body<CardLookup>) -> Result<Answer, Problem> {
-    let card = card_of(&caller, body.number)?;
-    Ok(read_card(caller, card).await)
+    let card = card_of(&caller, body.number).await?;
+    Ok(read_card(caller, card, NoBody).await)
 }
 
 /// Read a card's account, and whether it is blocked
 #[utoipa::path(get, path = "/v1/cards/{card}", tag = "gateway", params(Card))]
-async fn read_card(caller: Caller, card: Card) -> Answer {
+async fn read_card(caller: Caller, card: Card, _: NoBody) -> Answer {
     ask_about(&caller, card, RequestId::default(), CardRequest::Read).await
 }
 
@@ -138,13 +143,13 @@ async fn read_card(caller: Caller, card: Card) -> Answer {
 ///
 /// Reversals and the clearing of its earlier purchases go on, and so do the account's other cards.
 #[utoipa::path(post, path = "/v1/cards/{card}/block", tag = "issuer", params(Card, Key))]
-async fn block_card(caller: Caller, card: Card, id: Key) -> Answer {
+async fn block_card(caller: Caller, card: Card, id: Key, _: NoBody) -> Answer {
     ask_about(&caller, card, id.0, CardRequest::Block).await
 }
 
 /// End a block
 #[utoipa::path(post, path = "/v1/cards/{card}/unblock", tag = "issuer", params(Card, Key))]
-async fn unblock_card(caller: Caller, card: Card, id: Key) -> Answer {
+async fn unblock_card(caller: Caller, card: Card, id: Key, _: NoBody) -> Answer {
     ask_about(&caller, card, id.0, CardRequest::Unblock).await
 }
 
@@ -166,11 +171,11 @@ async fn place_hold_by_card(caller: Caller, card: Card, id: Key, Body(body): Bod
 }
 
 async fn pay(caller: &Caller, card: Card, payment: impl FnOnce(Account) -> Operation) -> Answer {
-    match find_card(caller, card.0).await {
+    match find_by_id(caller, card.0).await {
         Ok(linked) => {
             let order = payment(Account(linked.account.0)).order(linked.is_blocked);
             ask(caller, order).await.on_account(linked.account)
         }
-        Err(reply) => Answer::new(Kind::READ_CARD, reply),
+        Err(refusal) => Answer::new(Kind::READ_CARD, Reply::Refused(refusal)),
     }
 }

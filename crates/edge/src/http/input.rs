@@ -1,12 +1,14 @@
 //! What a route takes from a call. Whatever is wrong with it becomes a problem that names the place.
 
+use std::convert::Infallible;
 use std::fmt::{self, Display};
 use std::marker::PhantomData;
 use std::str::FromStr;
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, RawPathParams, Request};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -24,6 +26,9 @@ use super::{Id, Key, Problem};
 use crate::caller::Caller;
 
 const KEY_HEADER: &str = "Idempotency-Key";
+/// A caller that sends one of these counts on a condition, or on another request than the one that would be made.
+const UNHEEDED_HEADERS: [&str; 5] =
+    ["If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", "X-HTTP-Method-Override"];
 pub(super) const MAX_BODY_BYTES: usize = 512 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -32,7 +37,28 @@ impl<S: Sync> FromRequestParts<S> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
         let rule = "no web page may call: send no Origin header and, without TLS, localhost or 127.0.0.1 as the Host";
-        parts.extensions.remove().ok_or_else(|| Problem::of(Outcome::FORBIDDEN).saying(rule))
+        let caller = parts.extensions.remove().ok_or_else(|| Problem::of(Outcome::FORBIDDEN).saying(rule))?;
+        refuse_unheeded(parts).map(|()| caller)
+    }
+}
+
+/// Every route takes a caller, and so refuses what it would otherwise pass over. One with a query takes that out first.
+fn refuse_unheeded(parts: &Parts) -> Result<(), Problem> {
+    if parts.uri.query().is_some_and(|query| !query.is_empty()) {
+        return Err(Problem::malformed("query", "this path takes no parameters"));
+    }
+    let unheeded = UNHEEDED_HEADERS.into_iter().find(|&name| parts.headers.contains_key(name));
+    unheeded.map_or(Ok(()), |name| Err(Problem::malformed(name, "this header is not supported")))
+}
+
+/// The query of a route that has one.
+pub struct QueryText(pub String);
+
+impl<S: Sync> FromRequestParts<S> for QueryText {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(Self(std::mem::take(&mut parts.uri).query().unwrap_or_default().into()))
     }
 }
 
@@ -116,16 +142,42 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
                 "send Content-Type: application/json",
             ));
         }
-        match timeout(BODY_TIMEOUT, Limited::new(request.into_body(), MAX_BODY_BYTES).collect()).await {
-            Ok(Ok(body)) => decode(&body.to_bytes()).map(Self),
-            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(Problem::new(
-                StatusCode::PAYLOAD_TOO_LARGE,
-                format!("keep the body to {MAX_BODY_BYTES} bytes"),
-            )),
-            Ok(Err(error)) => Err(Problem::malformed("body", error)),
-            Err(_) => {
-                Err(Problem::new(StatusCode::REQUEST_TIMEOUT, format!("send the body in {BODY_TIMEOUT:?}")))
-            }
+        decode(&read_body(request).await?).map(Self)
+    }
+}
+
+/// The body of a call that takes none. It may be an empty object or `null`, as many libraries send for nothing.
+pub struct NoBody;
+
+impl<S: Sync> FromRequest<S> for NoBody {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
+        let body = read_body(request).await?;
+        let fields = || serde_json::from_slice::<Option<serde_json::Map<_, _>>>(&body);
+        if body.trim_ascii().is_empty() || fields().is_ok_and(|it| it.is_none_or(|it| it.is_empty())) {
+            return Ok(Self);
+        }
+        Err(Problem::malformed("body", "this call takes none"))
+    }
+}
+
+async fn read_body(request: Request) -> Result<Bytes, Problem> {
+    if request.headers().get(CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
+        return Err(Problem::new(
+            StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            "send the body without Content-Encoding",
+        ));
+    }
+    match timeout(BODY_TIMEOUT, Limited::new(request.into_body(), MAX_BODY_BYTES).collect()).await {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(Problem::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            format!("keep the body to {MAX_BODY_BYTES} bytes"),
+        )),
+        Ok(Err(error)) => Err(Problem::malformed("body", error)),
+        Err(_) => {
+            Err(Problem::new(StatusCode::REQUEST_TIMEOUT, format!("send the body in {BODY_TIMEOUT:?}")))
         }
     }
 }

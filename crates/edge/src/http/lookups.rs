@@ -3,22 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use archive::{Change, FeedPosition, History, Query, format_time, parse_time};
+use archive::{Change, FeedPosition, History, Query, format_time};
 use axum::Json;
-use axum::extract::{FromRequestParts, RawQuery};
+use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use client::Reply;
 use serde::{Deserialize, Serialize};
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 use tokio::time::{Instant, sleep};
-use types::{AccountId, Annotations, Kind, Outcome, RequestId};
+use types::{AccountId, Annotations, Kind, Outcome, RequestId, UnixTime};
+use utoipa::openapi::schema::{AnyOf, KnownFormat, Object, Schema, SchemaFormat, Type};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::answer::{Integer, integer};
-use super::input::from_path;
-use super::value::Account;
+use super::input::{NoBody, QueryText, from_path};
+use super::value::{Account, Balance, Cap};
 use super::{Id, Problem};
 use crate::archived::{Archived, Unanswered};
 use crate::caller::Caller;
@@ -180,18 +183,38 @@ impl<S: Sync> FromRequestParts<S> for Named {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct Paging {
-    /// Only changes from this time on, in UTC, such as `2027-01-05T00:00:00Z`.
-    #[param(nullable = false)]
+    /// Only changes from this time on, such as `2027-01-05T09:30:00Z`. A date is its midnight in UTC.
+    #[param(schema_with = time_schema)]
     from: Option<String>,
     /// Only changes from before this time.
-    #[param(nullable = false)]
+    #[param(schema_with = time_schema)]
     until: Option<String>,
     /// The `next` of the previous page.
-    #[param(nullable = false)]
+    #[param(schema_with = position_schema)]
     before: Option<String>,
     /// The most that the page may have. The default is 100.
     #[param(nullable = false, minimum = 1, maximum = 1000)]
     limit: Option<usize>,
+}
+
+fn time_schema() -> Schema {
+    let text =
+        |format| Object::builder().schema_type(Type::String).format(Some(SchemaFormat::KnownFormat(format)));
+    AnyOf::builder().item(text(KnownFormat::DateTime)).item(text(KnownFormat::Date)).into()
+}
+
+fn position_schema() -> Object {
+    let pattern = format!(r"^{}(\.{})?$", Cap::BOUNDS.pattern(), Balance::BOUNDS.pattern());
+    Object::builder().schema_type(Type::String).pattern(Some(pattern)).build()
+}
+
+/// A time outside the ledger's range is before or after every change.
+fn parse_time(text: &str) -> Result<UnixTime, &'static str> {
+    let parse = |text: &str| OffsetDateTime::parse(text, &Rfc3339);
+    let time = parse(text).or_else(|_| parse(&format!("{text}T00:00:00Z")));
+    let time =
+        time.or(Err("give a date, or a time such as 2027-01-05T09:30:00Z, with %2B for a plus sign"))?;
+    Ok(UnixTime(time.unix_timestamp_nanos().clamp(0, u64::MAX.into()) as u64))
 }
 
 impl Paging {
@@ -219,9 +242,12 @@ fn archive_for(caller: &Caller, kind: Kind) -> Result<&Arc<Archived>, Problem> {
     if !caller.may_request(kind) {
         return Err(Problem::of(Outcome::FORBIDDEN));
     }
-    caller
-        .archive()
-        .ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this edge was started without --archive"))
+    caller.archive().ok_or_else(|| {
+        Problem::new(
+            StatusCode::NOT_FOUND,
+            "this edge has no archive; name one in the cluster file, or with --archive",
+        )
+    })
 }
 
 /// Look up an authorization, or any other request, by its key
@@ -248,6 +274,7 @@ async fn find_authorization(
     caller: Caller,
     Account(account): Account,
     Named(Id(id)): Named,
+    _: NoBody,
 ) -> Result<Json<Authorization>, Problem> {
     let history = current_history(&caller, AccountId(account), id).await?;
     let Some(first) = history.original() else {
@@ -306,12 +333,13 @@ async fn current_history(caller: &Caller, account: AccountId, id: RequestId) -> 
     responses((status = 200, description = "One page.", body = Transactions))
 )]
 async fn list_transactions(
+    QueryText(text): QueryText,
     caller: Caller,
     Account(account): Account,
-    RawQuery(text): RawQuery,
+    _: NoBody,
 ) -> Result<Json<Transactions>, Problem> {
     let archive = archive_for(&caller, Kind::READ_STATEMENT)?;
-    let query = Paging::parse(&text.unwrap_or_default())?;
+    let query = Paging::parse(&text)?;
     caller.expect_same_history(archive, AccountId(account)).await?;
     let page =
         archive.look(caller.share(), move |archive| archive.transactions(AccountId(account), &query)).await?;

@@ -24,7 +24,7 @@ pub struct Problem {
     /// What was wrong, and what to do next.
     detail: String,
     class: Undecided,
-    /// `unknown`, `unavailable`, `overloaded`, `too_old`, `id_conflict`, `invalid`, `forbidden`, `archive_behind`, for a
+    /// `unknown`, `unavailable`, `overloaded`, `too_old`, `id_conflict`, `invalid`, `forbidden`, `archive_behind`, `wrong_card_key`, for a
     /// payment with a card `unknown_card`, for a link `unknown_account`, or for a lookup `not_found`.
     outcome: String,
     /// The outcome's number.
@@ -104,6 +104,9 @@ fn wording(outcome: Outcome) -> (StatusCode, &'static str, &'static str) {
             "repeat the first request exactly, or use a fresh key",
         ),
         Outcome::UNKNOWN_CARD => (StatusCode::CONFLICT, "The card is unknown", "link it to an account first"),
+        Outcome::WRONG_CARD_KEY => {
+            (StatusCode::SERVICE_UNAVAILABLE, "The edge has the wrong card key", client::CardKey::ADVICE)
+        }
         Outcome::UNKNOWN_ACCOUNT => (StatusCode::CONFLICT, "The account is unknown", "open it first"),
         Outcome::FORBIDDEN => (
             StatusCode::FORBIDDEN,

@@ -8,7 +8,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::answer::Answer;
-use super::input::{Body, Hold};
+use super::input::{Body, Hold, NoBody};
 use super::operation::{Operation, a_week, midnight, zero};
 use super::reference::Reference;
 use super::value::{Account, Amount, Balance, Cap, CurrencyCode, Lifetime, Profile, TimeOfDay};
@@ -65,7 +65,7 @@ struct Opening {
     limit: Balance,
     #[serde(default)]
     profile: Profile,
-    /// Without one, the account takes payments in any currency at face value.
+    /// Without one, the account takes no request that names a currency.
     currency: Option<CurrencyCode>,
 }
 
@@ -83,7 +83,7 @@ async fn open(caller: Caller, account: Account, id: Key, Body(body): Body<Openin
 ///
 /// The read reflects every request that was answered before it.
 #[utoipa::path(get, path = "/v1/accounts/{account}", tag = "gateway", params(Account))]
-async fn read(caller: Caller, account: Account) -> Answer {
+async fn read(caller: Caller, account: Account, _: NoBody) -> Answer {
     ask(&caller, Operation::Read { account }).await
 }
 
@@ -193,7 +193,7 @@ async fn place_hold(caller: Caller, account: Account, id: Key, Body(body): Body<
 
 /// Read an account with all its open holds
 #[utoipa::path(get, path = "/v1/accounts/{account}/holds", tag = "issuer", params(Account))]
-async fn list_holds(caller: Caller, account: Account) -> Answer {
+async fn list_holds(caller: Caller, account: Account, _: NoBody) -> Answer {
     ask(&caller, Operation::ListHolds { account }).await
 }
 
@@ -252,19 +252,19 @@ async fn release(
     tag = "gateway",
     params(Account, Hold, Key)
 )]
-async fn close_hold(caller: Caller, account: Account, Hold(hold): Hold, id: Key) -> Answer {
+async fn close_hold(caller: Caller, account: Account, Hold(hold): Hold, id: Key, _: NoBody) -> Answer {
     ask(&caller, Operation::CloseHold { account, id, hold }).await
 }
 
 /// Have authorizations, holds and increases declined
 #[utoipa::path(post, path = "/v1/accounts/{account}/freeze", tag = "issuer", params(Account, Key))]
-async fn freeze(caller: Caller, account: Account, id: Key) -> Answer {
+async fn freeze(caller: Caller, account: Account, id: Key, _: NoBody) -> Answer {
     ask(&caller, Operation::Freeze { account, id }).await
 }
 
 /// End a freeze
 #[utoipa::path(post, path = "/v1/accounts/{account}/unfreeze", tag = "issuer", params(Account, Key))]
-async fn unfreeze(caller: Caller, account: Account, id: Key) -> Answer {
+async fn unfreeze(caller: Caller, account: Account, id: Key, _: NoBody) -> Answer {
     ask(&caller, Operation::Unfreeze { account, id }).await
 }
 
@@ -272,7 +272,7 @@ async fn unfreeze(caller: Caller, account: Account, id: Key) -> Answer {
 ///
 /// Nothing more is approved. Postings, refunds that clear, credits and reversals go on, so that it can be settled.
 #[utoipa::path(post, path = "/v1/accounts/{account}/close", tag = "issuer", params(Account, Key))]
-async fn close_account(caller: Caller, account: Account, id: Key) -> Answer {
+async fn close_account(caller: Caller, account: Account, id: Key, _: NoBody) -> Answer {
     ask(&caller, Operation::CloseAccount { account, id }).await
 }
 
@@ -348,7 +348,7 @@ async fn set_daily_cap(caller: Caller, account: Account, id: Key, Body(body): Bo
 
 /// Read the profile
 #[utoipa::path(get, path = "/v1/accounts/{account}/profile", tag = "issuer", params(Account))]
-async fn read_profile(caller: Caller, account: Account) -> Answer {
+async fn read_profile(caller: Caller, account: Account, _: NoBody) -> Answer {
     ask(&caller, Operation::ReadProfile { account }).await
 }
 

@@ -85,11 +85,15 @@ pub struct Bounds(RangeInclusive<i128>);
 impl Bounds {
     /// The schema of those integers as strings.
     pub fn text_schema(&self) -> ObjectBuilder {
+        Object::builder().schema_type(Type::String).pattern(Some(format!("^{}$", self.pattern())))
+    }
+
+    /// A regular expression for them.
+    pub fn pattern(&self) -> String {
         let (least, most) = (*self.0.start(), *self.0.end());
         let zero = if least <= 0 { "0|" } else { "" };
         let negative = if least < 0 { format!("|-({})", counting_pattern(-least)) } else { String::new() };
-        let pattern = format!("^({zero}{}{negative})$", counting_pattern(most));
-        Object::builder().schema_type(Type::String).pattern(Some(pattern))
+        format!("({zero}{}{negative})", counting_pattern(most))
     }
 
     fn schema(&self, description: &str) -> RefOr<Schema> {

@@ -14,7 +14,6 @@ use types::{AccountId, LinkedCard, UnixTime};
 
 use super::{Ending, Message, Step, Task, receive};
 use crate::caller::Caller;
-use crate::cards::find_card;
 use crate::closing::Closing;
 use crate::share::Charge;
 use crate::{Order, Stream};
@@ -60,7 +59,10 @@ async fn read_requests(
         let charge = caller.share().reserve(RESPONSE_BYTES + usize::from(length)).await;
         let respond = move |response| _ = permit.send((response, charge));
         bytes.resize(length.into(), 0);
-        timeout(MESSAGE_TIMEOUT, input.read_exact(&mut bytes)).await??;
+        if !matches!(timeout(MESSAGE_TIMEOUT, input.read_exact(&mut bytes)).await, Ok(Ok(_))) {
+            caller.report_unreadable("a message is shorter than its length says");
+            break;
+        }
         match receive(&bytes, UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default()) {
             Step::Ask(task, draft) => begin(task, caller, move |ending| respond(draft.complete(&ending))),
             Step::Respond(response) => respond(response),
@@ -70,7 +72,7 @@ async fn read_requests(
             }
             Step::Ignore => {}
             Step::HangUp => {
-                caller.count_malformed();
+                caller.report_unreadable("a message does not begin with four ASCII digits");
                 break;
             }
         }
@@ -85,7 +87,7 @@ fn begin(mut task: Task, caller: &Caller, done: impl FnOnce(Ending) + Send + 'st
     task.has_archive = caller.archive().is_some();
     let caller = &caller.clone().with_id_in_rows(task.id_in_rows).with_undone(task.undone);
     let (runtime, own_caller) = (Handle::current(), caller.clone());
-    let order = task.only_order().filter(|_| caller.card_key().is_none());
+    let order = task.only_order().filter(|_| caller.cards().is_none());
     let in_full = move |done| _ = runtime.spawn(perform_and_tell(task, own_caller, done));
     let Some(order) = order else { return in_full(done) };
     caller.submit(order.request(), move |reply| match reply.outcome() {
@@ -101,12 +103,14 @@ async fn perform_and_tell(task: Task, caller: Caller, done: impl FnOnce(Ending))
 
 /// Finds the card's account, and acts on it. Without a card key, the card's number is the account's.
 async fn perform(task: &Task, caller: &Caller) -> Ending {
-    let card = match caller.card_key() {
+    let card = match caller.cards() {
         None => LinkedCard { account: AccountId(task.card), is_blocked: false },
-        Some(key) => match find_card(caller, key.card_id(task.card)).await {
-            Ok(card) => card,
-            Err(reply) => return reply.into(),
-        },
+        Some(cards) => {
+            match cards.find(caller, task.card).await.and_then(|it| it.link.ok_or(Outcome::UNKNOWN_CARD)) {
+                Ok(card) => card,
+                Err(refusal) => return client::Reply::Refused(refusal).into(),
+            }
+        }
     };
     task.carry_out(card, |order: Order| caller.send(order.request())).await
 }

@@ -8,7 +8,7 @@ use admin::bulk::Sender;
 use admin::link::{Tally, link_cards};
 use anyhow::ensure;
 
-use super::cards::load_key;
+use super::cards::KeyFile;
 use super::connect_for_a_file;
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say};
@@ -22,10 +22,9 @@ pub struct Args {
     file: PathBuf,
     #[command(flatten)]
     cluster: ClusterFile,
-    /// The edges' card key
-    #[arg(long, value_name = "FILE")]
-    card_key: PathBuf,
-    /// Requests a second. Each card takes two
+    #[command(flatten)]
+    key: KeyFile,
+    /// Requests a second. Each card takes three, and one more for each change of the key
     #[arg(long, value_name = "R", default_value = "100000")]
     rate: NonZero<u32>,
     /// Print the counts as one JSON object
@@ -34,7 +33,8 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    let (cluster, key) = (args.cluster.load()?, load_key(&args.card_key)?);
+    let cluster = args.cluster.load()?;
+    let key = args.key.load(&cluster)?;
     let client = connect_for_a_file(&cluster)?;
     let sender = Sender::new(client, args.rate, cluster.settings.retry_window());
     let tally @ Tally { rows, linked, done_before, errors } =

@@ -1,24 +1,38 @@
 //! `clockwork card`. A card's number is read from standard input, since arguments show in `ps` and in a shell's history.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use admin::link::register_key;
 use anyhow::{Context, ensure};
-use client::CardKey;
+use client::{CardKey, KeyFit, Reply, wait_for};
+use config::Cluster;
 use edge::Order;
 use edge::http::Card;
 use types::{AccountId, CardId, CardRequest, Kind, Outcome};
 
-use super::{Asking, EXIT_CODES, Retry, card_import};
+use super::receipt::Receipt;
+use super::{Asking, Connection, EXIT_CODES, Retry, card_import, connect_for_a_file};
+use crate::cluster_file::ClusterFile;
 use crate::output::say;
+
+/// Far more than one number takes.
+const MOST_INPUT_BYTES: u64 = 4_096;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Write a new card key, for `edge --card-key`
+    /// Write a new card key, to be named as `card_key` in the cluster file
     NewKey {
         /// It must not exist
         file: PathBuf,
+    },
+    /// Add a new key to the cluster's key file. Cards keep their links and blocks, and new ones are linked under the new key
+    ChangeKey {
+        #[command(flatten)]
+        cluster: ClusterFile,
+        #[command(flatten)]
+        key: KeyFile,
     },
     /// Give a new card to an account, for good. To replace a card, link the new one and block the old
     #[command(after_help = EXIT_CODES)]
@@ -43,11 +57,17 @@ pub enum Command {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Named {
-    /// The card key. The card's number is then read from standard input
-    #[arg(long, value_name = "FILE", required_unless_present = "card")]
+pub struct KeyFile {
+    /// The card key [default: the cluster file's]
+    #[arg(long, value_name = "FILE")]
     card_key: Option<PathBuf>,
-    /// The card's ID, in place of its number
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Named {
+    #[command(flatten)]
+    key: KeyFile,
+    /// The card's ID [default: its number is read from standard input]
     #[arg(long, value_name = "ID", conflicts_with = "card_key")]
     card: Option<Card>,
     #[command(flatten)]
@@ -72,6 +92,7 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
             );
             Ok(ExitCode::SUCCESS)
         }
+        Command::ChangeKey { cluster, key } => change_key(&cluster.load()?, key),
         Command::Link { account, change } => {
             change.named.send(&change.retry, CardRequest::Link(AccountId(*account)))
         }
@@ -82,30 +103,97 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
     }
 }
 
-pub fn load_key(path: &Path) -> anyhow::Result<CardKey> {
-    CardKey::load(path).with_context(|| format!("cannot read the card key in {}", path.display()))
+/// The key in the file that `--card-key` gives, or else in the cluster file's, if there is one.
+pub fn load_key(cluster: &Cluster, given: Option<&Path>) -> anyhow::Result<Option<CardKey>> {
+    given.or(cluster.card_key.as_deref()).map(|path| read_key(path, CardKey::load)).transpose()
+}
+
+pub fn read_key<T>(path: &Path, read: fn(&Path) -> io::Result<T>) -> anyhow::Result<T> {
+    read(path).with_context(|| format!("cannot use the card key in {}", path.display()))
+}
+
+impl KeyFile {
+    pub fn path<'a>(&'a self, cluster: &'a Cluster) -> anyhow::Result<&'a Path> {
+        self.card_key.as_deref().or(cluster.card_key.as_deref()).context(
+            "there is no card key; make one with `clockwork card new-key`, and name it as `card_key` in the cluster file",
+        )
+    }
+
+    pub fn load(&self, cluster: &Cluster) -> anyhow::Result<CardKey> {
+        read_key(self.path(cluster)?, CardKey::load)
+    }
+}
+
+fn change_key(cluster: &Cluster, file: &KeyFile) -> anyhow::Result<ExitCode> {
+    let (path, client) = (file.path(cluster)?, connect_for_a_file(cluster)?);
+    register_key(&client, &file.load(cluster)?)?;
+    // The file comes first, so that the ledger never asks for a key that nobody has.
+    register_key(&client, &read_key(path, CardKey::change)?)?;
+    say!(
+        "Added a key to {}. Copy the file to every host that has the card key, and to wherever you keep its spare.\n\
+         Until a host has it, its edge serves the cards that were linked before, and refuses any other.",
+        path.display()
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn read_number() -> anyhow::Result<u64> {
+    let mut text = String::new();
+    let read = if io::stdin().is_terminal() {
+        eprint!("The card's number: ");
+        io::stdin().read_line(&mut text)
+    } else {
+        io::stdin().take(MOST_INPUT_BYTES).read_to_string(&mut text)
+    };
+    let is_whole = (read.context("cannot read the card's number")? as u64) < MOST_INPUT_BYTES;
+    let text = text.trim_start_matches('\u{feff}').trim();
+    ensure!(
+        is_whole && !text.contains(['\n', '\r']),
+        "this command takes one card's number, and its input has more, so nothing was done; run it once for each \
+         card, or link many with `clockwork card import`"
+    );
+    text.parse().ok().context("give the card's number on standard input, in digits alone")
+}
+
+/// The ID of the card with this number, or else the one to link it under.
+fn find_id(
+    connection: &Connection,
+    key: &CardKey,
+    number: u64,
+    asked: CardRequest,
+) -> Result<CardId, Outcome> {
+    let client = || connection.client().ok_or(Outcome::UNAVAILABLE);
+    if let CardRequest::Link(_) = asked {
+        wait_for(key.register(&client()?))?;
+    }
+    let reader = client()?;
+    let found = wait_for(key.find(number, |card| reader.read_card(card)))?;
+    match wait_for(key.fit(&client()?))? {
+        KeyFit::Outdated if found.link.is_some() => Ok(found.id),
+        fit => fit.finds_every_card().then_some(found.id).ok_or(Outcome::WRONG_CARD_KEY),
+    }
 }
 
 impl Named {
-    fn card_id(&self, asked: CardRequest) -> anyhow::Result<CardId> {
-        let Some(key) = &self.card_key else { return Ok(self.card.expect("one of the two is required").0) };
-        let (key, mut line) = (load_key(key)?, String::new());
-        if io::stdin().is_terminal() {
-            eprint!("The card's number: ");
-        }
-        io::stdin().read_line(&mut line)?;
-        let number =
-            line.trim().parse().ok().context("give the card's number on standard input, in digits alone")?;
-        ensure!(
-            asked != CardRequest::Link(AccountId(number)),
-            "an account that has its card's number would disclose it"
-        );
-        Ok(key.card_id(number))
-    }
-
     fn send(&self, retry: &Retry, asked: CardRequest) -> anyhow::Result<ExitCode> {
-        let order = Order::about_card(self.card_id(asked)?, retry.id(), asked);
-        let connection = self.asking.connect(order.request().kind)?;
+        let connect = || self.asking.connect(asked.request(CardId(0), retry.id(), &mut [0; 8]).kind);
+        let (connection, card) = match self.card {
+            Some(Card(card)) => (connect()?, Ok(card)),
+            None => {
+                let (key, number) = (self.key.load(&self.asking.cluster.load()?)?, read_number()?);
+                ensure!(
+                    asked != CardRequest::Link(AccountId(number)),
+                    "an account that has its card's number would disclose it"
+                );
+                let connection = connect()?;
+                let card = find_id(&connection, &key, number, asked);
+                (connection, card)
+            }
+        };
+        let order = Order::about_card(card.unwrap_or(CardId(0)), retry.id(), asked);
+        if let Err(refusal) = card {
+            return Ok(self.asking.print(Receipt { order, reply: Reply::Refused(refusal) }));
+        }
         // A link cannot be undone, and the card's shard cannot tell whether the account exists.
         if let CardRequest::Link(account) = asked {
             let read = connection.ask(Order::read(Kind::READ, account));

@@ -36,7 +36,7 @@ pub enum Command {
         /// The balance never goes below this. Negative for a credit line
         #[arg(long, default_value_t = 0)]
         limit: i64,
-        /// Its currency's number in ISO 4217, such as 978 for the euro [default: none, which takes any]
+        /// Its currency's number in ISO 4217, such as 978 for the euro [default: none, which takes no request that names one]
         #[arg(long, value_parser = parse_currency)]
         currency: Option<Currency>,
         /// A file with its profile
@@ -270,12 +270,14 @@ struct Connection {
 }
 
 impl Connection {
+    /// A client whose requests end by the deadline.
+    fn client(&self) -> Option<Client> {
+        Some(self.client.as_ref()?.with_timeout(self.deadline.checked_duration_since(Instant::now())?))
+    }
+
     fn ask(&self, order: Order) -> Receipt {
-        let reply = match (&self.client, self.deadline.checked_duration_since(Instant::now())) {
-            (Some(client), Some(left)) => client.with_timeout(left).send(order.request()).wait(),
-            _ => Reply::Refused(Outcome::UNAVAILABLE),
-        };
-        Receipt { order, reply }
+        let reply = self.client().map(|client| client.send(order.request()).wait());
+        Receipt { order, reply: reply.unwrap_or(Reply::Refused(Outcome::UNAVAILABLE)) }
     }
 }
 
@@ -321,7 +323,13 @@ fn prepare(command: &Command) -> anyhow::Result<Ready<'_>> {
         Command::Hold(hold) => hold.prepare(),
         Command::Control(control) => control.prepare(),
         Command::Statement(target) => target.read(Kind::READ_FULL_STATEMENT),
-        Command::Profile { target, write: None, .. } => target.read(Kind::READ_PROFILE),
+        Command::Profile { target, write: None, retry } => {
+            ensure!(
+                retry.id.is_none(),
+                "--id retries a change; add --write, or leave it out to read the profile"
+            );
+            target.read(Kind::READ_PROFILE)
+        }
         Command::Profile { target, write: Some(file), retry } => {
             let profile = read_profile(file)?;
             target.ready(|account| Order::new(Kind::WRITE_PROFILE, account, retry.id(), 0).carrying(profile))
@@ -333,5 +341,6 @@ fn read_profile(file: &Path) -> anyhow::Result<Vec<u8>> {
     let profile = fs::read(file).with_context(|| format!("cannot read the profile in {}", file.display()))?;
     let most = Request::MAX_PROFILE_BYTES;
     ensure!(profile.len() <= most, "{} is too long for a profile; keep it to {most} bytes", file.display());
+    ensure!(!profile.is_empty(), "{} is empty, and a profile has at least one byte", file.display());
     Ok(profile)
 }

@@ -49,12 +49,18 @@ impl Receipt {
     }
 
     fn card(&self) -> Option<String> {
-        CardRequest::parse(&self.order.request()).map(|(card, _)| Card(card).to_string())
+        let (card, _) = CardRequest::parse(&self.order.request())?;
+        // A number whose card could not be looked for has no ID.
+        (card.0 != 0).then(|| Card(card).to_string())
     }
 
-    /// What is wrong with a request that was refused as `invalid`.
+    /// What is wrong with a request that was refused, if its outcome does not say.
     fn detail(&self) -> Option<String> {
-        (self.reply.outcome() == Outcome::INVALID).then(|| client::why_invalid(&self.order.request()))
+        match self.reply.outcome() {
+            Outcome::INVALID => Some(client::why_invalid(&self.order.request())),
+            Outcome::WRONG_CARD_KEY => Some(client::CardKey::ADVICE.into()),
+            _ => None,
+        }
     }
 
     /// What a decision says besides its outcome and its position.
