@@ -84,6 +84,7 @@ fn payments(slot: u64, rate: u64) -> Vec<Change> {
             arrears_change: 0,
             terms: 0,
             cap_day: 0,
+            detail: None,
             hold: None,
             annotations: if has_references { reference(&mut random) } else { EncodedAnnotations::default() },
         }

@@ -47,6 +47,7 @@ pub use invalid::{REFERENCE_RULE, why_invalid};
 pub use reply::{Completion, Decision, Reply};
 pub use tls::{Credentials, Folder, Role, TrustError};
 pub use types::{
-    AccountId, Annotations, CardId, ClusterId, Currency, Grid, Instruction, Kind, LinkedCard, NodeId,
-    OpenHold, Outcome, Position, Posting, Request, RequestId, Statement,
+    AccountId, Annotations, Applied, CardId, Choice, ClusterId, Currency, Event, EventClass, Exception,
+    ExceptionKey, Grid, Instruction, Kind, LinkedCard, NodeId, OpenHold, Outcome, Position, Posting, Request,
+    RequestId, Resolution, Statement, Step,
 };

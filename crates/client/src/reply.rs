@@ -1,6 +1,6 @@
 //! How a request ended, after all of its attempts.
 
-use types::{Answer, Class, LinkedCard, NodeId, Outcome, Position, Posting, Statement};
+use types::{Answer, Applied, Class, LinkedCard, NodeId, Outcome, Position, Posting, Statement};
 
 /// The end of one request, in the flat form that a history records.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,6 +94,11 @@ impl Decision {
     /// What `post`, `post_part` or `force_hold` did.
     pub fn posting(&self) -> Option<Posting> {
         Posting::decode(&self.payload)
+    }
+
+    /// What an event that is `ok` approved and moved.
+    pub fn applied(&self) -> Option<Applied> {
+        Applied::decode(&self.payload)
     }
 
     /// What `read_card` found.

@@ -127,6 +127,7 @@ impl Trail {
             hold: Some(expiry.hold),
             terms: 0,
             cap_day: 0,
+            detail: None,
             annotations: EncodedAnnotations::default(),
         })
     }
@@ -179,6 +180,7 @@ impl Trail {
             hold: None,
             terms: 0,
             cap_day: self.cap_day_of(answer.position).0,
+            detail: None,
             annotations: EncodedAnnotations::default(),
         }
     }

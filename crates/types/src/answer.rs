@@ -74,6 +74,10 @@ named_codes! {
     ALREADY_POSTED = 24, "already_posted";
     /// A row of a clearing file has posted this authorization, for another amount.
     POSTED_OTHERWISE = 25, "posted_otherwise";
+    /// A request that came after its step's advice or row.
+    OVERTAKEN = 26, "overtaken";
+    /// Another choice has been made for this exception.
+    ALREADY_RESOLVED = 27, "already_resolved";
     /// The node is not ready or not a member, or the shard has too few replicas.
     UNAVAILABLE = 64, "unavailable";
     /// The request cannot be admitted just now.
@@ -98,6 +102,26 @@ named_codes! {
     HOLD_ENDED = 79, "hold_ended";
     /// The sender's card key is not the cluster's, or is out of date. No ledger says this.
     WRONG_CARD_KEY = 90, "wrong_card_key";
+    /// The request names a currency, and the account has none. It may be sent again after `set_currency`.
+    NO_CURRENCY = 74, "no_currency";
+    /// An advice, reversal or row names another currency than the account's.
+    OTHER_CURRENCY = 80, "other_currency";
+    /// An advice, reversal or row names an account that does not exist.
+    NO_ACCOUNT = 81, "no_account";
+    /// A reversal came after its step's row.
+    AFTER_ROW = 82, "after_row";
+    /// The purchase has as many events as it may.
+    RECORD_FULL = 83, "record_full";
+    /// The purchase may have begun under the rules of an earlier release.
+    BEFORE_UPGRADE = 84, "before_upgrade";
+    /// A capture or a posting of the same hold may be this very payment.
+    MAY_BE_CAPTURED = 85, "may_be_captured";
+    /// An advice, reversal or row would take the balance out of its range.
+    OUT_OF_RANGE = 86, "out_of_range";
+    /// A message or row names no purchase. Only its sender gives this reason.
+    NO_PURCHASE_ID = 87, "no_purchase_id";
+    /// A message or row cannot be understood. Only its sender gives this reason.
+    UNREADABLE = 88, "unreadable";
 }
 
 impl Outcome {

@@ -78,6 +78,11 @@ impl Request<'_> {
     pub fn kind_to_permit(self) -> Kind {
         let is_checked = self.kind.0 & Kind::ANNOTATED != 0
             && self.split().is_some_and(|(_, annotations)| annotations.checked.is_some());
-        if is_checked { Kind(self.kind.0 | Kind::LATE) } else { self.kind }
+        let is_issuers = self.kind.base() == Kind::EVENT
+            && self
+                .unwrapped()
+                .and_then(|it| crate::Event::parse(&it.request))
+                .is_some_and(|it| it.needs_an_issuer());
+        if is_checked || is_issuers { Kind(self.kind.0 | Kind::LATE) } else { self.kind }
     }
 }

@@ -104,6 +104,12 @@ named_codes! {
     FIND_COMPLETION = 54, "find_completion";
     /// Ends the holds that have its retrieval number and merchant.
     END_PURCHASE = 55, "end_purchase";
+    /// Adds an [`Event`](crate::Event) to the purchase with this ID.
+    EVENT = 56, "event";
+    /// Writes an [`Exception`](crate::Exception) to the feed.
+    EXCEPTION = 57, "exception";
+    /// Keeps a [`Resolution`](crate::Resolution) for good.
+    RESOLVE = 58, "resolve";
     /// Returns the [`Lineage`](crate::Lineage) of the account's shard. The account need not exist.
     READ_LINEAGE = 62, "read_lineage";
     /// Raises a shard's [`Budgets`](crate::Budgets). Only a node submits it, for an operator.
@@ -179,6 +185,22 @@ impl Kind {
         matches!(self, Self::PLACE_HOLD | Self::PLACE_HOLD_UP_TO | Self::FORCE_HOLD | Self::AUTHORIZE_REFUND)
     }
 
+    /// Whether it posts money for the hold or pending refund that it names, and so is a [`Capture`](crate::Capture) of that purchase.
+    pub fn captures(self) -> bool {
+        matches!(self, Self::CAPTURE | Self::POST | Self::POST_PART | Self::POST_REFUND)
+    }
+
+    /// Whether it ends the hold or pending refund that it names.
+    pub fn ends_hold(self) -> bool {
+        matches!(self, Self::POST | Self::POST_REFUND | Self::CLOSE_HOLD)
+    }
+
+    /// Whether it is a reversal that bounds what its original costs, after this outcome.
+    pub fn counts_as_reversal(self, outcome: Outcome) -> bool {
+        matches!(outcome, Outcome::OK | Outcome::NOTHING_TO_REVERSE) && self.is_reversal()
+            || (self, outcome) == (Self::REVERSE, Outcome::UNKNOWN_ACCOUNT)
+    }
+
     /// Whether it may have the ID of an earlier request that ended so. A network that has approved a payment in our place
     /// names it as it named the hold that we declined, and everything that follows finds it by that name.
     pub fn overrules(self, earlier: Self, outcome: Outcome) -> bool {
@@ -226,6 +248,8 @@ impl Kind {
                     | Self::RELEASE
                     | Self::REDUCE_HOLD
                     | Self::CLOSE_HOLD
+                    | Self::EVENT
+                    | Self::EXCEPTION
             );
         is_listed && !self.is_late()
     }
@@ -235,7 +259,7 @@ impl Kind {
     pub fn records_author(self) -> bool {
         self.base().is_forced()
             || self.base().opens_hold()
-            || self.base() == Self::OVERRULE_HOLD
+            || matches!(self.base(), Self::OVERRULE_HOLD | Self::EVENT | Self::EXCEPTION)
             || !(self.is_for_gateways() || self.is_read())
     }
 

@@ -159,6 +159,19 @@ pub enum LateStep<'a> {
 }
 
 impl<'a> LateStep<'a> {
+    /// The hold whose changes must be looked up too, given the `changes` under the request's own ID.
+    pub fn also_needs(request: &Request, changes: &[Change]) -> Option<RequestId> {
+        let request = request.unwrapped()?.request;
+        let hold = match request.kind {
+            kind if kind.captures() => request.hold(),
+            kind if kind.is_reversal() => {
+                changes.iter().find(|it| it.id == request.id && it.kind.captures())?.hold
+            }
+            _ => None,
+        };
+        hold.filter(|&hold| hold != request.id)
+    }
+
     /// `changes` are those that an archive has under the request's account and ID. They include all whose ledger time is
     /// before `complete_before`, and were read as far as `branch`.
     ///

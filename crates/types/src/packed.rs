@@ -35,6 +35,19 @@ pub fn unpack<const N: usize>(widths: u32, reader: &mut Reader) -> Result<[u64; 
     Ok(values)
 }
 
+/// Appends `widths u16 | values`, for up to five, which leaves the top bit of the widths for `flag`.
+pub fn append<const N: usize>(values: [u64; N], flag: u16, out: &mut Vec<u8>) {
+    let mut packed = [[0; 8]; N];
+    let (widths, length) = pack(values, packed.as_flattened_mut());
+    out.extend((widths as u16 | flag).to_le_bytes());
+    out.extend(&packed.as_flattened()[..length]);
+}
+
+/// Takes what [`append`] wrote, but for the flag.
+pub fn take<const N: usize>(reader: &mut Reader) -> Result<[u64; N], Malformed> {
+    unpack(reader.u16()?.into(), reader)
+}
+
 /// Makes small negative numbers small.
 #[inline]
 pub fn zigzag(value: i64) -> u64 {

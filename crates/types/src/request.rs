@@ -2,8 +2,8 @@
 //! is called a command.
 
 use crate::{
-    Annotations, CardRequest, FollowUp, Instruction, Kind, Late, LinkedCard, Malformed, Posting, Reader,
-    Statement,
+    Annotations, Applied, CardRequest, Event, Exception, FollowUp, Instruction, Kind, Late, LinkedCard,
+    Malformed, Posting, Reader, Resolution, Statement, Unwrapped,
 };
 
 /// Any `u64` can number an account.
@@ -77,7 +77,11 @@ impl<'a> Request<'a> {
 
     #[inline(never)]
     fn is_valid_in_general(self) -> bool {
-        self.unwrapped().is_some_and(|unwrapped| unwrapped.request.is_valid_unwrapped())
+        let Some(Unwrapped { request, annotations, .. }) = self.unwrapped() else { return false };
+        match Event::parse(&request) {
+            Some(event) => annotations.currency.is_some() || !event.needs_currency(),
+            None => request.is_valid_unwrapped(),
+        }
     }
 
     fn is_valid_unwrapped(self) -> bool {
@@ -89,6 +93,8 @@ impl<'a> Request<'a> {
             }
             kind if kind.is_read() || kind == Kind::REVERSE => self.payload.is_empty(),
             Kind::RAISE_BUDGETS => crate::Budgets::parse(&self).is_some(),
+            Kind::EXCEPTION => Exception::parse(&self).is_some(),
+            Kind::RESOLVE => Resolution::parse(&self).is_some(),
             Kind::OPEN => self.payload.split_first_chunk().is_some_and(|(&limit, profile)| {
                 amount >= i64::from_le_bytes(limit) && profile.len() <= Self::MAX_PROFILE_BYTES
             }),
@@ -118,6 +124,7 @@ impl<'a> Request<'a> {
             Kind::READ_FULL_SUMMARY => Statement::SUMMARY_BYTES + Statement::TRAILER_BYTES,
             Kind::READ_CARD => LinkedCard::BYTES,
             Kind::READ_LINEAGE => crate::Lineage::MAX_BYTES + crate::ProfileKey::BYTES,
+            Kind::EVENT => Applied::BYTES,
             kind if kind.is_forced() => Posting::BYTES,
             kind if kind.returns_amount() => size_of::<u64>(),
             _ => 0,
@@ -125,7 +132,12 @@ impl<'a> Request<'a> {
         let least = match self.kind {
             kind if kind.base() == Kind::FIND_ORIGINAL => Self::SEARCH_COST,
             kind if kind.is_late() => Self::LATE_COST,
-            kind if kind.base().changes_hold() || kind.base().is_follow_up() => Self::HOLD_COST,
+            kind if kind.base().changes_hold()
+                || kind.base().is_follow_up()
+                || kind.base() == Kind::EVENT =>
+            {
+                Self::HOLD_COST
+            }
             _ => 1,
         };
         (self.encoded_len() + answer_bytes).div_ceil(Self::HEAD_BYTES).max(least)

@@ -104,6 +104,7 @@ fn change(number: u64) -> Change {
         hold: (!is_plain).then_some(id),
         terms: number % 3,
         cap_day: number % 2,
+        detail: None,
         annotations: if is_plain {
             EncodedAnnotations::default()
         } else {

@@ -265,6 +265,7 @@ pub(super) mod tests {
         Change {
             terms: 0,
             cap_day: 0,
+            detail: None,
             position: FeedPosition::start_of(Slot(1)),
             time: Default::default(),
             account: AccountId(1),

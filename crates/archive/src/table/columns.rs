@@ -174,6 +174,7 @@ pub fn blank() -> Change {
         hold: None,
         terms: 0,
         cap_day: 0,
+        detail: None,
         annotations: EncodedAnnotations::default(),
     }
 }

@@ -111,6 +111,7 @@ impl Rig {
             annotations: EncodedAnnotations::new(&ANNOTATIONS[random.random_range(0..ANNOTATIONS.len())]()),
             terms: random.random(),
             cap_day: random.random_range(0..2),
+            detail: None,
             hold: random.random_bool(0.3).then(|| RequestId(random.random())),
         };
         if !self.expected.is_empty() && random.random_bool(0.1) {

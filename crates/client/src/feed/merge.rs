@@ -218,6 +218,7 @@ pub(super) mod tests {
                 arrears_change: 0,
                 terms: 0,
                 cap_day: 0,
+                detail: None,
                 annotations: Default::default(),
             });
         }

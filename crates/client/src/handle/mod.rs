@@ -3,6 +3,7 @@
 mod cards;
 mod clearing;
 mod pending;
+mod purchases;
 mod worker;
 
 use std::sync::Arc;

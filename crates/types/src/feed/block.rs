@@ -12,7 +12,7 @@
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Change, FeedPosition};
+use super::{Change, Detail, FeedPosition};
 use crate::packed::{pack, unpack, unzigzag, zigzag};
 use crate::{
     AccountId, Branch, Digest, EncodedAnnotations, Epoch, Kind, Malformed, Outcome, Point, Reader, RequestId,
@@ -33,11 +33,12 @@ const HAS_CHANGES: u16 = 1 << 14;
 const HAS_ARREARS: u8 = 1 << 6;
 /// The annotations follow that.
 const HAS_ANNOTATIONS: u8 = 1 << 7;
-/// `present u8 | [hold u128] | [terms u64] | [cap day u64]` follow.
+/// `present u8 | [hold u128] | [terms u64] | [cap day u64] | [detail]` follow.
 const HAS_RARITIES: u16 = 1 << 15;
 const HAS_HOLD: u8 = 1;
 const HAS_TERMS: u8 = 1 << 1;
 const HAS_CAP_DAY: u8 = 1 << 2;
+const HAS_DETAIL: u8 = 1 << 3;
 
 /// An approved authorization takes its amount from both balances, and a decline takes nothing.
 #[inline]
@@ -105,7 +106,8 @@ impl<'a> BlockWriter<'a> {
             extras == 0 && [available_change, posted_change] == [usual_change(kind, outcome, amount); 2];
         let rarities = (HAS_HOLD * u8::from(change.hold.is_some()))
             | (HAS_TERMS * u8::from(change.terms != 0))
-            | (HAS_CAP_DAY * u8::from(change.cap_day != 0));
+            | (HAS_CAP_DAY * u8::from(change.cap_day != 0))
+            | (HAS_DETAIL * u8::from(change.detail.is_some()));
         let head = widths as u16
             | flag(HAS_PLACE, position.place != self.next_place)
             | flag(HAS_KIND, (kind, outcome) != (Kind::AUTHORIZE, Outcome::OK))
@@ -136,6 +138,7 @@ impl<'a> BlockWriter<'a> {
             self.out.extend(change.hold.iter().flat_map(|hold| hold.0.to_le_bytes()));
             let numbers = [change.terms, change.cap_day].into_iter().filter(|&number| number != 0);
             self.out.extend(numbers.flat_map(u64::to_le_bytes));
+            change.detail.iter().for_each(|detail| detail.encode(self.out));
         }
     }
 
@@ -253,6 +256,7 @@ impl Block {
             hold: if rarities & HAS_HOLD == 0 { None } else { Some(RequestId(reader.u128()?)) },
             terms: if rarities & HAS_TERMS == 0 { 0 } else { reader.u64()? },
             cap_day: if rarities & HAS_CAP_DAY == 0 { 0 } else { reader.u64()? },
+            detail: if rarities & HAS_DETAIL == 0 { None } else { Some(Box::new(Detail::decode(reader)?)) },
         })
     }
 }

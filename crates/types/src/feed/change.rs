@@ -3,9 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
+use super::Detail;
 use crate::{
-    AccountId, Annotations, EncodedAnnotations, Kind, Malformed, Outcome, Position, RequestId, ShardId, Slot,
-    UnixTime,
+    AccountId, Annotations, EncodedAnnotations, ExceptionKey, Fact, Kind, Malformed, Outcome, Position,
+    RequestId, ShardId, Slot, UnixTime,
 };
 
 /// Where a change stands in the one total order, written `SLOT.PLACE`.
@@ -75,7 +76,7 @@ impl FromStr for FeedPosition {
     }
 }
 
-/// The first decision of a request that is not a read, or the expiry of a hold or of a pending refund.
+/// The first decision of a request that is not a read, an exception, or the expiry of a hold or of a pending refund.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     /// Its place in the order.
@@ -108,6 +109,8 @@ pub struct Change {
     pub terms: u64,
     /// The account's own number for the day against whose cap it counts, or zero. A late reversal needs it.
     pub cap_day: u64,
+    /// What an event, an exception or a resolution says.
+    pub detail: Option<Box<Detail>>,
 }
 
 impl Change {
@@ -121,6 +124,23 @@ impl Change {
     /// Whether time made it, and no request.
     pub fn is_expiry(&self) -> bool {
         matches!(self.kind, Self::EXPIRY | Self::REFUND_EXPIRY)
+    }
+
+    /// Whether it is the answer that a retry of its request gets. An expiry and an exception are not.
+    pub fn is_decision(&self) -> bool {
+        !self.is_expiry() && self.kind != Kind::EXCEPTION
+    }
+
+    /// What it adds to its purchase's record, if it is an event.
+    pub fn fact(&self) -> Option<Fact> {
+        let &Detail::Event { event, approved, counted } = self.detail.as_deref()? else { return None };
+        Some(Fact { event, approved, cap_day: self.cap_day, counted })
+    }
+
+    /// The key of the exception that it is.
+    pub fn exception_key(&self) -> Option<ExceptionKey> {
+        let Detail::Exception(exception) = self.detail.as_deref()? else { return None };
+        Some(exception.key(self.account, self.id, self.annotations().currency))
     }
 
     /// The request's currency, reference and author.

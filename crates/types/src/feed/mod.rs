@@ -3,9 +3,11 @@
 mod block;
 mod call;
 mod change;
+mod detail;
 mod ranges;
 
 pub use block::{Block, BlockHeader, BlockWriter};
 pub use call::{Call, Frontier, Page, Reach, Reply, Scrubbed};
 pub use change::{Change, FeedPosition};
+pub use detail::Detail;
 pub use ranges::{Ranges, Run};

@@ -1,0 +1,231 @@
+//! All that has been decided about one purchase, as data. The `cards` crate says what money follows from it.
+//!
+//! The ledger gathers it from its own memory, and the sender of a [late](crate::Late) request from an archive. Both must come to
+//! the same, so both take in plain requests through [`Facts::add_plain`].
+
+use std::collections::BTreeMap;
+
+use crate::feed::Change;
+use crate::packed::{append, take, unzigzag, zigzag};
+use crate::{Event, EventClass, Kind, Malformed, Outcome, Reader, RequestId, Step};
+
+/// An event, and what the ledger decided about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Fact {
+    /// The event.
+    pub event: Event,
+    /// What was approved of a request. Any other event has 0.
+    pub approved: u64,
+    /// The account's own number for the day whose count against the daily cap it has changed, or 0.
+    pub cap_day: u64,
+    /// What it added to that count.
+    pub counted: i64,
+}
+
+/// What a plain request that names the purchase as its hold has posted, and its reversals have left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Capture {
+    /// How much.
+    pub amount: u64,
+    /// Whether it credited.
+    pub is_refund: bool,
+}
+
+/// The plain request that has a purchase's ID as its own, if that counts as no event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Plain {
+    /// It asked for a hold.
+    Hold,
+    /// It asked for a pending refund.
+    PendingRefund,
+    /// It has nothing to do with a purchase.
+    Other,
+}
+
+/// The events under one account and ID, and the plain requests that bear on them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Facts {
+    /// Sorted, so that equal sets are equal.
+    events: Vec<Fact>,
+    /// Likewise.
+    captures: Vec<Capture>,
+    /// The plain request with this ID.
+    pub plain: Option<Plain>,
+    /// Whether a plain request has ended the hold.
+    pub is_closed: bool,
+    /// Whether there are more than [`Self::MOST`], so that some are missing here.
+    pub has_overflowed: bool,
+}
+
+impl Fact {
+    /// The digest of the event that a plain request counts as. No sender's event is a repeat of that.
+    pub const PLAIN_DIGEST: u64 = u64::MAX;
+
+    /// One that has had nothing approved and nothing counted.
+    pub fn of(event: Event) -> Self {
+        Self { event, approved: 0, cap_day: 0, counted: 0 }
+    }
+
+    /// Appends `step u8 | flags u8 | digest u64 | widths u16 | amount, fee, approved, cap day, counted`. Those five are packed.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let &Self { event, approved, cap_day, counted } = self;
+        out.extend(&event.payload()[..2]);
+        out.extend(event.digest.to_le_bytes());
+        append([zigzag(event.amount), zigzag(event.fee), approved, cap_day, zigzag(counted)], 0, out);
+    }
+
+    /// Takes what `encode` wrote.
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let mut payload = [0; Event::BYTES];
+        payload[..2].copy_from_slice(reader.bytes(2)?);
+        let (digest, [amount, fee, approved, cap_day, counted]) = (reader.u64()?, take(reader)?);
+        let event = Event { fee: unzigzag(fee), digest, ..Event::from_payload(unzigzag(amount), payload)? };
+        Ok(Self { event, approved, cap_day, counted: unzigzag(counted) })
+    }
+}
+
+impl Event {
+    /// The event that an `authorize`, an `authorize_up_to`, a `reverse` or a `reverse_part` counts as.
+    pub fn of_plain(kind: Kind, amount: u64) -> Option<Self> {
+        let (class, amount) = match kind {
+            Kind::AUTHORIZE | Kind::AUTHORIZE_UP_TO => (EventClass::Request, amount),
+            Kind::REVERSE => (EventClass::Reversal, 0),
+            Kind::REVERSE_PART => (EventClass::Reversal, amount),
+            _ => return None,
+        };
+        Some(Self { digest: Fact::PLAIN_DIGEST, ..Self::new(Step::P01, class, amount.cast_signed()) })
+    }
+}
+
+impl Facts {
+    /// How many events and captures a purchase may have.
+    pub const MOST: usize = 64;
+
+    /// Those of `purchase` among an account's `changes`, which may be in any order and have copies.
+    pub fn of(purchase: RequestId, changes: &[Change]) -> Self {
+        let by_position = changes.iter().map(|change| (change.position, change)).collect::<BTreeMap<_, _>>();
+        let (mut facts, mut posted_by) = (Self::default(), BTreeMap::<RequestId, i128>::new());
+        for change in by_position.into_values().filter(|change| change.is_decision()) {
+            if change.id != purchase {
+                if change.hold == Some(purchase) && change.outcome == Outcome::OK {
+                    *posted_by.entry(change.id).or_default() += i128::from(change.posted_change);
+                    facts.is_closed |= change.kind.ends_hold();
+                }
+            } else if let Some(fact) = change.fact() {
+                facts.add(fact);
+            } else {
+                let is_partial = (change.kind, change.outcome) == (Kind::AUTHORIZE_UP_TO, Outcome::OK);
+                let amount = if is_partial { change.posted_change } else { change.amount };
+                facts.add_plain(change.kind, change.outcome, amount.unsigned_abs(), change.cap_day);
+            }
+        }
+        for posted in posted_by.into_values() {
+            facts.add_capture(Capture { amount: posted.unsigned_abs() as u64, is_refund: posted > 0 });
+        }
+        facts
+    }
+
+    /// Its events, by step and class.
+    pub fn events(&self) -> &[Fact] {
+        &self.events
+    }
+
+    /// Its captures.
+    pub fn captures(&self) -> &[Capture] {
+        &self.captures
+    }
+
+    /// Whether it has an event that no plain request stands for.
+    pub fn has_sent_events(&self) -> bool {
+        self.events.iter().any(|fact| fact.event.digest != Fact::PLAIN_DIGEST)
+    }
+
+    /// Whether there is no room for another event.
+    pub fn is_full(&self) -> bool {
+        self.has_overflowed || self.events.len() + self.captures.len() >= Self::MOST
+    }
+
+    /// Takes in an event, unless it has it.
+    pub fn add(&mut self, fact: Fact) {
+        if let Err(place) = self.events.binary_search_by_key(&fact.event, |it| it.event) {
+            self.events.insert(place, fact);
+            self.trim();
+        }
+    }
+
+    /// Takes in a plain request with the purchase's own ID. For one that was approved in part, `amount` is that part.
+    pub fn add_plain(&mut self, kind: Kind, outcome: Outcome, amount: u64, cap_day: u64) {
+        match Event::of_plain(kind, amount) {
+            Some(event) if event.class == EventClass::Request => {
+                let approved = if outcome == Outcome::OK { amount } else { 0 };
+                let counted = if cap_day == 0 { 0 } else { approved.cast_signed() };
+                // A plain request's amount is compared elsewhere, and is not kept if less was approved.
+                self.add(Fact { event: Event { amount: 0, ..event }, approved, cap_day, counted });
+            }
+            Some(event) if kind.counts_as_reversal(outcome) => self.add(Fact::of(event)),
+            Some(_) => {}
+            None if kind == Kind::AUTHORIZE_REFUND => self.plain = Some(Plain::PendingRefund),
+            None if kind.opens_hold() => self.plain = Some(Plain::Hold),
+            None => self.plain = Some(Plain::Other),
+        }
+    }
+
+    /// Takes in a capture, unless nothing is left of it.
+    pub fn add_capture(&mut self, capture: Capture) {
+        if capture.amount > 0 {
+            self.captures.insert(self.captures.partition_point(|it| *it < capture), capture);
+            self.trim();
+        }
+    }
+
+    /// Takes out one capture like this, if it has any.
+    pub fn remove_capture(&mut self, capture: Capture) {
+        if let Ok(place) = self.captures.binary_search(&capture) {
+            self.captures.remove(place);
+        }
+    }
+
+    /// Captures give way first, since only an event can be repeated.
+    fn trim(&mut self) {
+        if self.events.len() + self.captures.len() > Self::MOST {
+            self.has_overflowed = true;
+            if self.captures.pop().is_none() {
+                self.events.pop();
+            }
+        }
+    }
+
+    /// Appends `plain u8 | closed + 2 × overflowed u8 | events u8 | captures u8 | each event | each capture`.
+    /// A capture is `amount u64 | refund u8`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let flags = u8::from(self.is_closed) | u8::from(self.has_overflowed) << 1;
+        let plain = self.plain.map_or(0, |plain| plain as u8 + 1);
+        out.extend([plain, flags, self.events.len() as u8, self.captures.len() as u8]);
+        self.events.iter().for_each(|fact| fact.encode(out));
+        for capture in &self.captures {
+            out.extend(capture.amount.to_le_bytes());
+            out.push(capture.is_refund.into());
+        }
+    }
+
+    /// Takes what `encode` wrote.
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        const WRONG: Malformed = Malformed("a purchase's record makes no sense");
+        const PLAIN: [Option<Plain>; 4] =
+            [None, Some(Plain::Hold), Some(Plain::PendingRefund), Some(Plain::Other)];
+        let [plain, flags @ 0..4, events, captures] = reader.array()? else { return Err(WRONG) };
+        if usize::from(events) + usize::from(captures) > Self::MOST {
+            return Err(WRONG);
+        }
+        let plain = *PLAIN.get(usize::from(plain)).ok_or(WRONG)?;
+        let mut facts =
+            Self { plain, is_closed: flags & 1 != 0, has_overflowed: flags & 2 != 0, ..Self::default() };
+        for _ in 0..events {
+            facts.add(Fact::decode(reader)?);
+        }
+        for _ in 0..captures {
+            facts.add_capture(Capture { amount: reader.u64()?, is_refund: reader.u8()? != 0 });
+        }
+        Ok(facts)
+    }
+}

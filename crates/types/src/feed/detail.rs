@@ -1,0 +1,55 @@
+//! What a change of a purchase says besides its money.
+
+use crate::{Event, Exception, Malformed, Reader, Resolution};
+
+/// `form u8`, counted from 1, and then its fields.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Detail {
+    /// With the change's cap day, this is a [`Fact`](crate::Fact).
+    Event {
+        /// The event.
+        event: Event,
+        /// What was approved of a request.
+        approved: u64,
+        /// What it added to the day's count against the daily cap.
+        counted: i64,
+    },
+    /// An event that was not applied.
+    Exception(Exception),
+    /// What a person has chosen for one of those.
+    Resolution(Resolution),
+}
+
+impl Detail {
+    /// Appends it to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match *self {
+            Self::Event { event, approved, counted } => {
+                out.push(1);
+                crate::Fact { event, approved, cap_day: 0, counted }.encode(out);
+            }
+            Self::Exception(ref exception) => {
+                out.push(2);
+                exception.encode(out);
+            }
+            Self::Resolution(resolution) => {
+                out.push(3);
+                resolution.encode(out);
+            }
+        }
+    }
+
+    /// Takes what `encode` wrote.
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        match reader.u8()? {
+            1 => crate::Fact::decode(reader).map(|fact| Self::Event {
+                event: fact.event,
+                approved: fact.approved,
+                counted: fact.counted,
+            }),
+            2 => Exception::decode(reader).map(Self::Exception),
+            3 => Resolution::decode(reader).map(Self::Resolution),
+            _ => Err(Malformed("a change's detail is unknown")),
+        }
+    }
+}
