@@ -1,6 +1,6 @@
 # A position alone passes if the cluster has no record of the other history
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed on 2027-01-08, as the last section says.
 
 **How it shows.** `feed --from SLOT.PLACE` or `--after SLOT.PLACE` goes on with exit code 0 from a position that was read in another history. A [bookmark](feed-position-names-no-history.md) is refused in all these cases.
 
@@ -26,3 +26,13 @@ Two narrower rules were thought through, and not built:
 
 **Test.** Two are expected to fail, in `crates/clockwork/tests/command_line`: `a_position_alone_is_refused_although_the_cluster_has_no_record_of_the_loss` and
 `restored_clusters_whose_slots_happen_to_overlap_refuse_each_others_positions`, which searches for two IDs that collide. The second case was not staged.
+
+## The fix
+
+A position alone is now always refused, which deletes the rules for when it was ambiguous. The earlier objection was that this changes the JSON's `position`. But that field was documented as
+whatever `--after` takes, and was already the bookmark after a loss. It is now always the bookmark, so a reader that stores it goes on working. Keeping it as `SLOT.PLACE` was the other option, and would
+have stopped every such reader, the project's own audit among them. A reader that builds `SLOT.PLACE` from `slot` and `place` is refused, with a message that says what to give.
+
+Both tests now pass, the first under the name `neither_a_position_nor_a_bookmark_passes_although_the_cluster_has_no_record_of_the_loss`.
+
+The same change made `feed --from start` work on a restored cluster. It had asked for slot 0, which such a cluster never had, and so was told that the reader had fallen behind.

@@ -108,7 +108,7 @@ async def restore(source, old, backup, shapes, random):
         before = [change for change in old.readings[0].changes if change.position[0] <= backup.slot]
         record.readings.append(reading._replace(changes=before + reading.changes))
         if (lost := old.readings[0].changes[-1].position)[0] > backup.slot:
-            if not (await cluster.try_to("feed --until-now --after {}.{}".format(*lost))).returncode:
+            if not (await cluster.try_to(f"feed --until-now --from {lost[0] + 1}")).returncode:
                 record.incidents.append(f"a reader went on from {lost}, which the restore has lost")
         if shapes[1:] and not await take_backup(cluster, record, "again"):
             raise Stuck(f"{cluster.folder} could not be backed up")

@@ -9,9 +9,9 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use types::feed::FeedPosition;
-use types::{Branch, Digest, Ended, Malformed, ShardId, Slot};
+use types::{Branch, Digest, Malformed, Slot};
 
-use super::{FeedError, Followed, Sources};
+use super::Followed;
 
 /// A digest of what every shard had decided up to some slot. It changes only when a shard's epoch does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,50 +91,9 @@ impl Bookmarks {
     }
 }
 
-/// Which positions of a cluster may also be those of a history that it has given up, and so need their [`Bookmark`].
-#[derive(Clone, Debug, Default)]
-pub struct Ambiguity {
-    losses: Vec<AcceptedLoss>,
-}
-
-/// Nobody knows how far the lost history went, as its clocks may have been ahead. So no later slot is safe.
-#[derive(Clone, Copy, Debug)]
-struct AcceptedLoss {
-    shard: ShardId,
-    /// The end of the log that the shard went on from.
-    kept: Slot,
-}
-
-impl AcceptedLoss {
-    fn all_in(shard: ShardId, ended: &[Ended]) -> Vec<Self> {
-        ended.iter().filter(|it| it.loss.is_some()).map(|it| Self { shard, kept: it.cut.slot }).collect()
-    }
-}
-
-impl Ambiguity {
-    /// Whether `position` alone does not say which history it is of.
-    pub fn covers(&self, position: FeedPosition) -> bool {
-        self.refusal_of(position).is_some()
-    }
-
-    pub(super) fn refusal_of(&self, position: FeedPosition) -> Option<FeedError> {
-        let loss = self.losses.iter().filter(|loss| loss.kept < position.slot).max_by_key(|loss| loss.kept);
-        loss.map(|&AcceptedLoss { shard, kept }| FeedError::AmbiguousAfterLoss { shard, kept })
-    }
-}
-
-impl Sources {
-    /// Which positions are ambiguous now. An accepted loss adds to them.
-    pub fn ambiguity(&self) -> Result<Ambiguity, FeedError> {
-        let losses =
-            self.of_each_shard(|shard| self.ended(shard).map(|it| AcceptedLoss::all_in(shard, &it)))?;
-        Ok(Ambiguity { losses: losses.concat() })
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use types::{Epoch, Loss, Point};
+    use types::{Point, ShardId};
 
     use super::*;
     use crate::feed::merge::tests::request;
@@ -155,17 +114,5 @@ mod tests {
         let (one, other) = (bookmarks(branch(20, 3, 99)), bookmarks(branch(20, 4, 99)));
         assert_eq!([0, 1, 2].map(|index| one[index] == other[index]), [true, false, false]);
         assert_eq!(one.map(|it| it.to_string().parse()), one.map(Ok));
-    }
-
-    #[test]
-    fn after_a_loss_every_later_position_of_any_shard_is_ambiguous() {
-        let ended = [(10, None), (20, Some(Loss::MembersStopped)), (30, None)].map(|(slot, loss)| Ended {
-            epoch: Epoch(slot),
-            cut: Point { slot: Slot(slot), digest: Digest(1) },
-            loss,
-        });
-        let ambiguity = Ambiguity { losses: AcceptedLoss::all_in(ShardId(0), &ended) };
-        let covered = |shard| [10, 20, 21, 1 << 40].map(|slot| ambiguity.covers(request(slot, shard, 0)));
-        assert_eq!([covered(0), covered(1)], [[false, false, true, true]; 2]);
     }
 }

@@ -114,7 +114,7 @@ impl Sources {
     }
 
     /// Refuses `last` as the position of a reader's last change, if the shard that it names has no entry there.
-    pub(super) fn expect_entry_at(&self, last: FeedPosition) -> Result<(), FeedError> {
+    fn expect_entry_at(&self, last: FeedPosition) -> Result<(), FeedError> {
         let shard = last.shard();
         if !last.is_within_slot() || shard.0 >= self.grid.shards {
             return Ok(());
@@ -124,24 +124,29 @@ impl Sources {
             Err(FeedError::Behind { .. }) => return Ok(()),
             head => head?,
         };
-        let (kept, cluster) = (head.after.slot, self.credentials.identity().cluster());
+        let kept = head.after.slot;
         if head.point.slot == last.slot {
             Ok(())
-        } else if head.point.slot >= kept.first_after_restore(cluster) {
+        } else if self.is_first_since_restore(&head) {
             Err(FeedError::LostInRestore(kept))
         } else {
             Err(FeedError::NoSuchChange { position: last, kept })
         }
     }
 
-    /// Refuses a position that may have been read in another history. The start of a slot says nothing of what was read.
-    pub(super) fn expect_unambiguous(&self, position: FeedPosition) -> Result<(), FeedError> {
-        if position == FeedPosition::start_of(position.slot) {
-            return Ok(());
+    /// Where the cluster's own changes begin: at the first slot, or behind the backup from which it was restored. Reading from there
+    /// fails if the feed no longer reaches back that far.
+    pub fn beginning(&self) -> Result<FeedPosition, FeedError> {
+        let (oldest, first_slot) = (self.oldest()?, FeedPosition::start_of(Slot(0)));
+        if oldest.slot <= first_slot.slot.next() {
+            return Ok(first_slot);
         }
-        self.expect_no_loss_around(position)?;
-        let Some(refusal) = self.ambiguity()?.refusal_of(position) else { return Ok(()) };
-        self.expect_entry_at(position).and(Err(refusal))
+        let heads = self.of_each_shard(|shard| self.entry_from(shard, oldest.slot))?;
+        Ok(if heads.iter().all(|head| self.is_first_since_restore(head)) { oldest } else { first_slot })
+    }
+
+    fn is_first_since_restore(&self, head: &BlockHeader) -> bool {
+        head.point.slot >= head.after.slot.first_after_restore(self.credentials.identity().cluster())
     }
 
     /// By shard, the branch that the reader who made `bookmark` had got to. It fails if some shard has another there.

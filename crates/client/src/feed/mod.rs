@@ -41,7 +41,7 @@ use types::feed::{Call, Reply};
 pub use types::feed::{Change, FeedPosition, Ranges, Reach};
 use types::{Grid, Malformed, NodeId, ShardId, Slot};
 
-pub use self::bookmark::{Ambiguity, Bookmark, Bookmarks, HistoryId};
+pub use self::bookmark::{Bookmark, Bookmarks, HistoryId};
 pub use self::history::Followed;
 pub use self::merge::{Cursor, FeedRange, Merge, Progress};
 pub use self::reader::FeedReader;
@@ -110,19 +110,13 @@ pub enum FeedError {
         /// The position's slot.
         slot: Slot,
     },
-    /// The position is from after an accepted loss, and does not say which history it is of.
+    /// The position does not say which history it is of.
     #[error(
-        "shard {} has accepted a loss of its changes after slot {kept}, and a position alone does not say whether it was read \
-         before that; give the record's bookmark, or undo what you took from that shard before the loss and after that slot, and go on \
-         from a slot with no place",
-        shard.0
+        "{0} does not say which history it was read in, and a cluster may have had several; give the record's bookmark, or \
+         begin at slot {slot} with no place, and compare the records that you have",
+        slot = .0.slot
     )]
-    AmbiguousAfterLoss {
-        /// The shard with the latest such loss.
-        shard: ShardId,
-        /// Its last entry before the loss.
-        kept: Slot,
-    },
+    NoBookmark(FeedPosition),
     /// Some shard does not have what was read up to the bookmark.
     #[error(
         "that position is not this cluster's, or is of a history that `recover accept-loss` has given up; \

@@ -48,26 +48,21 @@ struct Demand {
 }
 
 impl FeedReader {
-    /// A reader whose first change is the first at or after `from`, which must not lie in the future. A position within a
-    /// slot is taken for an earlier reader's, and refused if that one [may have read another history](Sources::ambiguity).
+    /// A new reader, which begins with the slot of `from`. That must not lie in the future. A position within a slot is an earlier
+    /// reader's, and is refused: only a bookmark says which history that one had read.
     pub fn start(sources: &Sources, from: FeedPosition) -> Result<Self, FeedError> {
-        let reader = Self::resume(sources, from, &[])?;
-        sources.expect_unambiguous(from).map(|()| reader)
+        if from != FeedPosition::start_of(from.slot) {
+            return Err(FeedError::NoBookmark(from));
+        }
+        Self::resume(sources, from, &[])
     }
 
-    /// The same from a [bookmark](Self::bookmarks), which is refused unless every shard still has what was read up to it.
+    /// One that goes on from a [bookmark](Self::bookmarks), which is refused unless every shard still has what was read up to it.
     pub fn start_at(sources: &Sources, from: Bookmark) -> Result<Self, FeedError> {
         sources.expect_reached(from.position)?;
         let branches = sources.branches_at(from)?.into_iter();
         let read: Vec<_> = branches.map(|branch| Lineage::from_iter([branch])).collect();
         Self::resume(sources, from.position, &read)
-    }
-
-    /// The same for one that goes on behind the change at `last`. It fails if the cluster has no such change.
-    pub fn start_after(sources: &Sources, last: FeedPosition) -> Result<Self, FeedError> {
-        sources.expect_reached(last.next())?;
-        sources.expect_entry_at(last)?;
-        Self::start(sources, last.next())
     }
 
     /// The same for one that takes over from an earlier reader. `read` is what that one had [followed](Followed::through) up to

@@ -78,7 +78,12 @@ fn opener() -> impl FnMut(&Harness, u16) -> (u64, String) {
     }
 }
 
-/// Has shard 0 of two lose an account that the archive has. Returns that, and the position of a later change of shard 1.
+/// The bookmark of the feed's last record.
+fn last_bookmark(harness: &Harness) -> String {
+    harness.run("feed --from start --until-now").exits(0).json()["bookmark"].as_str().unwrap().to_owned()
+}
+
+/// Has shard 0 of two lose an account that the archive has. Returns that, and the bookmark of a later change of shard 1.
 fn lose_an_archived_account() -> (Harness, u64, String) {
     lose_an_archived_account_of(&Layout::small(Grid::new(2, 2)).with_feed())
 }
@@ -89,7 +94,9 @@ fn lose_an_archived_account_of(layout: &Layout) -> (Harness, u64, String) {
     open_in(&harness, 0);
     let mut found = None;
     harness.lose_what(|harness| {
-        found = Some((open_in(harness, 0).0, open_in(harness, 1).1));
+        let (account, _) = open_in(harness, 0);
+        open_in(harness, 1);
+        found = Some((account, last_bookmark(harness)));
         harness.run("archive --to out --until-now").exits(0);
     });
     open_in(&harness, 0);
@@ -336,15 +343,14 @@ fn a_change_that_another_history_has_in_slots_that_the_archive_has_passed_is_rea
     switch_disks(&mut harness, "common", "common");
     harness.decide("authorize --account 1 --amount 5").exits(0);
     switch_disks(&mut harness, "kept", "common");
-    let lost = harness.decide("authorize --account 1 --amount 2").exits(0).json();
+    harness.decide("authorize --account 1 --amount 2").exits(0);
+    let lost = last_bookmark(&harness);
     harness.run("archive --to out --until-now").exits(0);
     wait_for_amounts(harness.path(), &[2, 1000]);
 
     switch_disks(&mut harness, "given-up", "kept");
     harness.decide("authorize --account 1 --amount 3").exits(0);
-    harness
-        .run(&format!("feed --after {}.{} --until-now", lost["slot"], lost["place"]))
-        .fails_with("has no change at");
+    harness.run(&format!("feed --after {lost} --until-now")).fails_with("has no change at");
     harness.run("archive --to out --until-now").exits(0);
     wait_for_amounts(harness.path(), &[3, 5, 1000]);
     assert_eq!(count_lost_files(harness.path()), 1);
@@ -382,7 +388,7 @@ fn a_bookmark_is_refused_if_any_shard_has_another_history_up_to_it() {
     resume(&harness, "after", &lost).fails_with("has no change at");
     // The same slot and place, as a lost history has them whose clocks were ahead.
     let (_, history) = lost["bookmark"].as_str().unwrap().split_once('@').unwrap();
-    let twin = format!("feed --after {}@{history} --until-now", kept["position"].as_str().unwrap());
+    let twin = format!("feed --after {}.{}@{history} --until-now", kept["slot"], kept["place"]);
     harness.run(&twin).fails_with("has given up");
 }
 
@@ -414,26 +420,23 @@ fn outlive_the_listed_epochs(harness: &mut Harness) {
 }
 
 #[test]
-fn a_position_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
+fn a_bookmark_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
     let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
     let mut open_in = opener();
-    let last_position = |harness: &Harness| {
-        let record = harness.run("feed --from start --until-now").exits(0).json();
-        record["position"].as_str().unwrap().to_owned()
-    };
     // Shard 0 is idle, so this lies between two of its epochs.
-    let (_, between_epochs) = open_in(&harness, 1);
+    open_in(&harness, 1);
+    let between_epochs = last_bookmark(&harness);
     harness.restart("r1s0").unwrap();
     harness.wait_until_in_service(harness.cluster().grid.nodes()).unwrap();
     open_in(&harness, 0);
-    let (kept, mut lost) = (last_position(&harness), String::new());
+    let (kept, mut lost) = (last_bookmark(&harness), String::new());
     harness.lose_what(|harness| {
         open_in(harness, 0);
         open_in(harness, 1);
-        lost = last_position(harness);
+        lost = last_bookmark(harness);
     });
     let (_, answered_since) = open_in(&harness, 0);
-    let read_since = last_position(&harness);
+    let read_since = last_bookmark(&harness);
 
     let expect_right_verdicts = |harness: &Harness| {
         let resume = |position| harness.run(&format!("feed --after {position} --until-now"));
@@ -443,7 +446,7 @@ fn a_position_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
         for position in [&between_epochs, &kept, &read_since].into_iter().chain(&read_now) {
             resume(position).exits(0);
         }
-        resume(&lost).fails_with("shard 0 may have given up");
+        resume(&lost).fails_with("given up");
         // A lost history whose clocks were ahead may have used it too.
         resume(&answered_since).fails_with("give the record's bookmark");
     };
@@ -453,12 +456,11 @@ fn a_position_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
     // A replica serves before it has fetched the older feed, and this one is about to be alone.
     harness.run("wait --seconds 90").exits(0);
 
-    // A configuration keeps only the first loss for good.
     let mut lost_again = String::new();
     harness.lose_what(|harness| {
         open_in(harness, 0);
         open_in(harness, 1);
-        lost_again = last_position(harness);
+        lost_again = last_bookmark(harness);
     });
     // Until the shard has an entry after the loss, each new epoch waits out the old members' lease again.
     open_in(&harness, 0);
@@ -473,13 +475,15 @@ fn a_position_is_judged_alike_however_many_epochs_ago_a_loss_was_accepted() {
 }
 
 #[test]
-fn a_position_alone_is_refused_if_it_lies_after_what_a_risky_rebuilding_has_kept() {
+fn a_bookmark_is_refused_if_it_lies_after_what_a_risky_rebuilding_has_kept() {
     let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
     let mut open_in = opener();
-    let (mut lost, (_, kept)) = (String::new(), open_in(&harness, 0));
+    open_in(&harness, 0);
+    let (mut lost, kept) = (String::new(), last_bookmark(&harness));
     lose_at_a_risk(&mut harness, |harness| {
         open_in(harness, 0);
-        lost = open_in(harness, 1).1;
+        open_in(harness, 1);
+        lost = last_bookmark(harness);
     });
     let resume = |position: &str| harness.run(&format!("feed --after {position} --until-now"));
     resume(&lost).fails_with("shard 0 may have given up");
@@ -488,20 +492,19 @@ fn a_position_alone_is_refused_if_it_lies_after_what_a_risky_rebuilding_has_kept
     resume(last["position"].as_str().unwrap()).exits(0);
 }
 
-/// `journal/bugs/feed-position-alone-passes-without-a-record.md`
 #[test]
-#[should_panic = "it goes on from another history"]
-fn a_position_alone_is_refused_although_the_cluster_has_no_record_of_the_loss() {
+fn neither_a_position_nor_a_bookmark_passes_although_the_cluster_has_no_record_of_the_loss() {
     let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
     let mut open_in = opener();
     open_in(&harness, 0);
-    let mut position = String::new();
+    let mut read = Vec::new();
     lose_without_a_record(&mut harness, |harness| {
         open_in(harness, 0);
-        position = open_in(harness, 1).1;
+        read = vec![open_in(harness, 1).1, last_bookmark(harness)];
     });
-    let ran = harness.run(&format!("feed --after {position} --until-now"));
-    assert_ne!(ran.code, Some(0), "it goes on from another history");
+    for (position, refusal) in read.iter().zip(["give the record's bookmark", "has given up"]) {
+        harness.run(&format!("feed --after {position} --until-now")).fails_with(refusal);
+    }
 }
 
 #[test]

@@ -266,10 +266,17 @@ fn a_restored_feed_refuses_a_position_that_the_old_cluster_gave_after_the_backup
     old.run(&format!("restore --from saved --dir new --shards 2 {SMALL} --set feed_bytes=64MiB")).exits(0);
     let new = &old.path().join("new");
     let _restored = Harness::restored(new);
+    assert_eq!(clockwork(new, "feed --from start --until-now").exits(0).stdout, "");
     decide(new, "credit --account 1 --amount 5").exits(0);
+    assert_eq!(
+        clockwork(new, "feed --from start --until-now").exits(0).says("credit").stdout.lines().count(),
+        1
+    );
 
     for lost in [slot + 1, slot + 1_000] {
-        clockwork(new, &format!("feed --after {lost}.0 --until-now")).fails_with("restored from a backup");
+        for start in [format!("--after {lost}.0@0123456789"), format!("--from {}", lost + 1)] {
+            clockwork(new, &format!("feed {start} --until-now")).fails_with("restored from a backup");
+        }
     }
     clockwork(new, "feed --from oldest --until-now").exits(0).says("credit");
     clockwork(new, "feed --from now --until-now").exits(0);
@@ -285,7 +292,6 @@ fn clusters_restored_from_one_backup_refuse_each_others_positions() {
         let running = Harness::restored(&folder);
         decide(&folder, "credit --account 1 --amount 5").exits(0);
         let change = clockwork(&folder, "feed --from oldest --until-now").exits(0).json();
-        assert_eq!(change["position"], format!("{}.{}", change["slot"], change["place"]));
         (folder, change, running)
     });
     // One of the two positions lies among the slots that the other cluster skipped, and one beyond its end.
@@ -302,9 +308,7 @@ fn clusters_restored_from_one_backup_refuse_each_others_positions() {
     }
 }
 
-/// `journal/bugs/feed-position-alone-passes-without-a-record.md`
 #[test]
-#[should_panic = "it goes on from another cluster's position"]
 fn restored_clusters_whose_slots_happen_to_overlap_refuse_each_others_positions() {
     let old = Harness::serving();
     old.run("backup --to saved").exits(0);
@@ -326,8 +330,9 @@ fn restored_clusters_whose_slots_happen_to_overlap_refuse_each_others_positions(
     };
     let foreign = slot_after(&other, slot_after(&one, 0));
     slot_after(&one, foreign);
-    let ran = clockwork(&one, &format!("feed --until-now --from {foreign}.0"));
-    assert_ne!(ran.code, Some(0), "it goes on from another cluster's position");
+    clockwork(&one, &format!("feed --until-now --from {foreign}.0")).fails_with("give the record's bookmark");
+    let read = clockwork(&other, "feed --until-now --from start").exits(0).json();
+    clockwork(&one, &format!("feed --until-now --from {}", read["bookmark"].as_str().unwrap())).exits(1);
 }
 
 #[test]

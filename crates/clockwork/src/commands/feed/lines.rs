@@ -8,6 +8,7 @@ use types::{Annotations, Currency, RequestId};
 
 #[derive(Serialize)]
 struct Line<'a> {
+    /// Whatever `--after` takes.
     position: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     bookmark: Option<String>,
@@ -46,24 +47,14 @@ struct Line<'a> {
     repeat: Option<u8>,
 }
 
-/// How a reader can go on behind a change.
-#[derive(Clone, Copy)]
-pub struct Resumption {
-    pub bookmark: Bookmark,
-    /// Whether its position alone would be refused.
-    pub is_ambiguous: bool,
-}
-
-pub fn write(change: &Change, resumption: Option<Resumption>, out: &mut impl Write) -> io::Result<()> {
+pub fn write(change: &Change, bookmark: Option<Bookmark>, out: &mut impl Write) -> io::Result<()> {
     let (mut id, mut hold) = ([0; 32], [0; 32]);
     let Annotations { currency, category, retrieval_number, merchant, on_behalf_of, author, .. } =
         change.annotations();
+    let bookmark = bookmark.map(|it| it.to_string());
     let line = Line {
-        position: match resumption {
-            Some(Resumption { bookmark, is_ambiguous: true }) => bookmark.to_string(),
-            _ => change.position.to_string(),
-        },
-        bookmark: resumption.map(|it| it.bookmark.to_string()),
+        position: bookmark.clone().unwrap_or_else(|| change.position.to_string()),
+        bookmark,
         slot: change.position.slot.0,
         place: change.position.place,
         time_micros: change.time.0 / 1_000,

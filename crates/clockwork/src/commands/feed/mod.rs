@@ -9,13 +9,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use client::feed::{
-    Ambiguity, Bookmark, Bookmarks, Change, FeedError, FeedPosition, FeedReader, HistoryId, Sources,
-};
+use client::feed::{Bookmark, Change, FeedError, FeedPosition, FeedReader, HistoryId, Sources};
 use tls::Role;
 use types::{Malformed, Slot};
 
-use self::lines::Resumption;
 use crate::cluster_file::ClusterFile;
 use crate::feed_survey::FeedSurvey;
 use crate::output::say;
@@ -30,12 +27,11 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// Where to begin: `start` (the cluster's first change), `oldest` (as far back as the feed reaches), `now`, a
-    /// SLOT, or a record's bookmark or position
+    /// SLOT, or a record's bookmark
     #[arg(long, value_name = "POSITION")]
     from: Option<Start>,
-    /// Go on behind the last record that you have: give its bookmark, or its position. SLOT.PLACE alone is refused where it
-    /// may be of a history that was given up
-    #[arg(long, value_name = "POSITION")]
+    /// Go on behind the last record that you have. It is refused unless the cluster still has all that came up to there
+    #[arg(long, value_name = "BOOKMARK")]
     after: Option<Point>,
     /// End once everything that had been answered at the start is written, instead of following for ever
     #[arg(long)]
@@ -74,6 +70,7 @@ enum Format {
 
 #[derive(Clone, Copy, Debug)]
 enum Start {
+    Beginning,
     Oldest,
     Now,
     At(Point),
@@ -99,12 +96,10 @@ impl FromStr for Start {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         Ok(match text {
-            "start" => Self::At(Point::Bare(FeedPosition::start_of(Slot(0)))),
+            "start" => Self::Beginning,
             "oldest" => Self::Oldest,
             "now" => Self::Now,
-            _ => Self::At(
-                text.parse().map_err(|_| "give start, oldest, now, a SLOT, SLOT.PLACE, or a bookmark")?,
-            ),
+            _ => Self::At(text.parse().map_err(|_| "give start, oldest, now, a SLOT, or a bookmark")?),
         })
     }
 }
@@ -136,13 +131,20 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 impl Args {
     fn start(&self, sources: &Sources) -> Result<(FeedReader, FeedPosition), FeedError> {
         let from = match (self.from, self.after) {
+            (Some(Start::Beginning), _) => {
+                let beginning = sources.beginning()?;
+                if beginning.slot > Slot(0) {
+                    tracing::warn!(
+                        "this cluster was restored, so its changes add to the balances of its backup"
+                    );
+                }
+                Point::Bare(beginning)
+            }
             (Some(Start::Oldest), _) => Point::Bare(sources.oldest()?),
             (Some(Start::Now), _) => Point::Bare(sources.now()?),
             (Some(Start::At(point)), _) => point,
             (None, Some(Point::Bookmarked(last))) => Point::Bookmarked(last.next()),
-            (None, Some(Point::Bare(last))) => {
-                return Ok((FeedReader::start_after(sources, last)?, last.next()));
-            }
+            (None, Some(Point::Bare(last))) => return Err(FeedError::NoBookmark(last)),
             (None, None) => unreachable!("one of the two is required"),
         };
         Ok(match from {
@@ -157,16 +159,17 @@ impl Args {
         let end = self.until_now.then(|| sources.answered()).transpose()?;
         let stop = Stop::on_signals()?;
         tracing::info!("reading the feed from {from}");
-        let mut marker = Marker { sources, bookmarks: reader.bookmarks(), ambiguity: None };
+        let mut bookmarks = reader.bookmarks();
         let mut out = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
         while !end.is_some_and(|end| reader.has_passed(end)) {
             if stop.is_asked() {
                 return end.map_or(Ok(()), |_| bail!("stopped before the end; go on from the last record"));
             }
             for change in reader.read(BETWEEN_LOOKS)? {
+                let bookmark = bookmarks.of(change.position);
                 match self.format {
-                    Format::Binary => out.write_all(&marker.record_of(change)),
-                    Format::Json => lines::write(change, Some(marker.resumption_of(change)?), &mut out),
+                    Format::Binary => out.write_all(&record_of(change, bookmark.history)),
+                    Format::Json => lines::write(change, Some(bookmark), &mut out),
                 }
                 .context(UNWRITABLE)?;
             }
@@ -176,30 +179,10 @@ impl Args {
     }
 }
 
-/// Adds to each change which history it is of.
-struct Marker<'a> {
-    sources: &'a Sources,
-    bookmarks: Bookmarks,
-    /// It is asked for again with each new epoch, since that may follow a loss.
-    ambiguity: Option<(HistoryId, Ambiguity)>,
-}
-
-impl Marker<'_> {
-    fn record_of(&mut self, change: &Change) -> [u8; Change::BYTES] {
-        let mut record = change.to_bytes();
-        record[Change::BYTES - HistoryId::BYTES..]
-            .copy_from_slice(&self.bookmarks.of(change.position).history.0);
-        record
-    }
-
-    fn resumption_of(&mut self, change: &Change) -> Result<Resumption, FeedError> {
-        let bookmark = self.bookmarks.of(change.position);
-        if self.ambiguity.as_ref().is_none_or(|(history, _)| *history != bookmark.history) {
-            self.ambiguity = Some((bookmark.history, self.sources.ambiguity()?));
-        }
-        let is_ambiguous = self.ambiguity.as_ref().is_some_and(|(_, it)| it.covers(change.position));
-        Ok(Resumption { bookmark, is_ambiguous })
-    }
+fn record_of(change: &Change, history: HistoryId) -> [u8; Change::BYTES] {
+    let mut record = change.to_bytes();
+    record[Change::BYTES - HistoryId::BYTES..].copy_from_slice(&history.0);
+    record
 }
 
 /// `head` has seen enough.
