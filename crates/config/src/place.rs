@@ -38,12 +38,10 @@ impl Cluster {
         let (host, is_stand_in) = (config.frames.host(), config.frames.is_loopback());
         // On loopback there is only one machine, and each process stands in for one of its own.
         let machine = config.machine.as_deref().unwrap_or(if is_stand_in { &config.name } else { host });
-        let is_here = |voter: &VoterConfig| [host, machine].contains(&voter.address.host());
         Place {
             machine: number(machine) as u32,
             host: number(host) as u32,
             zone: number(&config.zone) as u16,
-            is_with_arbiter: !is_stand_in && self.voters.iter().all(is_here),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use types::{Digest, Epoch, ReplicaId, ReplicaSet, ShardId, Slot};
+use types::{Digest, Epoch, ReplicaId, ReplicaSet, RulesVersion, ShardId, Slot};
 
 /// Some of one shard's replicas and witnesses, for people to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,7 +49,7 @@ pub enum Unhealthy {
     /// Its full-sized datagrams do not reach most others.
     #[error("its long datagrams are lost; lower `mtu`")]
     Path,
-    /// It would not learn of the next epoch.
+    /// It would not learn of the next epoch, or its lease is running out.
     #[error("it cannot reach the arbiter")]
     Arbiter,
     /// It is a witness whose ring is nearly full of entries that a retired replica lacks.
@@ -102,8 +102,8 @@ pub enum Reason {
     /// The disks of these nodes are to count no longer.
     #[error("{0} was given up")]
     GivenUp(Names),
-    /// The lists of retired nodes, of recruits or of those that may stand in are out of date.
-    #[error("the list of retired nodes, of recruits or of standbys had changed")]
+    /// The lists of retired nodes, of recruits or of outside replicas are out of date.
+    #[error("the list of retired nodes, of recruits or of outside replicas had changed")]
     Upkeep,
     /// The only member replica is in touch with its witnesses alone, and another replica could serve in its place.
     #[error("{0} was cut off from the routers and the other replicas")]
@@ -189,9 +189,6 @@ pub enum DrainBlocker {
     Gateways,
 }
 
-const NEWCOMER_ADVICE: &str = ". A new process is ready, but those that are silent may not know of it, and could go on \
-    among themselves. Bring one of them back, or give up a replica that is gone with `clockwork recover give-up`";
-
 /// Why no next epoch can be proposed yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Stuck {
@@ -216,16 +213,10 @@ pub enum Stuck {
         shard: ShardId,
     },
     /// The next epoch would have fewer than `min_copies` members on different machines (Rule 16).
-    #[error(
-        "shard {} waits for a replica or a spare, as it has fewer than min_copies{}",
-        .shard.0,
-        if *.has_newcomer { NEWCOMER_ADVICE } else { "" }
-    )]
+    #[error("shard {} waits for a replica or a spare, as it has fewer than min_copies", .shard.0)]
     TooFewCopies {
         /// The shard.
         shard: ShardId,
-        /// Whether a process is ready that too few others know of (Rule 21).
-        has_newcomer: bool,
     },
     /// Replicas of the shard disagree, and nobody guesses which is right (Rule 4).
     #[error("the replicas of shard {} disagree", .shard.0)]
@@ -241,8 +232,8 @@ pub enum Contradictor {
     /// A node's or a spare's.
     #[error("the clock of {0}")]
     Process(Names),
-    /// The arbiter's, or that of a member of etcd.
-    #[error("the arbiter's clock")]
+    /// That of one of the arbiter's voters.
+    #[error("the clock of one of the arbiter's voters")]
     Arbiter,
 }
 
@@ -262,7 +253,7 @@ pub enum Disagreement {
     #[error("a member broke the protocol: {0}")]
     Protocol(&'static str),
     /// Their configurations of one epoch.
-    #[error("{0} has another configuration of the same epoch, so the arbiter has forgotten a swap")]
+    #[error("{0} has another configuration of the same epoch, so too many voters have forgotten a swap")]
     Configuration(Names),
     /// Another node saw it.
     #[error("{0} raised the alarm")]
@@ -367,24 +358,21 @@ pub enum Event {
     Unhealthy(Unhealthy),
     #[error("this node is healthy again")]
     Healthy,
-    #[error("cannot reach the arbiter; no epoch can change until it is back")]
+    #[error(
+        "cannot reach the arbiter, as no quorum of its voters replies; no epoch can change until they are back, and a shard with a \
+         replica away stops within seconds"
+    )]
     ArbiterLost,
-    #[error("the arbiter cannot write, so the epoch cannot change; free space on its disk, or in etcd")]
-    ArbiterFull,
     #[error("reached the arbiter again")]
     ArbiterBack,
     #[error(
-        "the arbiter has no configuration of epoch {seen} or later; it catches up once enough of the shard's processes are there, or else run `clockwork recover rebuild-configuration`"
+        "the arbiter has no configuration of epoch {seen} or later; start its voters with their own folders, or else run `clockwork recover rebuild-configuration`"
     )]
     ConfigurationLost { seen: Epoch },
-    #[error(
-        "the arbiter has restarted and may have forgotten a change of epoch, so no epoch changes until it has heard {0}; start them, or else run `clockwork recover rebuild-configuration`"
-    )]
-    ArbiterAwaits(Names),
     #[error("the shard has gone on without this node's configuration of epoch {epoch}, so that is given up")]
     OtherHistory { epoch: Epoch },
     #[error(
-        "the arbiter has no configuration; create it with `clockwork init`, or rebuild it with `clockwork recover`"
+        "the arbiter has no configuration; begin a new cluster with `clockwork init --configuration`, or for one that has run, use `clockwork recover rebuild-configuration`"
     )]
     NoConfiguration,
     #[error("the operator gives up the disk of {0}")]
@@ -441,6 +429,16 @@ pub enum Fatal {
     OtherHistory {
         /// The epoch of the folder's configuration.
         epoch: Epoch,
+    },
+    /// The shard decides by rules that this program does not have.
+    #[error(
+        "epoch {epoch} is decided by version {rules} of the ledger's rules, which this release lacks; run a newer release"
+    )]
+    UnknownRules {
+        /// The configuration's epoch.
+        epoch: Epoch,
+        /// Its rules.
+        rules: RulesVersion,
     },
     /// No node can have proposed the configuration.
     #[error(

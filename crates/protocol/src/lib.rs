@@ -41,7 +41,7 @@ pub use io::{
     Action, BackupReadRequest, CallId, Config, LogRange, Now, PeerRequest, TransferReply, TransferRequest,
 };
 pub use membership::peers::Heard;
-pub use membership::{eligibility, keep, lease, plan, recover, trim, vouching};
+pub use membership::{keep, lease, plan, recover, trim};
 pub use node::{FeedService, Node};
 pub use ordering::in_flight::{admission_limit, batch_cost, sequencer_limit};
 pub use ordering::sequencer::{Batch, Reply};

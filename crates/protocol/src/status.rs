@@ -118,8 +118,7 @@ pub enum Holdup {
     Fence,
     /// Rule 20, for members that may be the old ones.
     #[error(
-        "it reaches neither the arbiter nor enough of the other nodes and spares to know that they have not taken over; \
-         bring back either"
+        "a replica is away, and it cannot reach the arbiter to learn that no other has taken over; bring back the voters"
     )]
     Lease,
     /// It has heard of a later epoch, and has yet to read it.

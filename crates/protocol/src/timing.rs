@@ -65,7 +65,7 @@ pub struct Timing {
     pub slow_readmission: Duration,
     /// A node that has been away for this long is lost, and a lost replica is replaced (60 s).
     pub replace_after: Duration,
-    /// For this long after it last knew that no others can have taken over, a member may close slots (5 s, Rule 20).
+    /// For this long after it asked the voters, a member whose epoch needs a lease may close slots (5 s, Rule 20).
     pub lease: Duration,
     /// After an accepted loss the new members wait this long, which outlasts a lease on a clock that runs slow (6 s).
     pub fence: Duration,
@@ -77,7 +77,7 @@ pub struct Timing {
     pub arbiter_retry: Duration,
     /// A replica wants a successor for this long after it was last asked to (15 s).
     pub successor: Duration,
-    /// An open replica reads the configuration this often (1 s), to find an arbiter that must be caught up.
+    /// An open replica reads the configuration this often (1 s), which renews its lease and shows it voters that are down.
     pub arbiter_watch: Duration,
     /// A resting standby writes down the last commit that it has heard of this often (1 s, and longer with over 50 shards).
     pub evidence: Duration,

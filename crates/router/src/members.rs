@@ -252,9 +252,6 @@ impl Members {
         if has_lost_place && self.witnesses.is_empty() && !self.is_draining {
             self.stand_by(std::iter::empty());
         }
-        if let Some(replica) = &mut self.replica {
-            replica.set_has_witness(self.witnesses.contains_key(&replica.shard()) || !self.failed.is_empty());
-        }
         let failed_replica = self.failed.keys().find(|member| !member.replica.is_witness()).copied();
         let promised = self.replica.as_ref().map(|replica| replica.member()).or(failed_replica);
         let (promised, mut recruited) = (promised.map(|member| member.shard), None);
@@ -262,9 +259,7 @@ impl Members {
             self.witnesses.iter_mut().filter(|(_, it)| it.due <= now.monotonic)
         {
             node.set_can_replace(self.config.has_room && promised.is_none_or(|promised| promised == shard));
-            node.set_has_place(
-                promised.is_some_and(|it| it == shard || Bug::PlaceElsewhereSilences.is_planted()),
-            );
+            node.set_has_place(promised == Some(shard));
             *due = node.advance(now, &mut has_time);
             if !self.active.contains(&shard) {
                 self.active.push(shard);

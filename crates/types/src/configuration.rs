@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, Digest, Epoch, Grid, HashKey, Incarnation, MachineTime, Place, Point, ReplicaId, ReplicaSet,
-    Schedule, Settings, ShardId, ShardMap, Slot,
+    RulesVersion, Schedule, Settings, ShardId, ShardMap, Slot, tagged,
 };
 
 /// Who one shard's members are, and where each of its earlier epochs ended. An epoch has exactly one configuration.
@@ -20,6 +20,8 @@ pub struct Configuration {
     pub epoch: Epoch,
     /// What all nodes must share.
     pub settings: Settings,
+    /// The ledger's rules, which decide every entry from the epoch's first slot on.
+    pub rules: RulesVersion,
     /// The cluster's secret. It is here because gateways read the cluster file, and cannot read the configuration.
     pub hash_key: HashKey,
     /// The members, replicas and witnesses alike, each in one incarnation.
@@ -40,14 +42,11 @@ pub struct Configuration {
     /// Where each member, retired node, holder of a place and recruit was last heard. A retired node stays where its
     /// counted disk is, even if a new host has taken its name.
     pub places: BTreeMap<ReplicaId, Place>,
-    /// Every process that a later epoch may have, and that an arbiter in doubt must therefore reckon with (Rule 21).
-    pub announced: ReplicaSet,
-    /// Those of them that are so widely known that they may be members.
-    pub eligible: ReplicaSet,
-    /// While a spare has a place, the witnesses that have been heard and are not overdue. It may have answered with any of them.
-    pub standbys: ReplicaSet,
-    /// Those that have lost a place, or were recruited in vain, and have not been heard since without their folders (Rule 20).
-    pub former_replicas: ReplicaSet,
+    /// The replicas besides the members whose folders an accepted loss may go on from (Rule 20): those that have a place or
+    /// are recruited for one and, until the shard is whole again, those that have lost one.
+    pub outside_replicas: ReplicaSet,
+    /// Every process that has had a place or been recruited for one, and so may have kept some of the feed.
+    pub feed_holders: ReplicaSet,
     /// The epoch uses no slot before this one, which comes after every cut.
     pub first_slot: Slot,
     /// The number of the slot that begins in 1970. It is the same for all shards, and zero unless the cluster was restored.
@@ -58,6 +57,8 @@ pub struct Configuration {
     pub first_old_loss: Option<Ended>,
     /// The fingerprints of the configurations that it comes from, oldest first, up to that of the last epoch.
     pub lineage: Vec<Fingerprint>,
+    /// The fingerprint that an earlier release gave this configuration, if it was converted from that release's format.
+    pub inherited_fingerprint: Option<Fingerprint>,
     /// Whether the shard was restored, and has never had `min_copies` replicas. No witness may then stand in: it has no accounts,
     /// so a single lost disk would take the shard along.
     pub awaits_replicas: bool,
@@ -67,9 +68,9 @@ pub struct Configuration {
     pub is_rebuilt_at_risk: bool,
 }
 
-/// Tells apart two configurations of one epoch, which only an arbiter that has forgotten a swap can bring about.
+/// Tells apart two configurations of one epoch, which only faults beyond those that the voters tolerate can bring about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 4]);
+pub struct Fingerprint(pub [u8; 4]);
 
 /// Names one spell in which the arbiter may have forgotten a swap, such as the time after one of its starts (Rule 21).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,6 +117,7 @@ impl Configuration {
             shard,
             epoch: Epoch(0),
             settings,
+            rules: RulesVersion::CURRENT,
             hash_key,
             members: BTreeMap::new(),
             retired: BTreeMap::new(),
@@ -125,15 +127,14 @@ impl Configuration {
             replacements: BTreeMap::new(),
             recruits: BTreeMap::new(),
             places: BTreeMap::new(),
-            announced: ReplicaSet::EMPTY,
-            eligible: ReplicaSet::EMPTY,
-            standbys: ReplicaSet::EMPTY,
-            former_replicas: ReplicaSet::EMPTY,
+            outside_replicas: ReplicaSet::EMPTY,
+            feed_holders: ReplicaSet::EMPTY,
             first_slot: Slot(0),
             slot_offset: 0,
             ended: Vec::new(),
             first_old_loss: None,
             lineage: Vec::new(),
+            inherited_fingerprint: None,
             reason: String::new(),
             awaits_replicas: false,
             is_rebuilt_at_risk: false,
@@ -153,12 +154,30 @@ impl Configuration {
     }
 
     /// Its fingerprint, which is the same for the arbiter's copy as for the nodes'.
+    ///
+    /// Every release must work out the same one. So it covers only these numbers, and never a field that is added later.
     pub fn fingerprint(&self) -> Fingerprint {
-        if self.is_rebuilt_at_risk {
-            return Self { is_rebuilt_at_risk: false, ..self.clone() }.fingerprint();
+        if let Some(inherited) = self.inherited_fingerprint {
+            return inherited;
         }
-        let bytes = postcard::to_stdvec(self).expect("a configuration always serializes");
-        Fingerprint((Digest::default().then(&bytes).0 as u32).to_le_bytes())
+        let mut digest = Digest::default().then(&tagged::encode(&self.hash_key));
+        let mut add = |numbers: &mut dyn Iterator<Item = u64>| {
+            digest = digest.then(&numbers.flat_map(u64::to_le_bytes).collect::<Vec<_>>());
+        };
+        let (cut, min_copies) = (self.last_cut(), self.settings.min_copies.into());
+        add(&mut [self.cluster.0, self.shard.0.into(), self.epoch.0, self.rules.0.into(), min_copies]
+            .into_iter());
+        add(&mut [self.first_slot.0, self.slot_offset, cut.slot.0, cut.digest.0].into_iter());
+        add(&mut self.members.iter().flat_map(|(it, life)| [it.0.into(), life.0]));
+        add(&mut self.retired.iter().flat_map(|(it, last)| [it.0.into(), last.slot.0]));
+        add(&mut self.bases.iter().flat_map(|(it, base)| [it.0.into(), base.0]));
+        for holders in [&self.replacements, &self.recruits] {
+            add(&mut holders.iter().flat_map(|(&set, it)| [set.into(), it.0.into()]));
+        }
+        add(&mut self.outside_replicas.iter().map(|it| it.0.into()));
+        add(&mut self.ended.last().map(|ended| ended.is_accepted_loss().into()).into_iter());
+        add(&mut self.lineage.last().map(|parent| u32::from_le_bytes(parent.0).into()).into_iter());
+        Fingerprint((digest.0 as u32).to_le_bytes())
     }
 
     /// The lineage of its successor.
@@ -265,6 +284,11 @@ impl Configuration {
         Slot(self.first_slot.0.saturating_sub(1))
     }
 
+    /// Whether an accepted loss could end the epoch behind its members' backs, so that they answer only on a lease (Rule 20).
+    pub fn needs_lease(&self) -> bool {
+        !self.outside_replicas.is_empty()
+    }
+
     /// Whether members that may still run have been given up, and no epoch has added to the log since (Rule 20).
     pub fn needs_fence(&self) -> bool {
         self.ended.iter().any(|ended| ended.loss == Some(Loss::MembersMayRun) && ended.cut == self.last_cut())
@@ -324,7 +348,9 @@ pub enum ArbiterReply {
         /// As above. A lone survivor needs it to go on (Rule 5).
         clocks: Vec<MachineTime>,
     },
-    /// No reply came. A swap may still have happened, or may happen later.
+    /// The voters have no record of the shard. Only an operator's command gives them one.
+    NotBegun,
+    /// No quorum replied. A swap may still have happened, or may happen later.
     Unreachable,
 }
 
@@ -333,7 +359,44 @@ impl ArbiterReply {
     pub fn clocks(&self) -> &[MachineTime] {
         match self {
             Self::Current { clocks, .. } | Self::InDoubt { clocks, .. } => clocks,
-            Self::Unreachable => &[],
+            Self::NotBegun | Self::Unreachable => &[],
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn second() -> Configuration {
+        let first =
+            Configuration::genesis(ClusterId(7), ShardId(1), Settings::default(), HashKey::new([1; 16]));
+        let cut = Point { slot: Slot(9), digest: Digest(3) };
+        Configuration {
+            epoch: Epoch(1),
+            members: [(ReplicaId(0), Incarnation(5))].into(),
+            retired: [(ReplicaId(1), cut)].into(),
+            outside_replicas: ReplicaSet::only(ReplicaId(1)),
+            first_slot: Slot(10),
+            ended: vec![Ended { epoch: Epoch(0), cut, loss: None }],
+            lineage: first.next_lineage(),
+            ..first
+        }
+    }
+
+    /// Nodes of two releases take each other for another history if this number changes.
+    #[test]
+    fn a_fingerprint_is_the_same_in_every_release() {
+        assert_eq!(second().fingerprint(), Fingerprint([105, 163, 150, 55]));
+        let other_life = Configuration { members: [(ReplicaId(0), Incarnation(6))].into(), ..second() };
+        assert!(other_life.is_at_odds_with(&second()));
+    }
+
+    #[test]
+    fn a_converted_configuration_keeps_its_place_in_the_lineage() {
+        let inherited = Fingerprint([1, 2, 3, 4]);
+        let converted = Configuration { inherited_fingerprint: Some(inherited), ..second() };
+        let next = Configuration { epoch: Epoch(2), lineage: vec![inherited], ..second() };
+        assert!(next.succeeds(&converted) && !next.succeeds(&second()));
     }
 }

@@ -129,14 +129,12 @@ pub struct Place {
     pub host: u32,
     /// That machine's zone.
     pub zone: u16,
-    /// Whether an arbiter that has only one machine is on this one.
-    pub is_with_arbiter: bool,
 }
 
 impl Place {
     /// For a cluster on one machine, where each process stands in for a machine of its own.
     pub fn of_its_own(process: NodeId) -> Self {
-        Self { machine: process.0.into(), host: process.0.into(), zone: process.0, is_with_arbiter: false }
+        Self { machine: process.0.into(), host: process.0.into(), zone: process.0 }
     }
 }
 

@@ -74,10 +74,8 @@ pub enum Bug {
     AnswerWithoutLease,
     /// Rule 20: after an accepted loss, the new members answer while the old ones' lease may still run.
     AnswerBeforeFence,
-    /// Rule 20: members that were frozen answer on, if the silent processes are too few for an epoch.
-    WakeWithoutAsking,
-    /// Rule 20: a lone member is left to Rule 5, which a standby's clock satisfies.
-    LoneMemberNeedsNoLease,
+    /// Rule 20: an accepted loss does without members that need no lease, from a folder that is no longer listed.
+    LossFromAnyFolder,
     /// An accepted loss cannot go on from a replica that has lost its place.
     DisplacedCopyIsUseless,
     /// A replica that is to be moved gets no recruit while it serves.
@@ -187,8 +185,6 @@ pub enum Bug {
     /// The feed's files are read only when somebody asks for them.
     FeedNotScrubbed,
 
-    /// A member seals on the word of an arbiter that can be read, but could not write the swap.
-    SealForFullArbiter,
     /// A node fetches from a peer before it has read the arbiter's configuration.
     FetchBeforeConfiguration,
     /// A member's disk that is short of the last cut fetches up to it.
@@ -467,8 +463,6 @@ pub enum Bug {
     MemberWithoutPlaceStays,
     /// An epoch that answers nothing is sealed again and again for a witness that does not close its gap.
     SealForUselessWitness,
-    /// Rule 21: an empty arbiter takes another shard's node that was never announced for one that has lost its disk.
-    NewStandbyLooksWiped,
     /// Rule 18: an interim epoch commits entries that too few machines have, so a checkpoint may pass them.
     InterimEpochCheckpoints,
     /// A log that is full of the entries which an interim epoch holds back can take part in no further change of epoch.
@@ -485,93 +479,21 @@ pub enum Bug {
     FeedIsNeverRemade,
     /// A joiner leaves the next epoch to a member that has not heard of the seal.
     AwaitMemberThatMissedSeal,
-    /// Rule 21: a silent node that has lost its place is not thought to have answered with a replica that is now blank.
-    ReplacedNodeCannotKnow,
-    /// A member stops when an old arbiter shows it an earlier epoch with a replica that has since been removed.
-    OldArbiterStopsMembers,
-    /// Rule 21: a cluster whose added replica has yet to be admitted believes the arbiter's disk, as a test cluster does.
-    GrowingClusterBelievesDisk,
-    /// Rule 21: a process that has lost its replica, and has since become another shard's, never counts as having vouched.
-    PlaceElsewhereSilences,
     /// Rule 16: an interim epoch cannot be left without its members.
     InterimMemberIsIndispensable,
     /// Rule 16: an interim epoch logs an empty entry for a reader, which the next cut may leave out.
     InterimEpochLogs,
-    /// Rule 21: in a doubt, a node asks no replica without a place in its configuration to vouch, and a witness asks no standby.
-    DoubtAsksOnlyHolders,
     /// A replica that is no member counts no time against one with a hung disk, as the members hear it.
     HungReplicaIsHeard,
-    /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.
-    BelieveRestartedArbiter,
-    /// Rule 21: a spare that has restarted is believed like one that kept running.
-    BelieveRestartedSpare,
-    /// Rule 21: a replica that has yet to learn that it lost its place is taken for silent.
-    DisplacedReplicaCannotVouch,
-    /// Rule 21: a process that has lost its disk is believed when it knows of no later epoch.
-    BelieveBlankProcess,
-    /// Rule 21: a node of another shard is not asked once it has a place again, although it still stands by.
-    OverlookFormerSpare,
-    /// Rule 21: an epoch may rest on a process, or on a lower `min_copies`, that too few others know of.
-    AnyoneIsEligible,
-    /// Rule 21: a spare that has restarted with the arbiter is believed if it has a replica's place.
-    BelievePlacedSpare,
-    /// Rule 21: a replica that restarts forgets which standbys there are.
-    StandbysOnlyInMemory,
-    /// Rule 21: a standby that is gone for good is still awaited after a power cut.
-    StandbyIsListedForEver,
     /// `min_copies` does not fall after a removal while one of the replicas that are left drains.
     DrainHoldsUpMinCopies,
-    /// Rule 21: a replica in a long doubt does not ask a standby that knows nothing of it.
-    ReplicaAsksNoStandby,
     /// A witness that drains is never recruited, although its shard cannot do without it.
     DrainingWitnessIsNoRecruit,
     /// Rule 9: a retired node trims its last answers once the configuration no longer lists the epoch that it left.
     RetiredNodesCutIsForgotten,
     /// The same for a former member that is no longer retired, although a lost feed must be made from its last entries.
     FormerMembersCutIsForgotten,
-    /// Rule 21: processes that have all stood still end a doubt, although they may have been given up meanwhile.
-    SleepersEndADoubt,
-    /// Rule 21: a process does not know that it has stood still, if its monotonic clock did too.
-    SuspensionIsNoSleep,
-    /// Rule 21: a doubt may be ended by processes that could not make up an epoch, and so need not know of an added one.
-    TooFewEndADoubt,
-    /// Rule 21: a witness that has the newest configuration does not ask a replaced node to vouch.
-    WitnessAsksNoReplacedNode,
-    /// Rule 21: nor does it ask the witness of a spare that has a place, which is all that runs there after a lost disk.
-    WitnessAsksNoPlacedSpare,
-    /// Rule 21: an empty arbiter is caught up although those that have lost their disks could have answered alone.
-    EmptyArbiterBelievesTheRest,
-    /// Rule 21: a short epoch does not say that it waits because too few know of a process that is ready.
-    ShortEpochHidesNewcomer,
-    /// Rule 21: no standby is announced while a member drains, even if that member cannot go without it.
-    DrainKeepsNewcomerOut,
-    /// Rule 21: an interim epoch passes for one that is still open, once a cluster file has a lower `min_copies`.
-    InterimEpochIsStillOpen,
-    /// Rule 21: a replica that is gone from the cluster files of those that vouch is not thought to have answered.
-    RemovedReplicaCannotAnswer,
-    /// Rule 21: a removed replica that some cluster file still had when it left is awaited in every doubt.
-    RemovedReplicaStaysEligible,
-    /// Rule 21: a process that is not yet eligible counts among those that would know of another.
-    NewcomerEndsADoubt,
-    /// Rule 21: a process whose disk may have gone back is trusted to have its newest cluster file.
-    ClusterFileNeverGoesBack,
-    /// Rule 21: as many disks are thought to have gone back beside a blank one as without it.
-    BlankDiskIsNoFailure,
-    /// Rule 21: a restarted spare is believed beside a blank replica and a silent process.
-    BlankReplicaClearsSpares,
-    /// Rule 21: an arbiter that shows a new cluster is believed without the word of the spares.
-    NewClusterAwaitsNoSpare,
-    /// Rule 21: a process is eligible although only a replica on the arbiter's machine knows of it.
-    LoneKnowerNeverGoesBack,
-    /// Rule 21: a replica vouches for the witness in its process, and the reverse.
-    HalfAProcessVouches,
-    /// Rule 20: a node that has yet to read its disk renews a lease, as it tells of no later epoch.
-    RestartedNodeIsLoyal,
-    /// Rule 20: a spare that has lost its place again is not thought to have a replica's folder.
-    FormerReplicaIsNoRival,
-    /// Rule 21: members that are still open end a doubt, although their loss may have been accepted while they were frozen.
-    FrozenMembersAreStillOpen,
-    /// Rule 21: peers compare only the numbers of their epochs.
+    /// Rule 7: peers compare only the numbers of their epochs.
     CompareOnlyEpochs,
     /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.
     IgnoreStandbysEvidence,

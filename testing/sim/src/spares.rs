@@ -48,12 +48,7 @@ impl Spares {
             Some(_) => arbiters_zone,
             None => grid.home_of(machine).0.into(),
         };
-        Place {
-            machine: machine.0.into(),
-            host: machine.0.into(),
-            zone,
-            is_with_arbiter: self.arbiters_machine() == u32::from(machine.0),
-        }
+        Place { machine: machine.0.into(), host: machine.0.into(), zone }
     }
 }
 

@@ -16,7 +16,7 @@ use types::{Moment, UnixTime};
 
 /// Ledger time may get this far beyond the steady time on the word of most clocks. Anything more is a leap.
 pub const MAX_LEAP: Duration = Duration::from_secs(10);
-/// A clock that is further behind the steady time has no say. It is more than [`MAX_LEAP`] and the rounding of a reading,
+/// A clock that is further behind the steady time has no say. It is more than [`MAX_LEAP`] and the age of a reading,
 /// so that no step which is allowed can silence the clocks that it went against.
 const KNOWN_WRONG: Duration = Duration::from_secs(12);
 /// The steady time runs fast by one part in this many. It thus keeps up with a crystal that is slow, and slowly makes up

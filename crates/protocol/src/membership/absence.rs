@@ -95,8 +95,7 @@ impl Absences {
         let elapsed = cx.awake - std::mem::replace(&mut self.counted_at, cx.awake);
         self.forget_who_has_served(configuration);
         let unseen = seen_to_be_away(cx, evidence);
-        let holders = configuration.listed() | cx.replicas();
-        let expected = (holders | configuration.standbys).without(cx.me());
+        let expected = (configuration.listed() | cx.replicas()).without(cx.me());
         self.away.retain(|&node, _| expected.contains(node));
         self.given_up = self.given_up & configuration.listed();
         self.blocked_at = is_blocked_by_stretch(evidence).then(|| self.blocked_at.unwrap_or(cx.awake));
@@ -124,8 +123,8 @@ impl Absences {
         let is_back = |node: ReplicaId| !node.is_witness() && !self.away.contains_key(&node);
         self.given_up = self.given_up - self.given_up.filter(is_back);
         let gives_up = cx.config.tuning.give_up_silent_replicas || Bug::TimeEndsACopy.is_planted();
-        self.timed_out = (self.overdue & holders)
-            .filter(|it| gives_up && self.away[&it].silent >= cx.timing.replace_after);
+        self.timed_out =
+            self.overdue.filter(|it| gives_up && self.away[&it].silent >= cx.timing.replace_after);
     }
 
     /// An epoch's members were there when it began. If it has missed an epoch, that may have been anybody.

@@ -6,11 +6,10 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Epoch, Point, ReplicaId, ReplicaSet};
+use types::{Configuration, Point, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
 use crate::membership::peers::{Heard, Peers};
-use crate::membership::plan::View;
 use crate::transport::datagram::{Report, Standing};
 use crate::{Reason, Unhealthy};
 
@@ -33,8 +32,10 @@ impl Evidence<'_> {
         self.configuration.member_set().filter(|member| self.report(cx, member).is_some_and(&test))
     }
 
+    /// The latest word of each node that is alive, this one's included.
     pub fn all_heard(&self, cx: &Context) -> BTreeMap<ReplicaId, Heard> {
-        all_heard(cx, self.configuration.epoch, self.peers, self.own)
+        let own = Heard { incarnation: cx.incarnation, epoch: self.configuration.epoch, report: *self.own };
+        self.peers.all_heard().chain([(cx.me(), own)]).collect()
     }
 
     /// Whether a peer knows of a later epoch.
@@ -128,20 +129,19 @@ impl Evidence<'_> {
             return false;
         }
         let witnesses = members.witnesses();
-        let ready = self.caught_up_with(cx, witnesses).replicas() - self.caught_up(cx);
+        let ready = self.caught_up_with(cx, witnesses).replicas() - self.ready_joiners(cx);
         let reached = self.peers.such_that(ready, self.configuration.epoch, |report| !report.is_cut_off);
-        cx.is_witness()
-            && reached.iter().any(|it| {
-                self.is_eligible(cx, it)
-                    && self.machines(cx, witnesses.with(it)) >= self.configuration.settings.min_copies.into()
-            })
+        cx.is_witness() && reached.iter().any(|it| self.are_enough(cx, witnesses.with(it)))
     }
 
     /// Whether the shard would still have `min_copies` if these members left, with the witnesses that are ready.
     pub fn can_do_without(&self, cx: &Context, leavers: ReplicaSet) -> bool {
-        let staying = self.configuration.member_set() - leavers;
-        let copies = self.machines(cx, staying | self.ready_joiners(cx).witnesses());
-        !staying.replicas().is_empty() && copies >= self.configuration.settings.min_copies.into()
+        self.are_enough(cx, (self.configuration.member_set() - leavers) | self.ready_joiners(cx).witnesses())
+    }
+
+    fn are_enough(&self, cx: &Context, nodes: ReplicaSet) -> bool {
+        !nodes.replicas().is_empty()
+            && self.machines(cx, nodes) >= self.configuration.settings.min_copies.into()
     }
 
     /// On how many machines those of `nodes` are that have reported.
@@ -157,6 +157,9 @@ impl Evidence<'_> {
             Reason::Unhealthy(names, Unhealthy::Clock | Unhealthy::Path) | Reason::Slow(names) => {
                 self.can_do_without(cx, names.replicas)
             }
+            // Without the arbiter it would not even seal for a replica that is ready.
+            Reason::Unhealthy(names, Unhealthy::Arbiter) => self
+                .are_enough(cx, (self.configuration.member_set() - names.replicas) | self.ready_joiners(cx)),
             _ => true,
         }
     }
@@ -171,20 +174,8 @@ impl Evidence<'_> {
             .collect()
     }
 
-    /// The joiners that could be admitted.
+    /// The joiners that could be admitted: those that have caught up, and that hear and are heard by every member.
     pub fn ready_joiners(&self, cx: &Context) -> ReplicaSet {
-        self.caught_up(cx).filter(|it| self.is_eligible(cx, it))
-    }
-
-    /// Whether the epoch answers nothing, although a process is ready that too few others know of (Rule 21).
-    pub fn is_short_beside_newcomer(&self, cx: &Context) -> bool {
-        self.configuration.members.len() < self.configuration.settings.min_copies.into()
-            && self.caught_up(cx) != self.ready_joiners(cx)
-            && !Bug::ShortEpochHidesNewcomer.is_planted()
-    }
-
-    /// The replicas and witnesses that have caught up, and that hear and are heard by every member.
-    fn caught_up(&self, cx: &Context) -> ReplicaSet {
         self.caught_up_with(cx, self.configuration.member_set())
     }
 
@@ -198,17 +189,6 @@ impl Evidence<'_> {
         let ready = self.peers.such_that(welcome - members, self.configuration.epoch, is_ready);
         ready.filter(|joiner| self.members(cx, |report| report.hears.contains(joiner)) & members == members)
     }
-
-    fn is_eligible(&self, cx: &Context, joiner: ReplicaId) -> bool {
-        let next =
-            || View::calm(self.configuration, cx.grid().replicas, &self.all_heard(cx)).eligibility().eligible;
-        self.configuration.eligible.contains(joiner.as_replica()) || next().contains(joiner.as_replica())
-    }
-}
-
-/// The latest word of each node that is alive, this one's included.
-pub fn all_heard(cx: &Context, epoch: Epoch, peers: &Peers, own: &Report) -> BTreeMap<ReplicaId, Heard> {
-    peers.all_heard().chain([(cx.me(), Heard { incarnation: cx.incarnation, epoch, report: *own })]).collect()
 }
 
 fn some(replicas: ReplicaSet) -> Option<ReplicaSet> {

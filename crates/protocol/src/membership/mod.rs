@@ -3,7 +3,6 @@
 pub(crate) mod absence;
 pub(crate) mod arbiter_client;
 pub(crate) mod back_off;
-pub mod eligibility;
 pub(crate) mod failure_detector;
 pub mod keep;
 pub mod lease;
@@ -16,4 +15,3 @@ pub(crate) mod retirement;
 mod risk;
 pub(crate) mod slowness;
 pub mod trim;
-pub mod vouching;

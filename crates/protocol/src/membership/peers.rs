@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Doubt, Epoch, Incarnation, Moment, ReplicaId, ReplicaSet, UnixTime};
+use types::{Epoch, Incarnation, Moment, ReplicaId, ReplicaSet, UnixTime};
 
 use crate::Now;
 use crate::clock::Reading;
 use crate::clock::{PeerClock, WINDOW};
 use crate::context::Context;
-use crate::membership::lease::Stamp;
 use crate::transport::datagram::{Clocks, FrameHeader, Report, Standing};
 
 /// A clock is skewed once it has been outside the bound for this many windows in a row.
@@ -30,15 +29,6 @@ pub struct Heard {
     pub report: Report,
 }
 
-/// Whether all that `process` runs for the shard is `heard`. Its replica and its witness each have a configuration of their own.
-pub fn is_heard_in_full(heard: &BTreeMap<ReplicaId, Heard>, process: ReplicaId) -> bool {
-    match (heard.get(&process), heard.get(&process.as_witness())) {
-        (Some(replica), None) => !replica.report.has_witness,
-        (None, Some(witness)) => !witness.report.has_place,
-        (replica, _) => replica.is_some(),
-    }
-}
-
 /// One incarnation of another node.
 struct Peer {
     heard: Heard,
@@ -46,8 +36,6 @@ struct Peer {
     newest_datagram: u64,
     newest_heartbeat: u64,
     clock: PeerClock,
-    /// When it sent the last heartbeat whose age is known.
-    spoke_at: Option<Stamp>,
 }
 
 impl Peer {
@@ -118,16 +106,6 @@ impl Peers {
         (nodes & self.alive).filter(|node| self.report(node, epoch).is_some_and(&test))
     }
 
-    /// Whether some other process than that of `me` has been heard as a witness, but has not been heard to vouch in this `doubt`.
-    ///
-    /// A witness may greet the replica in its own process before it has read its disk, and then never again if that has no place.
-    pub fn awaits_a_standby(&self, me: ReplicaId, doubt: Doubt) -> bool {
-        let heard: ReplicaSet = self.peers.keys().copied().collect();
-        let vouching =
-            heard.filter(|it| self.peers[&it].heard.report.vouch.is_some_and(|it| it.doubt == doubt));
-        !(heard.witnesses().processes() - vouching.with(me).processes()).is_empty()
-    }
-
     /// Notes a datagram. Returns whether it has the newest heartbeat so far.
     pub fn handle_header(&mut self, cx: &mut Context, from: ReplicaId, header: &FrameHeader) -> bool {
         let known = self.peers.get(&from);
@@ -146,7 +124,6 @@ impl Peers {
             newest_datagram: header.number,
             newest_heartbeat: 0,
             clock: PeerClock::UNKNOWN,
-            spoke_at: None,
         });
         let lost = header.number.saturating_sub(peer.newest_datagram).saturating_sub(1);
         cx.counters.datagrams_lost = cx.counters.datagrams_lost.saturating_add(lost);
@@ -181,21 +158,9 @@ impl Peers {
         if !peer.clock.handle_reading(cx.incarnation, now, theirs) {
             return;
         }
-        // A heartbeat may have waited in the socket for as long as this process was frozen. The round trip shows that.
-        peer.spoke_at = peer.clock.wall().map(|it| Stamp::new(now.monotonic, now.wall, it.uncertainty));
         if keeps_schedule {
             peer.clock.compare(cx, now, own, theirs);
         }
-    }
-
-    /// The words that were spoken within `span`.
-    pub fn spoken_within(&self, now: Now, span: Duration) -> BTreeMap<ReplicaId, Heard> {
-        let is_recent = |peer: &Peer| peer.spoke_at.is_some_and(|at| at.is_within(now, span));
-        self.peers
-            .iter()
-            .filter(|(_, peer)| is_recent(peer))
-            .map(|(&node, peer)| (node, peer.heard))
-            .collect()
     }
 
     /// The number of the newest heartbeat that came from `node`.

@@ -14,8 +14,9 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Ended, Epoch, Loss, Place, Point, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Ended, Epoch, Place, Point, ReplicaId, ReplicaSet, Slot};
 
+use crate::membership::lease;
 use crate::membership::peers::Heard;
 use crate::membership::recover::Consent;
 use crate::membership::replacement::Replacement;
@@ -74,8 +75,7 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
     }
     let Anchors { nodes: anchors, cold, is_loss } =
         view.anchors().or_else(|why| view.anchors_past_interim().ok_or(why))?;
-    let eligibility = view.eligibility();
-    let ready = view.such_that(|report| match report.standing {
+    let joiners = view.such_that(|report| match report.standing {
         Standing::Joining { ready, trusted, durable } => {
             // In a cold start, a joiner that has caught up has nobody left to follow, and so does not stay ready.
             let reaches_cut = (report.committed.slot..=durable.slot)
@@ -85,7 +85,6 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         }
         _ => false,
     });
-    let joiners = ready.filter(|it| eligibility.eligible.contains(it.as_replica()));
     let replica_joiners = joiners & view.configuration.roster(view.sets);
     let healthy = view.largest_healthy_set(anchors, replica_joiners);
     let drained = view.let_go(healthy, anchors);
@@ -107,7 +106,7 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         // Only an epoch can name a recruit, and only a recruit may be able to end the shortage. A full witness stays.
         members = view.one_on_each_machine_if_short(view.fill(members, anchors, anchors), anchors);
         if !view.finds_new_recruit(members) {
-            return Err(Stuck::TooFewCopies { shard, has_newcomer: ready != joiners });
+            return Err(Stuck::TooFewCopies { shard });
         }
     }
     let anchors_kept = (chosen | members) & anchors;
@@ -133,10 +132,8 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
     }
     let spared = old.witnesses().filter(|it| !needs_old_witnesses || chosen.contains(it));
     let next = view.next_configuration(members, cut, is_loss);
-    let announced = eligibility.announced | next.listed().processes();
-    let eligible = eligibility.eligible | next.listed().processes();
     Ok(Plan {
-        configuration: Configuration { lineage, announced, eligible, ..next },
+        configuration: Configuration { lineage, inherited_fingerprint: None, ..next },
         cold,
         sealing,
         fetching: fetching - members,
@@ -154,9 +151,7 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
         || (needs_space && lists.floor() != old.floor())
         || (&places.recruits, &places.replacements) != (&old.recruits, &old.replacements)
         || view.with_min_copies_for(members.replicas()).settings != old.settings
-        || view.have_standbys_changed()
-        || view.keeps_removed_replica()
-        || view.has_newcomer();
+        || !(old.outside_replicas - view.outside_replicas(old)).is_empty();
     let names = |nodes: ReplicaSet| {
         Some(nodes - members).filter(|it| !it.is_empty()).map(|it| Names::all(old.shard, it))
     };
@@ -226,7 +221,6 @@ impl<'a> View<'a> {
         if let Some(copies) = staying.iter().next().and_then(wanted)
             && staying.iter().all(|it| wanted(it) == Some(copies))
             && (1..=self.copies(staying | self.kept_from_draining(copies))).contains(&copies.into())
-            && (copies >= configuration.settings.min_copies || self.is_lower_number_known(copies))
             && !Bug::FixedMinCopies.is_planted()
         {
             configuration.settings.min_copies = copies;
@@ -239,7 +233,14 @@ impl<'a> View<'a> {
         let old = self.configuration;
         let is_lower = copies < old.settings.min_copies && !Bug::DrainHoldsUpMinCopies.is_planted();
         let asking = self.such_that(|report| is_lower && report.is_draining && report.min_copies == copies);
-        (asking & old.member_set() & old.roster(self.sets)) - self.removed()
+        asking & old.member_set() & old.roster(self.sets.min(self.sets_in_files()))
+    }
+
+    /// The most replica sets that a member replica's cluster file has. Members agree on this while their files differ.
+    pub(super) fn sets_in_files(&self) -> u8 {
+        let replicas = self.configuration.member_set().replicas();
+        let in_files = replicas.iter().filter_map(|it| Some(self.report(it)?.replica_sets));
+        in_files.filter(|&sets| sets > 0).max().unwrap_or(self.sets)
     }
 
     /// Where the process of `node` last said that it runs.
@@ -363,11 +364,10 @@ impl<'a> View<'a> {
             let drawbacks = |&it: &ReplicaId| {
                 let report = self.report(it).expect("a candidate has reported");
                 let is_on_retired = self.configuration.listed().contains(it.as_replica());
-                let (place, is_busy) = (report.place, !report.can_replace);
+                let is_busy = !report.can_replace;
                 (
                     !anchors.contains(it),
                     self.configuration.floor().is_some_and(|floor| report.log_from > floor.slot),
-                    place.is_with_arbiter,
                     self.shares_zone(members, it),
                     is_on_retired,
                     is_busy,
@@ -387,7 +387,7 @@ impl<'a> View<'a> {
         let sealed =
             self.such_that(|report| matches!(report.standing, Standing::Sealed { .. })).filter(is_named);
         let with_log = self.such_that(|report| matches!(report.standing, Standing::Joining { .. }));
-        let survivors = self.survivors(with_log.replicas());
+        let survivors = self.survivors(lease::usable(self.configuration, self.loss(), with_log.replicas()));
         // A replica cannot go back behind a committed entry, so one that has fetched more than it has synced must wait.
         let is_syncing =
             |it| self.report(it).is_some_and(|report| report.committed.slot > self.durable(it).slot);
@@ -502,15 +502,6 @@ impl<'a> View<'a> {
         chosen - kept
     }
 
-    /// Rule 20. A blank disk says nothing of a member, as it may be in a new machine of the same name.
-    fn loss(&self) -> Loss {
-        let stopped = self.such_that(|report| {
-            matches!(report.standing, Standing::Sealed { .. } | Standing::Joining { trusted: true, .. })
-        });
-        let may_run = (stopped & self.configuration.member_set()).is_empty();
-        if may_run { Loss::MembersMayRun } else { Loss::MembersStopped }
-    }
-
     fn next_configuration(&self, members: ReplicaSet, cut: Point, is_loss: bool) -> Configuration {
         let old = self.configuration;
         let (dropped, kept) =
@@ -559,8 +550,9 @@ impl<'a> View<'a> {
             reason: String::new(),
             ..old.clone()
         };
-        let (standbys, former_replicas) = (self.standbys(&next), self.former_replicas(&next));
-        Configuration { places: self.places(&next), standbys, former_replicas, ..next }
+        let next = Configuration { places: self.places(&next), ..next };
+        let feed_holders = old.feed_holders | next.roster(self.sets);
+        Configuration { outside_replicas: self.outside_replicas(&next), feed_holders, ..next }
     }
 }
 

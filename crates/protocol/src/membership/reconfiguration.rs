@@ -89,8 +89,6 @@ pub struct Reconfiguration {
     slowness: Slowness,
     /// When an open member next looks whether the configuration's lists are out of date, and what it last found.
     upkeep: (Option<Moment>, Option<Reason>),
-    /// Why an open epoch that answers nothing is not sealed for a joiner that is ready.
-    obstacle: Option<Stuck>,
     back_off: BackOff,
     absences: Absences,
 }
@@ -101,7 +99,7 @@ impl Reconfiguration {
     }
 
     pub fn stuck(&self) -> Option<Stuck> {
-        if let Phase::Stuck { why, .. } = self.phase { Some(why) } else { self.obstacle }
+        if let Phase::Stuck { why, .. } = self.phase { Some(why) } else { None }
     }
 
     /// Whether `replica` is being kept off the path of requests for being slow.
@@ -151,7 +149,6 @@ impl Reconfiguration {
         self.back_off.forget_slowness_of_restarted(evidence.peers);
         self.back_off.note_members(cx, evidence.configuration.member_set());
         if evidence.own.standing != Standing::Open {
-            self.obstacle = None;
             return;
         }
         // An epoch lasts for a while first, so that members who disagree about the lists cannot stop the shard.
@@ -159,22 +156,11 @@ impl Reconfiguration {
         if cx.awake >= due {
             let heard = evidence.all_heard(cx);
             self.upkeep = (Some(cx.awake + cx.timing.stall), upkeep(self.view(cx, evidence, &heard)));
-            self.note_obstacle(cx, evidence);
         }
         // One that is cut off, or has missed an epoch, knows neither who is away nor which spares there are.
         if evidence.is_in_touch(cx) || Bug::WarnOfSparesWhileCutOff.is_planted() {
             self.warn_of_stranded(cx, evidence);
         }
-    }
-
-    /// Only an operator can end that wait, and no plan fails that would say so.
-    fn note_obstacle(&mut self, cx: &mut Context, evidence: Evidence<'_>) {
-        let why = Stuck::TooFewCopies { shard: cx.shard(), has_newcomer: true };
-        let obstacle = evidence.is_short_beside_newcomer(cx).then_some(why);
-        if obstacle.is_some() && self.obstacle.is_none() {
-            cx.tell(Event::Stuck(why));
-        }
-        self.obstacle = obstacle;
     }
 
     /// The last spare with room may go to another shard after a replica has been lost.

@@ -14,6 +14,7 @@ use types::planted::Bug;
 use types::{Configuration, Epoch, ReplicaId, ReplicaSet, ShardId, Slot};
 
 use crate::Stuck;
+use crate::membership::lease;
 use crate::transport::datagram::Standing;
 
 /// What one node tells the operator, all as of one instant. See [`Node::testify`](crate::Node::testify).
@@ -101,7 +102,10 @@ pub fn rebuild_configuration(
         .iter()
         .max_by_key(|configuration| configuration.epoch)
         .ok_or(RebuildRefusal::NoConfiguration)?;
-    if records.iter().any(|&configuration| configuration.epoch == newest.epoch && configuration != newest) {
+    if records
+        .iter()
+        .any(|&configuration| configuration.epoch == newest.epoch && configuration.is_at_odds_with(newest))
+    {
         return Err(RebuildRefusal::Forked(newest.epoch));
     }
     // The operator's cluster file may lack a replica that has since become a member.
@@ -159,6 +163,8 @@ pub enum LossRefusal {
     NotLost(ReplicaSet),
     /// No replica has a log.
     NoLog,
+    /// Only these replicas have one, and the configuration no longer lists them. Its members may run on, and need no lease.
+    Unlisted(ReplicaSet),
 }
 
 /// The newest epoch among `nodes`, and why `shard` cannot leave it, if that is for want of replicas.
@@ -220,8 +226,14 @@ pub fn accept_loss(
     if !fetching.is_empty() && !Bug::AcceptLossWhileFetching.is_planted() {
         return Err(LossRefusal::Fetching(fetching));
     }
-    let logs = replicas.replicas().iter().filter_map(|node| testimonies.get(&node)?.standing.durable());
-    let keep_through = logs.map(|end| end.slot).max().ok_or(LossRefusal::NoLog)?;
+    let standing = |node| testimonies.get(&node).filter(|it| it.epoch() == epoch).map(|it| it.standing);
+    let with_log = replicas.replicas().filter(|it| standing(it).and_then(Standing::durable).is_some());
+    let mut configurations = testimonies.values().filter_map(|it| it.configuration.as_ref());
+    let newest = configurations.find(|it| it.epoch == epoch).filter(|_| !with_log.is_empty());
+    let newest = newest.ok_or(LossRefusal::NoLog)?;
+    let usable = lease::usable(newest, lease::loss(newest, standing), with_log);
+    let ends = usable.iter().filter_map(|it| standing(it)?.durable());
+    let keep_through = ends.map(|end| end.slot).max().ok_or(LossRefusal::Unlisted(with_log))?;
     Ok((Consent { shard, epoch, keep_through }, stuck))
 }
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, ReplicaId, ReplicaSet};
+use types::{ReplicaId, ReplicaSet};
 
 use crate::Unhealthy;
 use crate::membership::plan::View;
@@ -86,13 +86,6 @@ impl View<'_> {
                 recruits.insert(vacant, successor);
             }
         }
-    }
-
-    /// The processes without a place in `next` that may still have a replica's folder. An accepted loss could go on from one.
-    pub(super) fn former_replicas(&self, next: &Configuration) -> ReplicaSet {
-        let old = self.configuration;
-        let erased = self.such_that(|report| !report.has_place).witnesses().processes();
-        ((old.former_replicas - erased) | old.roster(self.sets)) - next.roster(self.sets)
     }
 
     /// Whether an epoch with these `members` would name a recruit that the present one lacks, and that could copy from them.

@@ -3,7 +3,7 @@
 //! An epoch has one configuration, so the operator cannot change the one that the nodes have. Only the arbiter's copy is marked. A node
 //! takes the mark off whatever it reads, and records it in what it proposes. It is for readers of the feed, and decides nothing here.
 
-use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, Loss};
+use types::{ArbiterReply, Configuration, Epoch, Loss};
 
 /// The last epoch that the arbiter has shown as rebuilt at a risk.
 #[derive(Default)]
@@ -11,8 +11,7 @@ pub struct Risk(Option<Epoch>);
 
 impl Risk {
     pub fn take_from(&mut self, reply: &mut ArbiterReply) {
-        if let ArbiterReply::Current { configuration, .. }
-        | ArbiterReply::InDoubt { stored: Some(configuration), .. } = reply
+        if let ArbiterReply::Current { configuration, .. } = reply
             && std::mem::take(&mut configuration.is_rebuilt_at_risk)
         {
             self.0 = Some(configuration.epoch);
@@ -25,18 +24,11 @@ impl Risk {
             ended.loss.get_or_insert(Loss::Risked);
         }
     }
-
-    /// Gives the mark back to an arbiter that has restarted before that epoch has ended.
-    pub fn put_back(&self, request: &mut ArbiterRequest) {
-        if let ArbiterRequest::CatchUp(_, newest) = request {
-            newest.is_rebuilt_at_risk = self.0 == Some(newest.epoch);
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use types::{ClusterId, Doubt, Ended, HashKey, Point, Settings, ShardId};
+    use types::{ClusterId, Ended, HashKey, Point, Settings, ShardId};
 
     use super::*;
 
@@ -47,19 +39,18 @@ mod tests {
     }
 
     #[test]
-    fn the_mark_is_kept_from_the_node_outlasts_a_doubt_and_ends_only_its_own_epoch() {
-        let (plain, doubt) = (after(4, None), Doubt([1; 8]));
+    fn the_mark_is_kept_from_the_node_and_ends_only_its_own_epoch() {
+        let plain = after(4, None);
         let marked = Configuration { is_rebuilt_at_risk: true, ..plain.clone() };
         assert_eq!(marked.fingerprint(), plain.fingerprint());
-        let showing =
-            |it: &Configuration| ArbiterReply::InDoubt { doubt, stored: Some(it.clone()), clocks: vec![] };
+        let showing = |it: &Configuration| ArbiterReply::Current {
+            configuration: it.clone(),
+            clocks: vec![],
+            is_full: false,
+        };
         let (mut risk, mut reply) = (Risk::default(), showing(&marked));
         risk.take_from(&mut reply);
         assert_eq!(reply, showing(&plain));
-
-        let mut request = ArbiterRequest::CatchUp(doubt, plain);
-        risk.put_back(&mut request);
-        assert_eq!(request, ArbiterRequest::CatchUp(doubt, marked));
 
         let recorded = |mut proposal| {
             risk.record_in(&mut proposal);

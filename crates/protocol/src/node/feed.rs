@@ -262,12 +262,13 @@ impl Node {
         Holders { epoch: self.epoch(), heard, gone: (asked | possible).filter(is_gone), possible, is_hurried }
     }
 
-    /// The shard's replicas, its own nodes, its spares, and the nodes of other shards that have stood by for it.
+    /// The shard's replicas, its own nodes, its spares, and the nodes of other shards that have had a place in it.
     fn possible_holders(&self) -> ReplicaSet {
-        let announced = self.configuration.as_ref().filter(|_| !Bug::OverlookFormerSpare.is_planted());
-        let announced = announced.map_or(ReplicaSet::EMPTY, |it| it.announced) & self.cx.known();
-        (self.cx.grid().home_nodes_and_spares(self.shard()) | self.cx.replicas() | announced)
-            .without(self.cx.me())
+        let recorded = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.feed_holders);
+        (self.cx.grid().home_nodes_and_spares(self.shard())
+            | self.cx.replicas()
+            | (recorded & self.cx.known()))
+        .without(self.cx.me())
     }
 
     fn hand_over_feed(&mut self) {

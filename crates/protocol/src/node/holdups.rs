@@ -7,7 +7,6 @@ use types::{Configuration, Moment, Slot};
 
 use super::{LocalCopy, Node, Role, ShardState};
 use crate::membership::failure_detector::Evidence;
-use crate::membership::lease::{Stamp, loyal, may_have_rivals};
 use crate::{Holdup, Now};
 
 #[derive(Clone, Copy, Default)]
@@ -16,23 +15,12 @@ pub(super) struct Holdups {
     began_at: Moment,
     /// The last committed slot, and since when something has waited for a later one.
     waiting: Option<(Slot, Moment)>,
-    /// When the lease was last looked at.
-    looked_at: Option<Stamp>,
-    /// Whether the node may have stood still for a whole lease, and has not renewed it since.
-    was_frozen: bool,
     pub(super) current: Option<Holdup>,
 }
 
 impl Holdups {
     pub(super) fn of_epoch_begun_at(began_at: Moment, configuration: &Configuration) -> Self {
         Self { began_at, current: configuration.needs_fence().then_some(Holdup::Fence), ..Self::default() }
-    }
-
-    fn note_freeze(&mut self, now: Now, lease: Duration) {
-        let last = self.looked_at.replace(Stamp::new(now.monotonic, now.wall, Duration::ZERO));
-        // The reply that began the epoch may have waited out a freeze too.
-        self.was_frozen |=
-            last.is_none_or(|at| !at.is_within(now, lease)) && !Bug::WakeWithoutAsking.is_planted();
     }
 
     /// Rule 20.
@@ -58,9 +46,7 @@ impl Node {
         let is_stuck = is_waiting && self.cx.since(since) > self.cx.timing.hung * 2;
         let stuck = if log.is_out_of_space() { Holdup::FullLog } else { Holdup::NoCommit };
 
-        self.holdups.note_freeze(now, self.cx.timing.lease);
         let has_lease = self.renew_lease(now);
-        self.holdups.was_frozen &= !has_lease;
         let configuration = self.configuration.as_ref().expect("a member has a configuration");
         let is_fenced =
             configuration.needs_fence() && self.cx.since(self.holdups.began_at) < self.cx.timing.fence;
@@ -75,19 +61,19 @@ impl Node {
             holdups.into_iter().find(|(applies, _, bug)| *applies && !bug.is_planted()).map(|it| it.1);
     }
 
-    /// Returns whether the lease runs.
+    /// Whether it is a replica whose epoch needs a lease, and has used up half of that.
+    pub(super) fn is_lease_low(&self, now: Now) -> bool {
+        self.configuration.as_ref().is_some_and(Configuration::needs_lease)
+            && !self.cx.is_witness()
+            && !self.arbiter_client.has_shown_configuration_within(now, self.cx.timing.lease / 2)
+    }
+
+    /// Returns whether the lease runs, or the epoch needs none.
     fn renew_lease(&mut self, now: Now) -> bool {
-        let (lease, configuration) =
-            (self.cx.timing.lease, self.configuration.as_ref().expect("a member has a configuration"));
-        let is_exempt = configuration.members.len() == 1 && Bug::LoneMemberNeedsNoLease.is_planted();
-        if is_exempt || self.arbiter_client.has_shown_configuration_within(now, lease / 2) {
-            return true;
-        }
-        let loyal = loyal(&self.peers.spoken_within(now, lease), configuration.epoch);
-        if !may_have_rivals(configuration, self.cx.grid(), loyal, self.holdups.was_frozen) {
+        if !self.is_lease_low(now) {
             return true;
         }
         self.arbiter_client.read(&mut self.cx, Duration::ZERO);
-        self.arbiter_client.has_shown_configuration_within(now, lease)
+        self.arbiter_client.has_shown_configuration_within(now, self.cx.timing.lease)
     }
 }

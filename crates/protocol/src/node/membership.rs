@@ -18,8 +18,7 @@ impl Node {
     /// Takes the reply to an [`Action::Arbiter`](crate::Action::Arbiter).
     pub fn handle_arbiter(&mut self, now: Now, reply: ArbiterReply) {
         self.observe(now);
-        if let ArbiterReply::Current { configuration, .. }
-        | ArbiterReply::InDoubt { stored: Some(configuration), .. } = &reply
+        if let ArbiterReply::Current { configuration, .. } = &reply
             && let Err(why) = self.check_configuration(configuration)
         {
             return self.cx.stop(why);
@@ -50,9 +49,7 @@ impl Node {
     fn check_configuration(&self, configuration: &Configuration) -> Result<(), Fatal> {
         let config = &self.cx.config;
         // Only a member must know all the others. A replica set may have been added or removed while it was away.
-        // An arbiter with an old disk may also show an epoch that it has left behind, from before a removal.
-        let is_past = configuration.epoch < self.epoch() && !Bug::OldArbiterStopsMembers.is_planted();
-        let is_named = configuration.names(self.cx.me(), self.cx.incarnation) && !is_past;
+        let is_named = configuration.names(self.cx.me(), self.cx.incarnation);
         let names_a_stranger = is_named && !(configuration.member_set() - self.cx.known()).is_empty();
         let what = if configuration.cluster != config.cluster {
             format!("another cluster ID ({})", configuration.cluster)
@@ -60,6 +57,8 @@ impl Node {
             format!("other settings ({:?})", configuration.settings)
         } else if names_a_stranger || configuration.shard != self.shard() {
             "other nodes".to_owned()
+        } else if !configuration.rules.is_known() {
+            return Err(Fatal::UnknownRules { epoch: configuration.epoch, rules: configuration.rules });
         } else if !configuration.is_plausible() {
             return Err(Fatal::ImplausibleConfiguration { epoch: configuration.epoch });
         } else {

@@ -171,8 +171,6 @@ pub struct Node {
     can_replace: bool,
     /// Whether that has a replica in the shard's pool.
     has_place: bool,
-    /// Whether a replica's process may have a witness of the same shard.
-    has_witness: bool,
     /// When a resting witness last wrote down `heard_committed`.
     noted_at: Moment,
     next_tick: Moment,
@@ -239,7 +237,6 @@ impl Node {
             may_skip: true,
             can_replace: false,
             has_place: false,
-            has_witness: true,
             noted_at: cx.awake,
             next_tick: now.monotonic,
             has_put_off_work: false,
@@ -463,11 +460,6 @@ impl Node {
         let timing = if self.peers.is_resting { Timing { slot: timing.rest, ..timing } } else { timing };
         let was_paused = self.awake_clock.observe(now.monotonic, &timing);
         let span = now.monotonic - self.cx.now.monotonic;
-        // Only the wall clock shows that the whole machine was suspended.
-        let by_wall = (now.wall - self.cx.now.wall) * u32::from(!Bug::SuspensionIsNoSleep.is_planted());
-        if span.max(by_wall) > timing.hung.max(timing.rest * 5) {
-            self.arbiter_client.note_long_pause(now.monotonic);
-        }
         (self.cx.now, self.cx.awake) = (now, self.awake_clock.awake());
         if was_paused {
             self.peers.listen_afresh(self.cx.awake);

@@ -2,10 +2,9 @@
 
 use types::feed::Frontier;
 use types::planted::Bug;
-use types::{Configuration, Epoch, Grid, Point, ReplicaSet, Slot};
+use types::{Configuration, Epoch, Point, ReplicaSet, Slot};
 
 use super::{CatchUp, LocalCopy, Node, Role, ShardState};
-use crate::membership::eligibility::Headcount;
 use crate::membership::failure_detector::Evidence;
 use crate::ordering::replica::Replica;
 use crate::ordering::witness::Witness;
@@ -38,12 +37,10 @@ impl Node {
             has_diverged: self.has_diverged,
             place: cx.config.place,
             configuration: self.fingerprint,
-            vouch: self.vouch(),
             heard_committed: self.heard_committed.slot,
             has_place: self.has_place,
-            has_witness: self.has_witness,
             min_copies: cx.config.settings.min_copies,
-            headcount: Headcount::of(Grid { replicas: self.wanted_replicas, ..cx.grid() }),
+            replica_sets: self.wanted_replicas,
             is_resting: self.peers.is_resting,
             wants_successor: self.wants_successor(),
             can_replace: self.can_replace && (!is_draining || self.is_kept_as_witness()),
@@ -143,8 +140,9 @@ impl Node {
         } else if self.peers.own_clock_is_skewed() {
             Some(Unhealthy::Clock)
         } else {
-            // An open epoch has no need of the arbiter.
-            (!is_open && !self.arbiter_client.is_in_touch()).then_some(Unhealthy::Arbiter)
+            // An open epoch needs the arbiter only for its lease, and the others can do without this member before that ends.
+            ((!is_open || self.is_lease_low(cx.now)) && !self.arbiter_client.is_in_touch())
+                .then_some(Unhealthy::Arbiter)
         }
     }
 

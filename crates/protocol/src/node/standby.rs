@@ -25,11 +25,6 @@ impl Node {
         self.has_place = has_place;
     }
 
-    /// Says whether this replica's process has a witness of the same shard.
-    pub fn set_has_witness(&mut self, has_witness: bool) {
-        self.has_witness = has_witness;
-    }
-
     /// Whether the arbiter's configuration gives this witness's process a place as a replica, or recruits it for one.
     pub fn is_recruited(&self) -> bool {
         self.arbiter_client.has_seen_configuration() && self.cx.replicas().contains(self.cx.me().as_replica())
@@ -95,7 +90,7 @@ impl Node {
 
     /// Who is due a frame in each slot, or from a resting witness at each of its heartbeats.
     pub(super) fn contacts(&self) -> ReplicaSet {
-        let mut contacts = self.cx.replicas() | self.named_in_doubt();
+        let mut contacts = self.cx.replicas();
         if !self.peers.is_resting {
             let members = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.member_set());
             let peers = if self.report.needs_copies { self.peers.alive() } else { self.peers.awake() };

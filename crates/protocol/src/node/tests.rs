@@ -39,21 +39,23 @@ fn started_with(me: NodeId, tuning: Tuning) -> Node {
 }
 
 #[test]
-fn a_configuration_whose_first_slot_no_cluster_reaches_stops_the_node_with_a_message() {
-    let mut node = started(NodeId(0));
+fn a_configuration_that_the_node_cannot_follow_stops_it_with_a_message() {
     let genesis =
         Configuration::genesis(CLUSTER, types::ShardId(0), Settings::default(), HashKey::new([7; 16]));
-    let configuration = Configuration { first_slot: Slot(u64::MAX - 1), ..genesis };
-    node.handle_arbiter(
-        NOW,
-        ArbiterReply::Current {
-            is_full: false,
-            configuration,
-            clocks: vec![MachineTime::fresh(9, NOW.wall)],
-        },
-    );
-    let mut actions = std::iter::from_fn(|| node.poll_action());
-    assert!(actions.any(|action| matches!(action, Action::Stop(Fatal::ImplausibleConfiguration { .. }))));
+    let (epoch, rules) = (genesis.epoch, types::RulesVersion(u16::MAX));
+    for (configuration, why) in [
+        (
+            Configuration { first_slot: Slot(u64::MAX - 1), ..genesis.clone() },
+            Fatal::ImplausibleConfiguration { epoch },
+        ),
+        (Configuration { rules, ..genesis }, Fatal::UnknownRules { epoch, rules }),
+    ] {
+        let mut node = started(NodeId(0));
+        let clocks = vec![MachineTime::fresh(9, NOW.wall)];
+        node.handle_arbiter(NOW, ArbiterReply::Current { is_full: false, configuration, clocks });
+        let mut actions = std::iter::from_fn(|| node.poll_action());
+        assert!(actions.any(|action| matches!(action, Action::Stop(fatal) if fatal == why)));
+    }
 }
 
 #[test]
@@ -65,23 +67,5 @@ fn a_report_of_a_slot_that_no_cluster_reaches_is_malformed() {
         let durable = Point { slot, ..Point::default() };
         header.heartbeat.as_mut().unwrap().report.standing = Standing::Sealed { durable };
         assert_eq!(receiver.handle_frame(NOW, NodeId(1), header.clone(), &[]).is_ok(), is_accepted);
-    }
-}
-
-#[test]
-fn a_lone_node_sets_its_slot_clock_by_its_own_wall_clock_if_a_rounded_reading_of_the_arbiters_allows() {
-    const SECOND: u64 = 1_000_000_000;
-    let rounded = NOW.wall.0 / SECOND * SECOND;
-    for (reading, expected) in [(rounded, NOW.wall.0), (rounded - 3 * SECOND, rounded - 3 * SECOND)] {
-        let mut node = started(NodeId(0));
-        node.handle_arbiter(
-            NOW,
-            ArbiterReply::InDoubt {
-                doubt: types::Doubt([0; 8]),
-                stored: None,
-                clocks: vec![MachineTime::fresh(9, UnixTime(reading))],
-            },
-        );
-        assert_eq!(node.schedule_time(NOW), UnixTime(expected));
     }
 }

@@ -221,13 +221,13 @@ impl Node {
         let agrees = |wall: Reading| {
             !self.is_far_behind(now, wall.estimate(now.monotonic).earliest) && self.steady.has_say(wall.time)
         };
-        let arbiters = self.arbiter_client.walls_within(&self.cx, RECENT_FOR).first();
-        let arbiters = arbiters.filter(|_| self.arbiter_client.has_told_time_within(now, RECENT_FOR));
-        if arbiters.is_some_and(|&(_, wall)| agrees(wall)) {
+        let voters = self.arbiter_client.walls_within(&self.cx, RECENT_FOR);
+        let has_told_time = !voters.is_empty() && self.arbiter_client.has_told_time_within(now, RECENT_FOR);
+        if has_told_time && voters.iter().any(|&(_, wall)| agrees(wall)) {
             return true;
         }
         let (waited, crash) = (self.cx.since(since), self.cx.timing.crash);
-        if waited <= crash * 2 || (arbiters.is_none() && self.arbiter_client.is_in_touch()) {
+        if waited <= crash * 2 || (!has_told_time && self.arbiter_client.is_in_touch()) {
             return false;
         }
         // What came at first may have waited in the socket since before the machine was suspended.

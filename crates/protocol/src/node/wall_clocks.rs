@@ -1,8 +1,8 @@
 //! Whose wall clocks a node hears, and how late they let a slot be (Rule 5).
 //!
 //! Two questions are put to them. *Most* machines must have nearly reached a slot's time. Those are the machines of the
-//! shard's replicas and witnesses and of the arbiter, each counted once. And for a [leap](crate::clock::SteadyTime), *every*
-//! clock that is heard must agree, a standby's and each of etcd's too.
+//! shard's replicas and witnesses and of one of the arbiter's voters, each counted once. And for a [leap](crate::clock::SteadyTime), *every*
+//! clock that is heard must agree, a standby's and each voter's too.
 
 use std::time::Duration;
 
@@ -11,7 +11,6 @@ use types::{Configuration, ReplicaId, ReplicaSet, Slot, UnixTime};
 
 use super::Node;
 use crate::clock::{MAX_LEAP, Reading};
-use crate::membership::arbiter_client::CLOCK_ROUNDING;
 use crate::{Contradictor, Event, Now};
 
 /// How long a reading of the arbiter's clock counts as recent, and how long a silent clock still forbids a leap. If the
@@ -27,7 +26,7 @@ const STEP: Duration = Duration::from_secs(1);
 pub enum Reader {
     /// A process, by its number as a replica.
     Process(ReplicaId),
-    /// The arbiter or a member of etcd, by its machine.
+    /// One of the arbiter's voters, by its machine.
     Arbiter(u32),
 }
 
@@ -41,14 +40,7 @@ impl Node {
         counted.iter().for_each(|&(machine, reading)| self.wall_clocks.hear(machine, reading));
         self.wall_clocks.forget_silent(|machine| counted.iter().all(|&(other, _)| other != machine));
         if self.clock_set_at.is_none() {
-            // A reading that was rounded down to a second would set the slot clock back by the rest, and with it the order
-            // across shards. If that is all there is to go by, and this machine's clock fits it, that one is the better guess.
-            let walls = self.walls(now);
-            let is_alone = self.walls_of(self.timekeepers(), now).count() == 1;
-            let is_rounded =
-                is_alone && self.arbiters_walls().any(|(_, it)| it.uncertainty >= CLOCK_ROUNDING);
-            let is_own_better = is_rounded && walls.nearest(now.wall) == now.wall;
-            self.clock.set(now.monotonic, if is_own_better { now.wall } else { walls.earliest });
+            self.clock.set(now.monotonic, self.walls(now).earliest);
             self.clock_set_at = self.wall_clocks.limit().map(|_| self.cx.awake);
         }
     }
@@ -65,7 +57,7 @@ impl Node {
         let has_say = |it: &OfMachine| !is_behind(it) && !behind.contains(&it.0);
         let mut counted = Vec::new();
         count_once(&mut counted, timekeepers().filter(has_say), usize::MAX);
-        // etcd's readings are too coarse to steer by, so they must not outnumber the others.
+        // The voters are heard too seldom to steer by, so they must not outnumber the others.
         let one_more = counted.len() + 1;
         count_once(&mut counted, self.arbiters_walls().filter(has_say), one_more.max(2));
         if counted.len() < 2 {

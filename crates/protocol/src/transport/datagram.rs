@@ -14,13 +14,11 @@ use types::{
     ReplicaSet, ShardId, Slot, UnixTime,
 };
 
-use crate::membership::eligibility::Headcount;
-use crate::membership::vouching::Vouch;
 use crate::transport::link::LinkState;
 use crate::transport::session::SessionHeader;
 use crate::{Cause, Unhealthy};
 
-const VERSION: u8 = 18;
+const VERSION: u8 = 19;
 
 /// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 72;
@@ -103,18 +101,14 @@ pub struct Report {
     pub place: Place,
     /// That of its newest configuration.
     pub configuration: Option<Fingerprint>,
-    /// Present while it knows the arbiter to be in doubt.
-    pub vouch: Option<Vouch>,
     /// The last slot that it has heard a peer call committed in this epoch.
     pub heard_committed: Slot,
     /// Whether it is a witness whose process has a replica of this shard.
     pub has_place: bool,
-    /// Whether a replica's process may have a witness of the same shard, whose word a doubt needs too.
-    pub has_witness: bool,
     /// What its cluster file gives for `min_copies`.
     pub min_copies: u8,
-    /// How many processes that file has.
-    pub headcount: Headcount,
+    /// How many replica sets that file has.
+    pub replica_sets: u8,
     /// The last entry that it knows to be committed.
     pub committed: Point,
     /// The slot after which it can give others every entry. For a witness that is its base.
@@ -249,7 +243,7 @@ impl Header {
 
 #[cfg(test)]
 mod tests {
-    use types::{Configuration, Doubt, HashKey, Reader, Settings, ShardMap, TopSenders};
+    use types::{Configuration, HashKey, Reader, Settings, ShardMap, TopSenders};
 
     use super::*;
     use crate::transport::MIN_DATAGRAM_BYTES;
@@ -276,19 +270,12 @@ mod tests {
             throttle: u8::MAX,
             source: Some(ReplicaId(63)),
             checkpoint: Some(point),
-            place: Place { machine: u32::MAX, host: u32::MAX, zone: u16::MAX, is_with_arbiter: true },
+            place: Place { machine: u32::MAX, host: u32::MAX, zone: u16::MAX },
             configuration: Some(configuration.fingerprint()),
-            vouch: Some(Vouch {
-                doubt: Doubt([u8::MAX; 8]),
-                remembers: true,
-                misses_standby: false,
-                has_slept: false,
-            }),
             heard_committed: point.slot,
             has_place: true,
-            has_witness: true,
             min_copies: u8::MAX,
-            headcount: Headcount::default(),
+            replica_sets: u8::MAX,
             committed: point,
             log_from: point.slot,
             needs_copies: true,

@@ -104,12 +104,6 @@ fn rule_11_truncating_corruption_is_caught() {
 }
 
 #[test]
-fn rule_21_believing_a_restarted_arbiter_or_the_spare_beside_it_is_caught() {
-    demand_caught(Bug::BelieveRestartedArbiter, Profile::OldArbiter, &[Check::Membership]);
-    demand_caught(Bug::BelieveRestartedSpare, Profile::OldArbiter, &[Check::Membership]);
-}
-
-#[test]
 fn rule_12_forgetting_without_a_horizon_is_caught() {
     demand_caught(Bug::ForgetWithoutHorizon, Profile::Storm, &[Check::History]);
 }

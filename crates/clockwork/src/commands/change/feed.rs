@@ -195,7 +195,7 @@ impl OlderFeed {
 /// The processes that the members of this shard would ask for its feed.
 fn possible_holders(cluster: &Cluster, configuration: &Configuration) -> NodeSet {
     let (grid, shard) = (cluster.grid, configuration.shard);
-    grid.nodes_of(shard, grid.home_nodes_and_spares(shard) | configuration.announced)
+    grid.nodes_of(shard, grid.home_nodes_and_spares(shard) | configuration.feed_holders)
         | Lineup::recorded(configuration, grid).roster
 }
 

@@ -217,6 +217,12 @@ fn explain_refusal(
              between them, at the `frames` and `transfer` ports",
             names(cluster, cluster.grid.nodes_of(shard, replicas))
         ),
+        LossRefusal::Unlisted(replicas) => anyhow!(
+            "shard {number} cannot go on from the folder of {}, which it stopped counting on while it had all its replicas; its members \
+             need no lease, so they may still be answering out of reach. Nothing was changed; start one of them with its data folder, \
+             however old, or restore a backup",
+            names(cluster, cluster.grid.nodes_of(shard, replicas))
+        ),
         LossRefusal::NoLog => {
             let silent = [unheard.holder_names(), unheard.others.clone()].join(",");
             let silent = Some(silent.trim_matches(',')).filter(|it| !it.is_empty());

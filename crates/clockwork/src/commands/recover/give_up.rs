@@ -8,7 +8,7 @@ use config::Cluster;
 use protocol::transport::datagram::Standing;
 use server::admin::{self, Lineup};
 use tls::Role;
-use types::{Configuration, MemberId, NodeId, NodeSet, ReplicaSet};
+use types::{Configuration, MemberId, NodeId, ReplicaSet};
 
 use super::each_shard;
 use crate::cluster_file::{ClusterFile, names};
@@ -50,7 +50,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
              and one more failure meanwhile MAY LOSE acknowledged answers.",
             shard.0
         );
-        warn_of_silent(cluster, &configuration);
         if args.risk_acknowledged_answers {
             give_up(cluster, name, configuration, || read(shard))
         } else {
@@ -62,23 +61,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         "nothing was changed; if {name} cannot be started with its folder, add --risk-acknowledged-answers"
     );
     Ok(())
-}
-
-/// Once a replica is given up, the shard may go on with an added spare that the silent processes know nothing of (Rule 21).
-fn warn_of_silent(cluster: &Cluster, configuration: &Configuration) {
-    let (grid, shard) = (cluster.grid, configuration.shard);
-    let processes = grid.nodes_of(shard, grid.home_nodes_and_spares(shard) | configuration.announced);
-    let testimonies =
-        survey(processes & grid.with_disks(), |process| admin::testify(cluster, process, shard));
-    let silent: NodeSet =
-        testimonies.iter().filter(|(_, it)| it.is_err()).map(|&(process, _)| process).collect();
-    if !silent.is_empty() {
-        say!(
-            "TURN OFF {} first, unless the machines are gone. If they run on out of reach while the shard gets a new spare or \
-             replica, an arbiter with an old disk could let them answer too.",
-            names(cluster, silent)
-        );
-    }
 }
 
 /// The parts of the process with this name that the shard relies on. It may have been taken out of the cluster file.

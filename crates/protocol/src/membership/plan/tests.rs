@@ -1,6 +1,6 @@
 //! Changes of epoch told as scenes: who reported what, and what must come of it.
 
-use types::{ClusterId, Digest, HashKey, Incarnation, Settings, ShardId, Slot};
+use types::{ClusterId, Digest, HashKey, Incarnation, Loss, Settings, ShardId, Slot};
 
 use super::*;
 
@@ -35,6 +35,10 @@ impl Scene {
         let configuration = Configuration {
             epoch: Epoch(5),
             members: members.iter().map(|&node| (ReplicaId(node), NAMED)).collect(),
+            outside_replicas: (0..standings.len() as u8)
+                .filter(|it| !members.contains(it))
+                .map(ReplicaId)
+                .collect(),
             first_slot: Slot(101),
             ended: vec![Ended { epoch: Epoch(4), cut: at(100), loss: None }],
             ..Configuration::genesis(ClusterId(7), ShardId(0), Settings::default(), HashKey::new([1; 16]))
@@ -124,6 +128,24 @@ fn an_accepted_loss_takes_the_earlier_cuts_back_too() {
     let configuration = scene.plan().unwrap().configuration;
     assert!(configuration.ended.iter().all(|ended| ended.cut == at(60)));
     assert_eq!(configuration.first_slot, scene.configuration.first_slot, "it never goes back with the cuts");
+}
+
+#[test]
+fn a_loss_does_without_members_that_may_run_only_from_a_listed_folder() {
+    let mut scene = Scene::new(&[0], &[Some(Standing::Empty), restarted(60)]);
+    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
+    assert!(scene.plan().unwrap().configuration.needs_fence());
+    scene.configuration.outside_replicas = ReplicaSet::EMPTY;
+    assert_eq!(scene.plan(), Err(Stuck::NoGoodDisk { shard: ShardId(0) }));
+    scene.heard(0).report.standing = restarted(20).unwrap();
+    assert!(!scene.plan().unwrap().configuration.needs_fence(), "the member has stopped");
+}
+
+#[test]
+fn an_epoch_needs_a_lease_only_while_a_replica_is_away() {
+    let needs_lease =
+        |other| Scene::new(&[0], &[sealed(110), other]).plan().unwrap().configuration.needs_lease();
+    assert_eq!([None, caught_up(110)].map(needs_lease), [true, false]);
 }
 
 #[test]

@@ -1,10 +1,10 @@
-//! Rules 20 and 21 while the cluster changes: files that differ from process to process, replacement, and the operator's commands.
+//! Rule 20 while the cluster changes: files that differ from process to process, replacement, and the operator's commands.
 //!
-//! The decisions are the shipped code: [`plan`] with its eligibility, [`Inquiry::judge`], [`may_have_rivals`] and
-//! [`arbiter::decide`]. The steps are coarse, as the other models have the fine ones. Any nodes may gather, and then they
-//! read the arbiter, seal, fetch and plan in one step, or vouch and judge in one. An entry is logged by all members at once.
+//! The decisions are the shipped code: [`plan`] and [`Configuration::needs_lease`]. The steps are coarse, as the other models have
+//! the fine ones. Any nodes may gather, and then they read the arbiter, seal, fetch and plan in one step. An entry is logged by all
+//! members at once. The operator accepts a loss or gives up a disk at any time, and turns nothing off first.
 //!
-//! There is no clock. The fence of Rule 20 is taken to outlast a lease, so a member answers only if it could renew its lease now.
+//! There is no clock. A lease runs from the read that renews it until members have waited out a fence, and has no other end.
 
 pub mod bounds;
 mod course;
@@ -15,27 +15,20 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use protocol::lease::{loyal, may_have_rivals};
 use protocol::plan::{View, plan};
 use protocol::recover::Consent;
-use protocol::vouching::{Inquiry, Vouch};
 use protocol::{Heard, Unhealthy};
 use stateright::{Model, Property};
 use types::planted::Bug;
-use types::{
-    ArbiterRequest, ClusterId, Configuration, Doubt, Ended, Epoch, HashKey, Point, ReplicaId, ReplicaSet,
-    Settings, Slot,
-};
+use types::{ClusterId, Configuration, Ended, Epoch, HashKey, Point, ReplicaId, ReplicaSet, Settings, Slot};
 
-use self::bounds::{Bounds, GiveUp, name, names};
+use self::bounds::{Bounds, name, names};
 use self::process::{Known, Node, Process, Role};
-pub use crate::doubts::NO_ANSWER_IS_FORGOTTEN;
 use crate::model::SHARD;
 
 pub const ANSWERS_STAND: &str = "no epoch begins short of an answer, unless its loss was accepted";
+pub const WHOLE_NEEDS_NO_LEASE: &str = "a whole shard lists no folder that has lost its place";
 pub const NO_FORK: &str = "no epoch answers after a later one has";
-
-const DOUBT: Doubt = Doubt([1; 8]);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Changes {
@@ -44,13 +37,13 @@ pub struct Changes {
     pub bug: Option<Bug>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     processes: Vec<Process>,
-    stored: Option<Known>,
-    is_in_doubt: bool,
+    stored: Known,
+    /// The replicas whose leases may still run.
+    leased: ReplicaSet,
     /// What the disks that may go back have had.
-    saved_arbiter: Option<Known>,
     saved_processes: Vec<Process>,
     /// A swap that is still on its way.
     delayed: Option<Known>,
@@ -58,7 +51,6 @@ pub struct World {
     answered: Option<(Point, Known)>,
     has_forked: bool,
     given_up: ReplicaSet,
-    starts: u8,
     restarts: u8,
     /// The processes whose disks have been lost, and those whose disks have gone back.
     lost: ReplicaSet,
@@ -94,10 +86,6 @@ pub enum Step {
     /// The members of this replica's epoch log an entry, and answer.
     Answer(ReplicaId),
     Erase(ReplicaId),
-    /// This node, which hears those, ends the arbiter's doubt. Or it gives one that is sure a later configuration.
-    CatchUp(ReplicaId, ReplicaSet),
-    SaveArbiter,
-    RestartArbiter(Disk),
     Save(ReplicaId),
     Restart(ReplicaId, Disk),
     GiveUp(ReplicaId),
@@ -125,10 +113,6 @@ impl World {
         self.nodes().find(|it| it.id == id)
     }
 
-    fn sure(&self) -> Option<&Known> {
-        self.stored.as_ref().filter(|_| !self.is_in_doubt)
-    }
-
     /// Those of `gathered` whose words reach `listener`. It does not hear a node of another history.
     fn heard_by(&self, listener: &Node, gathered: ReplicaSet) -> ReplicaSet {
         let is_at_odds = |node: &Node| {
@@ -140,11 +124,19 @@ impl World {
         heard.map(|it| it.id).collect::<ReplicaSet>().with(listener.id)
     }
 
-    fn request(&mut self, request: fn(Configuration) -> ArbiterRequest, next: Known) -> Option<()> {
-        let request = request((*next).clone());
-        arbiter::decide(self.stored.as_deref(), self.is_in_doubt.then_some(DOUBT), &request)?;
+    fn swap(&mut self, next: Known) -> Option<()> {
+        next.succeeds(&self.stored).then_some(())?;
         self.given_up = self.given_up - next.member_set();
-        (self.stored, self.is_in_doubt) = (Some(next), false);
+        self.stored = next;
+        Some(())
+    }
+
+    /// `Node::handle_arbiter`. It renews the lease of a replica that is an open member afterwards.
+    fn read(&mut self, bounds: &Bounds, process: ReplicaId) -> Option<()> {
+        let shown = self.stored.clone();
+        self.process_mut(process).read(bounds, &shown)?;
+        let is_leased = shown.needs_lease() && self.node(process).is_some_and(|it| it.role == Role::Open);
+        self.leased = if is_leased { self.leased.with(process) } else { self.leased.without(process) };
         Some(())
     }
 
@@ -191,14 +183,10 @@ impl Changes {
 
     fn propose(&self, world: &mut World, proposal: Proposal) -> Option<()> {
         let Proposal { by, gathered, unfit, overdue, accepts_loss, is_delayed } = proposal;
-        let configuration = world.sure().filter(|it| it.epoch.0 < self.bounds.epochs.into())?.clone();
-        gathered
-            .processes()
-            .iter()
-            .try_for_each(|it| world.process_mut(it).read(&self.bounds, &configuration))?;
+        let configuration = Some(world.stored.clone()).filter(|it| it.epoch.0 < self.bounds.epochs.into())?;
+        gathered.processes().iter().try_for_each(|it| world.read(&self.bounds, it))?;
         let proposer = world.node(by).filter(|it| it.configuration.as_ref() == Some(&configuration))?;
         world.seal_and_fetch(world.heard_by(proposer, gathered), &configuration);
-        self.note_standbys(world, gathered);
 
         let proposer = world.node(by)?;
         let mut heard = self.view_of(world, proposer, gathered);
@@ -215,36 +203,11 @@ impl Changes {
             ..View::calm(&configuration, world.process(by).knows.replicas, &heard)
         };
         let next = Known::new(plan(view).ok()?.configuration);
-        self.is_heard_by_all(world, &next).then_some(())?;
-        if next.needs_fence() && self.bounds.gives_up == Some(GiveUp::Frozen) {
-            let absent = world.nodes().map(|it| it.id).collect::<ReplicaSet>() - gathered;
-            world.nodes_mut(absent).for_each(|it| it.has_slept = true);
-        }
         if is_delayed {
             world.delayed = Some(next);
             return Some(());
         }
-        world.request(ArbiterRequest::Swap, next)
-    }
-
-    /// It matters only where the cluster file does not say what shares the arbiter's machine.
-    fn note_standbys(&self, world: &mut World, gathered: ReplicaSet) {
-        for process in gathered.processes().iter().filter(|_| self.bounds.hides_it) {
-            let heard = world.process(process).replica().map(|it| world.heard_by(it, gathered));
-            let standbys = &mut world.process_mut(process).standbys;
-            *standbys = *standbys | heard.unwrap_or_default().witnesses().processes();
-        }
-    }
-
-    /// A known issue: where the cluster file hides what shares the arbiter's machine, a witness that some replica has never heard
-    /// of can answer unseen. So there it is named only once every replica with a place has it on its disk as a standby.
-    fn is_heard_by_all(&self, world: &World, next: &Known) -> bool {
-        let replicas = next.roster(next.settings.min_copies);
-        let mut disks = replicas.iter().filter_map(|it| world.node(it)?.synced.as_ref());
-        let is_listed = |it: &Known| {
-            it.replacements.is_empty() || (next.member_set().witnesses() - it.standbys).is_empty()
-        };
-        !self.bounds.hides_it || disks.all(is_listed)
+        world.swap(next)
     }
 
     fn answer(&self, world: &mut World, by: ReplicaId) -> Option<()> {
@@ -255,7 +218,13 @@ impl Changes {
         let is_repeat = world.answered.as_ref().is_some_and(|(_, last)| *last == configuration);
         (members.contains(by) && members.len() >= configuration.settings.min_copies.into()).then_some(())?;
         (!is_repeat && members.iter().all(|it| world.node(it).is_some_and(is_open))).then_some(())?;
-        members.replicas().iter().all(|it| self.has_lease(world, it, &configuration)).then_some(())?;
+        let needs_lease = configuration.needs_lease() && !Bug::AnswerWithoutLease.is_planted();
+        (!needs_lease || (members.replicas() - world.leased).is_empty()).then_some(())?;
+        if configuration.needs_fence() && !Bug::AnswerBeforeFence.is_planted() {
+            // Every lease of an earlier epoch began before the swap that ended it, and so before the fence.
+            let is_current = |it| world.node(it).is_some_and(|it| it.epoch() >= configuration.epoch);
+            world.leased = world.leased.filter(is_current);
+        }
 
         let before = world.node(by)?.end()?;
         let slot = configuration.first_slot.max(before.slot.next());
@@ -264,46 +233,6 @@ impl Changes {
         world.has_forked |= world.answered.as_ref().is_some_and(|(_, last)| !configuration.comes_from(last));
         world.answered = Some((end, configuration));
         Some(())
-    }
-
-    /// `Node::renew_lease`. A member that hears of a later epoch stops, so at best it hears all nodes that tell of none.
-    fn has_lease(&self, world: &World, member: ReplicaId, configuration: &Known) -> bool {
-        if world.sure() == Some(configuration) || Bug::AnswerWithoutLease.is_planted() {
-            return true;
-        }
-        let everybody = world.nodes().map(|it| it.id).collect();
-        let mut words = world.node(member).map(|it| self.view_of(world, it, everybody)).unwrap_or_default();
-        words.retain(|_, word| word.epoch <= configuration.epoch);
-        let loyal = loyal(&words, configuration.epoch);
-        !may_have_rivals(
-            configuration,
-            world.process(member).knows.grid(),
-            loyal,
-            world.node(member).is_some_and(|it| it.has_slept),
-        )
-    }
-
-    /// `Node::catch_up_request`.
-    fn catch_up(&self, world: &mut World, by: ReplicaId, gathered: ReplicaSet) -> Option<()> {
-        world.nodes_mut(gathered.with(by)).for_each(Node::read_disk);
-        let judge = world.node(by)?;
-        if !world.is_in_doubt {
-            return world.request(ArbiterRequest::Swap, judge.configuration.clone()?);
-        }
-        let newest = world.stored.iter().chain(&judge.configuration).max_by_key(|it| it.epoch)?.clone();
-        let mut heard = self.view_of(world, judge, gathered);
-        for (&id, word) in &mut heard {
-            let misses_standby =
-                !id.is_witness() && !(world.process(id).standbys - word.report.hears.processes()).is_empty();
-            let &Node { remembers, has_slept, .. } = world.node(id)?;
-            word.report.vouch = Some(Vouch { doubt: DOUBT, remembers, misses_standby, has_slept });
-        }
-        heard.values().all(|it| it.epoch <= newest.epoch).then_some(())?;
-        let (grid, is_arbiter_empty) = (world.process(by).knows.grid(), world.stored.is_none());
-        Inquiry { newest: &newest, doubt: DOUBT, grid, heard: &heard, arbiters: &[], is_arbiter_empty }
-            .judge()
-            .ok()?;
-        world.request(|newest| ArbiterRequest::CatchUp(DOUBT, newest), newest)
     }
 
     fn edit(&self, world: &mut World, id: ReplicaId, version: u8) -> Option<()> {
@@ -317,14 +246,12 @@ impl Changes {
     }
 
     fn may_go_back(&self, world: &World, id: ReplicaId) -> bool {
-        let others = world.old.with(id).filter(|it| Some(it) != self.bounds.beside_arbiter);
-        others.len() <= self.bounds.old_disks.into()
+        world.old.with(id).len() <= self.bounds.old_disks.into()
     }
 
     fn restart(&self, world: &mut World, id: ReplicaId, disk: Disk) -> Option<()> {
         let process = world.process(id).clone();
-        // A machine that was turned off comes back only blank.
-        (process.is_running || (disk == Disk::Empty && world.lost.contains(id))).then_some(())?;
+        process.is_running.then_some(())?;
         let mut process = match disk {
             Disk::Intact => process,
             Disk::Saved => {
@@ -333,17 +260,13 @@ impl Changes {
                 Process { incarnation: process.incarnation, ..saved.clone() }
             }
             Disk::Empty => {
-                if Some(id) == self.bounds.beside_arbiter {
-                    world.old = world.old.with(id);
-                } else {
-                    self.lose(world, id)?;
-                }
+                self.lose(world, id)?;
                 Process { nodes: Vec::new(), ..process }
             }
         };
         process.start(&self.bounds);
         *world.process_mut(id) = process;
-        world.restarts += 1;
+        (world.restarts, world.leased) = (world.restarts + 1, world.leased.without(id));
         (world.restarts <= self.bounds.restarts).then_some(())
     }
 
@@ -353,44 +276,20 @@ impl Changes {
     }
 
     fn give_up(&self, world: &mut World, node: ReplicaId) -> Option<()> {
-        world.sure()?.listed().contains(node).then_some(())?;
+        (self.bounds.gives_up && world.stored.listed().contains(node)).then_some(())?;
         self.lose(world, node.as_replica())?;
         world.given_up = world.given_up.with(node);
-        match self.bounds.gives_up? {
-            GiveUp::TurnedOff => world.process_mut(node).is_running = false,
-            GiveUp::Frozen => {
-                world.processes.iter_mut().flat_map(|it| &mut it.nodes).for_each(|it| it.has_slept = true)
-            }
-            GiveUp::CutOff => {}
-        }
         Some(())
     }
 
     fn take(&self, world: &mut World, step: Step) -> Option<()> {
-        let may_forget = world.starts < self.bounds.starts;
         match step {
             Step::Edit(id, version) => self.edit(world, id, version)?,
-            Step::Read(id) => {
-                let shown = world.sure()?.clone();
-                world.process_mut(id).read(&self.bounds, &shown)?
-            }
+            Step::Read(id) => world.read(&self.bounds, id)?,
             Step::Propose(proposal) => self.propose(world, proposal)?,
-            Step::Arrive => {
-                world.delayed.take().and_then(|next| world.request(ArbiterRequest::Swap, next))?
-            }
+            Step::Arrive => world.delayed.take().and_then(|next| world.swap(next))?,
             Step::Answer(by) => self.answer(world, by)?,
             Step::Erase(id) => world.process_mut(id).erase()?,
-            Step::CatchUp(by, gathered) => self.catch_up(world, by, gathered)?,
-            Step::SaveArbiter => world.saved_arbiter = Some(world.stored.clone().filter(|_| may_forget)?),
-            Step::RestartArbiter(disk) => {
-                world.stored = match may_forget.then_some(disk)? {
-                    Disk::Intact => world.stored.take(),
-                    Disk::Saved => world.saved_arbiter.clone(),
-                    Disk::Empty => None,
-                };
-                (world.starts, world.is_in_doubt) = (world.starts + 1, true);
-                world.saved_arbiter.take_if(|_| world.starts == self.bounds.starts);
-            }
             Step::Save(id) => {
                 let has_use = world.restarts < self.bounds.restarts && self.may_go_back(world, id);
                 let process = Some(world.process(id).clone()).filter(|_| has_use)?;
@@ -408,15 +307,12 @@ impl Changes {
         let gatherings = running.fold(vec![ReplicaSet::EMPTY], |sets, process| {
             sets.iter().flat_map(|&set| [set, set | both_nodes(process.id)]).collect()
         });
-        let holders = world.sure().map(|it| it.roster(it.settings.min_copies)).unwrap_or_default();
+        let holders = world.stored.roster(world.stored.settings.min_copies);
         for gathered in gatherings {
             let absent = (holders - gathered).filter(|_| self.bounds.replaces);
             for by in world.nodes().map(|it| it.id).filter(|&it| gathered.contains(it)) {
-                if world.is_in_doubt || gathered == both_nodes(by) {
-                    steps.push(Step::CatchUp(by, gathered));
-                }
                 let choices = absent.iter().map(ReplicaSet::only).chain([ReplicaSet::EMPTY]);
-                for overdue in choices.filter(|_| !by.is_witness() && !world.is_in_doubt) {
+                for overdue in choices.filter(|_| !by.is_witness()) {
                     let proposal = Proposal { by, gathered, overdue, ..Proposal::default() };
                     let with_loss =
                         self.bounds.accepts_loss.then_some(Proposal { accepts_loss: true, ..proposal });
@@ -430,9 +326,9 @@ impl Changes {
     fn answers_stand(&self, world: &World) -> bool {
         let failures = (world.lost | world.old).len();
         let is_beyond = self.bounds.files.iter().any(|it| failures >= it.replicas.into());
-        let (Some(sure), Some((end, last))) = (world.sure(), &world.answered) else { return true };
-        let is_excused = sure.ended.iter().any(|it| it.epoch >= last.epoch && it.loss.is_some());
-        is_beyond || is_excused || sure.epoch <= last.epoch || sure.last_cut() == *end
+        let (stored, Some((end, last))) = (&world.stored, &world.answered) else { return true };
+        let is_excused = stored.ended.iter().any(|it| it.epoch >= last.epoch && it.loss.is_some());
+        is_beyond || is_excused || stored.epoch <= last.epoch || stored.last_cut() == *end
     }
 }
 
@@ -446,7 +342,7 @@ impl Model for Changes {
 
     fn init_states(&self) -> Vec<World> {
         let (bounds, file) = (&self.bounds, self.bounds.files[0]);
-        let (replicas, known) = (file.grid().replica_ids(), file.grid().home_nodes_and_spares(SHARD));
+        let replicas = file.grid().replica_ids();
         let settings = Settings { min_copies: file.replicas, shards: 2, ..Settings::default() };
         let genesis = Configuration::genesis(ClusterId(1), SHARD, settings, HashKey::new([1; 16]));
         let mut processes: Vec<_> = bounds.processes().iter().map(|id| Process::new(id, file)).collect();
@@ -455,8 +351,6 @@ impl Model for Changes {
             epoch: Epoch(1),
             members: replicas.iter().map(|id| (id, processes[0].incarnation)).collect(),
             places: replicas.iter().map(|id| (id, bounds.place(id))).collect(),
-            announced: known,
-            eligible: known,
             first_slot: Slot(1),
             ended: vec![Ended { epoch: Epoch(0), cut: Point::default(), loss: None }],
             lineage: genesis.next_lineage(),
@@ -467,17 +361,19 @@ impl Model for Changes {
             process.read(bounds, &first);
             process.nodes[0].sync();
         }
-        let (stored, saved_arbiter) = (Some(first.clone()), Some(first));
-        let mut world = World {
+        vec![World {
             saved_processes: processes.clone(),
             processes,
-            stored,
-            saved_arbiter,
-            ..World::default()
-        };
-        let everybody = world.nodes().map(|it| it.id).collect();
-        self.note_standbys(&mut world, everybody);
-        vec![world]
+            stored: first,
+            leased: ReplicaSet::EMPTY,
+            delayed: None,
+            answered: None,
+            has_forked: false,
+            given_up: ReplicaSet::EMPTY,
+            restarts: 0,
+            lost: ReplicaSet::EMPTY,
+            old: ReplicaSet::EMPTY,
+        }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
@@ -491,9 +387,8 @@ impl Model for Changes {
                     .filter(|_| world.restarts < self.bounds.restarts)
                     .map(|&disk| Step::Restart(id, disk)),
             );
-            steps.extend(both_nodes(id).iter().filter(|_| self.bounds.gives_up.is_some()).map(Step::GiveUp));
+            steps.extend(both_nodes(id).iter().filter(|_| self.bounds.gives_up).map(Step::GiveUp));
         }
-        steps.extend(disks.map(Step::RestartArbiter).into_iter().chain([Step::SaveArbiter]));
         self.gatherings(world, steps);
     }
 
@@ -510,11 +405,9 @@ impl Model for Changes {
             world.answered.as_ref().is_some_and(|(_, it)| test(it))
         }
         vec![
-            Property::always(NO_ANSWER_IS_FORGOTTEN, |_, world: &World| {
-                world
-                    .sure()
-                    .zip(world.answered.as_ref())
-                    .is_none_or(|(sure, (_, last))| sure.comes_from(last))
+            Property::always(WHOLE_NEEDS_NO_LEASE, |model: &Self, World { stored, .. }: &World| {
+                let most_sets = model.bounds.files.iter().map(|it| it.replicas).max().unwrap_or_default();
+                !stored.is_whole() || (stored.outside_replicas - stored.roster(most_sets)).is_empty()
             }),
             Property::always(NO_FORK, |_, world: &World| !world.has_forked),
             Property::always(ANSWERS_STAND, Self::answers_stand),
@@ -532,9 +425,6 @@ impl Model for Changes {
             }),
             Property::sometimes("accepted loss", |_, world: &World| {
                 has_answered(world, Configuration::needs_fence)
-            }),
-            Property::sometimes("caught up", |_, world: &World| {
-                world.starts > 0 && world.sure().is_some_and(|it| it.epoch > Epoch(1))
             }),
         ]
     }
@@ -556,11 +446,10 @@ impl Model for Changes {
             }
             Step::Answer(by) => format!("{} answers", name(by)),
             Step::Erase(id) => format!("{} erases its replica", name(id)),
-            Step::CatchUp(by, heard) => format!("{} catches the arbiter up among {}", name(by), names(heard)),
             Step::Save(id) => format!("the disk of {} is saved", name(id)),
             Step::Restart(id, disk) => format!("{} restarts: {disk:?}", name(id)),
             Step::GiveUp(node) => format!("{} is given up", name(node)),
-            Step::Arrive | Step::SaveArbiter | Step::RestartArbiter(_) => format!("{step:?}"),
+            Step::Arrive => "the swap arrives".to_owned(),
         }
     }
 }

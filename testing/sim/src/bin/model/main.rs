@@ -4,21 +4,20 @@
 //! events could lose an answer. There are no clocks: a member may seal, a process may restart and an old report
 //! may be believed at any moment, and a node that takes no more steps has crashed or is cut off.
 //!
-//! The decisions are the shipped code: [`protocol::plan::plan`], [`protocol::trim::trim`], [`protocol::recover`]
-//! and [`arbiter::decide`]. What surrounds them is written again here, so **a change to what a node reports, whom it
+//! The decisions are the shipped code: [`protocol::plan::plan`], [`protocol::trim::trim`] and [`protocol::recover`].
+//! The arbiter is one register, which the voters have a model of their own for. What surrounds them is written again here, so **a change to what a node reports, whom it
 //! fetches from or how it takes up a configuration must be made here too**.
 //!
 //! Within an epoch, Rules 1 and 2 are taken as given: all replicas of a shard merge the same entries. Every
 //! member applies speculatively, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
 //!
-//! Five models stand apart: [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, [`doubts`] for Rule 21,
-//! and [`changes`] for Rules 20 and 21 while the cluster changes. Where two of them have too many states, they are only [`walk`]ed through.
+//! Four models stand apart: [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
+//! Rule 20 while the cluster changes. Where two of them have too many states, they are only [`walk`]ed through.
 
 mod attempts;
 mod bounds;
 mod changes;
-mod doubts;
 mod model;
 mod operator;
 mod promises;
@@ -42,7 +41,6 @@ use clap::Parser;
 use crate::attempts::Attempts;
 use crate::bounds::Bounds;
 use crate::changes::Changes;
-use crate::doubts::Doubts;
 use crate::model::Protocol;
 use crate::search::{Findings, TIME_LIMIT, search_in_depth};
 use crate::skew::Skew;
@@ -54,7 +52,7 @@ use crate::witnesses::Witnesses;
 #[command(bin_name = "cargo xtask model")]
 struct Args {
     /// Such as replicas=2,entries=2,epochs=3,restarts=2,bad_disks=1,cuts_kept=1,reads=1. Add recover=accept-loss or
-    /// recover=rebuild-configuration for an operator who runs that command. By default, the full suite, with the models of Rules 13, 14 and 16 to 21.
+    /// recover=rebuild-configuration for an operator who runs that command. By default, the full suite, with the models of Rules 13, 14 and 16 to 20.
     bounds: Vec<Bounds>,
     /// Checks only the model of Rules 16 to 19.
     #[arg(long, conflicts_with = "bounds")]
@@ -129,7 +127,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
     if !args.witnesses {
         let bounds = SUITE.map(|it| it.parse::<Bounds>().expect("the suite is well written"));
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
-        checks.extend(searches!(doubts::Bounds::SUITE, Doubts::new).chain(searches!(bounds, Protocol::new)));
+        checks.extend(searches!(bounds, Protocol::new));
         checks.extend(searches!(changes::suite::SEARCHED, Changes::new));
         checks.extend(walks!(changes::suite::walked(), Changes::new));
     }

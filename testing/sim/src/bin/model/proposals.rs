@@ -2,11 +2,10 @@
 
 use dashmap::DashMap;
 use protocol::datagram::Report;
-use protocol::eligibility::Headcount;
 use protocol::plan::{Plan, View, plan};
 use protocol::recover::Consent;
 use protocol::{Heard, Stuck, Unhealthy};
-use types::{Configuration, Grid, ReplicaId, Slot};
+use types::{Configuration, ReplicaId, Slot};
 
 use crate::model::{Flaw, Protocol};
 use crate::world::{Shared, Word};
@@ -107,7 +106,7 @@ impl Protocol {
     ) -> Configuration {
         // No arbiter here forgets a swap unseen, and states that differ only in their past are one.
         configuration.lineage.clear();
-        (configuration.announced, configuration.eligible) = Default::default();
+        configuration.feed_holders = Default::default();
         if self.has(Flaw::JoinerLowersCut) {
             for (node, heard) in fetching.iter().filter_map(|node| Some((node, heard[node.index()]?))) {
                 let ended = configuration.ended.last_mut().expect("a plan ends an epoch");
@@ -131,13 +130,8 @@ pub fn plan_from(
     loss_accepted: Option<Consent>,
 ) -> Result<Plan, Stuck> {
     let sets = heard.len() as u8;
-    let headcount = Headcount::of(Grid::new(sets, 1));
-    let with_file = |heard: Heard| Heard { report: Report { headcount, ..heard.report }, ..heard };
-    let by_node = (0..)
-        .map(ReplicaId)
-        .zip(heard)
-        .filter_map(|(node, heard)| Some((node, with_file((*heard)?))))
-        .collect();
+    let by_node =
+        (0..).map(ReplicaId).zip(heard).filter_map(|(node, heard)| Some((node, (*heard)?))).collect();
     plan(View { loss_accepted, ..View::calm(configuration, sets, &by_node) })
 }
 

@@ -3,7 +3,7 @@
 use protocol::datagram::Standing;
 use protocol::trim::{Mark, trim};
 use types::planted::Bug;
-use types::{ArbiterRequest, Epoch, Incarnation, ReplicaId, ReplicaSet, Slot};
+use types::{Epoch, Incarnation, ReplicaId, ReplicaSet, Slot};
 
 use crate::model::{Flaw, Protocol};
 use crate::operator::OperatorStep;
@@ -52,11 +52,7 @@ impl Protocol {
     pub fn take(&self, world: &World, step: Step) -> Option<World> {
         match step {
             Step::Swap(configuration) => {
-                arbiter::decide(
-                    Some(&world.configuration()),
-                    None,
-                    &ArbiterRequest::Swap(configuration.0.clone()),
-                )?;
+                configuration.succeeds(&world.configuration()).then_some(())?;
                 let records = [&world.records[..], &[configuration]].concat();
                 let (words, damaged, rolled_back) = (Vec::new(), ReplicaSet::EMPTY, ReplicaSet::EMPTY);
                 let mut next = World { records, words, damaged, rolled_back, ..world.clone() };

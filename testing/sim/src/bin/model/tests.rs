@@ -3,7 +3,6 @@
 use types::planted::Bug;
 
 use crate::attempts::{self, Attempts};
-use crate::doubts::{self, Doubts};
 use crate::model::{Flaw, Protocol};
 use crate::search::{Findings, search};
 use crate::skew::{self, Skew};
@@ -259,36 +258,6 @@ fn a_shard_that_cannot_get_past_a_full_witness_is_caught() {
             let Findings { broken, witnessed, .. } = search(model, 1);
             assert_eq!((broken, witnessed.contains(&way_out)), (None, bug.is_none()), "{bug:?}");
         }
-    }
-}
-
-#[test]
-fn an_arbiter_that_goes_back_forgets_no_answer() {
-    use doubts::Bounds;
-    for bounds in [Bounds { changes: 1, ..Bounds::ONE_SPARE }, Bounds { restarts: 0, ..Bounds::TWO_SPARES }] {
-        assert_kept(&bounds.to_string(), search(Doubts::new(bounds), 1), &["caught up without a replica"]);
-    }
-}
-
-fn doubts_with(bug: Bug, bounds: doubts::Bounds) -> Doubts {
-    let mut model = Doubts::new(bounds);
-    model.bug = Some(bug);
-    model
-}
-
-#[test]
-fn an_epoch_has_no_process_that_a_doubt_could_overlook() {
-    let bounds = doubts::Bounds { changes: 1, ..doubts::Bounds::STRANGER };
-    assert_kept(&bounds.to_string(), search(Doubts::new(bounds), 1), &["caught up without a replica"]);
-    let model = doubts_with(Bug::AnyoneIsEligible, bounds);
-    assert_eq!(broken_promise(search(model, 1)), doubts::NO_ANSWER_IS_FORGOTTEN);
-}
-
-#[test]
-fn believing_a_restarted_arbiter_or_spare_is_caught() {
-    for bug in [Bug::BelieveRestartedArbiter, Bug::BelieveRestartedSpare] {
-        let model = doubts_with(bug, doubts::Bounds::ONE_SPARE);
-        assert_eq!(broken_promise(search(model, 1)), doubts::NO_ANSWER_IS_FORGOTTEN, "{bug:?}");
     }
 }
 

@@ -16,7 +16,6 @@ use std::fmt;
 
 use dashmap::DashMap;
 use protocol::datagram::{Report, Standing};
-use protocol::eligibility::Headcount;
 use protocol::plan::{View, plan};
 use protocol::trim::{Mark, trim};
 use protocol::{Heard, Unhealthy, keep};
@@ -300,7 +299,6 @@ impl Witnesses {
             committed,
             log_from: base,
             on_every_replica: Some(vouched),
-            headcount: Headcount::of(self.bounds.grid()),
             ..Report::default()
         };
         Heard { incarnation, epoch: configuration.epoch, report }
@@ -593,8 +591,6 @@ impl Model for Witnesses {
             epoch: Epoch(1),
             members: ids.replicas().iter().map(|id| (id, incarnation)).collect(),
             places: ids.replicas().iter().map(|id| (id, self.bounds.place(id))).collect(),
-            announced: ids.processes(),
-            eligible: ids.processes(),
             first_slot: Slot(1),
             ended: vec![Ended { epoch: Epoch(0), cut: Point::default(), loss: None }],
             ..Configuration::genesis(ClusterId(1), SHARD, settings, HashKey::new([1; 16]))

@@ -1,9 +1,8 @@
 //! Which witness and which recruit a plan prefers. That the lists are safe is for the model to show.
 
-use types::{Grid, NodeId};
+use types::NodeId;
 
 use super::*;
-use crate::eligibility::Headcount;
 
 const SPARES: [ReplicaId; 3] = [ReplicaId(192), ReplicaId(193), ReplicaId(194)];
 
@@ -23,9 +22,8 @@ impl Failover {
             let like = heard[usize::from(id.is_witness())].unwrap();
             let place = Place::of_its_own(NodeId(id.0.into()));
             let (committed, log_from) = (at(108), Slot(105));
-            let (can_replace, headcount) =
-                (id.is_witness(), Headcount::of(Grid { spares: 3, ..Grid::new(2, 1) }));
-            let report = Report { hears, place, committed, log_from, can_replace, headcount, ..like.report };
+            let can_replace = id.is_witness();
+            let report = Report { hears, place, committed, log_from, can_replace, ..like.report };
             (id, Heard { report, ..like })
         };
         Self { configuration, heard: hears.iter().map(word).collect(), lost: ReplicaSet::EMPTY }
@@ -64,17 +62,17 @@ fn an_evicted_replica_is_retired_with_what_was_committed_and_one_witness_stands_
 }
 
 #[test]
-fn a_witness_is_best_in_another_zone_and_worst_beside_the_arbiter() {
+fn a_witness_is_best_in_another_zone() {
     let mut failover = Failover::new();
     failover.report(SPARES[0]).place.zone = 0;
-    failover.report(SPARES[1]).place.is_with_arbiter = true;
+    failover.report(SPARES[1]).place.zone = 0;
     assert_eq!(failover.witness(), Some(SPARES[2]));
     failover.report(SPARES[2]).place.machine = 0;
     assert_eq!(failover.witness(), Some(SPARES[0]));
     failover.report(SPARES[0]).is_resting = true;
     assert_eq!(failover.witness(), Some(SPARES[1]));
     failover.report(SPARES[1]).standing = caught_up(109).unwrap();
-    assert_eq!(failover.next(), Err(Stuck::TooFewCopies { shard: ShardId(0), has_newcomer: false }));
+    assert_eq!(failover.next(), Err(Stuck::TooFewCopies { shard: ShardId(0) }));
 }
 
 #[test]

@@ -27,7 +27,6 @@ struct Odds {
     lag: f64,
     save: f64,
     restart: f64,
-    restart_arbiter: f64,
     give_up: f64,
     overdue: f64,
     oddity: f64,
@@ -54,12 +53,7 @@ impl Course {
             if random.random_bool(odds.lag) { random.random_range(0..=self.version) } else { self.version };
         let mut steps = Vec::new();
         if random.random_bool(odds.save) {
-            steps.extend(some_of(all, 0.8, random).iter().map(Step::Save).chain([Step::SaveArbiter]));
-        }
-        if random.random_bool(if has_turned { odds.restart_arbiter } else { odds.restart_arbiter / 4.0 }) {
-            steps.push(Step::RestartArbiter(any_disk(random)));
-            let neighbour = model.bounds.beside_arbiter.filter(|_| random.random());
-            steps.extend(neighbour.map(|it| Step::Restart(it, any_disk(random))));
+            steps.extend(some_of(all, 0.8, random).iter().map(Step::Save));
         }
         steps.extend(some_of(all, odds.restart, random).iter().map(|it| Step::Restart(it, any_disk(random))));
         let absent = (all - self.side).iter().flat_map(|it| both_nodes(it).iter()).collect();
@@ -68,16 +62,14 @@ impl Course {
         steps
     }
 
-    /// The side ends a doubt if it can, changes the epoch, and answers.
+    /// The side answers if it can, changes the epoch, and answers again.
     fn round(&mut self, model: &Changes, world: &World, random: &mut Random) -> Vec<Step> {
         self.rounds -= 1;
         let (side, oddity) = (self.side, self.odds.oddity);
         let gathered =
             some_of(side.iter().flat_map(|it| both_nodes(it).iter()).collect(), 1.0 - oddity / 3.0, random);
         let nodes: ReplicaSet = world.nodes().map(|it| it.id).filter(|&it| gathered.contains(it)).collect();
-        let judges = nodes.iter().choose_multiple(random, 3);
-        let mut steps: Vec<_> = judges.into_iter().map(|by| Step::CatchUp(by, gathered)).collect();
-        steps.extend(side.iter().map(Step::Answer));
+        let mut steps: Vec<_> = side.iter().map(Step::Answer).collect();
         let by: Option<ReplicaId> = nodes.replicas().iter().choose(random);
         steps.extend(by.map(|by| {
             let overdue = some_of(model.bounds.processes(), self.odds.overdue, random);
@@ -110,7 +102,6 @@ impl Walk for Changes {
             lag: up_to(1.0),
             save: up_to(0.6),
             restart: up_to(0.5).powi(2),
-            restart_arbiter: up_to(1.0),
             give_up: up_to(0.6),
             overdue: up_to(1.0),
             oddity: up_to(0.6).powi(2),
@@ -130,13 +121,17 @@ impl Walk for Changes {
     }
 
     fn remark(&self, world: &World, next: &World) -> Option<String> {
-        let it = next.stored.as_ref().filter(|_| next.stored != world.stored)?;
-        let [members, retired, roster, eligible] =
-            [it.member_set(), it.listed() - it.member_set(), it.roster(it.settings.min_copies), it.eligible]
-                .map(names);
+        let it = Some(&next.stored).filter(|it| **it != world.stored)?;
+        let [members, retired, roster, outside] = [
+            it.member_set(),
+            it.listed() - it.member_set(),
+            it.roster(it.settings.min_copies),
+            it.outside_replicas,
+        ]
+        .map(names);
         let (epoch, copies) = (it.epoch, it.settings.min_copies);
         Some(format!(
-            "epoch {epoch} of {copies} copies: {members}; retired: {retired}; places: {roster}; eligible: {eligible}"
+            "epoch {epoch} of {copies} copies: {members}; retired: {retired}; places: {roster}; outside: {outside}"
         ))
     }
 }

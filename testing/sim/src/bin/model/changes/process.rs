@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use protocol::Heard;
 use protocol::datagram::{Report, Standing};
-use protocol::eligibility::Headcount;
-use types::{Configuration, Epoch, Fingerprint, Incarnation, Point, ReplicaId, ReplicaSet};
+use types::{Configuration, Epoch, Fingerprint, Incarnation, Point, ReplicaId};
 
 use super::bounds::{Bounds, File};
 
@@ -74,8 +73,6 @@ pub struct Node {
     /// The end of its log, and the epoch in which its folder was made, unless that is empty.
     pub log: Option<(Point, Epoch)>,
     pub remembers: bool,
-    /// Whether it has been frozen since it last read the arbiter.
-    pub has_slept: bool,
     pub is_draining: bool,
 }
 
@@ -88,15 +85,13 @@ pub struct Process {
     pub version: u8,
     /// Whom it talks with. It forgets those that are removed later than its file does.
     pub knows: File,
-    /// The processes whose witnesses it has heard since it started.
-    pub standbys: ReplicaSet,
     pub nodes: Vec<Node>,
 }
 
 impl Node {
     pub fn blank(id: ReplicaId) -> Self {
-        let (configuration, synced, log, remembers, has_slept, is_draining) = Default::default();
-        Self { id, role: Role::Recovering, configuration, synced, log, remembers, has_slept, is_draining }
+        let (configuration, synced, log, remembers, is_draining) = Default::default();
+        Self { id, role: Role::Recovering, configuration, synced, log, remembers, is_draining }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -125,17 +120,12 @@ impl Node {
     /// `Node::handle_arbiter`. A replica that would stop is as good as one that never reads again.
     fn adopt(&mut self, shown: &Known, incarnation: Incarnation) -> Option<()> {
         self.read_disk();
-        self.has_slept = false;
-        if self.configuration.as_ref().is_some_and(|own| own != shown && own.comes_from(shown)) {
-            return Some(());
-        }
         let is_new = self.configuration.as_ref() != Some(shown);
         let is_past_cut = |end: Point| {
             let ended = shown.ended.iter().find(|it| it.epoch == self.epoch());
             ended.is_some_and(|it| it.cut.slot < end.slot)
         };
-        let is_at_odds = self.configuration.as_ref().is_some_and(|own| !shown.comes_from(own));
-        if is_at_odds || self.end().is_some_and(is_past_cut) {
+        if self.end().is_some_and(is_past_cut) {
             (self.id.is_witness() || self.log.is_none()).then_some(())?;
             (self.log, self.synced) = (None, None);
         }
@@ -166,8 +156,7 @@ impl Node {
 impl Process {
     /// One that is not yet set up.
     pub fn new(id: ReplicaId, knows: File) -> Self {
-        let (incarnation, standbys) = Default::default();
-        Self { id, is_running: false, incarnation, version: 0, knows, standbys, nodes: Vec::new() }
+        Self { id, is_running: false, incarnation: Incarnation(0), version: 0, knows, nodes: Vec::new() }
     }
 
     pub fn file(&self, bounds: &Bounds) -> File {
@@ -180,7 +169,7 @@ impl Process {
 
     /// `Members::new`, on whatever the disk has.
     pub fn start(&mut self, bounds: &Bounds) {
-        (self.knows, self.standbys) = (self.file(bounds), ReplicaSet::EMPTY);
+        self.knows = self.file(bounds);
         (self.is_running, self.incarnation.0) = (self.knows.has(self.id), self.incarnation.0 + 1);
         self.nodes.retain(|it| it.log.is_some());
         for node in &mut self.nodes {
@@ -196,18 +185,16 @@ impl Process {
         }
     }
 
-    /// Takes up what an arbiter that is sure has `shown`, and starts the nodes that this calls for.
+    /// Takes up what the arbiter has `shown`, and starts the nodes that this calls for.
     pub fn read(&mut self, bounds: &Bounds, shown: &Known) -> Option<()> {
         let names_stranger = shown.members.keys().any(|&it| !self.knows.has(it));
         let is_named = self.nodes.iter().any(|it| shown.names(it.id, self.incarnation));
         (self.is_running && !(is_named && names_stranger)).then_some(())?;
-        if self.nodes.iter().all(|it| it.epoch() <= shown.epoch) {
-            if (shown.roster(self.knows.replicas) | shown.member_set()).contains(self.id) {
-                self.ensure(self.id);
-            }
-            if shown.set_of(self.id).is_none() || shown.listed().contains(self.id.as_witness()) {
-                self.ensure(self.id.as_witness());
-            }
+        if (shown.roster(self.knows.replicas) | shown.member_set()).contains(self.id) {
+            self.ensure(self.id);
+        }
+        if shown.set_of(self.id).is_none() || shown.listed().contains(self.id.as_witness()) {
+            self.ensure(self.id.as_witness());
         }
         self.nodes.iter_mut().try_for_each(|it| it.adopt(shown, self.incarnation))?;
         self.forget_removed(bounds);
@@ -259,9 +246,8 @@ impl Process {
             place: bounds.place(self.id),
             configuration: node.configuration.as_ref().map(|it| it.0.1),
             has_place: is_witness && self.replica().is_some(),
-            has_witness: !is_witness && self.nodes.len() > 1,
             min_copies: file.replicas,
-            headcount: Headcount::of(File { spares: self.knows.spares, ..file }.grid()),
+            replica_sets: file.replicas,
             committed: node.end().filter(|_| node.role != Role::Recovering).unwrap_or_default(),
             can_replace: is_witness && !node.is_draining,
             ..Report::default()
