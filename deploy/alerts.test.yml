@@ -27,6 +27,20 @@ tests:
         values: 1x80
       - series: clockwork_ready{job="clockwork-well", instance="d"}
         values: 1x80
+      - series: up{job="clockwork-edge", instance="e"}
+        values: 1x80
+      - series: clockwork_edge_ready{job="clockwork-edge", instance="e"}
+        values: 1x80
+      - series: up{job="clockwork-voters", instance="e"}
+        values: 1x80
+      - series: clockwork_voter_chains{job="clockwork-voters", instance="e"}
+        values: 1x80
+      - series: up{job="clockwork-archive", instance="e"}
+        values: 1x80
+      - series: clockwork_archive_complete_timestamp_seconds{job="clockwork-archive", instance="e"}
+        values: 1x80
+      - series: clockwork_edge_ready{job="clockwork", instance="e"}
+        values: 1x80
     alert_rule_test:
       - { alertname: ClockworkNotServing, eval_time: 0s, exp_alerts: [] }
       - alertname: ClockworkNotServing
@@ -158,8 +172,74 @@ tests:
         exp_alerts:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
-              summary: "Nodes cannot read the configuration, so the next failure stops a shard"
+              summary: "Nodes reach no quorum of voters, so a shard that lacks a replica stops"
               runbook: docs/runbook.md#clockworkarbiterdown
+
+  - name: fires for one voter down of three, but not for one of five
+    interval: 15s
+    input_series:
+      - series: up{job="clockwork", instance="b"}
+        values: 1x80
+      - series: up{job="clockwork", instance="c"}
+        values: 1x80
+      - series: up{job="clockwork", instance="a"}
+        values: 1 0x80
+      - series: clockwork_voter_chains{job="clockwork", instance="a"}
+        values: 2 stale
+      - series: clockwork_voter_chains{job="clockwork", instance="b"}
+        values: 2x80
+      - series: clockwork_voter_chains{job="clockwork", instance="c"}
+        values: 2x80
+      - series: up{job="clockwork-well", instance="b"}
+        values: 1x80
+      - series: up{job="clockwork-well", instance="c"}
+        values: 1x80
+      - series: up{job="clockwork-well", instance="d"}
+        values: 1x80
+      - series: up{job="clockwork-well", instance="e"}
+        values: 1x80
+      - series: up{job="clockwork-well", instance="a"}
+        values: 1 0x80
+      - series: clockwork_voter_chains{job="clockwork-well", instance="a"}
+        values: 2 stale
+      - series: clockwork_voter_chains{job="clockwork-well", instance="b"}
+        values: 2x80
+      - series: clockwork_voter_chains{job="clockwork-well", instance="c"}
+        values: 2x80
+      - series: clockwork_voter_chains{job="clockwork-well", instance="d"}
+        values: 2x80
+      - series: clockwork_voter_chains{job="clockwork-well", instance="e"}
+        values: 2x80
+    alert_rule_test:
+      - { alertname: ClockworkVotersFew, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkVotersFew
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: critical }
+            exp_annotations:
+              summary: "So many voters are down that one more would end the quorum"
+              runbook: docs/runbook.md#clockworkvotersfew
+
+  - name: fires for a voter that stays unnamed, but not for one that has just restarted
+    interval: 15s
+    input_series:
+      - series: clockwork_voter_chains{job="clockwork", instance="a"}
+        values: 2x80
+      - series: clockwork_voter_chains{job="clockwork", instance="b"}
+        values: 2x80
+      - series: clockwork_voter_chains_named{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_voter_chains_named{job="clockwork", instance="b"}
+        values: 2x6 0 2x70
+    alert_rule_test:
+      - { alertname: ClockworkVoterNotNamed, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkVoterNotNamed
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a has yet to be named in every record, so it counts for less"
+              runbook: docs/runbook.md#clockworkvoternotnamed
 
   - name: fires when a node stays down, but not for a quick restart or another job
     interval: 15s
@@ -653,6 +733,130 @@ tests:
               summary: "a lacks a part of the feed, so its shard is short of a copy"
               runbook: docs/runbook.md#clockworkfeedisshort
 
+  - name: fires when every archiver is down, but not while one runs
+    interval: 15s
+    input_series:
+      - series: up{job="clockwork", instance="a"}
+        values: 1 0x80
+      - series: clockwork_archive_complete_timestamp_seconds{job="clockwork", instance="a"}
+        values: 1 stale
+      - series: up{job="clockwork-well", instance="a"}
+        values: 1 0x80
+      - series: clockwork_archive_complete_timestamp_seconds{job="clockwork-well", instance="a"}
+        values: 1 stale
+      - series: up{job="clockwork-well", instance="b"}
+        values: 1x80
+      - series: clockwork_archive_complete_timestamp_seconds{job="clockwork-well", instance="b"}
+        values: 0+15x80
+    alert_rule_test:
+      - { alertname: ClockworkNoArchiver, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkNoArchiver
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: critical }
+            exp_annotations:
+              summary: "No archiver runs, so payments stop once the feed is full"
+              runbook: docs/runbook.md#clockworknoarchiver
+
+  - name: fires when the archive stands still, but not while it follows
+    interval: 15s
+    input_series:
+      - series: clockwork_archive_complete_timestamp_seconds{job="clockwork", instance="a"}
+        values: 0x80
+      - series: clockwork_archive_complete_timestamp_seconds{job="clockwork-well", instance="b"}
+        values: 0+15x80
+    alert_rule_test:
+      - { alertname: ClockworkArchiveBehind, eval_time: 2m, exp_alerts: [] }
+      - alertname: ClockworkArchiveBehind
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: warning }
+            exp_annotations:
+              summary: "The archive is over two minutes behind, or cannot be read"
+              runbook: docs/runbook.md#clockworkarchivebehind
+
+  - name: fires when every edge is down or not ready, but not while one is ready
+    interval: 15s
+    input_series:
+      - series: up{job="clockwork", instance="a"}
+        values: 1 0x80
+      - series: clockwork_edge_ready{job="clockwork", instance="a"}
+        values: 1 stale
+      - series: up{job="clockwork", instance="b"}
+        values: 1x80
+      - series: clockwork_edge_ready{job="clockwork", instance="b"}
+        values: 1 0x80
+      - series: up{job="clockwork-well", instance="a"}
+        values: 1 0x80
+      - series: clockwork_edge_ready{job="clockwork-well", instance="a"}
+        values: 1 stale
+      - series: up{job="clockwork-well", instance="b"}
+        values: 1x80
+      - series: clockwork_edge_ready{job="clockwork-well", instance="b"}
+        values: 1x80
+    alert_rule_test:
+      - { alertname: ClockworkNoEdgeReady, eval_time: 0s, exp_alerts: [] }
+      - alertname: ClockworkNoEdgeReady
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: critical }
+            exp_annotations:
+              summary: "No edge takes callers"
+              runbook: docs/runbook.md#clockworknoedgeready
+
+  - name: fires for an edge that stays unready, but not for one that drains
+    interval: 15s
+    input_series:
+      - series: clockwork_edge_ready{job="clockwork", instance="a"}
+        values: 0x80
+      - series: clockwork_edge_ready{job="clockwork", instance="b"}
+        values: 1x6 0 1x70
+    alert_rule_test:
+      - { alertname: ClockworkEdgeNotReady, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkEdgeNotReady
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The edge a is not ready"
+              runbook: docs/runbook.md#clockworkedgenotready
+
+  - name: fires when an edge cannot decide, but not for declines
+    interval: 15s
+    input_series:
+      - series: clockwork_edge_answers_total{job="clockwork", instance="a", outcome="ok"}
+        values: 0+100x80
+      - series: clockwork_edge_answers_total{job="clockwork", instance="a", outcome="archive_behind"}
+        values: 0+5x80
+      - series: clockwork_edge_answers_total{job="clockwork", instance="b", outcome="insufficient_funds"}
+        values: 0+100x80
+    alert_rule_test:
+      - { alertname: ClockworkEdgeFailing, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkEdgeFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: critical }
+            exp_annotations:
+              summary: "The edge a cannot decide over 1% of its requests"
+              runbook: docs/runbook.md#clockworkedgefailing
+
+  - name: fires after a new exception, but not for old ones
+    interval: 15s
+    input_series:
+      - series: clockwork_edge_exceptions_total{job="clockwork", instance="a"}
+        values: 0x8 1x70
+      - series: clockwork_edge_exceptions_total{job="clockwork-well", instance="b"}
+        values: 7x80
+    alert_rule_test:
+      - { alertname: ClockworkExceptionsRecorded, eval_time: 1m, exp_alerts: [] }
+      - alertname: ClockworkExceptionsRecorded
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: warning }
+            exp_annotations:
+              summary: "Messages could not be matched to purchases, and wait for a person"
+              runbook: docs/runbook.md#clockworkexceptionsrecorded
+
   - name: fires when 30 days are left, but not for a year
     interval: 15s
     input_series:
@@ -666,6 +870,20 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The certificate of a has less than 30 days left"
+              runbook: docs/runbook.md#clockworkcertificateexpiring
+
+  - name: fires for an edge's certificate too
+    interval: 15s
+    input_series:
+      - series: clockwork_edge_certificate_expiry_timestamp_seconds{job="clockwork-edge", instance="a"}
+        values: 2592120x80
+    alert_rule_test:
+      - alertname: ClockworkCertificateExpiring
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: clockwork-edge, instance: a, severity: warning }
             exp_annotations:
               summary: "The certificate of a has less than 30 days left"
               runbook: docs/runbook.md#clockworkcertificateexpiring

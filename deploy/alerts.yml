@@ -1,10 +1,20 @@
 # Alert rules for Prometheus. Give each cluster's nodes, spares and routers a job of their own, whose name begins with "clockwork".
+# Its voters, edges and archivers may be in that job, or in other such jobs.
 # Critical means that payments are failing, or that one more failure stops them with no way to fail over.
 groups:
   - name: clockwork
     rules:
       - alert: ClockworkNotServing
-        expr: count by (job) (up{job=~"clockwork.*"}) unless count by (job) (clockwork_ready * clockwork_entry_point == 1)
+        # A job that has had only voters, edges or archivers is no cluster, whatever its name.
+        expr: |
+          count by (job) (up{job=~"clockwork.*"})
+            unless count by (job) (clockwork_ready * clockwork_entry_point == 1)
+            unless (
+              count by (job) (
+                last_over_time(clockwork_voter_chains[1d]) or last_over_time(clockwork_edge_ready[1d])
+                  or last_over_time(clockwork_archive_complete_timestamp_seconds[1d])
+              ) unless count by (job) (last_over_time(clockwork_ready[1d]))
+            )
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -67,8 +77,27 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Nodes cannot read the configuration, so the next failure stops a shard"
+          summary: "Nodes reach no quorum of voters, so a shard that lacks a replica stops"
           runbook: docs/runbook.md#clockworkarbiterdown
+
+      - alert: ClockworkVotersFew
+        # A voter that is down exports nothing, so the voters are counted by what they exported in the last day.
+        expr: |
+          count by (job) ((last_over_time(clockwork_voter_chains[1d]) and on (job, instance) up) unless clockwork_voter_chains)
+            >= ceil(count by (job) (last_over_time(clockwork_voter_chains[1d]) and on (job, instance) up) / 2) - 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "So many voters are down that one more would end the quorum"
+          runbook: docs/runbook.md#clockworkvotersfew
+
+      - alert: ClockworkVoterNotNamed
+        expr: clockwork_voter_chains_named < clockwork_voter_chains or clockwork_voter_chains == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has yet to be named in every record, so it counts for less"
+          runbook: docs/runbook.md#clockworkvoternotnamed
 
       - alert: ClockworkNodeDown
         expr: up{job=~"clockwork.*"} == 0
@@ -251,8 +280,61 @@ groups:
           summary: "{{ $labels.instance }} lacks a part of the feed, so its shard is short of a copy"
           runbook: docs/runbook.md#clockworkfeedisshort
 
+      - alert: ClockworkNoArchiver
+        expr: count by (job) (last_over_time(clockwork_archive_complete_timestamp_seconds[1d]) and on (job, instance) up) unless count by (job) (clockwork_archive_complete_timestamp_seconds)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No archiver runs, so payments stop once the feed is full"
+          runbook: docs/runbook.md#clockworknoarchiver
+
+      - alert: ClockworkArchiveBehind
+        expr: time() - max by (job) (clockwork_archive_complete_timestamp_seconds) > 120
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive is over two minutes behind, or cannot be read"
+          runbook: docs/runbook.md#clockworkarchivebehind
+
+      - alert: ClockworkNoEdgeReady
+        expr: count by (job) (last_over_time(clockwork_edge_ready[1d]) and on (job, instance) up) unless count by (job) (clockwork_edge_ready == 1)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No edge takes callers"
+          runbook: docs/runbook.md#clockworknoedgeready
+
+      - alert: ClockworkEdgeNotReady
+        expr: clockwork_edge_ready == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The edge {{ $labels.instance }} is not ready"
+          runbook: docs/runbook.md#clockworkedgenotready
+
+      - alert: ClockworkEdgeFailing
+        expr: |
+          sum by (job, instance) (rate(clockwork_edge_answers_total{outcome=~"unknown|archive_behind|wrong_card_key"}[1m]))
+            > 0.01 * sum by (job, instance) (rate(clockwork_edge_answers_total[1m]))
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The edge {{ $labels.instance }} cannot decide over 1% of its requests"
+          runbook: docs/runbook.md#clockworkedgefailing
+
+      - alert: ClockworkExceptionsRecorded
+        expr: sum by (job) (increase(clockwork_edge_exceptions_total[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Messages could not be matched to purchases, and wait for a person"
+          runbook: docs/runbook.md#clockworkexceptionsrecorded
+
       - alert: ClockworkCertificateExpiring
-        expr: clockwork_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: |
+          (
+            clockwork_certificate_expiry_timestamp_seconds or clockwork_voter_certificate_expiry_timestamp_seconds
+              or clockwork_edge_certificate_expiry_timestamp_seconds
+          ) - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} has less than 30 days left"

@@ -66,7 +66,8 @@ def test_the_page_follows_a_kill_and_a_rejoin_of_the_very_node_that_served_it(cl
 
     assert load.process.wait() == 0, load.output.read_text()
     cluster.run(f"check history {ACCOUNTS}")
-    homes = tuple(node["metrics_url"].removesuffix("metrics") for node in nodes.values())
+    status = cluster.status()
+    homes = tuple(node["metrics_url"].removesuffix("metrics") for node in [*nodes.values(), *status["voters"], *status["edges"]])
     assert all(url.startswith((*homes, "data:")) for url in browser.requests), browser.requests
 
 
@@ -137,3 +138,16 @@ def test_the_page_shows_a_witness_and_then_a_replacement(tmp_path, browser):
         cluster.start("node --name r1s0")
         browser.wait_for("#r1s0 .state", "standby")
         browser.wait_for("#verdict", "All 2 nodes serving")
+
+
+def test_the_page_shows_voters_edges_and_the_archive(tmp_path, browser):
+    with Cluster(tmp_path, crash_after=500, options="--shards 1 --archive") as cluster:
+        browser.visit(cluster.nodes()[0]["metrics_url"].removesuffix("metrics"))
+        browser.wait_for("#voters", "3 of 3 voters serving")
+        browser.wait_for("#edges", "1 of 1 edge serving")
+        browser.wait_for("#archive", "of the feed unarchived")
+
+        os.kill(cluster.status()["voters"][1]["pid"], signal.SIGKILL)
+        os.kill(int(cluster.dev.wait_for(r"\nedge +(\d+)")[1]), signal.SIGKILL)
+        browser.wait_for("#voters", "2 of 3 voters serving, without arbiter1")
+        browser.wait_for("#edges", "0 of 1 edge serving")

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use config::{Cluster, ConfigError};
+use config::{Cluster, ConfigError, Draft};
 use types::NodeSet;
 
 /// Where the cluster file is, and whom to speak as.
@@ -21,6 +21,11 @@ pub struct ClusterFile {
 impl ClusterFile {
     pub fn load(&self) -> Result<Cluster, ConfigError> {
         Ok(Cluster::load(&self.path)?.speaking_as(self.identity.clone()))
+    }
+
+    /// Replaces the file, and returns the cluster as [`load`](Self::load) would.
+    pub fn write(&self, draft: &Draft) -> Result<Cluster, ConfigError> {
+        Ok(draft.write(&self.path)?.speaking_as(self.identity.clone()))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use bytesize::{ByteSize, GIB, KIB, MIB};
 use config::{Cluster, Override, Size};
 use types::{Grid, Settings};
@@ -33,15 +33,21 @@ const DISK_FOR_BUDGET: f64 = 0.8;
 /// The log must keep what arrives while a joiner copies a checkpoint.
 const LEAST_LOG: Duration = Duration::from_secs(60);
 
-/// The feed must keep what is decided while an archiver restarts.
-const LEAST_FEED: Duration = Duration::from_secs(60);
+/// The feed must keep what is decided while a reader restarts.
+pub const LEAST_FEED: Duration = Duration::from_secs(60);
+/// How long the archive may be away at the peak, unless the operator says otherwise. The alert comes after a quarter of that,
+/// which leaves a person time to act.
+pub const USUAL_ARCHIVE_OUTAGE: Duration = Duration::from_secs(30 * 60);
+/// Nodes refuse payments once this much of the feed has yet to be archived.
+const USABLE_FEED: f64 = 7.0 / 8.0;
 const FEED_BYTES_FOR_A_CHANGE: f64 = 25.0;
 /// The headers of a thousand slots.
 const FEED_HEADERS_PER_S: f64 = 60_000.0;
 /// A new disk fetches the whole feed, and a scrub reads it, so a large disk is not filled unasked.
 const MOST_FEED: u64 = 64 * GIB;
-/// For a cluster whose load and disks are not known.
-pub const USUAL_FEED: Size = Size(GIB);
+/// The least for a cluster whose load and disks are not known, and the changes a second that each shard is then taken to have.
+const USUAL_FEED: Size = Size(GIB);
+pub const ASSUMED_SHARD_RATE: f64 = 10_000.0;
 
 /// A shard's replicas together may frame this many times its peak, so that a stall's backlog drains quickly even
 /// with a replica gone, and at least a gigabit a second. Without a bound near the network's own, a bulk load
@@ -110,6 +116,8 @@ pub struct Spread {
     pub retry_window: Duration,
     /// What each node's feed takes of the disk, beside its budget, if the operator has chosen that.
     pub feed_bytes: Option<u64>,
+    /// Otherwise, how long the feed must last at the peak without its reader.
+    pub feed_lasts: Duration,
     /// Each node's `disk_budget`, if the operator has chosen that.
     pub disk_budget: Option<u64>,
     /// The most shards for which one process keeps a witness's log, beside that too. Without spares it is 0.
@@ -129,10 +137,11 @@ pub fn spares_for(replicas: u8, shards: u16) -> u16 {
 
 impl Spread {
     /// That of `cluster`, which was drafted with the operator's `overrides`, with a machine for each node.
-    pub fn of(cluster: &Cluster, overrides: &[Override]) -> Self {
+    pub fn of(cluster: &Cluster, overrides: &[Override], feed_lasts: Duration) -> Self {
         Self {
             shards: cluster.grid.shards,
             has_routers: cluster.grid.routers > 0,
+            feed_lasts,
             nodes_on_a_machine: 1,
             retry_window: cluster.settings.retry_window(),
             feed_bytes: overrides.iter().any(|it| it.sets("feed_bytes")).then_some(cluster.tuning.feed_bytes),
@@ -146,6 +155,12 @@ impl Spread {
             replace_after: Duration::from_millis(cluster.tuning.replace_after_millis.into()),
         }
         .with_grid(cluster.grid)
+    }
+
+    /// The same over so many `shards`, with a machine for each node, and with the usual spares if it has any.
+    fn over(self, replicas: u8, shards: u16) -> Self {
+        let spares = if self.witnessed_shards == 0 { 0 } else { spares_for(replicas, shards) };
+        Self { nodes_on_a_machine: 1, ..self }.with_grid(Grid { spares, ..Grid::new(replicas, shards) })
     }
 
     /// The same with the shards and the spares of `grid`.
@@ -182,26 +197,40 @@ impl Budgets {
 impl Demand {
     /// The fewest shards that carry the demand with a machine for each node, and otherwise `like` this.
     pub fn fewest_shards(&self, replicas: u8, like: Spread) -> anyhow::Result<u16> {
-        let most = (Grid::MAX_NODES / usize::from(replicas)).min(Grid::MAX_SHARDS) as u16;
-        let is_enough = |&shards: &u16| {
-            let spares = if like.witnessed_shards == 0 { 0 } else { spares_for(replicas, shards) };
-            let grid = Grid { spares, ..Grid::new(replicas, shards) };
-            let spread = Spread { nodes_on_a_machine: 1, ..like }.with_grid(grid);
+        if let Some(shards) = self.shards_that_suffice(replicas, like) {
+            return Ok(shards);
+        }
+        let most = most_shards(replicas);
+        if let Some((shards, disk)) = self.with_more_disk(replicas, like) {
+            let [given, wanted] = [self.disk.0, disk.0].map(size);
+            bail!(
+                "a disk of {given} is too small for any number of shards; with {wanted} each, it takes {shards}"
+            );
+        }
+        let spread = like.over(replicas, most);
+        let shortage = self.budgets(spread).err().map(|it| it.to_string()).or(self.lack_of_cores(spread));
+        bail!(
+            "{most} shards, the most for {replicas} replicas, are too few, as {}; take larger machines",
+            shortage.unwrap_or_default()
+        )
+    }
+
+    fn shards_that_suffice(&self, replicas: u8, like: Spread) -> Option<u16> {
+        (1..=most_shards(replicas)).find(|&shards| {
+            let spread = like.over(replicas, shards);
             self.budgets(spread).is_ok() && self.lack_of_cores(spread).is_none()
-        };
-        (1..=most).find(is_enough).with_context(|| {
-            format!("{most} shards, the most for {replicas} replicas, are too few; take larger machines")
         })
     }
 
     /// If a larger disk would save shards: the fewest that it can, and the disk that they take.
     pub fn with_more_disk(&self, replicas: u8, like: Spread) -> Option<(u16, ByteSize)> {
         const STEP: u64 = 8 * GIB;
-        const MOST_STEPS: u64 = 128;
-        let shards = |disk| Self { disk: ByteSize(disk), ..*self }.fewest_shards(replicas, like).ok();
-        let fewest = shards(MOST_STEPS * STEP).filter(|&fewest| Some(fewest) < shards(self.disk.0))?;
-        let disk = (1..=MOST_STEPS).map(|steps| steps * STEP).find(|&disk| shards(disk) == Some(fewest))?;
-        Some((fewest, ByteSize(disk)))
+        const MOST_STEPS: u64 = 512;
+        let shards = |disk| Self { disk: ByteSize(disk), ..*self }.shards_that_suffice(replicas, like);
+        let fewest =
+            shards(MOST_STEPS * STEP).filter(|&it| shards(self.disk.0).is_none_or(|now| it < now))?;
+        let disks: Vec<_> = (1..=MOST_STEPS).map(|steps| steps * STEP).collect();
+        Some((fewest, ByteSize(disks[disks.partition_point(|&disk| shards(disk) != Some(fewest))])))
     }
 
     /// How many routers carry the requests and the gateways' messages: equally many near each replica set, and at
@@ -236,17 +265,22 @@ impl Demand {
         let least_budget = config::disk_for(account_memory, id_memory, self.least_log(spread.shards));
         // A spare may become a replica and a node a spare, so both need the space for both.
         let witnessed = self.disk_for_witnesses(spread);
-        let least_feed =
-            whole(rate * LEAST_FEED.as_secs_f64() * FEED_BYTES_FOR_A_CHANGE + LEAST_BUDGET as f64);
+        let least_feed = feed_for(rate, spread.feed_lasts);
         let needed = spread.disk_budget.unwrap_or(least_budget.0).saturating_add(witnessed);
         let needed = needed.saturating_add(spread.feed_bytes.unwrap_or(least_feed.0));
         if needed > disk.0 {
-            bail!("a node needs {} of disk, and can be given {}", size(needed), size(disk.0));
+            let [needed, feed, witnessed, disk] =
+                [needed, spread.feed_bytes.unwrap_or(least_feed.0), witnessed, disk.0].map(size);
+            bail!(
+                "the disk is too small: a node needs {needed} of disk, with {feed} for the feed and {witnessed} for witnesses, \
+                 and can be given {disk}"
+            );
         }
         // The log and the feed both buy time for whoever has fallen behind, so they share what is left.
-        let feed_bytes = spread
-            .feed_bytes
-            .map_or(whole((least_feed.0 + (disk.0 - needed) / 2).min(MOST_FEED) as f64), Size);
+        let feed_bytes = spread.feed_bytes.map_or(
+            whole((least_feed.0 + (disk.0 - needed) / 2).min(MOST_FEED.max(least_feed.0)) as f64),
+            Size,
+        );
         Ok(Budgets {
             account_memory,
             id_memory,
@@ -261,12 +295,6 @@ impl Demand {
         let ids =
             self.busiest_rate(spread.shards) * spread.retry_window.as_secs_f64() * IDEMPOTENCY_ENTRY_BYTES;
         [accounts, ids].map(|need| whole(need * HEADROOM + LEAST_BUDGET as f64))
-    }
-
-    /// How far back the feed of `cluster` reaches at the peak.
-    pub fn reach_of_feed(&self, cluster: &Cluster) -> Duration {
-        let per_s = self.busiest_rate(cluster.grid.shards) * FEED_BYTES_FOR_A_CHANGE + FEED_HEADERS_PER_S;
-        Duration::from_secs((cluster.tuning.feed_bytes as f64 / per_s) as u64)
     }
 
     /// A witness's log for one shard, which must last until an absent replica has been replaced.
@@ -339,9 +367,32 @@ impl Demand {
         (accounts + controls + holds).max(holds * ledger::HOLDS_PART_OF_MEMORY as f64)
     }
 
-    fn busiest_rate(&self, shards: u16) -> f64 {
+    /// The requests a second of the busiest shard.
+    pub fn busiest_rate(&self, shards: u16) -> f64 {
         self.rate as f64 * (HOTTEST_ACCOUNT + (1.0 - HOTTEST_ACCOUNT) / f64::from(shards))
     }
+}
+
+fn most_shards(replicas: u8) -> u16 {
+    (Grid::MAX_NODES / usize::from(replicas)).min(Grid::MAX_SHARDS) as u16
+}
+
+fn feed_bytes_per_s(shard_rate: f64) -> f64 {
+    (shard_rate * FEED_BYTES_FOR_A_CHANGE + FEED_HEADERS_PER_S) / USABLE_FEED
+}
+
+fn feed_for(shard_rate: f64, lasts: Duration) -> Size {
+    whole(feed_bytes_per_s(shard_rate) * lasts.as_secs_f64() + LEAST_BUDGET as f64)
+}
+
+/// A feed that `lasts` so long without its reader, where the load is not known.
+pub fn feed_for_any_load(lasts: Duration) -> Size {
+    feed_for(ASSUMED_SHARD_RATE, lasts).max(USUAL_FEED)
+}
+
+/// How long the feed of `cluster` lasts without its reader, while its busiest shard has this rate.
+pub fn reach_of_feed(cluster: &Cluster, shard_rate: f64) -> Duration {
+    Duration::from_secs((cluster.tuning.feed_bytes as f64 / feed_bytes_per_s(shard_rate)) as u64)
 }
 
 fn usual_copy_rate(state_bytes: u64) -> Size {
@@ -377,6 +428,7 @@ mod tests {
         nodes_on_a_machine: 1,
         retry_window: Duration::from_secs(120),
         feed_bytes: Some(0),
+        feed_lasts: LEAST_FEED,
         disk_budget: None,
         witnessed_shards: 0,
         witness_bytes: None,
@@ -484,6 +536,23 @@ mod tests {
         for demand in [Demand { accounts: u64::MAX, ..KESTREL }, Demand { rate: u64::MAX, ..KESTREL }] {
             assert!(demand.fewest_shards(2, USUAL).unwrap_err().to_string().contains("larger machines"));
         }
+    }
+
+    #[test]
+    fn a_disk_that_no_number_of_shards_makes_up_for_is_named_with_the_size_that_would_do() {
+        let with_spares =
+            Spread { feed_bytes: None, ..USUAL }.with_grid(Grid { spares: 2, ..Grid::new(2, 8) });
+        let error = KESTREL.fewest_shards(2, with_spares).unwrap_err().to_string();
+        assert!(error.starts_with("a disk of 32") && error.ends_with("it takes 8"), "{error}");
+    }
+
+    #[test]
+    fn the_feed_outlasts_the_archives_outage_however_large_that_makes_it() {
+        let large = Demand { disk: ByteSize::gib(400), ..KESTREL };
+        let spread = Spread { feed_bytes: None, feed_lasts: Duration::from_secs(4 * 3_600), ..USUAL };
+        let usable = large.budgets(spread).unwrap().feed_bytes.0 as f64 * 7.0 / 8.0;
+        assert!(usable > 4.0 * 3_600.0 * 25.0 * large.busiest_rate(8));
+        assert!(KESTREL.budgets(spread).unwrap_err().to_string().starts_with("the disk is too small"));
     }
 
     #[test]

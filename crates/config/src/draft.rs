@@ -32,11 +32,12 @@ const PROCESSES: &str = "
 # its name, beside this file. If there are [routers.router0] and so on, gateways connect to those, and
 # otherwise to the nodes. [spares.spare0] and so on stand in for replicas that fail. [voters.arbiter0] and so on
 # decide who the members of each shard are. A process may name its `zone`, and its `machine` if its host's name does not tell that.
+# `clockwork status` and the status page also show each [edges.NAME] that has the `metrics` address of an edge.
 
 ";
 
 /// One `key=value` from a command line. The key may have dots, as in `nodes.r0s0.data_dir`. A key of the
-/// `[testing]` table needs no prefix.
+/// `[testing]` table needs no prefix, and the table of a lone voter is `arbiter`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Override {
     key: String,
@@ -47,7 +48,11 @@ impl Override {
     /// Sets `key`. A value that is not TOML is taken as a string, so that sizes need no quotes.
     pub fn new(key: &str, value: impl Display) -> Self {
         let text = value.to_string();
-        let key = if TESTING_KEYS.contains(&key) { format!("testing.{key}") } else { key.to_owned() };
+        let key = match key.strip_prefix("arbiter.") {
+            Some(rest) => format!("voters.arbiter0.{rest}"),
+            None if TESTING_KEYS.contains(&key) => format!("testing.{key}"),
+            None => key.to_owned(),
+        };
         Self { key, value: text.parse().unwrap_or(Value::String(text)) }
     }
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use types::{Settings, Tuning};
 
+use crate::edges::EdgeTable;
 use crate::voters::VoterTable;
 use crate::{Address, Mistake, NodeConfig, Size};
 
@@ -34,6 +35,8 @@ macro_rules! keys {
             #[serde(skip_serializing)]
             pub voters: BTreeMap<String, VoterTable>,
             #[serde(skip_serializing)]
+            pub edges: BTreeMap<String, EdgeTable>,
+            #[serde(skip_serializing)]
             pub nodes: BTreeMap<String, NodeTable>,
             #[serde(skip_serializing)]
             pub routers: BTreeMap<String, NodeTable>,
@@ -45,7 +48,8 @@ macro_rules! keys {
             fn default() -> Self {
                 let testing = TestingTable { $($test_key: $test_default,)+ };
                 let [nodes, routers, spares] = Default::default();
-                Self { $($($key: $default,)+)+ testing, voters: BTreeMap::new(), nodes, routers, spares }
+                let (voters, edges) = Default::default();
+                Self { $($($key: $default,)+)+ testing, voters, edges, nodes, routers, spares }
             }
         }
 

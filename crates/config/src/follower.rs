@@ -30,9 +30,10 @@ impl Follower {
             return Ok(());
         }
         self.text = text.as_ref().ok().cloned();
-        let Cluster { grid, settings, nodes, routers, spares, voters, .. } =
+        let Cluster { grid, settings, nodes, routers, spares, voters, edges, .. } =
             self.cluster.successor(&text?, path)?;
-        self.cluster = Cluster { grid, settings, nodes, routers, spares, voters, ..self.cluster.clone() };
+        self.cluster =
+            Cluster { grid, settings, nodes, routers, spares, voters, edges, ..self.cluster.clone() };
         Ok(())
     }
 }
@@ -53,7 +54,7 @@ impl Cluster {
         if next.id != self.id || !next.settings.agree_with(&self.settings) {
             return Err(invalid(path, Mistake("`id` or a fixed setting has changed; put it back".into())));
         }
-        Ok(next)
+        Ok(next.speaking_as(self.certificates.chosen.clone()))
     }
 
     /// For a gateway: each call gives the grid and its entry points' addresses, as the file has them then.

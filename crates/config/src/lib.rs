@@ -6,6 +6,7 @@
 mod address;
 mod certificates;
 mod draft;
+mod edges;
 mod edit;
 mod file;
 mod follower;
@@ -20,6 +21,7 @@ use std::path::{Path, PathBuf};
 pub use address::Address;
 pub use certificates::Certificates;
 pub use draft::{Draft, Override};
+pub use edges::EdgeConfig;
 pub use file::table_of;
 pub use follower::Follower;
 pub use place::MEMBERS_FOLDER;
@@ -60,6 +62,8 @@ pub struct Cluster {
     pub disk_budget: Option<u64>,
     /// The voters, which keep the configurations, by their numbers. There is at least one.
     pub voters: Vec<VoterConfig>,
+    /// The edges that the file lists.
+    pub edges: Vec<EdgeConfig>,
     /// The file of the secret that turns a card's number into its ID, if the cluster has one. The path is absolute.
     pub card_key: Option<PathBuf>,
     /// The name in the certificate of the archiver for which nodes keep the feed, if there is one.

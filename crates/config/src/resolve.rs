@@ -11,7 +11,7 @@ use tls::Folder;
 use types::{Budgets, ClusterId, Grid, NodeId, NodeSet, Request, Settings, Tuning};
 
 use crate::file::{File, table_of};
-use crate::{Certificates, Cluster, Mistake, NodeConfig, Size, voters};
+use crate::{Certificates, Cluster, EdgeConfig, Mistake, NodeConfig, Size, voters};
 
 /// The zone of a spare that names none: a third one, beside those of the replica sets.
 const SPARES_ZONE: &str = "arbiter";
@@ -65,6 +65,9 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         spares: each(grid.spare_ids())?,
         disk_budget: file.disk_budget.map(|size| size.0),
         voters: Vec::new(),
+        edges: (file.edges.iter())
+            .map(|(name, it)| EdgeConfig { name: name.clone(), metrics: it.metrics.clone() })
+            .collect(),
         card_key: file
             .card_key
             .as_ref()

@@ -16,6 +16,8 @@ pub struct LocalEdge {
     pub http: Address,
     /// Its ISO 8583 listener.
     pub iso8583: Address,
+    /// Its metrics and health pages.
+    pub metrics: Address,
     /// Whether both speak TLS.
     pub is_secure: bool,
     /// If given, it is kept to this many of the cores that its owner may use.
@@ -30,10 +32,11 @@ pub struct LocalEdge {
 impl LocalEdge {
     /// An edge on free ports, without TLS.
     pub fn new() -> Result<Self, LocalError> {
-        let (ports, [http, iso8583]) = Ports::reserve_apart()?;
+        let (ports, [http, iso8583, metrics]) = Ports::reserve_apart()?;
         Ok(Self {
             http,
             iso8583,
+            metrics,
             is_secure: false,
             cores: None,
             archive: None,
@@ -45,6 +48,7 @@ impl LocalEdge {
     pub(crate) fn command(&self, binary: &Path) -> Command {
         let mut command = self.cores.map_or_else(|| Command::new(binary), |cores| confined(binary, cores));
         command.args(["edge", "--http", &self.http.to_string(), "--iso8583", &self.iso8583.to_string()]);
+        command.args(["--metrics", &self.metrics.to_string()]);
         command.args(self.is_secure.then_some("--tls"));
         command.args(self.archive.iter().flat_map(|folder| [Path::new("--archive"), folder]));
         command

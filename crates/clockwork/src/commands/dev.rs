@@ -42,11 +42,14 @@ pub struct Args {
     /// How many missed frames mark a node as crashed [default: 50]
     #[arg(long, value_name = "SLOTS")]
     crash_after: Option<u32>,
-    // This gives a development cluster lookups and late requests. It is off because the archive grows for ever, by
-    // about 33 bytes a record. At the peak, an archiver on the nodes' machine added about 1 ms to the median. Turn it
-    // on to develop against either of them. See journal/archive.md.
-    /// Also archive the feed in DIR/archive, or where the cluster file says. It grows for ever. The edge then answers lookups and late requests
-    #[arg(long)]
+    // This saves the archive's disk, which grows by about 65 bytes a payment, and about 1 ms of the median at the peak. It
+    // is off because lookups, late requests and `clear` need an archive. Turn it on for a long load test. See
+    // journal/archive.md.
+    /// Start no archiver. Otherwise the feed is archived in DIR/archive, or where the cluster file says, and that grows for ever
+    #[arg(long, overrides_with = "archive")]
+    no_archive: bool,
+    /// Start an archiver, as is done anyway
+    #[arg(long, hide = true)]
     archive: bool,
     /// Set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
     #[arg(long = "set", value_name = "KEY=VALUE")]
@@ -59,9 +62,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let file = LocalCluster::file_in(&args.dir);
     let before = file.exists().then(|| Cluster::load(&file)).transpose()?;
     let is_new = before.is_none();
-    let mut local = before.as_ref().map_or_else(|| args.create(&binary), |it| args.resume(&binary, it))?;
     let mut edge = LocalEdge::new()?;
-    edge.archive = local.cluster().archive.as_ref().filter(|_| args.archive).map(PathBuf::from);
+    let overrides = args.overrides(before.as_ref(), &edge);
+    let mut local = if is_new { args.create(&binary, &overrides) } else { args.resume(&binary, &overrides) }?;
+    edge.archive =
+        local.cluster().archive.as_ref().filter(|_| args.archives(before.as_ref())).map(PathBuf::from);
     // The nodes have kept the feed for nobody so far, so no other archive can have what they have dropped.
     let is_absent = edge.archive.as_ref().is_some_and(|folder| !folder.exists());
     edge.begins_archive_late = is_absent && before.is_some_and(|it| it.archiver.is_none());
@@ -100,17 +105,31 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
-    /// An archive that the cluster file names `before` stays where it is.
-    fn overrides(&self, before: Option<&Cluster>) -> Vec<Override> {
-        let crash_after = self.crash_after.map(|slots| Override::new("crash_after", slots));
-        let archiver = self.archive.then(|| Override::new("archiver", Role::Settlement.name()));
-        let needs_place = self.archive && before.is_none_or(|it| it.archive.is_none());
-        let archive = needs_place.then(|| Override::new("archive", ARCHIVE));
-        let given = self.overrides.iter().cloned();
-        archiver.into_iter().chain(archive).chain(given).chain(crash_after).collect()
+    /// A cluster without a feed has nothing to archive.
+    fn archives(&self, before: Option<&Cluster>) -> bool {
+        let has_feed = match self.overrides.iter().rfind(|it| it.sets("feed_bytes")) {
+            Some(chosen) => *chosen != Override::new("feed_bytes", 0),
+            None => before.is_none_or(|it| it.tuning.feed_bytes > 0),
+        };
+        has_feed && !self.no_archive
     }
 
-    fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
+    /// An archive and an archiver that the cluster file names `before` stay as they are.
+    fn overrides(&self, before: Option<&Cluster>, edge: &LocalEdge) -> Vec<Override> {
+        let archives = self.archives(before);
+        let usual = [
+            before.is_none().then(|| Override::new("card_key", CARD_KEY)),
+            (archives && before.is_none_or(|it| it.archiver.is_none()))
+                .then(|| Override::new("archiver", Role::Settlement.name())),
+            (archives && before.is_none_or(|it| it.archive.is_none()))
+                .then(|| Override::new("archive", ARCHIVE)),
+            Some(Override::new("edges.edge.metrics", &edge.metrics)),
+        ];
+        let crash_after = self.crash_after.map(|slots| Override::new("crash_after", slots));
+        usual.into_iter().flatten().chain(self.overrides.iter().cloned()).chain(crash_after).collect()
+    }
+
+    fn create(&self, binary: &Path, overrides: &[Override]) -> anyhow::Result<LocalCluster> {
         let cores = net::host::usable_cores();
         let replicas = self.replicas.unwrap_or(2);
         let grid = config::grid(
@@ -121,15 +140,14 @@ impl Args {
         )?;
         durable::create_folder(&self.dir, 0o777)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
-        let overrides = [&[Override::new("card_key", CARD_KEY)], &self.overrides(None)[..]].concat();
         let local =
-            LocalCluster::create(binary, &self.dir, &Layout::for_development(grid, &self.dir, &overrides)?)?;
+            LocalCluster::create(binary, &self.dir, &Layout::for_development(grid, &self.dir, overrides)?)?;
         create_card_key(local.cluster())?;
         Ok(local)
     }
 
-    fn resume(&self, binary: &Path, before: &Cluster) -> anyhow::Result<LocalCluster> {
-        let local = LocalCluster::resume(binary, &self.dir, &self.overrides(Some(before)))?;
+    fn resume(&self, binary: &Path, overrides: &[Override]) -> anyhow::Result<LocalCluster> {
+        let local = LocalCluster::resume(binary, &self.dir, overrides)?;
         let types::Grid { replicas, shards, routers, spares } = local.cluster().grid;
         ensure!(
             self.replicas.is_none_or(|asked| asked == replicas)
@@ -171,8 +189,8 @@ fn suggest(binary: &Path, file: &Path) {
         "Every node is serving. Ctrl-C stops them. In another terminal, try:
 
   export CLOCKWORK_CLUSTER='{}' PATH=\"{}:$PATH\"
-  clockwork open --account 4242424242 --balance 10000
-  clockwork authorize --account 4242424242 --amount 1250
+  clockwork open --account 1001 --balance 10000
+  clockwork authorize --account 1001 --amount 1250
   clockwork feed --from start --until-now{load}
   clockwork status
 ",
@@ -200,7 +218,7 @@ fn suggest_curl(cluster: &Cluster, http: &Address, iso8583: &Address) {
         let key = Key(RequestId::new(now, rand::random()));
         format!("-H 'Idempotency-Key: {key}' -H 'Content-Type: application/json'")
     };
-    let account = format!("http://{http}/v1/accounts/4111111111111111");
+    let account = format!("http://{http}/v1/accounts/1002");
     say!(
         r#"The edge serves HTTP at http://{http} (see /openapi.json) and ISO 8583 at {iso8583}. Try:
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use client::CardKey;
@@ -17,13 +17,18 @@ use crate::hosts::{FIRST_PORT, Zone, addresses_on, for_voter, hosts_for_voters};
 use crate::network;
 use crate::output::{count, say, say_budgets, size, table};
 use crate::placement::{Placement, Weakness, any_machines};
-use crate::sizing::{Demand, ROUTER_CORES, Spread, USUAL_FEED, spares_for, witness_bytes_for_any_load};
+use crate::sizing::{
+    ASSUMED_SHARD_RATE, Demand, LEAST_FEED, ROUTER_CORES, Spread, USUAL_ARCHIVE_OUTAGE, feed_for_any_load,
+    reach_of_feed, spares_for, witness_bytes_for_any_load,
+};
 use crate::survey::survey;
 
 /// The archiver has a certificate of its own, so that no other reader can let the nodes drop a change.
 const ARCHIVER: &str = "archiver";
 /// A new cluster's card key, beside its cluster file.
 pub const CARD_KEY: &str = "card.key";
+/// Where the systemd unit has an edge serve its metrics.
+const EDGE_METRICS_PORT: u16 = 7405;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -66,6 +71,15 @@ pub struct Args {
     /// Give its folder or bucket too, so that `recover accept-loss` and `restore` can stop its readers until it is repaired
     #[arg(long, value_name = "DIR", requires = "hosts")]
     archive: Option<Option<String>>,
+    /// How long the archive may be away at the peak before payments are refused, such as 2h. It sizes the feed [default: 30m]
+    #[arg(long, value_name = "TIME", conflicts_with_all = ["no_archive", "configuration"], value_parser = humantime::parse_duration)]
+    archive_outage: Option<Duration>,
+    /// The cluster will have no archive. Changes are then lost once they leave the feed, and `clear` and ISO 8583 are refused
+    #[arg(long, conflicts_with_all = ["archive", "configuration"])]
+    no_archive: bool,
+    /// The host of each edge, so that `status` and the status page show them. Their metrics are taken to be on port 7405
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "hosts")]
+    edges: Vec<String>,
     /// Set any key of the cluster file, such as `disk_budget=20GiB`, or `feed_bytes=0` for no feed
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
@@ -103,7 +117,7 @@ fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
     let processes = grid.processes().len() + usize::from(config::fewest_voters(replicas));
     let trial = draft_with(grid, &addresses_on(vec!["localhost"; processes], FIRST_PORT)?);
     let trial = trial.with(&args.overrides).check(&args.cluster.path)?;
-    let shards = demand.fewest_shards(replicas, Spread::of(&trial, &args.overrides))?;
+    let shards = demand.fewest_shards(replicas, args.spread(&trial))?;
     let grid = config::grid(replicas, shards, 0, spares(shards))?;
     let nodes = |shards| {
         let counted = if shards == 1 { "one shard".to_owned() } else { format!("{shards} shards") };
@@ -111,19 +125,23 @@ fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
     };
     say!("This takes {}. The voters share those machines and the spares'.", nodes(shards));
     if grid.spares > 0 {
-        let spread = Spread::of(&trial, &args.overrides).with_grid(grid);
+        let spread = args.spread(&trial).with_grid(grid);
         say!(
             "Add {} more for spares (--spares), in a zone of their own. With --witness-only those need only {} of disk each.",
             grid.spares,
             size(demand.disk_for_witnesses(spread))
         );
     }
-    if let Some((shards, disk)) = demand.with_more_disk(replicas, Spread::of(&trial, &args.overrides)) {
+    let spread = args.spread(&trial);
+    if spread.feed_bytes.is_none() && spread.feed_lasts > LEAST_FEED {
+        let outage = humantime::format_duration(spread.feed_lasts);
+        say!("That lets the archive be away for {outage} at the peak (--archive-outage).");
+    }
+    if let Some((shards, disk)) = demand.with_more_disk(replicas, args.spread(&trial)) {
         say!("The disks are scarcest. With {} of disk each, it takes only {}.", size(disk.0), nodes(shards));
     }
     if demand.lack_of_routers(grid).is_some() {
-        let shards = demand
-            .fewest_shards(replicas, Spread { has_routers: true, ..Spread::of(&trial, &args.overrides) })?;
+        let shards = demand.fewest_shards(replicas, Spread { has_routers: true, ..args.spread(&trial) })?;
         say!(
             "For lower latency, put {} routers of {ROUTER_CORES} cores each (--routers) in front of {}.",
             demand.routers(replicas),
@@ -141,7 +159,9 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
         "{} exists and may name a live cluster; choose another --cluster",
         path.display()
     );
-    let draft = args.draft()?.with(&[Override::new("feed_bytes", USUAL_FEED)]);
+    let draft = args
+        .draft()?
+        .with(&[Override::new("feed_bytes", feed_for_any_load(args.archive_outage.unwrap_or_default()))]);
     let draft = draft.with(args.archive.as_ref().map(|_| Override::new("archiver", ARCHIVER)).as_slice());
     let draft = draft.with(args.archive.clone().flatten().map(|it| Override::new("archive", it)).as_slice());
     let is_test = draft.clone().with(&args.overrides).check(path)?.allow_faults;
@@ -149,6 +169,7 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     let (draft, warnings) = args.fit(draft.with(&args.overrides))?;
     let cluster = draft.check(path)?;
     args.expect_promise_kept(&cluster)?;
+    args.expect_history_chosen(&cluster)?;
     let has_configuration =
         !args.no_configuration && cluster.voters.iter().all(|voter| is_on_this_machine(&voter.address));
     if !args.own_authority {
@@ -176,7 +197,8 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     say!("Then run:\n\n{}", table(["HOST", "COMMAND"], first_commands(&cluster, path, has_configuration)));
     if args.no_configuration {
         say!(
-            "\nTo start from a backup, leave out `init --configuration` and follow `clockwork restore --help`."
+            "\nTo start from a backup, leave out `init --configuration` and follow `clockwork restore --help`. \
+             Put the old cluster's card key in place of the new one."
         );
     }
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
@@ -190,19 +212,26 @@ pub fn create_card_key(cluster: &Cluster) -> anyhow::Result<()> {
 }
 
 fn say_feed(cluster: &Cluster, demand: Option<&Demand>) {
-    if cluster.tuning.feed_bytes > 0 {
-        let reach =
-            |demand: &Demand| format!(", {} s at the peak", count(demand.reach_of_feed(cluster).as_secs()));
-        let (kept, reach) = (size(cluster.tuning.feed_bytes), demand.map(reach).unwrap_or_default());
-        say!("Each keeps the last {kept} of the feed{reach}. `clockwork archive` keeps it for good.");
-        match &cluster.archiver {
-            Some(name) => say!(
-                "Run that with holders/{name}.pem, as payments stop once the nodes' feeds are full without it."
-            ),
-            None => say!(
-                "If you run that, set `archiver` in the file (--archive), or the nodes do not wait for it."
-            ),
-        }
+    if cluster.tuning.feed_bytes == 0 {
+        return;
+    }
+    let (rate, load) = match demand {
+        Some(demand) => (demand.busiest_rate(cluster.grid.shards), "the peak".to_owned()),
+        None => (
+            ASSUMED_SHARD_RATE,
+            format!("{} requests a second for each shard", count(ASSUMED_SHARD_RATE as u64)),
+        ),
+    };
+    let (kept, reach) = (size(cluster.tuning.feed_bytes), reach_of_feed(cluster, rate));
+    let reach = format!("{} ({} s)", humantime::format_duration(reach), count(reach.as_secs()));
+    match &cluster.archiver {
+        Some(name) => say!(
+            "Each keeps {kept} of the feed, so the archive may be away for {reach} at {load}. After that, payments are refused.\n\
+             Run `clockwork archive` on two hosts or more, with holders/{name}.pem."
+        ),
+        None => say!(
+            "Each keeps the last {kept} of the feed, which is {reach} at {load}. Older changes are lost, as there is no archive."
+        ),
     }
 }
 
@@ -261,6 +290,33 @@ impl Args {
         Ok(())
     }
 
+    /// Nothing shows later that history is being lost, so that must be somebody's choice. A test cluster needs none.
+    fn expect_history_chosen(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        ensure!(
+            cluster.archiver.is_some()
+                || cluster.allow_faults
+                || self.no_archive
+                || cluster.tuning.feed_bytes == 0,
+            "nothing was written, as the nodes keep only the latest changes; add --archive DIR to keep every change for \
+             settlement and disputes, or --no-archive to lose the older ones"
+        );
+        let Some(outage) = self.archive_outage else { return Ok(()) };
+        ensure!(cluster.archiver.is_some(), "nothing was written, as --archive-outage needs --archive DIR");
+        let rate = self.demand.map_or(ASSUMED_SHARD_RATE, |it| it.busiest_rate(cluster.grid.shards));
+        ensure!(
+            reach_of_feed(cluster, rate) >= outage,
+            "nothing was written, as feed_bytes is too small for --archive-outage; leave one of them out"
+        );
+        Ok(())
+    }
+
+    /// Only a test cluster is taken to have no archive without saying so.
+    fn spread(&self, cluster: &Cluster) -> Spread {
+        let has_archive = cluster.archiver.is_some() || !(self.no_archive || cluster.allow_faults);
+        let usual = if has_archive { USUAL_ARCHIVE_OUTAGE } else { LEAST_FEED };
+        Spread::of(cluster, &self.overrides, self.archive_outage.unwrap_or(usual))
+    }
+
     /// Gives the draft the timing and the budgets that its hosts and the demand call for, and says what is unwise.
     fn fit(&self, mut draft: Draft) -> anyhow::Result<(Draft, Vec<String>)> {
         let path = &self.cluster.path;
@@ -285,14 +341,20 @@ impl Args {
 
         let spread = Spread {
             nodes_on_a_machine: placement.most_nodes_on_a_machine(),
-            ..Spread::of(&draft.check(path)?, &self.overrides)
+            ..self.spread(&draft.check(path)?)
         };
         if cluster.grid.spares > 0 {
             draft = draft.with(&[Override::new("witness_bytes", demand.witness_bytes(spread))]);
         }
         let budgets = demand.budgets(spread).or_else(|shortage| {
-            let shards = demand.fewest_shards(self.replicas, spread)?;
-            bail!("{shortage}; give each replica set {shards} hosts of its own")
+            let shards = demand.fewest_shards(self.replicas, spread).context(shortage.to_string())?;
+            match demand.with_more_disk(self.replicas, spread) {
+                Some((fewer, disk)) => bail!(
+                    "{shortage}; give each replica set {shards} hosts of its own, or {fewer} with {} of disk",
+                    size(disk.0)
+                ),
+                None => bail!("{shortage}; give each replica set {shards} hosts of its own"),
+            }
         })?;
         warnings.extend(demand.lack_of_cores(spread));
         warnings.extend(demand.lack_of_routers(cluster.grid));
@@ -341,6 +403,10 @@ impl Args {
         for (number, host) in (0..).zip(&voters) {
             let name = config::voter_name(number);
             draft = draft.with(&self.keys_of(&config::table_of(&name), Some(&name), host));
+        }
+        for (number, host) in self.edges.iter().enumerate() {
+            let metrics = Address::new(host, EDGE_METRICS_PORT)?;
+            draft = draft.with(&[Override::new(&format!("edges.edge{number}.metrics"), metrics)]);
         }
         // A lone voter runs without a name, and its folder has none either.
         let is_lone = voters.len() == 1 && self.data_dir.is_none();

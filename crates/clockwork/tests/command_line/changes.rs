@@ -227,3 +227,15 @@ fn a_replica_set_is_not_removed_while_a_witness_would_have_to_take_its_place() {
     harness.decide("open --account 1 --balance 1000").exits(0);
     harness.run("replica remove").fails_with("needs 2 other replicas and is without r1s0");
 }
+
+#[test]
+fn a_change_speaks_as_the_chosen_operator_also_after_it_has_written_the_file() {
+    let harness = Harness::serving();
+    harness.run("certificate issue ada --role operator").exits(0);
+    fs::remove_file(harness.cluster().certificates.folder.holder("operator")).unwrap();
+    harness
+        .run("raise-memory --id-memory 129MiB --seconds 20 --identity certificates/holders/ada.pem")
+        .exits(0);
+    let logs = || [R0S0, R1S0].map(|node| harness.local().log(node)).concat();
+    eventually("the record", || logs().contains("the operator `ada` has raised").then_some(()));
+}

@@ -92,3 +92,22 @@ fn a_new_cluster_that_cannot_start_ends_dev_with_the_reason() {
     let too_much = net::host::usable_memory().next_multiple_of(1 << 20);
     clockwork(folder.path(), &format!("{DEV} --set id_memory={too_much}")).fails_with("id_memory come to");
 }
+
+#[test]
+fn it_has_a_card_key_an_archiver_and_an_edge_that_status_watches() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut dev, _) = start(folder, "--shards 1");
+    assert!(folder.join("card.key").is_file());
+    decide(folder, "open --account 7 --balance 70").exits(0);
+    eventually("the archive", || {
+        clockwork(folder, "lookup --archive archive --account 7").stdout.contains("open").then_some(())
+    });
+    status_when(folder, "the edge", |status| status["edges"][0]["state"] == "serving");
+
+    let table = dev.wait_for("PROCESS");
+    let pid = table.lines().find_map(|line| line.strip_prefix("edge ")?.split_whitespace().next());
+    signal(pid.unwrap().parse().unwrap(), Signal::KILL);
+    status_when(folder, "the edge's end", |status| status["edges"][0]["state"] == "down");
+    clockwork(folder, "status").says("edge: cannot reach it");
+}

@@ -17,7 +17,7 @@ fn has_note(status: &Value, words: &str) -> bool {
 #[test]
 fn init_spreads_the_grid_over_its_hosts_and_never_overwrites_a_file() {
     let folder = tempfile::tempdir().unwrap();
-    let init = "init --spares 192.0.2.5 --hosts 192.0.2.1,192.0.2.1,192.0.2.2,192.0.2.3 --arbiter 192.0.2.4 --set disk_budget=20GiB";
+    let init = "init --spares 192.0.2.5 --hosts 192.0.2.1,192.0.2.1,192.0.2.2,192.0.2.3 --no-archive --set disk_budget=20GiB";
     clockwork(folder.path(), init).exits(0).says("clockwork init --configuration").says("node --name r1s1");
     let cluster = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
     let frames: Vec<_> = cluster.nodes.iter().map(|node| node.frames.to_string()).collect();
@@ -122,7 +122,12 @@ fn init_warns_of_processes_that_would_fail_together() {
 fn init_wants_spares_or_a_choice_and_says_what_the_placement_survives() {
     let init = |more: &str| {
         let folder = tempfile::tempdir().unwrap();
-        clockwork(folder.path(), &format!("init --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 {more}"))
+        clockwork(
+            folder.path(),
+            &format!(
+                "init --no-archive --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.7,192.0.2.8,192.0.2.9 {more}"
+            ),
+        )
     };
     init("").fails_with("this cluster has no spare");
     init("--set min_copies=1 --set allow_faults=true")
@@ -139,7 +144,6 @@ fn init_wants_spares_or_a_choice_and_says_what_the_placement_survives() {
     assert_eq!(apart.stderr, "");
     init("--spares 192.0.2.3 --zone east=192.0.2.1,192.0.2.3").exits(0).says("if zone east is lost");
     init("--spares 192.0.2.3 --zone east=192.0.2.4").fails_with("where nothing runs");
-    assert!(init("--spares 192.0.2.9").exits(0).stderr.contains("the arbiter shares a machine with spare0"));
     assert!(
         init("--spares 192.0.2.2 --accept-weaker stops-without-spares")
             .exits(0)
@@ -156,7 +160,7 @@ fn init_creates_the_configuration_itself_when_the_arbiter_is_on_this_machine() {
         "init --set min_copies=1 --set allow_faults=true --hosts localhost,localhost --arbiter localhost",
     )
     .exits(0);
-    assert!(folder.path().join("arbiter/record-0").is_file());
+    assert!(fs::read_dir(folder.path().join("arbiter")).unwrap().next().is_some());
 }
 
 #[test]

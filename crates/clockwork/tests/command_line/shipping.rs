@@ -16,7 +16,7 @@ use crate::support::{
 const NODE: &str = "clockwork-node@.service";
 const SPARE: &str = "clockwork-spare@.service";
 const ROUTER: &str = "clockwork-router@.service";
-const ARBITER: &str = "clockwork-arbiter.service";
+const ARBITER: &str = "clockwork-arbiter@.service";
 const EDGE: &str = "clockwork-edge.service";
 const ARCHIVE: &str = "clockwork-archive.service";
 
@@ -75,7 +75,8 @@ fn the_units_commands_make_a_cluster_that_pays_and_stop_when_asked() {
     let [_first, mut second] = ["r0s0", "r1s0"].map(|name| start(NODE, name, etc));
     let _spare = start(SPARE, "spare0", etc);
     let mut router = start(ROUTER, "router0", etc);
-    let mut arbiter = start(ARBITER, "", etc);
+    let mut voters: Vec<_> =
+        harness.cluster().voters.iter().map(|it| start(ARBITER, &it.name, etc)).collect();
     let mut archiver = start(ARCHIVE, "", etc);
     edge.wait_for("Serving HTTP at https://");
     decide(etc, "open --account 1 --balance 1000").exits(0);
@@ -89,7 +90,7 @@ fn the_units_commands_make_a_cluster_that_pays_and_stop_when_asked() {
     second.end_with(Signal::TERM);
     assert_eq!(decide(etc, "authorize --account 1 --amount 1").exits(0).json()["balance"], 999);
     assert!(router.end_with(Signal::TERM).success());
-    arbiter.end_with(Signal::TERM);
+    voters.iter_mut().for_each(|voter| _ = voter.end_with(Signal::TERM));
 }
 
 #[test]
@@ -98,9 +99,11 @@ fn init_puts_the_data_where_the_units_may_write() {
     let init = "init --set min_copies=1 --set allow_faults=true --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 --data-dir /var/lib/clockwork";
     clockwork(folder.path(), init).exits(0);
     let cluster = config::Cluster::load(&folder.path().join("cluster.toml")).unwrap();
-    for (name, data_dir) in [(NODE, &cluster.nodes[1].data_dir), (ARBITER, &cluster.voters[0].data_dir)] {
+    for (name, instance, data_dir) in
+        [(NODE, "r1s0", &cluster.nodes[1].data_dir), (ARBITER, "arbiter0", &cluster.voters[0].data_dir)]
+    {
         let line = format!("\nStateDirectory={}\n", data_dir.strip_prefix("/var/lib").unwrap().display());
-        assert!(unit(name, folder.path()).replace("%i", "r1s0").contains(&line), "{name} lacks {line}");
+        assert!(unit(name, folder.path()).replace("%i", instance).contains(&line), "{name} lacks {line}");
     }
 }
 

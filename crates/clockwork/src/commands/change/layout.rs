@@ -361,7 +361,7 @@ fn with_replicas(file: &ClusterFile, cluster: &Cluster, replicas: u8) -> anyhow:
 }
 
 pub fn write(draft: &Draft, file: &ClusterFile, output_mode: OutputMode) -> anyhow::Result<Cluster> {
-    let cluster = draft.write(&file.path)?;
+    let cluster = file.write(draft)?;
     output_mode.say(format!("Wrote {}.", file.path.display()));
     let placement = Placement::of(&cluster);
     placement.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));

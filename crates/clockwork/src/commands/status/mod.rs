@@ -1,6 +1,7 @@
 //! `clockwork status`. It prints whatever it finds, and succeeds only if every shard serves, and gateways have a router.
 
 mod copies;
+mod edges;
 mod extremes;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use server::admin::{self, AdminError, Lineup, ProcessReport};
 use tls::{Credentials, Role};
 use types::{MemberId, NodeId, NodeSet, ShardId, ShardSet};
 
+use self::edges::Edge;
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::{MOST_LISTED, count, say, size, table};
 use crate::survey::survey_patiently;
@@ -61,6 +63,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 struct Overview<'a> {
     cluster: &'a Cluster,
     arbiter: Result<Vec<Report>, ArbiterError>,
+    edges: Vec<Edge<'a>>,
     /// The processes that have a replica, or should have.
     nodes: Vec<(NodeId, Found)>,
     routers: Vec<(NodeId, Found)>,
@@ -77,6 +80,7 @@ impl<'a> Overview<'a> {
         thread::scope(|scope| {
             let arbiter =
                 scope.spawn(|| arbiter::connect(cluster, operator.clone()).report_all(cluster.grid));
+            let edges: Vec<_> = cluster.edges.iter().map(|edge| scope.spawn(|| Edge::ask(edge))).collect();
             let found = survey_patiently(cluster.grid.processes(), |process, timeout| {
                 admin::Line::with_timeout(cluster, process, timeout)?.process_status()
             });
@@ -86,7 +90,9 @@ impl<'a> Overview<'a> {
             let (nodes, others): (Vec<_>, Vec<_>) =
                 found.into_iter().partition(|(it, _)| shards.contains_key(it));
             let (routers, spares) = others.into_iter().partition(|(process, _)| process.is_router());
-            Self { cluster, arbiter, nodes, routers, spares, lineups, shards }
+            let edges =
+                edges.into_iter().map(|it| it.join().expect("asking an edge does not panic")).collect();
+            Self { cluster, arbiter, edges, nodes, routers, spares, lineups, shards }
         })
     }
 
@@ -207,6 +213,7 @@ impl<'a> Overview<'a> {
             "nodes": nodes,
             "routers": routers,
             "spares": spares,
+            "edges": self.edges.iter().map(Edge::to_json).collect::<Vec<_>>(),
             "notes": self.notes(),
         })
     }
@@ -327,7 +334,8 @@ impl<'a> Overview<'a> {
         ]);
         let header =
             ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG", "VERSION"];
-        table(header, nodes.chain([arbiter]))
+        let edges = self.edges.iter().map(|edge| row([edge.config.name.clone(), edge.state.into()]));
+        table(header, nodes.chain([arbiter]).chain(edges))
     }
 
     /// A line for each thing that is out of the ordinary.
@@ -370,6 +378,9 @@ impl<'a> Overview<'a> {
                 Err(error) => notes.push(error.to_string()),
             }
         }
+        notes.extend(
+            self.edges.iter().filter_map(|it| Some(format!("{}: {}", it.config.name, it.trouble.as_ref()?))),
+        );
         notes
     }
 

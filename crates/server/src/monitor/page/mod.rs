@@ -1,7 +1,7 @@
 //! The status page. A node serves only its fixed files and the list of nodes; the browser reads everybody's
 //! `/metrics`, so the page can show nothing that they do not.
 
-use config::Cluster;
+use config::{Address, Cluster};
 use net::http::Response;
 use serde_json::json;
 
@@ -32,6 +32,15 @@ fn grid(cluster: &Cluster) -> String {
         |id| json!({ "name": cluster.node(id).name, "address": cluster.node(id).metrics.to_string() });
     let routers: Vec<_> = cluster.grid.router_ids().iter().map(describe).collect();
     let spares: Vec<_> = cluster.grid.spare_ids().iter().map(describe).collect();
-    json!({ "cluster": cluster.id.to_string(), "nodes": nodes, "routers": routers, "spares": spares })
-        .to_string()
+    let describe = |name: &str, address: &Address| json!({ "name": name, "address": address.to_string() });
+    json!({
+        "cluster": cluster.id.to_string(),
+        "nodes": nodes,
+        "routers": routers,
+        "spares": spares,
+        "voters": cluster.voters.iter().map(|it| describe(&it.name, &it.metrics)).collect::<Vec<_>>(),
+        "edges": cluster.edges.iter().map(|it| describe(&it.name, &it.metrics)).collect::<Vec<_>>(),
+        "has_archiver": cluster.archiver.is_some(),
+    })
+    .to_string()
 }

@@ -30,6 +30,11 @@ class Scrape {
   }
 }
 
+async function scrapeAt(address) {
+  const response = await fetch(`http://${address}/metrics`, { signal: AbortSignal.timeout(TIMEOUT_MILLIS) });
+  return new Scrape(await response.text());
+}
+
 const toNumber = (text) => (text === "+Inf" ? Infinity : Number(text));
 
 export const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
@@ -94,8 +99,24 @@ export class Node {
   }
 
   async #fetch() {
-    const response = await fetch(`http://${this.address}/metrics`, { signal: AbortSignal.timeout(TIMEOUT_MILLIS) });
-    const scrape = new Scrape(await response.text());
+    const scrape = await scrapeAt(this.address);
     return scrape.chosen("node_info")?.node === this.name ? scrape : undefined;
+  }
+}
+
+/** A voter or an edge, of which the page shows only whether it serves. `test` tells that from a scrape. */
+export class Service {
+  serves = false;
+  #isAsking = false;
+
+  constructor({ name, address }, test) {
+    Object.assign(this, { name, address, test });
+  }
+
+  async ask() {
+    if (this.#isAsking) return;
+    this.#isAsking = true;
+    this.serves = await scrapeAt(this.address).then(this.test, () => false);
+    this.#isAsking = false;
   }
 }

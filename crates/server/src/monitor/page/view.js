@@ -1,7 +1,7 @@
 // Shows what the nodes say. Their words only ever become text, never markup.
 
 import { SPAN_MILLIS, draw, linear, logarithmic } from "./chart.js";
-import { Node, quantile, sum } from "./nodes.js";
+import { Node, Service, quantile, sum } from "./nodes.js";
 
 const ROUND_MILLIS = 500;
 /** A large cluster is read less often, so that the browser keeps up. */
@@ -10,6 +10,8 @@ const EPOCHS_SHOWN = 6;
 const MOST_LARGE_CARDS = 3;
 /** In a larger cluster a process that is well is only a tile with its name, and the others' cards stand on top. */
 const MOST_CARDS = 32;
+/** Nodes refuse payments at 1. The alert has the same limit. */
+const MOST_UNARCHIVED = 0.25;
 const TONES = { serving: "good", standby: "good", witness: "busy", joining: "busy", sealed: "busy", draining: "busy", "out of reach": "busy" };
 const STAGES = {
   recovering: () => "Reading its own disk",
@@ -95,6 +97,22 @@ function showHeader(processes, scrapes) {
   const missing = looks.length - sum(looks);
   const arbiter = !missing ? "Arbiter up" : missing < looks.length ? `${missing} cannot reach the arbiter` : "Arbiter down";
   say(find("#arbiter"), looks.length ? arbiter : "", missing ? "bad" : "good");
+}
+
+/** Says how many of `group` serve, and names the others. Fewer than `needed` is bad. */
+function showServices(element, word, group, needed) {
+  const missing = group.filter((service) => !service.serves).map((service) => service.name);
+  const serving = group.length - missing.length;
+  const without = missing.length && serving ? `, without ${missing.join(", ")}` : "";
+  const words = `${serving} of ${group.length} ${word}${group.length > 1 ? "s" : ""} serving${without}`;
+  say(element, group.length ? words : "", serving < needed ? "bad" : missing.length ? "busy" : "good");
+}
+
+/** The nodes know how much of their feed no archiver has confirmed. */
+function showArchive(scrapes) {
+  const worst = Math.max(...scrapes.map((scrape) => scrape.value("feed_unarchived_ratio") ?? -Infinity));
+  const words = worst >= 1 ? "Archive behind, payments refused" : `${percent(worst)} of the feed unarchived`;
+  say(find("#archive"), worst >= 0 ? words : "", worst > MOST_UNARCHIVED ? "bad" : "good");
 }
 
 function showTraffic(moments) {
@@ -240,6 +258,9 @@ function measure(nodes, epoch) {
 const grid = await (await fetch("grid.json")).json();
 const [nodes, spares] = [grid.nodes, grid.spares].map((list) => list.map((it) => new Node(it)));
 const routers = grid.routers.map((it) => new Node(it, true));
+const isNamed = (scrape) => scrape.value("voter_chains") > 0 && scrape.value("voter_chains_named") === scrape.value("voter_chains");
+const voters = grid.voters.map((it) => new Service(it, isNamed));
+const edges = grid.edges.map((it) => new Service(it, (scrape) => scrape.value("edge_ready") === 1));
 const [processes, epochs] = [[...nodes, ...spares, ...routers], new Map()];
 let moments = [];
 layOut(grid.cluster, nodes, routers, spares);
@@ -247,7 +268,7 @@ layOut(grid.cluster, nodes, routers, spares);
 for (;;) {
   // A frozen process holds up no round.
   const round = sleep(Math.max(ROUND_MILLIS, MILLIS_FOR_A_PROCESS * processes.length));
-  await Promise.race([Promise.all(processes.map((process) => process.ask())), round]);
+  await Promise.race([Promise.all([...processes, ...voters, ...edges].map((process) => process.ask())), round]);
 
   const scrapes = processes.map((process) => process.scrape).filter(Boolean);
   followEpochs(processes, epochs);
@@ -255,6 +276,9 @@ for (;;) {
   moments = [...moments.filter(({ at }) => performance.now() - at < SPAN_MILLIS), moment];
   processes.forEach((process) => (process.state = stateOf(process, scrapes)));
   showHeader(processes, scrapes);
+  showServices(find("#voters"), "voter", voters, Math.floor(voters.length / 2) + 1);
+  showServices(find("#edges"), "edge", edges, 1);
+  if (grid.has_archiver) showArchive(scrapes);
   showTraffic(moments);
   processes.forEach(showProcess);
   await round;

@@ -1,0 +1,43 @@
+//! What `status` says of the edges that the cluster file lists. Each is asked as a load balancer would ask it.
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+
+use config::EdgeConfig;
+use serde_json::{Value, json};
+use server::admin::CALL_TIMEOUT;
+
+/// A health page has a few headers and one line.
+const LONGEST_PAGE: u64 = 4 << 10;
+
+pub struct Edge<'a> {
+    pub config: &'a EdgeConfig,
+    pub state: &'static str,
+    /// Why it does not serve.
+    pub trouble: Option<String>,
+}
+
+impl<'a> Edge<'a> {
+    pub fn ask(config: &'a EdgeConfig) -> Self {
+        let (state, trouble) = match get_readiness(config) {
+            Ok(page) if page.split(' ').nth(1) == Some("200") => ("serving", None),
+            Ok(page) => {
+                ("not ready", Some(page.lines().next_back().unwrap_or_default().escape_debug().to_string()))
+            }
+            Err(error) => ("down", Some(format!("cannot reach it at {}: {error}", config.metrics))),
+        };
+        Self { config, state, trouble }
+    }
+
+    pub fn to_json(&self) -> Value {
+        let EdgeConfig { name, metrics } = self.config;
+        json!({ "name": name, "state": self.state, "metrics_url": format!("http://{metrics}/metrics") })
+    }
+}
+
+fn get_readiness(EdgeConfig { metrics, .. }: &EdgeConfig) -> io::Result<String> {
+    let mut stream = TcpStream::connect_timeout(&metrics.resolve()?, CALL_TIMEOUT)?;
+    stream.set_read_timeout(Some(CALL_TIMEOUT))?;
+    stream.write_all(format!("GET /readyz HTTP/1.0\r\nHost: {metrics}\r\n\r\n").as_bytes())?;
+    io::read_to_string(stream.take(LONGEST_PAGE))
+}
