@@ -1,0 +1,100 @@
+//! What a checkpoint is made of.
+
+use crate::types::{Budgets, Digest, Epoch, Lineage, Point};
+use serde::{Deserialize, Serialize};
+
+/// One file's worth of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// What to store.
+    pub bytes: Vec<u8>,
+}
+
+/// Names a part among those of one replica's images. Another replica may use the same key for other bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(i8)]
+pub enum PartKey {
+    /// Balances, limits, holds and controls. Every snapshot writes them all.
+    Accounts(u32),
+    /// Profiles. Where two parts have an account's, the higher number is right.
+    Profiles(u32),
+    /// A page of the idempotency table. It is written once, and again only if it was not yet full.
+    IdempotencyTable(u64),
+    /// `account_memory u64 | id_memory u64`, if either has been raised. Every snapshot writes it.
+    ///
+    /// Its number sorts it first, as the others may not load without it. Older files name the others by their places here.
+    Budgets = -1,
+    /// Which clearing file has posted the latest row, if any has. Every snapshot writes it.
+    Fence = -2,
+    /// The names of forgotten ISO 8583 messages, if there are any. Every snapshot writes it.
+    ForgottenNames = -3,
+    /// Likewise, those of forgotten clearing rows.
+    ForgottenRows = -4,
+}
+
+/// A ledger at one slot: everything small, and the list of the parts that hold the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    /// The last entry that was applied.
+    pub applied: Point,
+    /// That entry's epoch.
+    pub applied_epoch: Epoch,
+    /// Covers the whole state. Replicas at one slot have the same, however it is divided into parts.
+    pub digest: Digest,
+    /// In order, which is that of loading. Each came from this snapshot, or else is listed by the previous image.
+    pub parts: Vec<PartKey>,
+    pub(crate) totals: Totals,
+    /// It follows from the log alone, so `applied` covers it and the digest need not.
+    pub lineage: Box<Lineage>,
+}
+
+/// The state that is not in any part, and the sizes that a loader should prepare for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub accounts: u64,
+    pub profiles: u64,
+    pub profile_size: u64,
+    pub horizon_millis: u64,
+    pub bytes_since_checkpoint: u64,
+}
+
+impl Totals {
+    pub fn digest(&self, sums: Sums) -> Digest {
+        let Self { accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint } = *self;
+        let totals = [accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint];
+        let sums = [sums.accounts.0, sums.profiles.0, sums.pages.0];
+        Digest::default()
+            .then(totals.map(u64::to_le_bytes).as_flattened())
+            .then(sums.map(u64::to_le_bytes).as_flattened())
+    }
+}
+
+/// The part that keeps raised budgets.
+pub fn budgets_part(budgets: Budgets) -> Part {
+    let bytes = [budgets.account_memory, budgets.id_memory].map(u64::to_le_bytes).concat();
+    Part { bytes }
+}
+
+/// The digest of a whole state, from that of everything but its `raised` budgets.
+pub fn digest_with(rest: Digest, raised: Option<Budgets>) -> Digest {
+    raised.map_or(rest, |budgets| rest.then(&budgets_part(budgets).bytes))
+}
+
+/// The digest of a whole state, from that of the `rest` and the parts with its forgotten `names`.
+pub fn digest_with_names(rest: Digest, names: Vec<Part>) -> Digest {
+    names.iter().fold(rest, |digest, names| digest.then(&names.bytes))
+}
+
+/// A sum of hashes: a digest that does not depend on order, and that an item can be taken out of.
+pub type Sum = std::num::Wrapping<u64>;
+
+/// The digests of the three kinds of parts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sums {
+    pub accounts: Sum,
+    pub profiles: Sum,
+    pub pages: Sum,
+}
+
+/// A page of the idempotency table is hashed in pieces of this size.
+pub const STEP_BYTES: usize = 32 << 10;

@@ -1,0 +1,485 @@
+//! One account with its holds and controls, and the rules that move its money.
+//!
+//! The balance in an account's row is the *available* one. Placing a hold takes from it at once, as an
+//! authorization does, so the limit is checked in one way whatever is held. The *posted* balance, the available one
+//! plus all that is held, is kept within range too, and so giving a hold back can never fail.
+//!
+//! What a [posting](postings) takes beyond the limit becomes *arrears*. Money moves by way of [`Account::set_net`], so no
+//! rule can forget to repay them.
+//!
+//! Time acts on an account when the account is next looked at: a [`LiveAccount`] is made only after its expired holds have
+//! been given back and its day has been turned. So no answer depends on how far the shard's sweep has come.
+
+mod cleared;
+mod follow_ups;
+mod increments;
+mod other_names;
+mod postings;
+mod reductions;
+mod rows_of_open_holds;
+
+use crate::types::{
+    Approval, Checked, Currency, Instruction, Kind, NO_CAP, OpenHold, Outcome, Pricing, RequestId,
+    SECONDS_IN_A_DAY, Slot, Statement,
+};
+
+use self::cleared::Portion;
+use crate::ledger::Rules;
+use crate::ledger::accounts::{Account, Status};
+use crate::ledger::annex::{Annexes, Author, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold, Reference};
+use crate::ledger::idempotency::Detail;
+use crate::ledger::trail::{Balances, Expiry};
+
+/// What was done, or the decline.
+pub type Decided = Result<Detail, Outcome>;
+
+/// An account as it is at one moment of ledger time.
+pub struct LiveAccount<'a> {
+    account: &'a mut Account,
+    annexes: &'a mut Annexes,
+    now_millis: u64,
+    rules: Rules,
+    /// What was left of `account_memory` when this was made.
+    free_bytes: u64,
+    /// Whether the request that is being decided was made with a blocked card.
+    pub is_card_blocked: bool,
+    /// Whether it is a card network's repeat, whose time may not be its original's.
+    pub is_repeat: bool,
+    /// Who has sent it.
+    pub author: Author,
+    /// How far its sender has searched history.
+    pub checked: Option<Checked>,
+    /// What it says of its amount, if it is a card network's.
+    pub pricing: Option<Pricing>,
+    /// By which that network knows its purchase.
+    pub reference: Reference,
+    /// Whether it says that it was authorized before.
+    pub is_preauthorized: bool,
+    /// Whether its sender can look for its row in an archive.
+    pub has_archive: bool,
+    /// Whether its ID is that of a repeat, and a later copy has shown that its sender gives each a new time.
+    pub has_new_time: bool,
+    /// The code that it gets if it is approved.
+    pub approval_code: u32,
+    /// The slot in which it is decided.
+    pub slot: Slot,
+    /// See [`Fence`](crate::ledger::fence::Fence).
+    pub unnoted_until_millis: u64,
+}
+
+impl<'a> LiveAccount<'a> {
+    /// Tells `expired` of each hold that it gives back.
+    pub fn new(
+        account: &'a mut Account,
+        annexes: &'a mut Annexes,
+        now_millis: u64,
+        rules: Rules,
+        free_bytes: u64,
+        expired: impl FnMut(Expiry),
+    ) -> Self {
+        let mut live = Self {
+            account,
+            annexes,
+            now_millis,
+            rules,
+            free_bytes,
+            is_card_blocked: false,
+            is_repeat: false,
+            author: Author::UNKNOWN,
+            checked: None,
+            pricing: None,
+            reference: Reference::NONE,
+            is_preauthorized: false,
+            has_archive: false,
+            has_new_time: false,
+            approval_code: 0,
+            slot: Slot(0),
+            unnoted_until_millis: 0,
+        };
+        let controls = live.controls();
+        if controls.day_ends_millis <= now_millis {
+            let day_ends_millis = live.end_of_day(controls.day_starts);
+            live.annexes.set_controls(live.account, Controls { day_ends_millis, ..counting_anew(controls) });
+        }
+        if live.account.open_holds > 0 && live.annexes.first_expired(now_millis).is_some() {
+            live.expire_holds(expired);
+        }
+        live
+    }
+
+    pub fn arrears(&self) -> u64 {
+        self.account.arrears
+    }
+
+    pub fn balances(&self) -> Balances {
+        Balances::of(self.account)
+    }
+
+    fn expire_holds(&mut self, mut tell: impl FnMut(Expiry)) {
+        let expired: Vec<_> = self
+            .annexes
+            .all_holds(self.account)
+            .filter(|(_, hold)| hold.expires_millis <= self.now_millis)
+            .collect();
+        for (id, hold) in expired {
+            if hold.is_cleared {
+                self.forget(id, hold);
+                continue;
+            }
+            let before = self.balances();
+            self.give_back(id, hold, hold.remaining, hold.day);
+            let (account, balance) = (self.account.number(), self.account.balance);
+            let (amount, is_refund, effect) = (hold.remaining, hold.is_refund, self.balances().since(before));
+            tell(Expiry { account, hold: id, amount, is_refund, effect, balance });
+        }
+    }
+
+    fn controls(&self) -> Controls {
+        self.annexes.controls(self.account)
+    }
+
+    fn end_of_day(&self, day_starts: u32) -> u64 {
+        let (day, start) = (u64::from(SECONDS_IN_A_DAY) * 1_000, u64::from(day_starts) * 1_000);
+        self.now_millis + day - (self.now_millis + day - start) % day
+    }
+
+    /// A plain authorization, whose answer does not repeat the amount.
+    pub fn authorize(&mut self, amount: u64) -> Decided {
+        let amount = self.approvable(amount, amount, 0)?;
+        Ok(Detail { day: self.spend(amount), ..Detail::default() })
+    }
+
+    pub fn credit(&mut self, amount: u64) -> Decided {
+        self.account.posted().checked_add_unsigned(amount).ok_or(Outcome::OVERFLOW)?;
+        self.add(amount);
+        Ok(Detail::default())
+    }
+
+    fn add(&mut self, amount: u64) {
+        self.account.set_net(self.account.net().strict_add_unsigned(amount));
+    }
+
+    /// Declines a request that names another currency than the account's, if both have one.
+    pub fn check_currency(&self, named: Option<Currency>) -> Result<(), Outcome> {
+        match (named, self.account.currency()) {
+            (Some(named), Some(own)) if named != own => Err(Outcome::WRONG_CURRENCY),
+            _ => Ok(()),
+        }
+    }
+
+    /// Carries out the instruction with this `id`, which is not a reversal.
+    pub fn follow(&mut self, id: RequestId, mut instruction: Instruction) -> Decided {
+        let completes = matches!(instruction, Instruction::Post { .. } | Instruction::Capture(..));
+        if let Some(name) = instruction.hold_mut() {
+            *name = if completes { self.resolve_completed(*name) } else { self.resolve(*name) };
+        }
+        let (controls, after) = (self.controls(), |lifetime_millis| id.millis() + u64::from(lifetime_millis));
+        match instruction {
+            Instruction::AuthorizeUpTo(most) => {
+                self.check_debit_not_cleared(id, 1, most)?;
+                let amount = self.approvable(1, most, 0)?;
+                Ok(Detail { day: self.spend(amount), ..Detail::moved(amount) })
+            }
+            Instruction::Verify => self.check_may_pay().map(|()| Detail::default()),
+            Instruction::PlaceHold { amount, lifetime_millis, up_to } => {
+                self.place_hold(id, if up_to { 1 } else { amount }, amount, after(lifetime_millis))
+            }
+            Instruction::IncreaseHold(hold, amount) => self.increase_hold(id, hold, amount),
+            Instruction::Capture(name, amount) => {
+                let hold = self.hold_with(name, amount)?;
+                if self.rules >= Rules::Sixth {
+                    self.check_not_cleared(id, Some(name), amount, Portion::Capture)?;
+                }
+                self.capture(name, hold, amount);
+                Ok(Detail::moved(amount))
+            }
+            Instruction::Release(id, amount) => {
+                self.hold_with(id, amount).map(|hold| self.give_back(id, hold, amount, hold.day))
+            }
+            Instruction::ReduceHold(hold, total) => self.reduce_hold(id, hold, total),
+            Instruction::CloseHold(id) => self.close_hold(id).ok_or(Outcome::UNKNOWN_HOLD),
+            Instruction::Post { amount, hold, is_final } => {
+                self.check_not_cleared(
+                    id,
+                    hold,
+                    amount,
+                    if is_final { Portion::Final } else { Portion::Partial },
+                )?;
+                match hold.filter(|_| !is_final && self.checked_row().is_some()) {
+                    Some(hold) => self.clear_part(amount, hold),
+                    None => self.post(amount, hold, is_final),
+                }
+            }
+            Instruction::ForceHold { amount, lifetime_millis } => {
+                self.force_hold(id, amount, after(lifetime_millis))
+            }
+            Instruction::AuthorizeRefund { amount, lifetime_millis } => {
+                self.authorize_refund(id, amount, after(lifetime_millis))
+            }
+            Instruction::PostRefund { amount, pending } => {
+                self.check_not_cleared(id, pending, amount, Portion::Refund)?;
+                self.post_refund(amount, pending)
+            }
+            Instruction::Freeze => self.control(Controls { frozen: 1, ..controls }),
+            Instruction::Unfreeze => self.control(Controls { frozen: 0, ..controls }),
+            Instruction::SetPaymentCap(cap) => {
+                self.control(Controls { payment_cap: cap.unwrap_or(NO_CAP), ..controls })
+            }
+            Instruction::SetDailyCap { cap, day_starts } => self.set_daily_cap(cap, day_starts),
+            Instruction::SetLimit(limit) => self.set_limit(limit),
+            Instruction::SetCurrency(currency) => {
+                self.check_currency(Some(currency))?;
+                self.account.set_currency(Some(currency));
+                Ok(Detail::default())
+            }
+            Instruction::CloseAccount => {
+                self.account.status = Status::CLOSED;
+                Ok(Detail::default())
+            }
+            Instruction::ReversePart(_) => unreachable!("a reversal needs its original"),
+        }
+    }
+
+    /// Gives back what the approved request `id`, which counted against `day`, still costs. Of a debit it leaves `leaving`.
+    pub fn reverse(&mut self, id: RequestId, approval: Approval, day: Day, leaving: u64) -> Decided {
+        let Approval { kind, amount, .. } = approval;
+        let given_back = match kind {
+            _ if kind.is_debit() && leaving < amount => {
+                self.credit(amount - leaving)?;
+                self.uncount(day, amount - leaving);
+                // A plain authorization's answer names no amount, and neither does that to its reversal in full.
+                Some(Detail::moved(if (kind, leaving) == (Kind::AUTHORIZE, 0) {
+                    0
+                } else {
+                    amount - leaving
+                }))
+            }
+            _ if leaving > 0 => None,
+            _ if kind.opens_hold() => self.close_hold(id),
+            Kind::INCREASE_HOLD => self.reverse_increase(id, approval, day),
+            _ => None,
+        };
+        given_back.ok_or(Outcome::NOTHING_TO_REVERSE)
+    }
+
+    /// The declines that no smaller amount would avoid.
+    fn check_may_pay(&self) -> Result<(), Outcome> {
+        let bars = [
+            (self.account.is_closed(), Outcome::ACCOUNT_CLOSED),
+            (self.is_card_blocked, Outcome::CARD_BLOCKED),
+            (self.controls().frozen != 0, Outcome::FROZEN),
+            (self.account.arrears > 0, Outcome::IN_ARREARS),
+        ];
+        bars.into_iter().find(|&(applies, _)| applies).map_or(Ok(()), |(_, decline)| Err(decline))
+    }
+
+    /// The most, from `least` to `most`, that may be added to a payment which already comes to `so_far`.
+    fn approvable(&self, least: u64, most: u64, so_far: u64) -> Result<u64, Outcome> {
+        self.check_may_pay()?;
+        let controls = self.controls();
+        let bounds = [
+            (controls.payment_cap.saturating_sub(so_far), Outcome::OVER_PAYMENT_CAP),
+            (controls.daily_cap.saturating_sub(controls.spent_today), Outcome::OVER_DAILY_CAP),
+            (self.account.balance.abs_diff(self.account.limit), Outcome::INSUFFICIENT_FUNDS),
+            (i64::MAX.cast_unsigned() - so_far, Outcome::OVERFLOW),
+        ];
+        let within = |most: u64, (allowance, decline)| {
+            if allowance < least { Err(decline) } else { Ok(most.min(allowance)) }
+        };
+        bounds.into_iter().try_fold(most, within)
+    }
+
+    /// Takes an approvable amount, and returns the day against which it counts.
+    fn spend(&mut self, amount: u64) -> Day {
+        self.account.balance = self.account.balance.strict_sub_unsigned(amount);
+        let controls = self.controls();
+        if controls.daily_cap == NO_CAP {
+            return Day::UNCOUNTED;
+        }
+        self.annexes
+            .set_controls(self.account, Controls { spent_today: controls.spent_today + amount, ..controls });
+        controls.today
+    }
+
+    /// Whether `day` is the one that the account counts. An account without controls counts none, and must not be given any
+    /// here, where nobody has checked that they fit.
+    fn is_counted(&self, day: Day) -> bool {
+        day == self.controls().today && (self.account.controls != 0 || self.rules < Rules::Sixth)
+    }
+
+    /// Lowers the count against the daily cap, if `day` is not over.
+    fn uncount(&mut self, day: Day, amount: u64) {
+        let controls = self.controls();
+        if self.is_counted(day) {
+            // A late reversal's day and amount are an archive's word, which must not be able to stop a replica.
+            let spent_today = controls.spent_today.saturating_sub(amount);
+            self.annexes.set_controls(self.account, Controls { spent_today, ..controls });
+        }
+    }
+
+    fn place_hold(&mut self, id: RequestId, least: u64, most: u64, expires_millis: u64) -> Decided {
+        self.check_new_hold(id, expires_millis)?;
+        let amount = self.approvable(least, most, 0)?;
+        self.check_space_for_hold()?;
+        self.set_aside(id, self.new_hold(expires_millis), amount);
+        Ok(Detail::moved(amount))
+    }
+
+    /// One with nothing in it yet.
+    fn new_hold(&self, expires_millis: u64) -> Hold {
+        Hold { expires_millis, author: self.author, ..Hold::default() }
+    }
+
+    fn check_new_hold(&mut self, id: RequestId, expires_millis: u64) -> Result<(), Outcome> {
+        if self.annexes.any_hold(self.account, id).is_some_and(|hold| hold.is_cleared)
+            || self.is_quoted_for_a_row(id)
+        {
+            // Its purchase is over, as when a completion has overtaken it.
+            Err(Outcome::ALREADY_REVERSED)
+        } else if expires_millis <= self.now_millis {
+            Err(Outcome::ALREADY_EXPIRED)
+        } else if !self.find_place_for_hold() {
+            Err(Outcome::TOO_MANY_HOLDS)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_space_for_hold(&self) -> Result<(), Outcome> {
+        if self.free_bytes < HOLD_BYTES || !self.annexes.has_space_for_hold(self.author) {
+            Err(Outcome::LEDGER_FULL)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns what is left of the hold.
+    fn capture(&mut self, id: RequestId, hold: Hold, amount: u64) -> Hold {
+        let rest = Hold { remaining: hold.remaining - amount, captured: hold.captured + amount, ..hold };
+        self.annexes.set_hold(self.account, id, rest);
+        rest
+    }
+
+    /// Ends a hold or a pending refund, if it is open.
+    fn close_hold(&mut self, id: RequestId) -> Option<Detail> {
+        self.annexes.hold(self.account, id).map(|hold| self.give_back(id, hold, hold.remaining, hold.day))
+    }
+
+    fn increase_hold(&mut self, increment: RequestId, id: RequestId, amount: u64) -> Decided {
+        let mut hold = self.hold_with(id, 0)?;
+        hold.provenance.is_increased = self.rules >= Rules::Sixth;
+        self.annexes.set_hold(self.account, id, hold);
+        hold = self.with_increment(hold, increment);
+        // The increment that a partial reversal had overtaken needs no advice after all.
+        hold.provenance.ceiling = 0;
+        let growth = self.meet_request(&mut hold, increment, amount);
+        self.approvable(growth, growth, hold.remaining + hold.captured)?;
+        let day = self.set_aside(id, hold, growth);
+        self.finish_reduction(id);
+        Ok(Detail { day, hold: id, ..Detail::moved(amount) })
+    }
+
+    fn set_aside(&mut self, id: RequestId, hold: Hold, amount: u64) -> Day {
+        let day = self.spend(amount);
+        let counted = match day {
+            Day::UNCOUNTED => 0,
+            _ if day == hold.day => hold.counted + amount,
+            _ => amount,
+        };
+        self.annexes.set_hold(
+            self.account,
+            id,
+            Hold { remaining: hold.remaining + amount, day, counted, ..hold },
+        );
+        day
+    }
+
+    /// An open hold that has at least `amount` left.
+    fn hold_with(&self, id: RequestId, amount: u64) -> Result<Hold, Outcome> {
+        let hold = self
+            .annexes
+            .hold(self.account, id)
+            .filter(|hold| !hold.is_refund)
+            .ok_or(Outcome::UNKNOWN_HOLD)?;
+        if amount <= hold.remaining { Ok(hold) } else { Err(Outcome::EXCEEDS_HOLD) }
+    }
+
+    /// Makes `amount` of a hold available again. It is taken to have been approved on `day`, as far as it can have.
+    fn give_back(&mut self, id: RequestId, hold: Hold, amount: u64, day: Day) -> Detail {
+        let uncounted = if day == hold.day { amount.min(hold.counted) } else { 0 };
+        self.uncount(hold.day, uncounted);
+        let hold = Hold { remaining: hold.remaining - amount, counted: hold.counted - uncounted, ..hold };
+        self.annexes.set_hold(self.account, id, hold);
+        if !hold.is_refund {
+            self.add(amount);
+        }
+        Detail::moved(amount)
+    }
+
+    /// A lower limit repays arrears, as a credit does.
+    fn set_limit(&mut self, limit: i64) -> Decided {
+        if self.account.balance < limit {
+            return Err(Outcome::BALANCE_BELOW_LIMIT);
+        }
+        self.account.limit = limit;
+        self.account.set_net(self.account.net());
+        Ok(Detail::default())
+    }
+
+    fn set_daily_cap(&mut self, cap: Option<u64>, day_starts: u32) -> Decided {
+        let controls = self.controls();
+        self.control(match cap {
+            Some(daily_cap) => {
+                Controls { daily_cap, day_starts, day_ends_millis: self.end_of_day(day_starts), ..controls }
+            }
+            None if controls.daily_cap == NO_CAP => controls,
+            None => Controls {
+                daily_cap: NO_CAP,
+                day_starts: 0,
+                day_ends_millis: u64::MAX,
+                ..counting_anew(controls)
+            },
+        })
+    }
+
+    fn control(&mut self, controls: Controls) -> Decided {
+        if controls != self.controls() {
+            if self.account.controls == 0 && self.free_bytes < CONTROLS_BYTES {
+                return Err(Outcome::LEDGER_FULL);
+            }
+            self.annexes.set_controls(self.account, controls);
+        }
+        Ok(Detail::default())
+    }
+
+    pub fn statement(&self, lists_holds: bool) -> Statement {
+        let (controls, cap) = (self.controls(), |cap| (cap != NO_CAP).then_some(cap));
+        let listed = |(id, Hold { remaining, captured, expires_millis, .. })| OpenHold {
+            id,
+            remaining,
+            captured,
+            expires_millis,
+        };
+        let (refunds, holds): (Vec<_>, Vec<_>) =
+            self.annexes.holds(self.account).partition(|(_, it)| it.is_refund);
+        Statement {
+            posted: self.account.posted(),
+            limit: self.account.limit,
+            payment_cap: cap(controls.payment_cap),
+            daily_cap: cap(controls.daily_cap),
+            spent_today: controls.spent_today,
+            day_starts: controls.day_starts,
+            is_frozen: controls.frozen != 0,
+            open_holds: holds.len() as u8,
+            holds: if lists_holds { holds.into_iter().map(listed).collect() } else { Vec::new() },
+            arrears: self.account.arrears,
+            pending_refunds: refunds.iter().fold(0, |sum, (_, refund)| sum.saturating_add(refund.remaining)),
+            currency: self.account.currency(),
+            is_closed: self.account.is_closed(),
+        }
+    }
+}
+
+fn counting_anew(controls: Controls) -> Controls {
+    Controls { today: Day(controls.today.0 + 1), spent_today: 0, ..controls }
+}

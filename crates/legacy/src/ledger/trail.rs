@@ -1,0 +1,211 @@
+//! What applying an entry leaves behind for the feed.
+//!
+//! The ledger's thread has no time to spare, so it keeps only the answers that it has made anyway, and notes the
+//! little that they do not tell. Another thread joins those to the entry's commands.
+
+use crate::types::feed::{BlockHeader, BlockWriter, Change, FeedPosition};
+use crate::types::{
+    AccountId, Annotations, Answer, Class, EncodedAnnotations, Entry, HashKey, Kind, Outcome, Point,
+    Position, ProfileKey, Request, RequestId, Requests, Results, ShardId, Slot, Unwrapped,
+};
+
+use crate::ledger::accounts::Account;
+use crate::ledger::annex::Day;
+
+/// A hold or a pending refund that time has ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Expiry {
+    pub account: AccountId,
+    pub hold: RequestId,
+    /// What was left of it.
+    pub amount: u64,
+    pub is_refund: bool,
+    pub effect: Balances,
+    pub balance: i64,
+}
+
+/// An account's three sums, or what something added to them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Balances {
+    pub available: i64,
+    pub posted: i64,
+    pub arrears: i64,
+}
+
+impl Balances {
+    pub fn of(account: &Account) -> Self {
+        Self { available: account.balance, posted: account.posted(), arrears: account.arrears.cast_signed() }
+    }
+
+    pub fn since(self, before: Self) -> Self {
+        Self {
+            available: self.available - before.available,
+            posted: self.posted - before.posted,
+            arrears: self.arrears - before.arrears,
+        }
+    }
+}
+
+/// What one entry's answers do not tell.
+#[derive(Debug, Default)]
+pub struct Notes {
+    pub expiries: Vec<Expiry>,
+    /// One for each request that was carried out, but for those of kind `authorize`.
+    pub effects: Vec<Balances>,
+    /// For each request that counts against a daily cap, in order, the day.
+    pub cap_days: Vec<(Position, Day)>,
+    /// For each `authorize` that a partial reversal had overtaken, in order, what it added to the balance.
+    pub reduced: Vec<(Position, i64)>,
+}
+
+/// An entry, and what the ledger made of it.
+#[derive(Debug)]
+pub struct Trail {
+    pub(crate) shard: ShardId,
+    pub(crate) hash_key: HashKey,
+    pub(crate) after: Point,
+    pub(crate) branch_first: Point,
+    pub(crate) entry: Entry,
+    /// Every frame's, joined.
+    pub(crate) results: Vec<u8>,
+    pub(crate) notes: Notes,
+}
+
+impl Trail {
+    /// The entry's slot.
+    pub fn slot(&self) -> Slot {
+        self.entry.point.slot
+    }
+
+    /// Whether the entry's block of the feed has any change.
+    pub fn has_changes(&self) -> bool {
+        let mut has_changes = !self.notes.expiries.is_empty();
+        self.for_each_decision(|_| has_changes = true);
+        has_changes
+    }
+
+    /// Appends the entry's block of the feed to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let Entry { epoch, point, time, .. } = self.entry;
+        let Self { after, branch_first, .. } = *self;
+        let mut block = BlockWriter::new(BlockHeader { after, point, epoch, time, branch_first }, out);
+        // An account gives back its expired holds before it does anything else, and ledger time stands still
+        // within an entry. So wherever in the entry an expiry was noticed, it may as well have come first.
+        self.expiries().for_each(|change| block.push(&change));
+        self.for_each_decision(|change| block.push(&change));
+        block.finish();
+    }
+
+    fn expiries(&self) -> impl Iterator<Item = Change> {
+        self.notes.expiries.iter().enumerate().map(|(index, expiry)| Change {
+            position: FeedPosition::of_expiry(self.slot(), self.shard, index),
+            time: self.entry.time,
+            account: expiry.account,
+            id: expiry.hold,
+            kind: if expiry.is_refund { Change::REFUND_EXPIRY } else { Change::EXPIRY },
+            outcome: Outcome::OK,
+            amount: expiry.amount.cast_signed(),
+            available_change: expiry.effect.available,
+            posted_change: expiry.effect.posted,
+            arrears_change: expiry.effect.arrears,
+            balance: expiry.balance,
+            hold: Some(expiry.hold),
+            terms: 0,
+            cap_day: 0,
+            annotations: EncodedAnnotations::default(),
+        })
+    }
+
+    fn for_each_decision(&self, mut sink: impl FnMut(Change)) {
+        let (mut rest, mut effects) = (&self.results[..], self.notes.effects.iter().copied());
+        for (sequencer, commands) in self.entry.frames() {
+            let position = |index| Position::new(self.slot(), self.shard, sequencer, index);
+            let mut results = Results::new(position(0), rest);
+            for (request, index) in Requests::new(commands).zip(0..) {
+                let answer = results.take().expect("every command has its answer");
+                let is_first = answer.outcome.class() == Class::Decided && answer.position == position(index);
+                if !is_first
+                    || request.kind.is_read()
+                    || matches!(request.kind.base(), Kind::RAISE_BUDGETS | Kind::FIND_ORIGINAL)
+                {
+                    continue;
+                }
+                sink(match request.kind {
+                    Kind::AUTHORIZE => self.authorization(&request, &answer),
+                    _ => self.any_decision(request, &answer, &mut effects),
+                });
+            }
+            rest = results.rest();
+        }
+    }
+
+    /// Its answer tells all.
+    fn authorization(&self, request: &Request, answer: &Answer) -> Change {
+        let amount = request.amount.cast_signed();
+        let change =
+            match self.notes.reduced.binary_search_by_key(&answer.position, |&(position, _)| position) {
+                Ok(index) => self.notes.reduced[index].1,
+                Err(_) if answer.outcome == Outcome::OK => amount.wrapping_neg(),
+                Err(_) => 0,
+            };
+        Change {
+            position: answer.position.into(),
+            time: self.entry.time,
+            account: request.account,
+            id: request.id,
+            kind: request.kind,
+            outcome: answer.outcome,
+            amount,
+            available_change: change,
+            posted_change: change,
+            arrears_change: 0,
+            balance: answer.balance,
+            hold: None,
+            terms: 0,
+            cap_day: self.cap_day_of(answer.position).0,
+            annotations: EncodedAnnotations::default(),
+        }
+    }
+
+    fn cap_day_of(&self, position: Position) -> Day {
+        let days = &self.notes.cap_days;
+        days.binary_search_by_key(&position, |&(it, _)| it).map_or(Day::UNCOUNTED, |index| days[index].1)
+    }
+
+    fn any_decision(
+        &self,
+        request: Request,
+        answer: &Answer,
+        effects: &mut impl Iterator<Item = Balances>,
+    ) -> Change {
+        let Unwrapped { request, annotations, .. } = request.unwrapped().expect("it was decided");
+        let usual = Change {
+            annotations: EncodedAnnotations::new(&Annotations {
+                checked: None,
+                pricing: None,
+                is_preauthorized: false,
+                has_archive: false,
+                ..annotations
+            }),
+            ..self.authorization(&request, answer)
+        };
+        let effect = match (answer.outcome, request.kind) {
+            (_, Kind::AUTHORIZE) => return usual,
+            (Outcome::OK, _) => effects.next().unwrap_or_default(),
+            _ => Balances::default(),
+        };
+        let given_back = || answer.payload.try_into().map_or(effect.posted, i64::from_le_bytes);
+        Change {
+            amount: if request.kind.names_no_amount() { given_back() } else { usual.amount },
+            available_change: effect.available,
+            posted_change: effect.posted,
+            arrears_change: effect.arrears,
+            hold: request.hold(),
+            terms: match ProfileKey::hides(request.kind) {
+                true => ProfileKey::of(&self.hash_key, request.account).terms_of(&request),
+                false => request.terms(),
+            },
+            ..usual
+        }
+    }
+}

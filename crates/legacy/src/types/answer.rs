@@ -1,0 +1,250 @@
+//! What a request gets back.
+
+use std::fmt;
+
+use crate::types::codec::codes;
+use crate::types::{Malformed, Reader, ReplicaId, ShardId, Slot};
+
+/// What an outcome says about the request's effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Class {
+    /// It may or may not have been applied. Retry with the same ID, or reverse.
+    Unknown,
+    /// It has a position in the order, and a retry gets the same answer.
+    Decided,
+    /// This attempt had no effect.
+    Refused,
+}
+
+/// How a request ended. The number alone tells the class, so old clients can read new outcomes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Outcome(pub u8);
+
+codes! {
+    Outcome;
+    /// No answer by the deadline.
+    UNKNOWN = 0;
+    /// Carried out: in part, if the request allowed that.
+    OK = 1;
+    /// The balance would go below the limit.
+    INSUFFICIENT_FUNDS = 2;
+    /// No such account. The balance is reported as 0.
+    UNKNOWN_ACCOUNT = 3;
+    /// An authorization that came after its reversal.
+    ALREADY_REVERSED = 4;
+    /// The authorization was declined or has not been seen, or the ID is not an authorization's.
+    NOTHING_TO_REVERSE = 5;
+    /// The balance would leave its range.
+    OVERFLOW = 6;
+    /// The account was opened before, by another request.
+    ACCOUNT_EXISTS = 7;
+    /// The profile does not have the size of the first one that was written.
+    WRONG_PROFILE_SIZE = 8;
+    /// The shard has used up its memory for accounts, or for holds.
+    LEDGER_FULL = 9;
+    /// The account is frozen.
+    FROZEN = 10;
+    /// The authorization, or the hold in all, would come to more than the cap for each payment.
+    OVER_PAYMENT_CAP = 11;
+    /// The day's payments would come to more than their cap.
+    OVER_DAILY_CAP = 12;
+    /// No such hold is open: it was never placed, or is used up, given back or expired.
+    UNKNOWN_HOLD = 13;
+    /// The capture or release is for more than is left of the hold.
+    EXCEEDS_HOLD = 14;
+    /// The account has as many open holds as it may.
+    TOO_MANY_HOLDS = 15;
+    /// The hold's lifetime was over before it arrived.
+    ALREADY_EXPIRED = 16;
+    /// The available balance is below the new limit.
+    BALANCE_BELOW_LIMIT = 17;
+    /// The account has arrears, which must be repaid before anything more is approved.
+    IN_ARREARS = 18;
+    /// The request names another currency than the account's.
+    WRONG_CURRENCY = 19;
+    /// The account has been closed.
+    ACCOUNT_CLOSED = 20;
+    /// No such card has been linked to an account.
+    UNKNOWN_CARD = 21;
+    /// The card was linked before, by another request.
+    CARD_EXISTS = 22;
+    /// The request says that its card is blocked.
+    CARD_BLOCKED = 23;
+    /// A row of a clearing file has posted this authorization, for this very amount.
+    ALREADY_POSTED = 24;
+    /// A row of a clearing file has posted this authorization, for another amount.
+    POSTED_OTHERWISE = 25;
+    /// The request cannot be admitted just now.
+    OVERLOADED = 65;
+    /// The ID is behind the horizon. An earlier attempt may have been applied.
+    TOO_OLD = 66;
+    /// This account and ID were used for another kind, amount or payload.
+    ID_CONFLICT = 67;
+    /// The amount, kind or payload makes no sense, or the ID is over 60 s in the future.
+    INVALID = 68;
+    /// A late request cannot be settled until the archive has come further. Try again.
+    ARCHIVE_BEHIND = 70;
+    /// An ISO 8583 message with this ID has been repeated with another time, and goes by the ID that `find_original` gives.
+    RENAMED = 72;
+    /// The hold that an advice adds to has not arrived yet. Try again.
+    TOO_EARLY = 73;
+    /// A clearing file may have posted the same purchase, and only the ledger's history can tell.
+    HISTORY_NEEDED = 78;
+    /// The hold that a row of a clearing file counted on has ended meanwhile, so something else may have posted it.
+    HOLD_ENDED = 79;
+}
+
+impl Outcome {
+    /// Whether the request is decided, refused or unknown.
+    pub fn class(self) -> Class {
+        match self.0 {
+            1..=63 => Class::Decided,
+            64..=127 => Class::Refused,
+            _ => Class::Unknown,
+        }
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.name() {
+            Some(name) => f.pad(name),
+            None => write!(f, "outcome_{}", self.0),
+        }
+    }
+}
+
+impl fmt::Debug for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// A place in the one total order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Position {
+    /// The slot in which the command was framed.
+    pub slot: Slot,
+    /// `shard << 32 | sequencer << 24 | index`, where the index counts the commands of one frame.
+    pub place: u64,
+}
+
+impl Position {
+    /// The low bits of a place, which count the commands of one frame.
+    pub const INDEX_BITS: u32 = 24;
+
+    /// The position of a frame's command number `index`.
+    pub fn new(slot: Slot, shard: ShardId, sequencer: ReplicaId, index: u32) -> Self {
+        debug_assert!(index < 1 << Self::INDEX_BITS, "a frame is bounded by `Settings::frame_bytes`");
+        Self {
+            slot,
+            place: u64::from(shard.0) << 32 | u64::from(sequencer.0) << Self::INDEX_BITS | u64::from(index),
+        }
+    }
+
+    /// The six digits that a card network gets with an approval at this position. They are not unique.
+    pub fn approval_code(self) -> u32 {
+        (self.slot.0 % 1_000 * 1_000 + self.place % 1_000) as u32
+    }
+}
+
+/// The end of one attempt. Only a decided answer has a position and a balance; in others both are zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer<'a> {
+    /// How it ended.
+    pub outcome: Outcome,
+    /// Where it was first applied.
+    pub position: Position,
+    /// The available balance just after that.
+    pub balance: i64,
+    /// A profile, a statement, a card, a [`Posting`], or the `u64` amount that an [`Instruction`](crate::types::Instruction) or its reversal moved.
+    pub payload: &'a [u8],
+}
+
+/// The payload of an `ok` to a request that [cannot be declined](crate::types::Kind::is_forced): three `u64`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Posting {
+    /// What was debited or held, which is all that was asked for.
+    pub amount: u64,
+    /// How much the arrears grew.
+    pub to_arrears: u64,
+    /// How much of a hold was used or given back, which can exceed `amount`. Zero if none was found.
+    pub from_hold: u64,
+}
+
+impl Posting {
+    /// The length of its encoding.
+    pub const BYTES: usize = 24;
+
+    /// The payload.
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let words = [self.amount, self.to_arrears, self.from_hold].map(u64::to_le_bytes);
+        words.as_flattened().try_into().expect("three words")
+    }
+}
+
+const HAS_POSITION: u8 = 1;
+const HAS_PAYLOAD: u8 = 2;
+
+impl Answer<'_> {
+    /// A refusal, or `unknown`.
+    pub fn undecided(outcome: Outcome) -> Self {
+        Self { outcome, position: Position::default(), balance: 0, payload: &[] }
+    }
+
+    /// Appends the answer to the results that a replica returns to a sequencer:
+    /// `outcome u8 | flags u8 | balance i64 | [slot u64 | place u64] | [length u32 | payload]`.
+    ///
+    /// The sequencer knows where it `framed` the command, so only a retry's earlier position is spelled out.
+    pub fn encode_result(&self, framed: Position, out: &mut Vec<u8>) {
+        let moved = self.position != framed && self.outcome.class() == Class::Decided;
+        let mut head = [0; 10];
+        head[0] = self.outcome.0;
+        head[1] = (u8::from(moved) * HAS_POSITION) | (u8::from(!self.payload.is_empty()) * HAS_PAYLOAD);
+        head[2..].copy_from_slice(&self.balance.to_le_bytes());
+        out.extend_from_slice(&head);
+        if moved {
+            out.extend_from_slice(&self.position.slot.0.to_le_bytes());
+            out.extend_from_slice(&self.position.place.to_le_bytes());
+        }
+        if !self.payload.is_empty() {
+            out.extend_from_slice(&(self.payload.len() as u32).to_le_bytes());
+            out.extend_from_slice(self.payload);
+        }
+    }
+}
+
+/// The answers to one frame's commands, in order, as written by [`Answer::encode_result`].
+#[derive(Clone, Debug)]
+pub struct Results<'a> {
+    reader: Reader<'a>,
+    framed: Position,
+}
+
+impl<'a> Results<'a> {
+    /// Reads the results of the frame whose first command is at `first`.
+    pub fn new(first: Position, bytes: &'a [u8]) -> Self {
+        Self { reader: Reader::new(bytes), framed: first }
+    }
+
+    /// What has not been read yet.
+    pub fn rest(&self) -> &'a [u8] {
+        self.reader.rest()
+    }
+
+    /// The answer to the next command.
+    pub fn take(&mut self) -> Result<Answer<'a>, Malformed> {
+        let reader = &mut self.reader;
+        let (outcome, flags, balance) = (Outcome(reader.u8()?), reader.u8()?, reader.i64()?);
+        let position = if flags & HAS_POSITION != 0 {
+            Position { slot: Slot(reader.u64()?), place: reader.u64()? }
+        } else if outcome.class() == Class::Decided {
+            self.framed
+        } else {
+            Position::default()
+        };
+        let payload = if flags & HAS_PAYLOAD != 0 { reader.sized()? } else { &[] };
+        self.framed.place += 1;
+        Ok(Answer { outcome, position, balance, payload })
+    }
+}

@@ -1,0 +1,48 @@
+//! The words and encodings of the released programs, as far as replay needs them. Every integer is little-endian.
+
+mod annotations;
+mod answer;
+mod budgets;
+mod card;
+mod checked;
+mod codec;
+mod configuration;
+mod entry;
+pub mod feed;
+mod follow_up;
+mod grid;
+mod hash_key;
+mod instruction;
+mod kind;
+mod late;
+mod lineage;
+mod namesakes;
+pub mod packed;
+mod profile_key;
+mod request;
+mod reversal;
+mod settings;
+mod statement;
+mod time;
+
+pub use annotations::{Annotations, Currency, EncodedAnnotations, Pricing};
+pub use answer::{Answer, Class, Outcome, Position, Posting, Results};
+pub use budgets::Budgets;
+pub use card::{CardId, CardRequest, LinkedCard};
+pub use checked::{Checked, CheckedRow};
+pub use codec::{Malformed, Reader};
+pub use configuration::{Configuration, Ended, Loss};
+pub use entry::{Digest, Entry, Point};
+pub use follow_up::{Advice, Alias, ClearedRow, FollowUp, FollowUps, Paid, are_one_message};
+pub use grid::{ClusterId, ReplicaId, ShardId};
+pub use hash_key::{HashKey, HashUse};
+pub use instruction::{Instruction, NO_CAP, SECONDS_IN_A_DAY};
+pub use kind::Kind;
+pub use late::{Approval, Late, Unwrapped};
+pub use lineage::{Branch, Lineage, Origin};
+pub use profile_key::ProfileKey;
+pub use request::{AccountId, Request, RequestId, Requests};
+pub use reversal::Reversal;
+pub use settings::Settings;
+pub use statement::{OpenHold, Statement};
+pub use time::{Epoch, Slot, UnixTime};

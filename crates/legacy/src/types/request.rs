@@ -1,0 +1,156 @@
+//! What a gateway asks for. A request keeps one encoding from the gateway's socket to the log, where it
+//! is called a command.
+
+use crate::types::{Annotations, CardRequest, FollowUp, Instruction, Kind, Late, Malformed, Reader};
+
+/// Any `u64` can number an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AccountId(pub u64);
+
+/// Names a request within its account. The top 48 bits are the Unix millisecond at which it was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u128);
+
+impl RequestId {
+    /// How far the time in an ID may be ahead of ledger time.
+    pub const MOST_MILLIS_AHEAD: u64 = 60_000;
+
+    /// An ID made at `millis`, with the low 80 bits of `unique`.
+    pub fn new(millis: u64, unique: u128) -> Self {
+        Self(u128::from(millis) << 80 | unique & ((1 << 80) - 1))
+    }
+
+    /// The Unix millisecond at which it was made.
+    pub fn millis(self) -> u64 {
+        (self.0 >> 80) as u64
+    }
+}
+
+/// One request: `kind u8 | payload length u16 | id u128 | account u64 | amount u64 | payload`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request<'a> {
+    /// What to do.
+    pub kind: Kind,
+    /// The same ID on the same account is a retry.
+    pub id: RequestId,
+    /// The only account that the request touches.
+    pub account: AccountId,
+    /// Minor units.
+    pub amount: u64,
+    /// Empty for plain payments.
+    pub payload: &'a [u8],
+}
+
+impl<'a> Request<'a> {
+    /// The size of a request with no payload.
+    pub const HEAD_BYTES: usize = 35;
+    /// The longest profile that a ledger can have.
+    pub const MAX_PROFILE_BYTES: usize = 4096;
+    /// The longest payload: a limit and a profile, late and with annotations.
+    pub const MAX_PAYLOAD_BYTES: usize = Annotations::MAX_BYTES + Late::BYTES + 8 + Self::MAX_PROFILE_BYTES;
+
+    /// Whether its kind, amount and payload make sense. That takes no ledger to tell, so an invalid request can be
+    /// refused wherever it is first seen.
+    pub fn is_valid(&self) -> bool {
+        self.is_plain_authorization() || self.is_valid_in_general()
+    }
+
+    /// Nearly all requests are, so admission and the sequencer settle them without a call.
+    fn is_plain_authorization(&self) -> bool {
+        self.kind == Kind::AUTHORIZE && self.payload.is_empty() && self.amount.cast_signed() > 0
+    }
+
+    fn is_valid_in_general(self) -> bool {
+        self.unwrapped().is_some_and(|unwrapped| unwrapped.request.is_valid_unwrapped())
+    }
+
+    fn is_valid_unwrapped(self) -> bool {
+        let amount = self.amount.cast_signed();
+        match self.kind {
+            Kind::AUTHORIZE | Kind::CREDIT => self.payload.is_empty() && amount > 0,
+            Kind::LINK_CARD | Kind::BLOCK_CARD | Kind::UNBLOCK_CARD | Kind::READ_CARD => {
+                CardRequest::parse(&self).is_some()
+            }
+            kind if kind.is_read() || kind == Kind::REVERSE => self.payload.is_empty(),
+            Kind::RAISE_BUDGETS => crate::types::Budgets::parse(&self).is_some(),
+            Kind::OPEN => self.payload.split_first_chunk().is_some_and(|(&limit, profile)| {
+                amount >= i64::from_le_bytes(limit) && profile.len() <= Self::MAX_PROFILE_BYTES
+            }),
+            Kind::WRITE_PROFILE => (1..=Self::MAX_PROFILE_BYTES).contains(&self.payload.len()),
+            _ => Instruction::parse(&self).is_some() || FollowUp::parse(&self).is_some(),
+        }
+    }
+
+    /// The hold or pending refund that a request without annotations places or names.
+    pub fn hold(&self) -> Option<RequestId> {
+        match self.kind {
+            kind if kind.opens_hold() => Some(self.id),
+            _ => Instruction::parse(self).map_or_else(|| FollowUp::parse(self)?.hold(), Instruction::hold),
+        }
+    }
+
+    /// Stands for what the payload of a request without annotations says besides its [hold](Self::hold): a lifetime, a limit or
+    /// a profile, say. It is zero if there is nothing. With it the feed tells a retry from another request under the same ID.
+    pub fn terms(&self) -> u64 {
+        if let Some(FollowUp::ReversePart { replaced, .. }) = FollowUp::parse(self) {
+            // A late request needs the amount itself.
+            return replaced;
+        }
+        let says_nothing =
+            self.payload.is_empty() || self.hold().is_some_and(|hold| self.payload == hold.0.to_le_bytes());
+        // Any JSON parser keeps 53 bits exact.
+        let digest = crate::types::Digest(self.id.0 as u64).then(self.payload);
+        if says_nothing { 0 } else { (digest.0 >> 11).max(1) }
+    }
+
+    /// Appends the request to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        assert!(self.payload.len() <= Self::MAX_PAYLOAD_BYTES, "the caller checks the payload's length");
+        let mut head = [0; Request::HEAD_BYTES];
+        head[0] = self.kind.0;
+        head[1..3].copy_from_slice(&(self.payload.len() as u16).to_le_bytes());
+        head[3..19].copy_from_slice(&self.id.0.to_le_bytes());
+        head[19..27].copy_from_slice(&self.account.0.to_le_bytes());
+        head[27..].copy_from_slice(&self.amount.to_le_bytes());
+        out.extend_from_slice(&head);
+        if !self.payload.is_empty() {
+            out.extend_from_slice(self.payload);
+        }
+    }
+
+    /// Takes one request from `reader`.
+    pub fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let mut head = Reader::new(reader.bytes(Self::HEAD_BYTES)?);
+        let (kind, length) = (Kind(head.u8()?), usize::from(head.u16()?));
+        if length > Self::MAX_PAYLOAD_BYTES {
+            return Err(Malformed("a request's payload is too long"));
+        }
+        Ok(Self {
+            kind,
+            id: RequestId(head.u128()?),
+            account: AccountId(head.u64()?),
+            amount: head.u64()?,
+            payload: reader.bytes(length)?,
+        })
+    }
+}
+
+/// The requests in a run of encoded ones. It ends at the first that is malformed, so every replica reads the
+/// same commands from the same bytes, whatever they are.
+#[derive(Clone, Debug)]
+pub struct Requests<'a>(Reader<'a>);
+
+impl<'a> Requests<'a> {
+    /// Reads `bytes` from the start.
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(Reader::new(bytes))
+    }
+}
+
+impl<'a> Iterator for Requests<'a> {
+    type Item = Request<'a>;
+
+    fn next(&mut self) -> Option<Request<'a>> {
+        Request::decode(&mut self.0).inspect_err(|_| self.0 = Reader::new(&[])).ok()
+    }
+}
