@@ -1,7 +1,5 @@
 //! What a request gets back.
 
-use std::fmt;
-
 use crate::types::codec::codes;
 use crate::types::{Malformed, Reader, ReplicaId, ShardId, Slot};
 
@@ -17,7 +15,7 @@ pub enum Class {
 }
 
 /// How a request ended. The number alone tells the class, so old clients can read new outcomes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Outcome(pub u8);
 
 codes! {
@@ -102,21 +100,6 @@ impl Outcome {
             64..=127 => Class::Refused,
             _ => Class::Unknown,
         }
-    }
-}
-
-impl fmt::Display for Outcome {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.name() {
-            Some(name) => f.pad(name),
-            None => write!(f, "outcome_{}", self.0),
-        }
-    }
-}
-
-impl fmt::Debug for Outcome {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, f)
     }
 }
 
