@@ -13,6 +13,7 @@ use client::{
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
+use types::{Event, Malformed};
 
 use crate::ConnectError;
 use crate::pending::{Pending, lock};
@@ -140,6 +141,7 @@ fn call(
         "post_part" => client.post_part(account, id, argument!(0), RequestId(argument!(1))),
         "authorize_refund" => client.authorize_refund(account, id, argument!(0), argument!(1)),
         "post_refund" => client.post_refund(account, id, argument!(0), Option::map(argument!(1), RequestId)),
+        "event" => client.event(account, id, event(arguments)?),
         "set_currency" => {
             let currency =
                 Currency::new(argument!(0)).ok_or_else(|| PyValueError::new_err("no such currency"))?;
@@ -163,6 +165,23 @@ fn call(
         "read_profile" => client.read_profile(account),
         _ => return Err(PyValueError::new_err(format!("the Rust client has no method {method}"))),
     })
+}
+
+fn event(arguments: &Bound<'_, PyTuple>) -> PyResult<Event> {
+    let (step, class, amount, fee, is_refund, up_to, keep_hold, digest): (
+        String,
+        String,
+        _,
+        _,
+        _,
+        _,
+        _,
+        String,
+    ) = arguments.extract()?;
+    let wrong = |Malformed(advice)| PyValueError::new_err(advice);
+    let event = Event::new(step.parse().map_err(wrong)?, class.parse().map_err(wrong)?, amount);
+    let event = Event { fee, is_refund, up_to, ..event }.digesting(&digest).ending_hold_unless(keep_hold);
+    event.check().map(|()| event).map_err(PyValueError::new_err)
 }
 
 fn cannot_connect(cause: impl Display) -> PyErr {

@@ -17,6 +17,7 @@ struct Decision {
     statement: Option<Statement>,
     posting: Option<(u64, u64)>,
     card: Option<(u64, bool)>,
+    applied: Option<(u64, i64, i64, i64)>,
     payload: Vec<u8>,
 }
 
@@ -57,6 +58,9 @@ impl From<client::Decision> for Decision {
             statement: decision.statement().map(Statement::from),
             posting: decision.posting().map(|posting| (posting.from_hold, posting.to_arrears)),
             card: decision.card().map(|card| (card.account.0, card.is_blocked)),
+            applied: decision
+                .applied()
+                .map(|it| (it.approved, it.posted_change, it.held_change, it.arrears_change)),
             payload: decision.payload,
         }
     }

@@ -1,6 +1,6 @@
 //! An answer has space only for an outcome's number, so the reason for `invalid` is worked out from the request.
 
-use types::{Kind, Request};
+use types::{Event, Kind, Request};
 
 /// What the texts of a reference must be.
 pub const REFERENCE_RULE: &str =
@@ -15,6 +15,7 @@ pub fn why_invalid(request: &Request<'_>) -> String {
         _ if request.is_valid() => {
             "the time in its ID is over 60 s ahead of the ledger's; check the sender's clock".into()
         }
+        (Kind::EVENT, _) if let Some(why) = why_senseless(&request) => why.into(),
         (Kind::OPEN, Some(limit)) if amount < limit => format!(
             "the balance {amount} is below the limit {limit}; the limit is the lowest that the balance may go, so \
              a credit line of {size} is a limit of -{size}",
@@ -25,4 +26,8 @@ pub fn why_invalid(request: &Request<'_>) -> String {
         }
         _ => "its kind is unknown, or a value other than its amount is out of range".into(),
     }
+}
+
+fn why_senseless(request: &Request<'_>) -> Option<&'static str> {
+    Event::from_payload(request.amount.cast_signed(), request.payload.try_into().ok()?).ok()?.check().err()
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use archive::{Archive, ArchiveError, Settlement};
+use archive::Settlement;
 use client::{Annotations, Client, Kind, Outcome, Reply, Request, Role};
 use tokio::sync::oneshot;
-use types::{AccountId, Lineage, RequestId};
+use types::{AccountId, Lineage};
 
 use crate::archived::{Archived, Unanswered};
 use crate::metrics::Metrics;
@@ -25,10 +25,6 @@ pub struct Caller {
     name: Option<Arc<str>>,
     cards: Option<Arc<Cards>>,
     archive: Option<Arc<Archived>>,
-    /// How a clearing row would name the ISO 8583 posting that it sends for.
-    id_in_rows: Option<RequestId>,
-    /// The amount that its ISO 8583 message undoes. See [`Request::repeat_in_its_place`](types::Request::repeat_in_its_place).
-    undone: Option<u64>,
 }
 
 impl Caller {
@@ -39,18 +35,7 @@ impl Caller {
         listener_kind: ListenerKind,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self {
-            client,
-            role,
-            share,
-            listener_kind,
-            metrics,
-            name: None,
-            cards: None,
-            archive: None,
-            id_in_rows: None,
-            undone: None,
-        }
+        Self { client, role, share, listener_kind, metrics, name: None, cards: None, archive: None }
     }
 
     pub fn with_name(self, name: Option<&str>) -> Self {
@@ -74,16 +59,12 @@ impl Caller {
         Self { archive, ..self }
     }
 
-    pub(crate) fn with_id_in_rows(self, id_in_rows: Option<RequestId>) -> Self {
-        Self { id_in_rows, ..self }
-    }
-
-    pub(crate) fn with_undone(self, undone: Option<u64>) -> Self {
-        Self { undone, ..self }
-    }
-
     pub fn archive(&self) -> Option<&Arc<Archived>> {
         self.archive.as_ref()
+    }
+
+    pub(crate) fn metrics(&self) -> &Metrics {
+        &self.metrics
     }
 
     pub(crate) fn share(&self) -> &Arc<Share> {
@@ -127,17 +108,15 @@ impl Caller {
             done(reply);
         };
         match &self.archive {
-            _ if !self.role.may_request(request.kind) => done(Reply::Refused(Outcome::FORBIDDEN)),
+            _ if !self.role.may_request(request.kind_to_permit()) => done(Reply::Refused(Outcome::FORBIDDEN)),
             _ if is_beyond_share => done(Reply::Refused(Outcome::OVERLOADED)),
             None => self.client.submit(request, done),
             Some(archive) => {
                 let (caller, archive, order) = (self.clone(), Arc::clone(archive), Order::copy_of(request));
                 self.client.submit(request, move |reply| match reply {
                     // This runs on the client's thread, which must not wait for the archive.
-                    Reply::Refused(refusal)
-                        if refusal == Outcome::HISTORY_NEEDED || order.needs_archive(refusal) =>
-                    {
-                        archive.runtime.spawn(async move { done(caller.settle(order, refusal).await) });
+                    Reply::Refused(Outcome::TOO_OLD) => {
+                        archive.runtime.spawn(async move { done(caller.settle(order).await) });
                     }
                     reply => done(reply),
                 });
@@ -147,67 +126,16 @@ impl Caller {
 
     /// Ends a request that the ledger alone cannot decide. The edge vouches for what the archive has, so the request with
     /// its word needs only the edge's own role.
-    async fn settle(&self, order: Order, refusal: Outcome) -> Reply {
-        let reply = self.settle_if_late(&order, Reply::Refused(refusal)).await;
-        if reply != Reply::Refused(Outcome::HISTORY_NEEDED) {
-            return reply;
-        }
-        let id_in_rows = self.id_in_rows;
-        let checked = self.consult(&order, move |archive, completion, lineage| {
-            archive.check_completion(completion, id_in_rows, lineage)
-        });
-        let order = match checked.await.flatten() {
-            Ok(finding) => order.checked(finding),
-            Err(refusal) => return Reply::Refused(refusal),
-        };
-        let reply = self.send_in_own_role(order.request()).await;
-        match self.settle_if_late(&order, reply).await {
-            Reply::Refused(Outcome::HISTORY_NEEDED) => Reply::Refused(Outcome::ARCHIVE_BEHIND),
-            reply => reply,
-        }
-    }
-
-    async fn settle_if_late(&self, order: &Order, reply: Reply) -> Reply {
-        let (reply, is_ambiguous) = self.settle_under_its_id(order, reply).await;
-        if !is_ambiguous || reply != Reply::Refused(Outcome::TOO_OLD) {
-            return reply;
-        }
-        let undone = self.undone;
-        let found = self.consult(order, move |archive, request, lineage| {
-            archive.repeat_in_place_of(request, undone, lineage)
-        });
-        let renamed = match found.await.flatten() {
-            Ok(repeat) => order.clone().renamed(repeat),
-            Err(refusal) => return Reply::Refused(refusal),
-        };
-        let reply = self.send_in_own_role(renamed.request()).await;
-        self.settle_under_its_id(&renamed, reply).await.0
-    }
-
-    /// Also returns whether the archive has its name under another time, which may be that of a copy.
-    async fn settle_under_its_id(&self, order: &Order, reply: Reply) -> (Reply, bool) {
-        if !order.needs_archive(reply.outcome()) {
-            return (reply, false);
-        }
-        match self.consult(order, Archive::settle).await {
-            Ok(Settlement::Reply(reply)) => (reply, false),
-            Ok(Settlement::Send(late)) => {
-                (self.send_in_own_role(late.wrap(order.request(), &mut Vec::new())).await, late.is_ambiguous)
-            }
-            Err(refusal) => (Reply::Refused(refusal), false),
-        }
-    }
-
-    /// Has the archive `look` at a request, and at the lineage of its shard.
-    async fn consult<T: Send + 'static>(
-        &self,
-        order: &Order,
-        look: impl FnOnce(&Archive, &Request, &Reply) -> Result<T, ArchiveError> + Send + 'static,
-    ) -> Result<T, Outcome> {
+    async fn settle(&self, order: Order) -> Reply {
         let (archive, asked) = (self.archive.as_ref().expect("the edge has one"), order.clone());
         let lineage = self.read_lineage(order.request().account).await;
-        let found = archive.look(&self.share, move |archive| look(archive, &asked.request(), &lineage)).await;
-        found.or(Err(Outcome::ARCHIVE_BEHIND))
+        match archive.look(&self.share, move |archive| archive.settle(&asked.request(), &lineage)).await {
+            Ok(Settlement::Reply(reply)) => reply,
+            Ok(Settlement::Send(late)) => {
+                self.send_in_own_role(late.wrap(order.request(), &mut Vec::new())).await
+            }
+            Err(_) => Reply::Refused(Outcome::ARCHIVE_BEHIND),
+        }
     }
 
     async fn send_in_own_role(&self, request: Request<'_>) -> Reply {

@@ -15,6 +15,7 @@ mod caller;
 mod cards;
 mod closing;
 mod complaint;
+mod exceptions;
 pub mod http;
 pub mod iso8583;
 mod metrics;

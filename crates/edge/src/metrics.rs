@@ -54,6 +54,7 @@ impl Default for ListenerMetrics {
 pub struct Metrics {
     listeners: [ListenerMetrics; 2],
     latencies: SharedHistogram,
+    pub exceptions: Count,
     pub unreadable_connections: Count,
     pub unreadable_complaint: Complaint,
 }
@@ -88,6 +89,7 @@ impl Metrics {
             "1 if its card key is not the cluster's, or is out of date",
             is_key_refused,
         );
+        page.counter("edge_exceptions", "Events that were left to a person", self.exceptions.get());
         page.counter(
             "edge_unreadable_connections",
             "ISO 8583 connections closed for another framing or encoding",

@@ -1,14 +1,12 @@
 //! What a listener or the command line makes of its input.
 
-use archive::NoRow;
 use types::{
-    AccountId, Annotations, CardId, CardRequest, Checked, FollowUp, Instruction, Kind, Outcome, Request,
+    AccountId, Annotations, CardId, CardRequest, Event, Exception, FollowUp, Instruction, Kind, Request,
     RequestId,
 };
 
 /// How long a hold lasts unless its caller says otherwise: a week.
 pub(crate) const HOLD_SECONDS: u32 = 7 * types::SECONDS_IN_A_DAY;
-pub(crate) const HOLD_MILLIS: u32 = HOLD_SECONDS * 1_000;
 
 /// A request that owns its payload.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,34 +47,14 @@ impl Order {
         Self::copy_of(follow_up.request(account, id, &mut Vec::new()))
     }
 
-    /// The search for the request that this one repeats with a later time.
-    pub fn search(&self) -> Self {
-        Self::copy_of(FollowUp::search_for(self.request(), &mut Vec::new()))
+    /// A message or row of the purchase with this ID.
+    pub fn event(account: AccountId, purchase: RequestId, event: &Event) -> Self {
+        Self::copy_of(event.request(account, purchase, &mut [0; Event::BYTES]))
     }
 
-    /// The same search, from an edge that has no archive.
-    pub(crate) fn without_archive(self) -> Self {
-        let payload = FollowUp::without_archive(&self.request());
-        self.carrying(payload)
-    }
-
-    /// Whether an archive may know what the ledger has forgotten. A repeat's original may be forgotten before the repeat is.
-    pub(crate) fn needs_archive(&self, refusal: Outcome) -> bool {
-        refusal == Outcome::TOO_OLD
-            || (refusal, self.head.kind.base()) == (Outcome::ARCHIVE_BEHIND, Kind::FIND_ORIGINAL)
-    }
-
-    /// The same completion, with an archive's word that it has no row for it.
-    pub(crate) fn checked(&self, NoRow { before_millis, is_young }: NoRow) -> Self {
-        let own = self.request().split().map(|(_, it)| it).unwrap_or_default();
-        let (checked, has_archive) =
-            (Some(Checked::Completion { before_millis }), own.has_archive && !is_young);
-        self.clone().annotated(&Annotations { checked, has_archive, ..own })
-    }
-
-    /// The same under another ID.
-    pub fn renamed(self, id: RequestId) -> Self {
-        Self { head: Request { id, ..self.head }, ..self }
+    /// Records an event that could not be applied.
+    pub(crate) fn exception(account: AccountId, purchase: RequestId, exception: &Exception) -> Self {
+        Self::copy_of(exception.request(account, purchase, &mut Vec::new()))
     }
 
     /// The same with this payload.

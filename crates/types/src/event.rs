@@ -153,6 +153,17 @@ impl Event {
         fields.iter().fold(0, |seed, field| xxh3_64_with_seed(field, seed))
     }
 
+    /// The same with the digest of `text`, or with none if that is empty.
+    pub fn digesting(self, text: &str) -> Self {
+        Self { digest: if text.is_empty() { 0 } else { Self::digest_of(&[text.as_bytes()]) }, ..self }
+    }
+
+    /// The same, and final if it tells that a presentment has been paid, unless `more_follow`.
+    pub fn ending_hold_unless(self, more_follow: bool) -> Self {
+        let is_paid = self.class == EventClass::Row || (self.class == EventClass::Advice && self.amount > 0);
+        Self { is_final: self.step.is_presentment() && is_paid && !more_follow, ..self }
+    }
+
     /// Says why it makes no sense, if it does not.
     pub fn check(&self) -> Result<(), &'static str> {
         use EventClass::{Advice, Request, Reversal, Row};

@@ -1,17 +1,10 @@
 //! What callers send to an edge. Both formats are text with no checksum, so here an input is the message itself.
 
-use std::future::ready;
-use std::pin::pin;
-use std::task::{Context, Poll, Waker};
-
 use client::{Decision, Reply};
 use edge::Order;
 use edge::http::{Batch, Key};
-use edge::iso8583::{Field, Message, Step, receive};
-use types::{AccountId, Kind, LinkedCard, NodeId, Outcome, Position, Slot, UnixTime};
-
-/// The last second of 2027.
-const NOW: UnixTime = UnixTime(1_830_297_599_000_000_000);
+use edge::iso8583::{Field, Handling, Message, receive};
+use types::{AccountId, Applied, Kind, LinkedCard, NodeId, Outcome, Position, RequestId, Slot};
 
 /// An ISO 8583 message. It must read back as it was written, and so must every response that it can get.
 pub fn iso8583(input: &[u8]) {
@@ -19,22 +12,15 @@ pub fn iso8583(input: &[u8]) {
         read_back(&message);
     }
     for reply in replies() {
-        let response = match receive(input, NOW) {
-            Step::Ask(task, draft) => {
-                let ask = |order: Order| {
-                    assert_valid(&order);
-                    ready(reply.clone())
-                };
-                let action = pin!(
-                    task.carry_out(LinkedCard { account: AccountId(task.card), is_blocked: false }, ask)
-                );
-                let Poll::Ready(ending) = action.poll(&mut Context::from_waker(Waker::noop())) else {
-                    unreachable!("every reply is ready at once")
-                };
-                draft.complete(&ending)
+        let response = match receive(input) {
+            Handling::Ask(task, draft) => {
+                let order =
+                    task.order(LinkedCard { account: AccountId(1), is_blocked: false }, || RequestId(1));
+                assert!(order.request().is_valid(), "{order:?}");
+                draft.complete(&reply.into())
             }
-            Step::Respond(response) | Step::Object(response) => response,
-            Step::Ignore | Step::HangUp => return,
+            Handling::Respond(response) | Handling::Object(response) => response,
+            Handling::Ignore | Handling::HangUp => return,
         };
         assert!(response.get(Field::RESPONSE_CODE).is_some());
         read_back(&response);
@@ -58,8 +44,8 @@ fn read_back(message: &Message) {
 /// What is malformed must be caught at the listener, where the error can say why.
 fn assert_valid(order: &Order) {
     let request = order.request();
-    // Only the ledger can say that an opening balance is below its limit, as no schema can.
-    assert!(request.is_valid() || request.kind.base() == Kind::OPEN, "{request:?}");
+    // No schema can say that an opening balance is below its limit, or that an event's fields do not go together.
+    assert!(request.is_valid() || matches!(request.kind.base(), Kind::OPEN | Kind::EVENT), "{request:?}");
 }
 
 fn replies() -> [Reply; 7] {
@@ -68,12 +54,12 @@ fn replies() -> [Reply; 7] {
         Reply::Decided(Decision { outcome, position, balance, payload: payload.into(), node: NodeId(0) })
     };
     [
-        decided(Outcome::OK, -1, &1_u64.to_le_bytes()),
+        decided(Outcome::OK, -1, &Applied { approved: 1, ..Applied::default() }.to_bytes()),
         decided(Outcome::INSUFFICIENT_FUNDS, i64::MIN, &[]),
         Reply::Refused(Outcome::TOO_OLD),
         Reply::Refused(Outcome::ID_CONFLICT),
         decided(Outcome::NOTHING_TO_REVERSE, 0, &[]),
-        decided(Outcome::UNKNOWN_HOLD, 0, &[]),
+        Reply::Refused(Outcome::UNREADABLE),
         Reply::Unknown,
     ]
 }

@@ -2,7 +2,7 @@
 
     endpoints = clockwork.Endpoints.from_cluster_file("cluster.toml")
     with clockwork.Client.connect(endpoints) as client:
-        decision = client.authorize(4242424242, clockwork.new_id(), 1250)
+        decision = client.authorize(1001, clockwork.new_id(), 1250)
 
 A request returns a `Decision`, approved or declined, or raises `Refused` or `Unknown`. `AsyncClient` has the same
 methods for asyncio.
@@ -15,9 +15,10 @@ from ._cards import CardKey
 from ._connect import Endpoints, Options
 from ._ids import new_id
 from ._native import ArchiveError, ConnectError, Error
-from ._replies import Card, Decision, Hold, Outcome, Position, Posting, Refused, Statement, Unknown
+from ._replies import Applied, Card, Decision, Hold, Outcome, Position, Posting, Refused, Statement, Unknown
 
 __all__ = [
+    "Applied",
     "Archive",
     "ArchiveError",
     "AsyncClient",

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import itertools
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from typing import TYPE_CHECKING, Any, Self
 
 from ._connect import Endpoints, Options, start_gateway
@@ -50,6 +50,9 @@ class AsyncClient(Requests[Coroutine[Any, Any, Decision]]):
         if asyncio.get_running_loop() is not self._waiters.loop:
             raise RuntimeError("an AsyncClient belongs to the event loop that connected it; connect in each loop")
         return decision_of(call.method, call.id, await self._waiters.expect(self._send(call)))
+
+    async def _ask_all(self, calls: Sequence[Call], combine: Callable[[Sequence[Decision]], Decision]) -> Decision:
+        return combine(await asyncio.gather(*map(self._ask, calls)))
 
 
 class _Waiters:

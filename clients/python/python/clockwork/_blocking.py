@@ -1,5 +1,6 @@
 """The client for threads."""
 
+from collections.abc import Callable, Sequence
 from typing import Self
 
 from ._connect import Endpoints, Options, start_gateway
@@ -30,3 +31,7 @@ class Client(Requests[Decision]):
 
     def _ask(self, call: Call) -> Decision:
         return decision_of(call.method, call.id, self._send(call).wait())
+
+    def _ask_all(self, calls: Sequence[Call], combine: Callable[[Sequence[Decision]], Decision]) -> Decision:
+        sent = [(call, self._send(call)) for call in calls]
+        return combine([decision_of(call.method, call.id, pending.wait()) for call, pending in sent])

@@ -79,6 +79,13 @@ def currency(value: int) -> int:
     return integer("currency", value, 1, 999, "its number in ISO 4217, such as 978")
 
 
+def flag(name: str, value: bool) -> bool:
+    """A text such as "false" would count as true."""
+    if value not in (False, True):
+        raise _wrong_type(name, "a bool", value)
+    return bool(value)
+
+
 def _text(name: str, value: str, most: int) -> str:
     if not isinstance(value, str):
         raise _wrong_type(name, "a str", value)
@@ -95,7 +102,7 @@ def annotations(
         _text("retrieval_number", retrieval_number, 12),
         _text("merchant", merchant, 15),
         None if category is None else integer("category", category, 0, 9_999),
-        bool(card_blocked),
+        flag("card_blocked", card_blocked),
     )
 
 

@@ -40,6 +40,7 @@ class _Decision(TypedDict):
     statement: _Statement | None
     posting: tuple[int, int] | None
     card: tuple[int, bool] | None
+    applied: tuple[int, int, int, int] | None
     payload: bytes
 
 _Reply: TypeAlias = tuple[int, _Decision | None]

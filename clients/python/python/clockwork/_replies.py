@@ -45,6 +45,8 @@ class Outcome(enum.Enum):
     CARD_BLOCKED = 23
     ALREADY_POSTED = 24
     POSTED_OTHERWISE = 25
+    OVERTAKEN = 26
+    ALREADY_RESOLVED = 27
 
     UNAVAILABLE = 64
     OVERLOADED = 65
@@ -53,10 +55,17 @@ class Outcome(enum.Enum):
     INVALID = 68
     FORBIDDEN = 69
     ARCHIVE_BEHIND = 70
-    RENAMED = 72
-    TOO_EARLY = 73
-    HISTORY_NEEDED = 78
-    HOLD_ENDED = 79
+    NO_CURRENCY = 74
+    OTHER_CURRENCY = 80
+    NO_ACCOUNT = 81
+    AFTER_ROW = 82
+    RECORD_FULL = 83
+    BEFORE_UPGRADE = 84
+    MAY_BE_CAPTURED = 85
+    OUT_OF_RANGE = 86
+    NO_PURCHASE_ID = 87
+    UNREADABLE = 88
+    WRONG_CARD_KEY = 90
 
     @classmethod
     def _missing_(cls, value: object) -> Outcome | None:
@@ -122,6 +131,14 @@ class Posting(NamedTuple):
     to_arrears: int
 
 
+class Applied(NamedTuple):
+    """What an event added to the posted balance, to the money that is held, and to the arrears."""
+
+    posted_change: int
+    held_change: int
+    arrears_change: int
+
+
 class Card(NamedTuple):
     """What the ledger has about a card."""
 
@@ -140,7 +157,7 @@ class Decision:
     node: int = field(compare=False)
     """The node that answered, counting by replica and then by shard, or 1,024 more than the number of the router."""
     amount: int | None = None
-    """What a partial approval, a request about a hold, or the reversal of either has moved."""
+    """What a partial approval, an event's request, a request about a hold, or the reversal of either has moved."""
     statement: Statement | None = None
     """What `read_summary` or `read_statement` found."""
     profile: bytes | None = field(default=None, repr=False)
@@ -148,7 +165,11 @@ class Decision:
     posting: Posting | None = None
     """What `post`, `post_part` or `force_hold` did."""
     card: Card | None = None
-    """What `read_card` found."""
+    """What `read_card` or `find_card` found."""
+    card_id: bytes | None = None
+    """From `find_card`: the ID under which the card is linked, or else the one to link it under."""
+    applied: Applied | None = None
+    """What `event` did."""
 
     @property
     def ok(self) -> bool:
@@ -166,6 +187,8 @@ _ADVICE = {
     Outcome.ID_CONFLICT: "this ID was used for a different request; make a new one for each",
     Outcome.INVALID: "the ledger cannot use it; check that this machine's clock is not ahead",
     Outcome.FORBIDDEN: "the certificate's role does not allow it; connect with an issuer's",
+    Outcome.NO_CURRENCY: "the account has no currency; give it one with set_currency",
+    Outcome.WRONG_CARD_KEY: "the file lacks a key under which the cluster's cards are linked; use its current copy",
 }
 
 
@@ -203,6 +226,8 @@ def decision_of(method: str, id: UUID | None, reply: _Reply) -> Decision:
     head = outcome, balance, Position(*decided["position"]), decided["node"]
     if method == "read_profile":
         return Decision(*head, profile=decided["payload"] if outcome is Outcome.OK else None)
+    if method == "event" and (applied := decided["applied"]):
+        return Decision(*head, amount=applied[0] or None, applied=Applied(*applied[1:]))
     if statement := decided["statement"]:
         return Decision(*head, statement=_statement_of(balance, statement))
     if card := decided["card"]:

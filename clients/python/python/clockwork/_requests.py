@@ -2,12 +2,15 @@
 
 import copy
 from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
 from datetime import timedelta
-from typing import Generic, NamedTuple, Self, TypeVar
+from typing import Generic, Literal, NamedTuple, Self, TypeVar
 from uuid import UUID
 
 from . import _checks as check
+from ._cards import CardKey, CardSearch
 from ._native import Gateway, Pending
+from ._replies import Decision
 
 # A `Decision`, or a coroutine that returns one.
 Result = TypeVar("Result")
@@ -125,6 +128,35 @@ class Requests(ABC, Generic[Result]):
         """Notes a refund that cannot be spent until it is posted. `id` names it, and `close_hold` cancels it."""
         return self._change("authorize_refund", account, id, check.amount(amount), check.lifetime(lifetime))
 
+    def event(
+        self,
+        account: int,
+        purchase: UUID,
+        step: str,
+        kind: Literal["request", "advice", "reversal", "row"],
+        amount: int,
+        *,
+        fee: int = 0,
+        refund: bool = False,
+        partial: bool = False,
+        keep_hold: bool = False,
+        digest: str = "",
+    ) -> Result:
+        """Adds a message or a clearing row to a purchase, where it counts once. See docs/http.md for the arguments.
+
+        The client must have a currency from `with_annotations`. Rows, and a refund's presentments, need an issuer.
+        """
+        if not self._annotations[0]:
+            raise ValueError("an event needs a currency; use client.with_annotations(currency=...)")
+        money = check.money("amount", amount), check.money("fee", fee)
+        flags = check.flag("refund", refund), check.flag("partial", partial), check.flag("keep_hold", keep_hold)
+        return self._change("event", account, purchase, step, kind, *money, *flags, digest)
+
+    def find_card(self, key: CardKey, number: str) -> Result:
+        """Like `read_card`, by the card's number, and gives its `card_id` too. A wrong key raises `Refused`."""
+        search = CardSearch(key, number)
+        return self._ask_all([Call("read_card", 0, None, (card,)) for card in search.cards], search.result)
+
     def read_card(self, card: bytes) -> Result:
         """Reads a card's account, and whether it is blocked, into the decision's `card`. See `CardKey`."""
         return self._ask(Call("read_card", 0, None, (check.card(card),)))
@@ -220,3 +252,7 @@ class Requests(ABC, Generic[Result]):
     @abstractmethod
     def _ask(self, call: Call) -> Result:
         """Sends the call, and waits for its reply."""
+
+    @abstractmethod
+    def _ask_all(self, calls: Sequence[Call], combine: Callable[[Sequence[Decision]], Decision]) -> Result:
+        """Sends the calls at once, and makes one decision of theirs."""

@@ -24,8 +24,8 @@ pub struct Decided {
     /// `ok`, or why it was declined: `insufficient_funds`, `unknown_account`, `already_reversed`,
     /// `nothing_to_reverse`, `overflow`, `account_exists`, `wrong_profile_size`, `ledger_full`, `frozen`,
     /// `over_payment_cap`, `over_daily_cap`, `unknown_hold`, `exceeds_hold`, `too_many_holds`, `already_expired`,
-    /// `balance_below_limit`, `in_arrears`, `wrong_currency`, `account_closed`, `unknown_card`, `card_exists` or
-    /// `card_blocked`. Later versions may add declines.
+    /// `balance_below_limit`, `in_arrears`, `wrong_currency`, `account_closed`, `unknown_card`, `card_exists`,
+    /// `card_blocked`, `already_posted`, `posted_otherwise` or `overtaken`. Later versions may add declines.
     outcome: String,
     /// The outcome's number: 1 for `ok`, and up to 63 for a decline.
     code: u8,
@@ -35,7 +35,7 @@ pub struct Decided {
     slot: Integer,
     /// Compared when the slots are equal.
     place: Integer,
-    /// What was approved, held, captured or given back, if partial approval or a hold is concerned.
+    /// What was approved, held, captured or given back, if partial approval, a hold or an event is concerned.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Integer, required = false)]
     amount: Option<Integer>,
@@ -47,6 +47,18 @@ pub struct Decided {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Integer, required = false)]
     from_hold: Option<Integer>,
+    /// For an event: what it added to the posted balance.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Integer, required = false)]
+    posted_change: Option<Integer>,
+    /// For an event: what it added to the money that is held.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Integer, required = false)]
+    held_change: Option<Integer>,
+    /// For an event: what it added to the arrears.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Integer, required = false)]
+    arrears_change: Option<Integer>,
     /// The card's ID, if the request was about a card.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = String, required = false)]
@@ -176,6 +188,9 @@ impl Decided {
             amount: None,
             to_arrears: None,
             from_hold: None,
+            posted_change: None,
+            held_change: None,
+            arrears_change: None,
             card: None,
             account: None,
             blocked: None,
@@ -186,6 +201,13 @@ impl Decided {
             Kind::READ_PROFILE => decided.profile = decision.is_ok().then(|| hex::encode(&decision.payload)),
             Kind::READ_FULL_SUMMARY | Kind::READ_FULL_STATEMENT => {
                 decided.statement = Statement::new(decision, kind == Kind::READ_FULL_STATEMENT).map(Box::new);
+            }
+            Kind::EVENT => {
+                let applied = decision.applied();
+                decided.amount = applied.filter(|it| it.approved > 0).map(|it| integer(it.approved));
+                decided.posted_change = applied.map(|it| integer(it.posted_change));
+                decided.held_change = applied.map(|it| integer(it.held_change));
+                decided.arrears_change = applied.map(|it| integer(it.arrears_change));
             }
             Kind::READ_CARD => {
                 (decided.account, decided.blocked) =

@@ -6,6 +6,7 @@
 
 mod answer;
 mod cards;
+mod events;
 mod input;
 mod key;
 mod lookups;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Deserializer};
 use types::{AccountId, Annotations, Instruction, Kind};
 use utoipa::ToSchema;
 
+use super::events::{Class, StepName};
 use super::input::{self, JsonObject};
 use super::reference::Reference;
 use super::value::{Account, Amount, Balance, Cap, CurrencyCode, Lifetime, Profile, TimeOfDay};
@@ -137,6 +138,26 @@ pub enum Operation {
         #[serde(default)]
         reference: Reference,
     },
+    Event {
+        account: Account,
+        id: Key,
+        step: StepName,
+        class: Class,
+        amount: Balance,
+        currency: CurrencyCode,
+        #[serde(default = "zero")]
+        fee: Balance,
+        #[serde(default)]
+        refund: bool,
+        #[serde(default)]
+        partial: bool,
+        #[serde(default)]
+        keep_hold: bool,
+        #[serde(default)]
+        digest: String,
+        #[serde(default)]
+        reference: Reference,
+    },
     SetCurrency { account: Account, id: Key, currency: CurrencyCode },
     CloseAccount { account: Account, id: Key },
     Freeze { account: Account, id: Key },
@@ -193,6 +214,7 @@ impl Operation {
             | Post { currency, reference, .. }
             | AuthorizeRefund { currency, reference, .. }
             | PostRefund { currency, reference, .. } => reference.annotations(*currency),
+            Event { currency, reference, .. } => reference.annotations(Some(*currency)),
             _ => Annotations::default(),
         }
     }
@@ -231,6 +253,10 @@ impl Operation {
                 instruct(account, id, I::AuthorizeRefund { amount, lifetime_millis: lifetime_seconds.0 * 1_000 }),
             PostRefund { account, id, amount: Amount(amount), pending, .. } =>
                 instruct(account, id, I::PostRefund { amount, pending: pending.map(|pending| pending.0) }),
+            Event { account, id, step, class, amount, fee, refund, partial, keep_hold, ref digest, .. } => {
+                let event = types::Event::new(step.0, class.into(), amount.0).digesting(digest).ending_hold_unless(keep_hold);
+                Order::event(AccountId(account.0), id.0, &types::Event { fee: fee.0, is_refund: refund, up_to: partial, ..event })
+            }
             SetCurrency { account, id, currency } => instruct(account, id, I::SetCurrency(currency.into())),
             CloseAccount { account, id } => instruct(account, id, I::CloseAccount),
             Freeze { account, id } => instruct(account, id, I::Freeze),

@@ -24,7 +24,8 @@ pub struct Problem {
     /// What was wrong, and what to do next.
     detail: String,
     class: Undecided,
-    /// `unknown`, `unavailable`, `overloaded`, `too_old`, `id_conflict`, `invalid`, `forbidden`, `archive_behind`, `wrong_card_key`, for a
+    /// `unknown`, `unavailable`, `overloaded`, `too_old`, `id_conflict`, `invalid`, `forbidden`, `archive_behind`, `wrong_card_key`, `no_currency`,
+    /// for an event the reason of its exception, for a
     /// payment with a card `unknown_card`, for a link `unknown_account`, or for a lookup `not_found`.
     outcome: String,
     /// The outcome's number.
@@ -118,10 +119,13 @@ fn wording(outcome: Outcome) -> (StatusCode, &'static str, &'static str) {
             "The archive is behind",
             "the key is too old for the ledger alone; retry later with the same key",
         ),
-        Outcome::HISTORY_NEEDED => (
+        Outcome::NO_CURRENCY => {
+            (StatusCode::CONFLICT, "The account has no currency", "give it one, and send the request again")
+        }
+        _ if (Outcome::OTHER_CURRENCY..=Outcome::OUT_OF_RANGE).contains(&outcome) => (
             StatusCode::CONFLICT,
-            "A clearing file may have posted it",
-            "only an edge with an archive that reaches back to the hold can tell; or leave it to the clearing file",
+            "The event cannot be applied",
+            "it has moved no money, and `clockwork exceptions` lists it for a person",
         ),
         Outcome::OVERLOADED => (
             StatusCode::TOO_MANY_REQUESTS,

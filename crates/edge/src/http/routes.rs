@@ -13,8 +13,8 @@ use super::operation::{Operation, a_week, midnight, zero};
 use super::reference::Reference;
 use super::value::{Account, Amount, Balance, Cap, CurrencyCode, Lifetime, Profile, TimeOfDay};
 use super::{Batch, Id, Key, Problem};
-use crate::Order;
 use crate::caller::Caller;
+use crate::{Order, exceptions};
 
 pub fn all() -> OpenApiRouter {
     OpenApiRouter::new()
@@ -37,15 +37,16 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(read_profile, write_profile))
         .routes(routes!(batch))
         .merge(super::purchases::all())
+        .merge(super::events::all())
         .merge(super::cards::all())
 }
 
 /// Sends the request at once, whether or not its answer is awaited.
 pub(super) fn ask<T: Into<Order>>(caller: &Caller, order: T) -> impl Future<Output = Answer> + use<T> {
-    let order = order.into();
-    let reply = caller.send(order.request());
+    let ending = exceptions::send(caller, order.into());
     async move {
-        match reply.await {
+        let (order, reply) = ending.await;
+        match reply {
             Reply::Refused(Outcome::INVALID) => {
                 Answer::Undecided(Problem::of(Outcome::INVALID).saying(why_invalid(&order.request())))
             }

@@ -1,19 +1,14 @@
 //! What the edge fully understands. Anything else is declined before it reaches the ledger.
 //!
-//! ISO 8583 has many ways to change what an amount means: another currency, a fee, a reference to an earlier message,
-//! a private field. Ignoring one would move the wrong money. So these are lists of what is allowed, and a code or a
-//! field that nobody has thought about is declined.
+//! ISO 8583 has many ways to change what an amount means, such as cash back or a chargeback, and to ignore one would move
+//! the wrong money. So a code that is not listed here is declined, and so is a field that bears on money and is not read.
 
 use super::field::Field;
 use super::meaning::Objection;
 use super::message::Message;
 
-/// The value of field 60 that asks for partial approval, or says in an 0220 that more completions follow.
-pub(super) const PARTIAL: &[u8] = b"PARTIAL";
 /// The condition code of a message that only asks whether the card is good.
 pub(super) const VERIFICATION: &[u8] = b"51";
-/// The condition code with which some switches mark a hold and its completion.
-pub(super) const PREAUTHORIZATION: &[u8] = b"06";
 
 /// What a message about a card is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,49 +52,42 @@ impl Purpose {
         }
         let purpose = Self { stage, transaction, is_advice };
         for (field, value) in message.fields() {
-            purpose.allows(message, field, value).map_err(|why| Objection::Field(field, why))?;
+            purpose.allows(field, value).map_err(|why| Objection::Field(field, why))?;
         }
         Ok(purpose)
     }
 
     /// The error says why not, in few enough words for field 44.
-    fn allows(self, message: &Message, field: Field, value: &[u8]) -> Result<(), &'static str> {
-        let only_if = |is_allowed: bool, otherwise| if is_allowed { Ok(()) } else { Err(otherwise) };
-        let (is_reversal, has_quote) =
-            (self.stage == Stage::Reversal, message.get(Field::ORIGINAL).is_some());
-        match field.0 {
-            // These make up the request.
-            2..=4 | 6..=8 | 11 | 18 | 28 | 32 | 35 | 37 | 41 | 42 | 49 | 51 | 90 => Ok(()),
-            // These describe the time, the card, the merchant and the route, or carry a PIN or a MAC.
-            12..=24 | 26 | 27 | 33 | 36 | 40 | 43..=45 | 52 | 53 | 55 | 64 | 100 | 128 => Ok(()),
-            // These are between the banks, but for the rate in field 10, whose result is in field 6.
-            5 | 9 | 10 | 29..=31 | 50 => Ok(()),
-            25 => self.allows_condition(value, has_quote),
-            // An approval code says that the money has been authorized once already, and a request must say by what.
-            38 => only_if(has_quote || self.is_advice, "needs field 90"),
+    fn allows(self, field: Field, value: &[u8]) -> Result<(), &'static str> {
+        let is_reversal = self.stage == Stage::Reversal;
+        let is_allowed = match field.0 {
+            _ if value.is_empty() => true,
+            25 => return self.allows_condition(value),
             // In an advice it is the network's decision, and in a reversal the reason.
-            39 => only_if(is_reversal || self.is_advice, "unsupported"),
-            // A reversal may repeat them from the response. Elsewhere they could be cash back or a surcharge.
-            54 | 63 | 95 => only_if(is_reversal, "unsupported"),
-            60 => only_if(value == PARTIAL, "unsupported"),
-            _ => Err("unsupported"),
-        }
+            39 => is_reversal || self.is_advice,
+            // A reversal may repeat field 54 from the response. Elsewhere they could be cash back or another amount.
+            54 | 95 => is_reversal,
+            // These name another card or account than field 2 does.
+            34 | 102 | 103 => false,
+            _ => true,
+        };
+        is_allowed.then_some(()).ok_or("unsupported")
     }
 
-    fn allows_condition(self, condition: &[u8], has_quote: bool) -> Result<(), &'static str> {
-        let is_financial_request = self.stage == Stage::Financial && !self.is_advice;
+    fn allows_condition(self, condition: &[u8]) -> Result<(), &'static str> {
         match condition {
-            PREAUTHORIZATION | VERIFICATION if self.transaction != Transaction::Debit => {
-                Err("only for debits")
-            }
-            PREAUTHORIZATION if is_financial_request && !has_quote => Err("needs field 90"),
-            PREAUTHORIZATION => Ok(()),
+            VERIFICATION if self.transaction != Transaction::Debit => Err("only for debits"),
             VERIFICATION if self.stage == Stage::Authorization => Ok(()),
-            // These say only how the card was presented. Others mean a chargeback or the like.
-            b"00" | b"01" | b"02" | b"03" | b"04" | b"05" | b"08" | b"10" | b"59" => Ok(()),
+            // These say only how the card was presented, or that there is a hold. Others mean a chargeback or the like.
+            [b'0', b'0'..=b'6' | b'8'] | b"10" | b"59" => Ok(()),
             _ => Err("unsupported"),
         }
     }
+}
+
+/// Whether field 60 asks for partial approval, or says in an 0220 that more completions follow.
+pub(super) fn is_partial(message: &Message) -> bool {
+    message.get(Field::OPTIONS).is_some_and(|value| value.trim_ascii().eq_ignore_ascii_case(b"PARTIAL"))
 }
 
 fn transaction(message: &Message) -> Result<Transaction, Objection> {

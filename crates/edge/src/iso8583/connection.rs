@@ -2,21 +2,20 @@
 
 use std::io;
 use std::pin::pin;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use client::Outcome;
+use client::{Decision, FoundCard, Outcome, Reply};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::runtime::Handle;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use types::{AccountId, LinkedCard, UnixTime};
+use types::{AccountId, CardId, Event, EventClass, Exception, Kind, LinkedCard};
 
-use super::{Ending, Message, Step, Task, receive};
+use super::{Deed, Ending, Handling, Message, Task, receive};
 use crate::caller::Caller;
 use crate::closing::Closing;
 use crate::share::Charge;
-use crate::{Order, Stream};
+use crate::{Order, Stream, exceptions};
 
 /// With this many responses owed, the connection is not read until one has left.
 const MAX_IN_FLIGHT: usize = 1_024;
@@ -28,6 +27,16 @@ const KEPT_BYTES: usize = 16 << 10;
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a caller gets to take its last responses and hang up.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A blocked card's payment has one of these only if it repeats one from before the block.
+const GIVEN_ONLY_BEFORE_A_BLOCK: [Outcome; 6] = [
+    Outcome::OK,
+    Outcome::FROZEN,
+    Outcome::IN_ARREARS,
+    Outcome::OVER_PAYMENT_CAP,
+    Outcome::OVER_DAILY_CAP,
+    Outcome::INSUFFICIENT_FUNDS,
+];
 
 /// Serves a connection until it ends. What has been read by then is still answered.
 pub(crate) async fn converse(stream: Stream, caller: Caller, closing: &Closing) {
@@ -63,15 +72,18 @@ async fn read_requests(
             caller.report_unreadable("a message is shorter than its length says");
             break;
         }
-        match receive(&bytes, UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default()) {
-            Step::Ask(task, draft) => begin(task, caller, move |ending| respond(draft.complete(&ending))),
-            Step::Respond(response) => respond(response),
-            Step::Object(response) => {
+        match receive(&bytes) {
+            Handling::Ask(task, draft) => {
+                let caller = caller.clone();
+                tokio::spawn(async move { respond(draft.complete(&perform(&task, &caller).await)) });
+            }
+            Handling::Respond(response) => respond(response),
+            Handling::Object(response) => {
                 caller.count_malformed();
                 respond(response);
             }
-            Step::Ignore => {}
-            Step::HangUp => {
+            Handling::Ignore => {}
+            Handling::HangUp => {
                 caller.report_unreadable("a message does not begin with four ASCII digits");
                 break;
             }
@@ -82,37 +94,62 @@ async fn read_requests(
     Ok(())
 }
 
-/// Calls `done` with the ending. A message that is one request does without a task of its own, which takes processor time.
-fn begin(mut task: Task, caller: &Caller, done: impl FnOnce(Ending) + Send + 'static) {
-    task.has_archive = caller.archive().is_some();
-    let caller = &caller.clone().with_id_in_rows(task.id_in_rows).with_undone(task.undone);
-    let (runtime, own_caller) = (Handle::current(), caller.clone());
-    let order = task.only_order().filter(|_| caller.cards().is_none());
-    let in_full = move |done| _ = runtime.spawn(perform_and_tell(task, own_caller, done));
-    let Some(order) = order else { return in_full(done) };
-    caller.submit(order.request(), move |reply| match reply.outcome() {
-        // These take further requests. The first one is then merely retried.
-        Outcome::RENAMED | Outcome::ALREADY_REVERSED | Outcome::ALREADY_POSTED => in_full(done),
-        _ => done(reply.into()),
-    });
-}
-
-async fn perform_and_tell(task: Task, caller: Caller, done: impl FnOnce(Ending)) {
-    done(perform(&task, &caller).await);
-}
-
-/// Finds the card's account, and acts on it. Without a card key, the card's number is the account's.
+/// Finds the card's account, and makes the task's request on it.
 async fn perform(task: &Task, caller: &Caller) -> Ending {
-    let card = match caller.cards() {
-        None => LinkedCard { account: AccountId(task.card), is_blocked: false },
-        Some(cards) => {
-            match cards.find(caller, task.card).await.and_then(|it| it.link.ok_or(Outcome::UNKNOWN_CARD)) {
-                Ok(card) => card,
-                Err(refusal) => return client::Reply::Refused(refusal).into(),
-            }
-        }
+    if let Deed::Report(_) = task.deed {
+        caller.count_malformed();
+    }
+    let card = match find_card(task, caller).await {
+        Ok(FoundCard { link: Some(card), .. }) => card,
+        Ok(FoundCard { id, link: None }) => return refuse_unknown_card(task, id, caller).await.into(),
+        Err(refusal) => return Reply::Refused(refusal).into(),
     };
-    task.carry_out(card, |order: Order| caller.send(order.request())).await
+    let order = task.order(card, || caller.client().new_id());
+    if let Deed::Report(exception) = &task.deed {
+        return exceptions::record(caller, &order, exception.reason).await.into();
+    }
+    let (_, reply) = exceptions::send(caller, order).await;
+    let Reply::Decided(decision) = reply else { return reply.into() };
+    if card.is_blocked {
+        return for_blocked_card(&task.deed, decision);
+    } else if task.annotations.get().currency.is_some() || task.deed == Deed::Inquire {
+        return Reply::Decided(decision).into();
+    }
+    // The ledger has had no currency to compare with the account's, in which the balance must be shown.
+    let read = caller.send(Order::read(Kind::READ_FULL_SUMMARY, card.account).request()).await;
+    let statement = if let Reply::Decided(read) = read { read.statement() } else { None };
+    let (hides_balance, currency) = (statement.is_none(), statement.and_then(|it| it.currency));
+    Ending { reply: Reply::Decided(decision), hides_balance, currency }
+}
+
+/// Without a card key, which only a test may lack, the card's number is the account's.
+async fn find_card(task: &Task, caller: &Caller) -> Result<FoundCard, Outcome> {
+    if let Some((cards, number)) = caller.cards().zip(task.card) {
+        return cards.find(caller, number).await;
+    }
+    let link = task.card.map(|number| LinkedCard { account: AccountId(number), is_blocked: false });
+    Ok(FoundCard { id: CardId(0), link })
+}
+
+async fn refuse_unknown_card(task: &Task, card: CardId, caller: &Caller) -> Reply {
+    let Some(exception) = task.exception_without_account() else {
+        return Reply::Refused(Outcome::UNKNOWN_CARD);
+    };
+    let exception = Exception { card: task.card.map(|_| card), ..exception };
+    let order = Order::exception(card.key(), task.purchase, &exception).annotated(&task.annotations.get());
+    exceptions::record(caller, &order, exception.reason).await
+}
+
+/// Whoever has a blocked card may have stolen it, and learns no balance that it had not been told before the block.
+fn for_blocked_card(deed: &Deed, decision: Decision) -> Ending {
+    // The ledger never declines a read.
+    let outcome = if *deed == Deed::Inquire { Outcome::CARD_BLOCKED } else { decision.outcome };
+    let is_payment = matches!(
+        deed,
+        Deed::Verify(_) | Deed::Apply(Event { class: EventClass::Request, is_refund: false, .. })
+    );
+    let hides_balance = !(is_payment && GIVEN_ONLY_BEFORE_A_BLOCK.contains(&outcome));
+    Ending { hides_balance, ..Reply::Decided(Decision { outcome, ..decision }).into() }
 }
 
 async fn write_responses(

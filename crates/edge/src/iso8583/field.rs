@@ -26,8 +26,6 @@ impl Field {
     pub const AMOUNT: Self = Self(4);
     /// The same in the cardholder's currency.
     pub const BILLING_AMOUNT: Self = Self(6);
-    /// The transmission date and time, `MMDDhhmmss` in UTC.
-    pub const SENT_AT: Self = Self(7);
     /// A fee for the cardholder, in the cardholder's currency.
     pub const BILLING_FEE: Self = Self(8);
     /// The system trace audit number.
@@ -62,18 +60,18 @@ impl Field {
     pub const BALANCES: Self = Self(54);
     /// One of the private fields: `PARTIAL` if less than the amount will do, or if more completions follow.
     pub const OPTIONS: Self = Self(60);
+    /// Another: the purchase's ID, and the message's step.
+    pub const LIFE_CYCLE: Self = Self(62);
     /// Another: the slot and the place of a decision.
     pub const POSITION: Self = Self(63);
     /// The network management code: what an 0800 is for.
     pub const NETWORK_CODE: Self = Self(70);
-    /// The original data elements, which name an earlier message.
-    pub const ORIGINAL: Self = Self(90);
     /// The replacement amounts: what a partial reversal leaves standing.
     pub const REPLACEMENT: Self = Self(95);
 
     /// Whether a response repeats it, so that the sender can match the two.
     pub(super) fn is_echoed(self) -> bool {
-        matches!(self.0, 2..=4 | 6 | 7 | 11..=13 | 25 | 32 | 33 | 37 | 41 | 42 | 49 | 51 | 70 | 90 | 95)
+        matches!(self.0, 2..=4 | 6 | 7 | 11..=13 | 25 | 32 | 33 | 37 | 41 | 42 | 49 | 51 | 62 | 70 | 90 | 95)
     }
 
     pub(super) fn shape(self) -> Shape {

@@ -1,65 +1,14 @@
 //! What a message asks for.
 
-use types::{Advice, Annotations, EncodedAnnotations, Instruction, Pricing, RequestId, UnixTime};
+use types::{Annotations, EncodedAnnotations, Event, EventClass, Exception, Outcome, RequestId, Step};
 
-use super::action::{Action, Part};
-use super::allowed::{PARTIAL, PREAUTHORIZATION, Purpose, Stage, Transaction, VERIFICATION};
+use super::allowed::{Purpose, Stage, Transaction, VERIFICATION, is_partial};
 use super::field::Field;
 use super::message::{Flaw, Message, MessageType, number};
-use super::origin::Origin;
 use super::price::{Price, Replacement, billing_currency, refuse_fees};
-use crate::order::HOLD_MILLIS;
+use super::task::{Deed, Task};
 
-/// A reversal this soon after its hold is the ledger's `reverse`. A later one may find the hold's ID forgotten, and
-/// closes the hold instead. Both times are in the message, so a repeat goes the same way.
-const RECENT_MILLIS: u64 = 60_000;
-
-/// What an advice says that the network decided.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Verdict {
-    Approved,
-    ApprovedInPart,
-    Declined,
-}
-
-pub(super) enum Meaning {
-    Task(Task),
-    /// A sign-on, a sign-off, an echo test, or the advice of a verification. None of them changes anything.
-    Notice,
-}
-
-/// What a message wants of the ledger.
-#[derive(Debug)]
-pub struct Task {
-    /// The card's number.
-    pub card: u64,
-    /// What to do on the card's account.
-    pub action: Action,
-    /// Whether the action's ID is that of a repeat, whose time may not be its original's.
-    pub is_repeat: bool,
-    /// Whether that ID is the message's own, and not one that it quotes.
-    pub has_own_id: bool,
-    /// The ID that a posting with that name may have in a ledger that was restored from an earlier release's backup.
-    pub former_id: Option<RequestId>,
-    /// The hold that a clearing row names if it has this posting's fields 7, 11, 32 and 41.
-    pub id_in_rows: Option<RequestId>,
-    /// If it is a reversal or the advice of a decline, the amount that it gives for what it undoes, or 0.
-    pub undone: Option<u64>,
-    /// Whether it is an advice, which may have another amount than its request.
-    pub is_advice: bool,
-    /// Whether it is a final completion with a retrieval number, which may name holds that it does not quote.
-    pub ends_purchase: bool,
-    /// Its field 38, as [`types::Paid`] has that.
-    pub approval_code: Option<u32>,
-    /// Whether its field 25 says that it completes a hold.
-    pub is_marked: bool,
-    /// Whether the edge has an archive, in which to look for the original of a repeat, or the row of a completion.
-    pub has_archive: bool,
-    /// The currency and the reference, for each request that the action makes.
-    pub annotations: EncodedAnnotations,
-}
-
-/// Why a message does not go to the ledger.
+/// Why a message is not applied.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(super) enum Objection {
     #[error(transparent)]
@@ -72,256 +21,147 @@ pub(super) enum Objection {
     Unsupported(&'static str),
 }
 
-impl Meaning {
-    pub(super) fn of(message: &Message, now: UnixTime) -> Result<Self, Objection> {
-        if message.message_type.without_repeat() == MessageType(800) {
-            return match message.get(Field::NETWORK_CODE) {
-                None | Some(b"001" | b"002" | b"301") => Ok(Self::Notice),
-                Some(_) => Err(Objection::Field(Field::NETWORK_CODE, "unsupported")),
-            };
-        }
-        let (purpose, card) = (Purpose::of(message)?, card(message)?);
-        let reading = Reading { message, purpose, now };
-        let Some(action) = reading.action()? else { return Ok(Self::Notice) };
-        // A full reversal often leaves the billing fields out, and must not be declined for that.
-        let currency = if action.names_an_amount() { billing_currency(message)? } else { None };
-        let pricing = pricing(message, action)?;
-        let reference = reference(message);
-        let names_holds = matches!(action, Action::Post { .. }) && reference.names_a_purchase();
-        let approval_code =
-            message.get(Field::APPROVAL_CODE).map(|code| number(code).map_or(u32::MAX, |it| it as u32));
-        let is_marked = message.get(Field::CONDITION) == Some(PREAUTHORIZATION);
-        let is_preauthorized = names_holds && (approval_code.is_some() || is_marked);
-        let annotations =
-            EncodedAnnotations::new(&Annotations { currency, pricing, is_preauthorized, ..reference });
-        let has_own_id = purpose.stage != Stage::Reversal
-            || !matches!(action, Action::Reverse { .. } | Action::ReverseRefund { .. });
-        let named = || if has_own_id { Origin::own(message, now) } else { Origin::quoted(message, now) };
-        let is_repeat = action != Action::Inquiry && named()?.is_repeat();
-        let former_id = match action {
-            Action::Post { .. } | Action::Reverse { .. } => named()?.former_id(),
-            _ => None,
+/// A sign-on, a sign-off, an echo test and the advice of a verification have none.
+pub(super) fn task_of(message: &Message) -> Result<Option<Task>, Objection> {
+    if message.message_type.without_repeat() == MessageType(800) {
+        return match message.get(Field::NETWORK_CODE) {
+            None | Some(b"001" | b"002" | b"301") => Ok(None),
+            Some(_) => Err(Objection::Field(Field::NETWORK_CODE, "unsupported")),
         };
-        let id_in_rows = if action.may_have_a_row() { Some(named()?.id_in_rows()) } else { None };
-        let ends_purchase = names_holds && message.get(Field::OPTIONS) != Some(PARTIAL);
-        Ok(Self::Task(Task {
-            card,
-            action,
-            is_repeat,
-            has_own_id,
-            former_id,
-            id_in_rows,
-            undone: reading.undone(),
-            is_advice: purpose.is_advice,
-            ends_purchase,
-            approval_code,
-            is_marked,
-            has_archive: false,
-            annotations,
-        }))
+    }
+    let (purpose, card) = (Purpose::of(message)?, card(message)?);
+    let mut currency = billing_currency(message)?;
+    let (purchase, deed) = if purpose.transaction == Transaction::Inquiry {
+        refuse_fees(message)?;
+        (RequestId::default(), Deed::Inquire)
+    } else if is_verification(message, purpose)? {
+        refuse_fees(message)?;
+        if purpose.is_advice {
+            return Ok(None);
+        }
+        // It is no step of the purchase, and so must not take the purchase's own ID.
+        let id = |(id, _): (RequestId, _)| RequestId::new(id.millis(), !id.0 ^ u128::from(digest(message)));
+        (RequestId::default(), Deed::Verify(life_cycle(message).ok().map(id)))
+    } else {
+        let (purchase, step) = life_cycle(message)?;
+        currency.ok_or(Flaw::Missing(Field::CURRENCY))?;
+        let event = event(message, purpose, step)?;
+        // A full reversal often leaves the billing fields out, and must not be refused for that.
+        currency = currency.filter(|_| !event.is_full_reversal());
+        (purchase, Deed::Apply(event))
+    };
+    let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(message) });
+    Ok(Some(Task { card: Some(card), purchase, deed, annotations }))
+}
+
+/// The task that shows a person an advice or a reversal which has met `objection`, with as much of it as can be read.
+///
+/// Unless its fields were all whole, any of them may hold a part of the card's number, and so none is shown.
+pub(super) fn report_of(message: &Message, objection: Objection, is_whole: bool) -> Option<Task> {
+    let message_type = message.message_type.without_repeat();
+    let (class, usual_step) = match message_type.0 {
+        120 => (EventClass::Advice, Step::A01),
+        220 => (EventClass::Advice, Step::P01),
+        _ if message_type.is_reversal() => (EventClass::Reversal, Step::P01),
+        _ => return None,
+    };
+    let nothing = Message::new(message_type);
+    let shown = if is_whole { message } else { &nothing };
+    let named = life_cycle(shown).ok();
+    let (purchase, step) = named.unwrap_or((RequestId::default(), usual_step));
+    let read = Purpose::of(shown).and_then(|purpose| event(shown, purpose, step)).ok();
+    let (currency, amount) =
+        (billing_currency(shown).ok().flatten(), shown.number(Field::AMOUNT).unwrap_or(0));
+    let lacks_only_its_id = named.is_none() && read.is_some() && currency.is_some();
+    let trace = shown.number(Field::TRACE).map(|trace| format!(" with trace number {trace:06}"));
+    let exception = Exception {
+        event: read
+            .unwrap_or(Event { digest: digest(shown), ..Event::new(step, class, amount.cast_signed()) }),
+        reason: if lacks_only_its_id { Outcome::NO_PURCHASE_ID } else { Outcome::UNREADABLE },
+        card: None,
+        note: format!("{:04}{}: {objection}", message_type.0, trace.unwrap_or_default()),
+    };
+    let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(shown) });
+    Some(Task { card: card(message).ok(), purchase, deed: Deed::Report(exception), annotations })
+}
+
+/// Field 62: the purchase's ID in 32 hexadecimal digits, and the step.
+fn life_cycle(message: &Message) -> Result<(RequestId, Step), Flaw> {
+    let value = message.get(Field::LIFE_CYCLE).ok_or(Flaw::Missing(Field::LIFE_CYCLE))?;
+    let read = || {
+        let ((digits, step), mut id) = (value.split_at_checked(32)?, [0; 16]);
+        hex::decode_to_slice(digits, &mut id).ok()?;
+        // A sender that fills the field with zeros has given no ID.
+        let id = Some(RequestId(u128::from_be_bytes(id))).filter(|id| id.millis() > 0)?;
+        Some((id, str::from_utf8(step).ok()?.parse().ok()?))
+    };
+    read().ok_or(Flaw::NoLifeCycle)
+}
+
+fn event(message: &Message, purpose: Purpose, step: Step) -> Result<Event, Objection> {
+    let is_refund = purpose.transaction == Transaction::Refund;
+    let class = if purpose.is_advice { EventClass::Advice } else { EventClass::Request };
+    let event = Event { is_refund, digest: digest(message), ..Event::new(step, class, 0) };
+    match (purpose.stage, step.is_presentment()) {
+        (Stage::Reversal, _) => return reversal(message, event),
+        (Stage::Authorization, true) => return Err(Objection::Field(Field::LIFE_CYCLE, "not an A step")),
+        (Stage::Financial, false) => return Err(Objection::Field(Field::LIFE_CYCLE, "not a P step")),
+        // Whatever amount it names, and some networks name 0.
+        _ if is_declined(message)? => return Ok(event),
+        _ => {}
+    }
+    let (amount, fee) = Price::of(message)?.with_fees(is_refund)?;
+    // A part of a payment with a fee might not even cover the fee, so that is approved in full or not at all.
+    let up_to = is_partial(message) && !purpose.is_advice && !is_refund && fee == 0;
+    Ok(Event { amount, fee, up_to, ..event }.ending_hold_unless(is_partial(message)))
+}
+
+/// `advice` is an advice or a request of nothing, with the message's step, direction and digest.
+fn reversal(message: &Message, advice: Event) -> Result<Event, Objection> {
+    let reversal = Event { class: EventClass::Reversal, digest: 0, ..advice };
+    let Some(replacement) = Replacement::of(message)? else { return Ok(reversal) };
+    let (before, after) = Price::of(message)?.replaced_by(replacement)?;
+    match advice.step {
+        step if step.is_presentment() => Ok(Event { amount: after, ..reversal }),
+        Step::A01 => Err(Objection::Field(Field::LIFE_CYCLE, "not a new step")),
+        // As a step of its own, it leaves the same hold whether it comes before an increment or after it.
+        _ => Ok(Event { class: EventClass::Advice, amount: after - before, ..advice }),
     }
 }
 
-/// A message whose fields are all allowed.
-struct Reading<'a> {
-    message: &'a Message,
-    purpose: Purpose,
-    now: UnixTime,
+/// Tells a repeat from another message that has been given the same purchase and step.
+fn digest(message: &Message) -> u64 {
+    let text = |field| message.get(field).unwrap_or_default().trim_ascii();
+    let acquirer = message.number(Field::ACQUIRER).unwrap_or(0).to_le_bytes();
+    Event::digest_of(&[text(Field::TRACE), &acquirer, text(Field::TERMINAL), text(Field::MERCHANT)])
 }
 
-impl Reading<'_> {
-    fn action(&self) -> Result<Option<Action>, Objection> {
-        let Purpose { stage, transaction, is_advice } = self.purpose;
-        Ok(Some(match (stage, transaction) {
-            (_, Transaction::Inquiry) => refuse_fees(self.message).map(|()| Action::Inquiry)?,
-            (Stage::Reversal, _) => self.reversal()?,
-            // Some networks send a decline with an amount of 0.
-            _ if self.verdict()? == Verdict::Declined => self.undoing_of_request()?,
-            _ if self.is_verification()? => {
-                refuse_fees(self.message)?;
-                if is_advice {
-                    return Ok(None);
-                }
-                Action::Instruct(self.own()?.id(), Instruction::Verify)
-            }
-            (Stage::Authorization, Transaction::Debit) => self.authorization()?,
-            (Stage::Financial, Transaction::Debit) => self.financial()?,
-            (_, Transaction::Refund) => self.refund()?,
-        }))
-    }
-
-    /// See [`Task::undone`].
-    fn undone(&self) -> Option<u64> {
-        let Purpose { stage, transaction, .. } = self.purpose;
-        let moved = if transaction == Transaction::Refund { Price::credit } else { Price::debit };
-        let is_undoing = stage == Stage::Reversal || matches!(self.verdict(), Ok(Verdict::Declined));
-        is_undoing.then(|| Price::of(self.message).and_then(moved).unwrap_or(0))
-    }
-
-    fn own(&self) -> Result<Origin<'_>, Flaw> {
-        Origin::own(self.message, self.now)
-    }
-
-    fn quoted(&self) -> Result<Option<Origin<'_>>, Flaw> {
-        self.message.get(Field::ORIGINAL).map(|_| Origin::quoted(self.message, self.now)).transpose()
-    }
-
-    /// The hold that field 90 names, if there is such a field.
-    fn quoted_hold(&self) -> Result<Option<RequestId>, Objection> {
-        match self.quoted()? {
-            Some(quoted) if !quoted.is_authorization() => {
-                Err(Objection::Field(Field::ORIGINAL, "not an 0100"))
-            }
-            quoted => Ok(quoted.map(|quoted| quoted.id())),
-        }
-    }
-
-    fn is_verification(&self) -> Result<bool, Objection> {
-        let Purpose { stage, transaction, .. } = self.purpose;
-        let amount = self.message.get(Field::AMOUNT).map(number);
-        if self.message.get(Field::CONDITION) == Some(VERIFICATION) {
-            return if matches!(amount, None | Some(Some(0))) {
-                Ok(true)
-            } else {
-                Err(Objection::Amount(Field::AMOUNT))
-            };
-        }
-        Ok(amount == Some(Some(0)) && (stage, transaction) == (Stage::Authorization, Transaction::Debit))
-    }
-
-    /// What the network decided. A request has no field 39, and an advice without one tells of an approval.
-    fn verdict(&self) -> Result<Verdict, Objection> {
-        match self.message.get(Field::RESPONSE_CODE) {
-            // In full, with identification, for a VIP, and by the card's chip.
-            None | Some(b"00" | b"08" | b"11" | b"Y1" | b"Y3") => Ok(Verdict::Approved),
-            Some(b"10") => Ok(Verdict::ApprovedInPart),
-            Some(b"85") if self.is_verification()? => Ok(Verdict::Approved),
-            // These are neither a plain approval nor a decline.
-            Some(b"09" | b"16" | b"32" | b"85" | b"87") => {
-                Err(Objection::Field(Field::RESPONSE_CODE, "unsupported"))
-            }
-            Some([b'0'..=b'9', b'0'..=b'9'] | b"Z1" | b"Z3") => Ok(Verdict::Declined),
-            Some(_) => Err(Objection::Field(Field::RESPONSE_CODE, "unsupported")),
-        }
-    }
-
-    fn is_partial(&self) -> bool {
-        self.message.get(Field::OPTIONS) == Some(PARTIAL)
-    }
-
-    /// The network declined a request for want of our answer, which may have been an approval.
-    fn undoing_of_request(&self) -> Result<Action, Objection> {
-        let (id, price) = (self.own()?.id(), || Price::of(self.message));
-        let quoted = match self.purpose.transaction {
-            Transaction::Refund => self.quoted_refund()?,
-            _ if self.message.get(Field::CONDITION) == Some(VERIFICATION) => None,
-            _ if self.purpose.stage == Stage::Authorization => self.quoted_hold()?,
-            _ => None,
+fn is_verification(message: &Message, purpose: Purpose) -> Result<bool, Objection> {
+    let amount = message.get(Field::AMOUNT).map(number);
+    if message.get(Field::CONDITION) == Some(VERIFICATION) {
+        return if matches!(amount, None | Some(Some(0))) {
+            Ok(true)
+        } else {
+            Err(Objection::Amount(Field::AMOUNT))
         };
-        Ok(match (self.purpose.stage, self.purpose.transaction, quoted.filter(|&quoted| quoted != id)) {
-            (Stage::Financial, Transaction::Refund, pending) => Action::ReverseRefund { id, pending },
-            (_, _, None) => Action::Reverse { id, part: None },
-            (_, Transaction::Refund, Some(quoted)) => {
-                Action::AdviseRefund { id, amount: price()?.credit()?, quoted, is_declined: true }
-            }
-            (_, _, Some(quoted)) => Action::DeclineHold { id, amount: price()?.debit()?, quoted },
-        })
     }
-
-    fn authorization(&self) -> Result<Action, Objection> {
-        let (id, price) = (self.own()?.id(), Price::of(self.message)?);
-        let amount = price.debit()?;
-        let quoted = self.quoted_hold()?;
-        if self.purpose.is_advice {
-            let advice =
-                if self.verdict()? == Verdict::ApprovedInPart { Advice::Part } else { Advice::Whole };
-            return Ok(Action::StandIn { id, amount, quoted: quoted.filter(|&quoted| quoted != id), advice });
-        }
-        let instruction = match quoted {
-            Some(hold) => Instruction::IncreaseHold(hold, amount),
-            None => Instruction::PlaceHold {
-                amount,
-                lifetime_millis: HOLD_MILLIS,
-                up_to: self.may_be_less(price),
-            },
-        };
-        Ok(Action::Instruct(id, instruction))
-    }
-
-    fn financial(&self) -> Result<Action, Objection> {
-        let (own, price, hold) = (self.own()?, Price::of(self.message)?, self.quoted_hold()?);
-        let (id, amount) = (own.id(), price.debit()?);
-        Ok(match hold {
-            _ if self.purpose.is_advice => {
-                Action::Post { id, amount, hold, is_final: hold.is_none() || !self.is_partial() }
-            }
-            Some(hold) => Action::Instruct(id, Instruction::Capture(hold, amount)),
-            None => Action::Debit { id, amount, up_to: self.may_be_less(price) },
-        })
-    }
-
-    /// A part of a payment with a fee might not even cover the fee, so that is approved in full or not at all.
-    fn may_be_less(&self, price: Price) -> bool {
-        self.is_partial() && !price.has_fees()
-    }
-
-    /// The pending refund that field 90 may name. It may as well name the purchase that is refunded, which changes nothing.
-    fn quoted_refund(&self) -> Result<Option<RequestId>, Objection> {
-        Ok(self.quoted()?.filter(Origin::is_authorization).map(|quoted| quoted.id()))
-    }
-
-    fn refund(&self) -> Result<Action, Objection> {
-        let (id, amount) = (self.own()?.id(), Price::of(self.message)?.credit()?);
-        Ok(match (self.purpose.stage, self.quoted_refund()?) {
-            (Stage::Authorization, Some(quoted)) if self.purpose.is_advice && quoted != id => {
-                Action::AdviseRefund { id, amount, quoted, is_declined: false }
-            }
-            (Stage::Authorization, _) => {
-                Action::Instruct(id, Instruction::AuthorizeRefund { amount, lifetime_millis: HOLD_MILLIS })
-            }
-            (_, Some(pending)) => Action::PostRefund { id, amount, pending },
-            (_, None) => Action::Credit { id, amount },
-        })
-    }
-
-    fn reversal(&self) -> Result<Action, Objection> {
-        let (original, replacement) =
-            (Origin::quoted(self.message, self.now)?, Replacement::of(self.message)?);
-        let (id, is_refund) = (original.id(), self.purpose.transaction == Transaction::Refund);
-        if is_refund && replacement.is_some() {
-            return Err(Objection::Field(Field::REPLACEMENT, "only for debits"));
-        }
-        let part = replacement.map(|it| Price::of(self.message)?.replaced_by(it)).transpose()?;
-        if !original.is_authorization() {
-            return Ok(if is_refund {
-                Action::ReverseRefund { id, pending: None }
-            } else {
-                Action::Reverse { id, part }
-            });
-        }
-        let own_id = self.own()?.id();
-        Ok(match part {
-            Some(Part { leaving, .. }) => Action::ReduceHold { id: own_id, hold: id, total: leaving },
-            None if own_id.millis() > id.millis() + RECENT_MILLIS => {
-                Action::CloseHold { id: own_id, hold: id }
-            }
-            None => Action::Reverse { id, part: None },
-        })
-    }
+    let is_for_a_hold = (purpose.stage, purpose.transaction) == (Stage::Authorization, Transaction::Debit);
+    // The advice of a decline may have an amount of 0 too, and must still undo its request.
+    let undoes = matches!(is_declined(message), Ok(true));
+    Ok(is_for_a_hold && amount == Some(Some(0)) && !undoes)
 }
 
-/// What the ledger needs beside the amount, to leave a hold's fee and its increments as a partial reversal means them.
-fn pricing(message: &Message, action: Action) -> Result<Option<Pricing>, Objection> {
-    Ok(match action {
-        Action::ReduceHold { .. } => {
-            let price = Price::of(message)?;
-            Some(Pricing { fee: price.fees(), replaced: price.debit()? })
-        }
-        Action::StandIn { .. } | Action::Instruct(_, Instruction::PlaceHold { .. }) => {
-            Some(Pricing { fee: Price::of(message)?.fees(), replaced: 0 }).filter(|it| it.fee > 0)
-        }
-        _ => None,
-    })
+/// What the network decided. A request has no field 39, and an advice without one tells of an approval.
+fn is_declined(message: &Message) -> Result<bool, Objection> {
+    let unsupported = Err(Objection::Field(Field::RESPONSE_CODE, "unsupported"));
+    match message.get(Field::RESPONSE_CODE) {
+        // In full, with identification, in part, for a VIP, and by the card's chip.
+        None | Some(b"00" | b"08" | b"10" | b"11" | b"Y1" | b"Y3") => Ok(false),
+        // These are neither a plain approval nor a decline.
+        Some(b"09" | b"16" | b"32" | b"85" | b"87") => unsupported,
+        Some([b'0'..=b'9', b'0'..=b'9'] | b"Z1" | b"Z3") => Ok(true),
+        Some(_) => unsupported,
+    }
 }
 
 fn card(message: &Message) -> Result<u64, Objection> {

@@ -58,9 +58,9 @@ pub enum Flaw {
     /// A numeric field holds something else.
     #[error("{0}: not digits")]
     NotDigits(Field),
-    /// There is no such day or time.
-    #[error("{0}: no such time")]
-    NoSuchTime(Field),
+    /// Field 62 has something else than a purchase's ID and a step.
+    #[error("field 62: bad ID or step")]
+    NoLifeCycle,
     /// The bitmap and the length disagree.
     #[error("bytes after last field")]
     Surplus,

@@ -4,7 +4,6 @@
 
 use types::Currency;
 
-use super::action::Part;
 use super::field::Field;
 use super::meaning::Objection;
 use super::message::{Flaw, Message, number};
@@ -46,33 +45,21 @@ impl Price {
         Ok(Self { fees, ..without_fees })
     }
 
-    /// What a purchase takes from the account.
-    pub(super) fn debit(self) -> Result<u64, Objection> {
-        within_range(i128::from(self.billed) + self.fees, Field::TRANSACTION_FEE)
+    /// What a purchase takes from the account or a refund gives to it, and the part of that which is fees.
+    pub(super) fn with_fees(self, is_refund: bool) -> Result<(i64, i64), Objection> {
+        let fees = if is_refund { -self.fees } else { self.fees };
+        let total = within_range(i128::from(self.billed) + fees, Field::TRANSACTION_FEE)?;
+        Ok((total, total - self.billed.cast_signed()))
     }
 
-    /// What a refund gives to it.
-    pub(super) fn credit(self) -> Result<u64, Objection> {
-        within_range(i128::from(self.billed) - self.fees, Field::TRANSACTION_FEE)
-    }
-
-    /// Those that the cardholder pays.
-    pub(super) fn fees(self) -> u64 {
-        self.fees.try_into().unwrap_or(0)
-    }
-
-    pub(super) fn has_fees(self) -> bool {
-        self.fees != 0
-    }
-
-    /// What a purchase takes before and after a partial reversal has replaced its amount. The fees stand.
-    pub(super) fn replaced_by(self, replacement: Replacement) -> Result<Part, Objection> {
+    /// The billing amount before and after a partial reversal has replaced it, without the fees.
+    pub(super) fn replaced_by(self, replacement: Replacement) -> Result<(i64, i64), Objection> {
         if replacement.amount >= self.amount || replacement.billed.is_some_and(|billed| billed > self.billed)
         {
             return Err(Objection::Amount(Field::REPLACEMENT));
         }
         let billed = replacement.billed.map_or_else(|| self.convert(replacement.amount.into()), i128::from);
-        Ok(Part { leaving: within_range(billed + self.fees, Field::REPLACEMENT)?, replaced: self.debit()? })
+        Ok((self.billed.cast_signed(), within_range(billed, Field::REPLACEMENT)?))
     }
 
     /// The amount and the billing amount to report if only `approved` was taken. Rounding never favours the merchant.
@@ -92,8 +79,8 @@ impl Price {
     }
 }
 
-fn within_range(value: i128, culprit: Field) -> Result<u64, Objection> {
-    i64::try_from(value).ok().filter(|&it| it > 0).map(i64::cast_unsigned).ok_or(Objection::Amount(culprit))
+fn within_range(value: i128, culprit: Field) -> Result<i64, Objection> {
+    i64::try_from(value).ok().filter(|&it| it > 0).ok_or(Objection::Amount(culprit))
 }
 
 fn transaction_fee(message: &Message) -> Result<i128, Flaw> {

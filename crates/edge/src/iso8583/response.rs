@@ -1,27 +1,17 @@
 //! How a reply reads in ISO 8583.
 
 use client::{Decision, Reply};
-use types::{Currency, Instruction, Outcome, Position};
+use types::{Currency, Event, Outcome, Position};
 
-use super::action::Action;
 use super::field::Field;
 use super::meaning::Objection;
 use super::message::Message;
 use super::price::Price;
+use super::task::{Deed, Task};
 
 const APPROVED: &str = "00";
 const PARTLY_APPROVED: &str = "10";
 const NO_REASON_TO_DECLINE: &str = "85";
-
-/// An advice with one of these outcomes has moved nothing, and had nothing to move: it was undone or told of a decline,
-/// its hold has ended, or its clearing row came first. The network need not send it again.
-const HARMLESS_TO_ADVICE: [Outcome; 5] = [
-    Outcome::ALREADY_POSTED,
-    Outcome::ALREADY_REVERSED,
-    Outcome::NOTHING_TO_REVERSE,
-    Outcome::UNKNOWN_HOLD,
-    Outcome::ALREADY_EXPIRED,
-];
 
 /// The kinds of amount in field 54.
 const POSTED: &str = "01";
@@ -56,25 +46,28 @@ pub struct Draft {
     approval: &'static str,
     /// What was asked for, if less may be approved.
     most: Option<Price>,
+    objection: Option<Objection>,
 }
 
 impl Draft {
-    /// The draft for `message`, which has become `action`. A response gets none.
-    pub(super) fn new(message: Message, action: Option<Action>) -> Option<Self> {
-        let is_verification = matches!(action, Some(Action::Instruct(_, Instruction::Verify)));
-        let approval = if is_verification { NO_REASON_TO_DECLINE } else { APPROVED };
-        let most = action.filter(|action| action.may_approve_less()).and_then(|_| Price::of(&message).ok());
-        Some(Self { response: message.into_response()?, approval, most })
+    /// The draft for `message`, which has become `task`. A response gets none.
+    pub(super) fn new(message: Message, task: Option<&Task>, objection: Option<Objection>) -> Option<Self> {
+        let deed = task.map(|task| &task.deed);
+        let approval = if matches!(deed, Some(Deed::Verify(_))) { NO_REASON_TO_DECLINE } else { APPROVED };
+        let may_be_less = matches!(deed, Some(Deed::Apply(Event { up_to: true, .. })));
+        let most = may_be_less.then(|| Price::of(&message).ok()).flatten();
+        Some(Self { response: message.into_response()?, approval, most, objection })
     }
 
-    /// Adds what became of the request.
+    /// Adds what became of the task.
     pub fn complete(mut self, ending: &Ending) -> Message {
         let outcome = ending.reply.outcome();
-        let is_harmless =
-            self.response.message_type.is_payment_advice() && HARMLESS_TO_ADVICE.contains(&outcome);
-        let code = if outcome == Outcome::OK || is_harmless { self.approval } else { response_code(outcome) };
-        self.response.set(Field::RESPONSE_CODE, code);
-        if outcome != Outcome::OK {
+        if matches!(outcome, Outcome::NO_PURCHASE_ID | Outcome::UNREADABLE) && self.objection.is_some() {
+            return self.without_the_ledger();
+        } else if outcome == Outcome::OK {
+            self.response.set(Field::RESPONSE_CODE, self.approval);
+        } else {
+            self.response.set(Field::RESPONSE_CODE, response_code(outcome));
             self.response.set(Field::REASON, outcome.to_string());
         }
         if let Reply::Decided(decision) = &ending.reply {
@@ -83,19 +76,16 @@ impl Draft {
         self.response
     }
 
-    pub(super) fn acknowledge(mut self) -> Message {
-        self.response.set(Field::RESPONSE_CODE, APPROVED);
-        self.response
-    }
-
-    pub(super) fn object(mut self, objection: Objection) -> Message {
-        let code = match objection {
-            Objection::Unsupported(_) | Objection::Field(..) => "12",
-            Objection::Amount(_) => "13",
-            Objection::Flaw(_) => "30",
+    /// States the objection, or else acknowledges the message.
+    pub(super) fn without_the_ledger(mut self) -> Message {
+        let code = match self.objection {
+            None => APPROVED,
+            Some(Objection::Unsupported(_) | Objection::Field(..)) => "12",
+            Some(Objection::Amount(_)) => "13",
+            Some(Objection::Flaw(_)) => "30",
         };
         self.response.set(Field::RESPONSE_CODE, code);
-        self.response.set(Field::REASON, objection.to_string());
+        self.objection.into_iter().for_each(|it| self.response.set(Field::REASON, it.to_string()));
         self.response
     }
 
@@ -130,7 +120,7 @@ impl Draft {
     fn approve(&mut self, decision: &Decision, amounts: &mut Vec<u8>) {
         // It comes from the position, so that a repeat gets the same one.
         self.response.set(Field::APPROVAL_CODE, format!("{:06}", decision.position.approval_code()));
-        let Some((most, approved)) = self.most.zip(decision.amount()) else { return };
+        let Some((most, approved)) = self.most.zip(decision.applied().map(|it| it.approved)) else { return };
         let Some((amount, billed)) = most.approved_part(approved) else { return };
         self.response.set(Field::RESPONSE_CODE, PARTLY_APPROVED);
         self.response.set(Field::AMOUNT, format!("{amount:012}"));
@@ -157,21 +147,18 @@ impl Draft {
 /// For any outcome but `ok`.
 fn response_code(outcome: Outcome) -> &'static str {
     match outcome {
-        Outcome::TOO_OLD | Outcome::INVALID => "12",
-        Outcome::OVERFLOW | Outcome::EXCEEDS_HOLD => "13",
-        Outcome::UNKNOWN_ACCOUNT | Outcome::UNKNOWN_CARD => "14",
-        Outcome::NOTHING_TO_REVERSE | Outcome::UNKNOWN_HOLD => "25",
+        Outcome::TOO_OLD | Outcome::INVALID | Outcome::RECORD_FULL | Outcome::BEFORE_UPGRADE => "12",
+        Outcome::OVERFLOW | Outcome::EXCEEDS_HOLD | Outcome::OUT_OF_RANGE => "13",
+        Outcome::UNKNOWN_ACCOUNT | Outcome::UNKNOWN_CARD | Outcome::NO_ACCOUNT => "14",
+        Outcome::NOTHING_TO_REVERSE => "25",
         Outcome::ACCOUNT_CLOSED => "46",
         Outcome::INSUFFICIENT_FUNDS | Outcome::IN_ARREARS => "51",
-        Outcome::WRONG_CURRENCY => "57",
+        Outcome::WRONG_CURRENCY | Outcome::NO_CURRENCY | Outcome::OTHER_CURRENCY => "57",
         Outcome::FORBIDDEN => "58",
         Outcome::OVER_PAYMENT_CAP | Outcome::OVER_DAILY_CAP => "61",
         Outcome::FROZEN | Outcome::CARD_BLOCKED => "62",
         Outcome::TOO_MANY_HOLDS => "65",
-        Outcome::ID_CONFLICT
-        | Outcome::ALREADY_POSTED
-        | Outcome::POSTED_OTHERWISE
-        | Outcome::HISTORY_NEEDED => "94",
+        Outcome::ID_CONFLICT | Outcome::AFTER_ROW | Outcome::MAY_BE_CAPTURED => "94",
         _ => match outcome.class() {
             types::Class::Decided => "05",
             types::Class::Unknown => "68",

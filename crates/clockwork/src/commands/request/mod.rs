@@ -2,6 +2,7 @@
 
 mod card_import;
 pub mod cards;
+mod event;
 mod holds;
 mod receipt;
 
@@ -72,6 +73,9 @@ pub enum Command {
         #[arg(long, requires = "hold")]
         keep_hold: bool,
     },
+    /// Add a message or a clearing row to a purchase that has a life-cycle ID. It counts once, however often it is sent
+    #[command(after_help = EXIT_CODES, allow_negative_numbers = true)]
+    Event(event::Args),
     /// Note a refund that cannot be spent yet, or credit one that has cleared
     #[command(subcommand)]
     Refund(holds::Refund),
@@ -150,6 +154,12 @@ pub struct Described {
     /// Its number in ISO 4217. If the account has another, the request is declined
     #[arg(long, value_parser = parse_currency)]
     currency: Option<Currency>,
+    #[command(flatten)]
+    reference: Reference,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Reference {
     /// The acquirer's number for the purchase, of up to 12 characters, for the feed
     #[arg(long, value_name = "TEXT")]
     retrieval_number: Option<String>,
@@ -203,15 +213,21 @@ impl Call {
     }
 }
 
-impl Described {
-    fn ready(&self, order: impl FnOnce(AccountId, RequestId) -> Order) -> Ready<'_> {
-        let annotations = Annotations {
-            currency: self.currency,
+impl Reference {
+    fn annotations(&self, currency: Option<Currency>) -> Annotations<'_> {
+        Annotations {
+            currency,
             retrieval_number: self.retrieval_number.as_deref().unwrap_or_default(),
             merchant: self.merchant.as_deref().unwrap_or_default(),
             category: self.category,
             ..Annotations::default()
-        };
+        }
+    }
+}
+
+impl Described {
+    fn ready(&self, order: impl FnOnce(AccountId, RequestId) -> Order) -> Ready<'_> {
+        let annotations = self.reference.annotations(self.currency);
         self.call.target.ready(|account| order(account, self.call.retry.id()).annotated(&annotations))
     }
 
@@ -234,7 +250,7 @@ pub fn id_text(id: RequestId) -> String {
 
 pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
     let (asking, order) = prepare(command)?;
-    let connection = asking.connect(order.request().kind)?;
+    let connection = asking.connect(order.request().kind_to_permit())?;
     Ok(asking.print(connection.ask(order)))
 }
 
@@ -315,6 +331,7 @@ fn prepare(command: &Command) -> anyhow::Result<Ready<'_>> {
             hold,
             is_final: !keep_hold,
         }),
+        Command::Event(event) => event.prepare(),
         Command::Refund(refund) => refund.prepare(),
         Command::Reverse { target, id, leaving } => {
             target.ready(|account| Order::reverse(account, *id, leaving.unwrap_or_default()))

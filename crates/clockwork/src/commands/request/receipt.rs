@@ -7,7 +7,7 @@ use client::Reply;
 use edge::Order;
 use edge::http::Card;
 use serde_json::json;
-use types::{CardRequest, Kind, LinkedCard, Outcome, Posting, Statement};
+use types::{Applied, CardRequest, Kind, LinkedCard, Outcome, Posting, Statement};
 
 use super::{holds, id_text};
 
@@ -30,6 +30,7 @@ struct Payload {
     amount: Option<u64>,
     posting: Option<Posting>,
     linked: Option<LinkedCard>,
+    applied: Option<Applied>,
 }
 
 impl Receipt {
@@ -38,9 +39,19 @@ impl Receipt {
         if self.order.request().kind == Kind::READ_PROFILE {
             let profile = (!decision.payload.is_empty()).then(|| hex::encode(&decision.payload));
             return Payload { profile, ..Payload::default() };
+        } else if self.order.request().kind.base() == Kind::EVENT {
+            let applied = decision.applied();
+            let amount = applied.map(|it| it.approved).filter(|&it| it > 0);
+            return Payload { amount, applied, ..Payload::default() };
         }
         let (amount, posting) = (decision.amount(), decision.posting());
-        Payload { profile: None, statement: decision.statement(), amount, posting, linked: decision.card() }
+        Payload {
+            statement: decision.statement(),
+            amount,
+            posting,
+            linked: decision.card(),
+            ..Payload::default()
+        }
     }
 
     fn id(&self) -> Option<String> {
@@ -58,6 +69,9 @@ impl Receipt {
     fn detail(&self) -> Option<String> {
         match self.reply.outcome() {
             Outcome::INVALID => Some(client::why_invalid(&self.order.request())),
+            Outcome::NO_CURRENCY => {
+                Some("the account has no currency; give it one with `clockwork control currency`".into())
+            }
             Outcome::WRONG_CARD_KEY => Some(client::CardKey::ADVICE.into()),
             _ => None,
         }
@@ -65,13 +79,19 @@ impl Receipt {
 
     /// What a decision says besides its outcome and its position.
     fn lines(&self) -> Vec<String> {
-        let Payload { profile, statement, amount, posting, linked } = self.payload();
+        let Payload { profile, statement, amount, posting, linked, applied } = self.payload();
         let mut lines = Vec::from_iter(amount.map(|amount| format!("amount    {amount}")));
         lines.extend(
             posting.map(|it| {
                 format!("posting   {} of a hold ended, {} to arrears", it.from_hold, it.to_arrears)
             }),
         );
+        lines.extend(applied.map(|it| {
+            format!(
+                "changes   posted {:+}, held {:+}, arrears {:+}",
+                it.posted_change, it.held_change, it.arrears_change
+            )
+        }));
         lines.extend(profile.map(|profile| format!("profile   {profile}")));
         lines.extend(self.card().map(|card| format!("card      {card}")));
         lines.extend(linked.map(|it| {
@@ -96,7 +116,7 @@ impl Receipt {
             Reply::Refused(_) => ("refused", None),
             Reply::Unknown => ("unknown", None),
         };
-        let Payload { profile, statement, amount, posting, linked } = self.payload();
+        let Payload { profile, statement, amount, posting, linked, applied } = self.payload();
         json!({
             "outcome": self.reply.outcome().to_string(),
             "class": class,
@@ -108,6 +128,9 @@ impl Receipt {
             "amount": amount,
             "from_hold": posting.map(|posting| posting.from_hold),
             "to_arrears": posting.map(|posting| posting.to_arrears),
+            "posted_change": applied.map(|it| it.posted_change),
+            "held_change": applied.map(|it| it.held_change),
+            "arrears_change": applied.map(|it| it.arrears_change),
             "card": self.card(),
             "account": linked.map(|card| card.account.0),
             "blocked": linked.map(|card| card.is_blocked),

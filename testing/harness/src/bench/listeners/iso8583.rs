@@ -3,9 +3,9 @@
 use anyhow::{Context, ensure};
 use check::Record;
 use edge::Stream;
-use edge::iso8583::{Field, Message, MessageType, request_id, sent_at};
+use edge::iso8583::{Field, Message, MessageType};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use types::{Outcome, Position, Slot, UnixTime};
+use types::{Outcome, Position, RequestId, Slot};
 
 use super::{Clock, note_answer, note_sending};
 
@@ -33,15 +33,16 @@ async fn send(
         message.set(Field::CARD, format!("{:016}", record.account));
         message.set(Field::PROCESSING_CODE, "000000");
         message.set(Field::AMOUNT, format!("{:012}", record.amount));
-        message.set(Field::SENT_AT, sent_at(UnixTime(record.at_ns)));
         message.set(Field::TRACE, format!("{trace:06}"));
         message.set(Field::ACQUIRER, "4711");
         message.set(Field::TERMINAL, format!("{:08}", record.gateway));
         message.set(Field::CURRENCY, "978");
+        let purchase = RequestId::new(record.at_ns / 1_000_000, rand::random());
+        message.set(Field::LIFE_CYCLE, format!("{:032x}P01", purchase.0));
         bytes.clear();
         message.encode(&mut bytes);
         clock.wait_until(record.at_ns).await;
-        note_sending(record, clock, request_id(&message, UnixTime(record.at_ns))?);
+        note_sending(record, clock, purchase);
         output.write_all(&bytes).await?;
         output.flush().await?;
     }

@@ -22,7 +22,7 @@ use edge::Stream;
 pub use report::Report;
 use tls::Session;
 use tokio::time::Instant;
-use types::{AccountId, Grid, Outcome, Position, RequestId};
+use types::{AccountId, Annotations, Currency, Grid, Outcome, Position, RequestId};
 use zerocopy::FromZeros;
 
 const GRID: Grid = Grid::new(2, 1);
@@ -80,7 +80,9 @@ pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
     let nodes = harness.cluster().nodes.iter().map(|node| &node.gateways);
     let client = Client::connect(Endpoints::resolve(issuer.clone(), GRID, nodes)?, Options::default())?;
     let (client, clock) = (client.with_timeout(TIMEOUT), Clock::start()?);
-    sweep(clock, |account| client.open(account, client.new_id(), OPENING_BALANCE, 0, &[]))?;
+    let in_euros =
+        client.with_annotations(&Annotations { currency: Currency::new(978), ..Annotations::default() });
+    sweep(clock, |account| in_euros.open(account, client.new_id(), OPENING_BALANCE, 0, &[]))?;
 
     let gateway = harness.cluster().credentials_for(Role::Gateway)?;
     let connections =
