@@ -19,7 +19,7 @@ pub const VERSION: u16 = 13;
 /// What a port is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Service {
-    /// The built-in arbiter.
+    /// A voter of the arbiter.
     Arbiter = 1,
     /// Nodes that agree on keys for their frames, and copy checkpoints and slots from each other. Routers
     /// only agree on keys, and backups only copy.
@@ -36,7 +36,7 @@ impl Service {
     /// Who may call it at all.
     pub(crate) fn is_for(self, role: Role) -> bool {
         match self {
-            Self::Arbiter => role.has_disk() || role == Role::Operator,
+            Self::Arbiter => role.has_disk() || matches!(role, Role::Operator | Role::Arbiter),
             Self::Transfer => role.has_disk() || matches!(role, Role::Router | Role::Backup),
             Self::Admin => role == Role::Operator,
             Self::Load => role == Role::Issuer,

@@ -1,5 +1,6 @@
 //! A record, and how it names its voters.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
@@ -131,6 +132,14 @@ impl Record {
             Err(index) => self.seats.insert(index, seat),
         }
     }
+}
+
+/// Whom to ask: the `listed` voters, and those of the cluster file, who may know of a record with other voters. The file's
+/// addresses win, since voters can be moved while all are stopped.
+pub(crate) fn everybody<'a>(directory: &'a [Peer], listed: impl Iterator<Item = &'a Seat>) -> BTreeSet<Peer> {
+    let by_id: BTreeMap<_, _> =
+        listed.map(|seat| &seat.peer).chain(directory).map(|peer| (peer.id, peer)).collect();
+    by_id.into_values().cloned().collect()
 }
 
 /// A configuration as the value of its shard's record.

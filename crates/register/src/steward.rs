@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use types::Moment;
 
+use crate::record::everybody;
 use crate::timing::{SURVEY_EVERY, UPKEEP_TIMEOUT};
 use crate::{
     Answer, Ask, Call, Chain, Peer, Proposer, Rank, Reply, Request, Seat, Summary, Tag, Upkeep, VoterId,
@@ -98,8 +99,8 @@ impl Steward {
 
     fn survey(&mut self) {
         let records = self.proposers.values().filter_map(Proposer::latest);
-        let listed: BTreeSet<&Peer> = records.flat_map(|it| &it.seats).map(|seat| &seat.peer).collect();
-        let voters: BTreeSet<VoterId> = listed.iter().map(|peer| peer.id).collect();
+        let listed: Vec<&Seat> = records.flat_map(|it| &it.seats).collect();
+        let voters: BTreeSet<VoterId> = listed.iter().map(|seat| seat.peer.id).collect();
         let present = std::mem::take(&mut self.present);
         // A steward that hears few is itself cut off, and must not drop the others when it returns.
         let is_in_touch = 2 * voters.intersection(&present).count() > voters.len();
@@ -110,8 +111,8 @@ impl Steward {
 
         let tag = Tag { asker: self.upkeep.seat.life.incarnation, step: 0 };
         let request = Request { tag, chain: Chain::Cluster, base: None, shown: None, ask: Ask::Survey };
-        let peers: BTreeSet<&Peer> = listed.into_iter().chain(&self.directory).collect();
-        self.requests.extend(peers.into_iter().map(|peer| (peer.clone(), request.clone())));
+        let peers = everybody(&self.directory, listed.into_iter());
+        self.requests.extend(peers.into_iter().map(|peer| (peer, request.clone())));
     }
 
     fn review(&mut self, now: Moment, voter: VoterId, summaries: &[Summary]) {

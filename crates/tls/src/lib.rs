@@ -14,8 +14,6 @@ mod certificate;
 mod clock;
 mod credentials;
 mod error;
-mod etcd;
-mod etcd_member;
 mod files;
 #[cfg(feature = "fixture")]
 pub mod fixture;
@@ -30,8 +28,6 @@ pub use authority::{Authority, DEFAULT_LIFETIME, Issued};
 pub use certificate::{Certificate, Serial};
 pub use credentials::Credentials;
 pub use error::{SessionError, TrustError};
-pub use etcd::{EtcdCredentials, EtcdFiles, EtcdStream};
-pub use etcd_member::{CallersStream, MemberCredentials};
 pub use files::Folder;
 pub use frames::{
     Decrypted, Decryptor, ENVELOPE_BYTES, Encryptor, FrameKeys, GatewayKeys, Keyring, Rejection,

@@ -4,16 +4,14 @@ use arbitrary::Arbitrary;
 use net::{Service, greeting};
 use server::admin::ProcessReport;
 use types::fault_injection::Faults;
-use types::{ArbiterRequest, Configuration, ShardId};
 
-use crate::cluster::{Channel, HASH_KEY, ID, settings};
+use crate::cluster::Channel;
 use crate::edit::{Edit, edited};
 use crate::script::{self, Script};
 
 #[derive(Arbitrary, Debug)]
 pub enum Call<'a> {
     Greeting(Vec<Edit>),
-    ToArbiter(&'a [u8]),
     FromArbiter(Script),
     Faults(&'a [u8]),
     Status(&'a [u8]),
@@ -27,15 +25,6 @@ pub fn receive(call: Call<'_>) {
                 && greeting::check(Service::Admin, bytes).is_ok()
             {
                 assert_eq!(honest, bytes, "no part of a greeting is ignored");
-            }
-        }
-        Call::ToArbiter(bytes) => {
-            let stored = Configuration::genesis(ID, ShardId(0), settings(1), HASH_KEY);
-            if let Ok(request) = postcard::from_bytes::<ArbiterRequest>(bytes)
-                && let Some(next) = arbiter::decide(Some(&stored), None, &request)
-            {
-                assert_eq!((next.cluster, next.shard), (ID, stored.shard));
-                assert!(next.epoch == stored.epoch.next() || next.lineage.contains(&stored.fingerprint()));
             }
         }
         Call::FromArbiter(script) => script::play(script, Channel::Arbiter),

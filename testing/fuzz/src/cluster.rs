@@ -228,13 +228,11 @@ impl Cluster {
 
     fn arbitrate(&mut self, request: &ArbiterRequest) -> ArbiterReply {
         let Some(stored) = self.configurations.get_mut(request.shard().index()) else {
-            return ArbiterReply::InDoubt {
-                doubt: types::Doubt([0; 8]),
-                stored: None,
-                clocks: vec![types::MachineTime::fresh(u32::MAX, self.now.wall)],
-            };
+            return ArbiterReply::NotBegun;
         };
-        if let Some(next) = arbiter::decide(Some(stored), None, request) {
+        if let ArbiterRequest::Swap(next) = request
+            && next.succeeds(stored)
+        {
             *stored = next.clone();
         }
         let reply = ArbiterReply::Current {

@@ -15,5 +15,6 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
-    match arbiter::serve(&cluster, cluster.find_voter(args.name.as_deref())?)? {}
+    arbiter::serve(&cluster, cluster.find_voter(args.name.as_deref())?)?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -17,9 +17,6 @@ use super::backup::report;
 use crate::archive_notice::ArchiveNotice;
 use crate::cluster_file::{ClusterFile, names, select};
 
-/// How often a configuration is offered to an arbiter that does not reply in time.
-const OFFERS: usize = 10;
-
 const WAYS: &str = "\
 On one machine:
   clockwork restore --from PLACE --dir D [--shards P]
@@ -161,13 +158,7 @@ fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNoti
     super::init::ensure_no_node_is_past(cluster, lacking, epoch)?;
     notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
     configurations.retain(|configuration| existing[configuration.shard.index()].is_none());
-    for configuration in &configurations {
-        // An offer whose reply was lost may have been stored, and the shard may have moved on since. The next reply says.
-        let offer = (1..OFFERS).find_map(|_| arbiter.offer(configuration).ok());
-        let report = offer.map_or_else(|| arbiter.offer(configuration), Ok)?;
-        ensure_is_restored(&report.configuration.context("the arbiter stored nothing")?, slot_offset)?;
-    }
-    Ok(())
+    Ok(arbiter.begin(&configurations)?)
 }
 
 /// The offset depends on the backup's time, so it tells one backup's configurations from another's.

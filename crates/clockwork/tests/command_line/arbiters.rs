@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use arbiter::{Arbiter, ArbiterError, Report};
+use arbiter::{Arbiter, ArbiterError};
 use config::Cluster;
 use harness::Layout;
 use harness::rig::Harness;
@@ -13,8 +13,9 @@ use crate::support::{CommandLine, eventually};
 
 /// A running arbiter with a new cluster's configuration, and no nodes.
 fn start() -> Harness {
-    let mut harness =
-        Harness::laid_out(&Layout::small(Grid::new(2, 3)).hashed_with(types::HashKey::new([1; 16])));
+    let mut harness = Harness::laid_out(
+        &Layout::small(Grid::new(2, 3)).with_voters(3).hashed_with(types::HashKey::new([1; 16])),
+    );
     start_again(&mut harness);
     harness
 }
@@ -23,7 +24,7 @@ fn start_again(harness: &mut Harness) {
     harness.local().voters().for_each(|process| harness.start(process).unwrap());
 }
 
-fn connect(cluster: &Cluster, name: &str) -> Box<dyn Arbiter> {
+fn connect(cluster: &Cluster, name: &str) -> Arbiter {
     let folder = &cluster.certificates.folder;
     arbiter::connect(cluster, tls::Credentials::load(folder, &folder.holder(name)).unwrap())
 }
@@ -37,24 +38,17 @@ fn configuration(cluster: &Cluster, epoch: u64, mark: u64) -> Configuration {
     }
 }
 
-/// Repeats the request until it is answered, as a node does, since a busy machine may miss the timeout. Like a node, it ends a
-/// doubt that is in the way of a swap.
-fn ask(arbiter: &mut dyn Arbiter, request: &ArbiterRequest) -> Option<Configuration> {
-    eventually("the arbiter's reply", || match (arbiter.ask(request).ok()?, request) {
-        (Report { configuration: Some(stored), doubt: Some(doubt), .. }, ArbiterRequest::Swap(_)) => {
-            _ = arbiter.ask(&ArbiterRequest::CatchUp(doubt, stored));
-            None
-        }
-        (report, _) => Some(report.configuration),
-    })
+/// Repeats the request until it is answered, as a node does, since a busy machine may miss the timeout.
+fn ask(arbiter: &mut Arbiter, request: &ArbiterRequest) -> Option<Configuration> {
+    eventually("the arbiter's reply", || arbiter.ask(request).ok()).configuration
 }
 
 fn read(cluster: &Cluster) -> Option<Configuration> {
-    ask(&mut *connect(cluster, "r0s0"), &ArbiterRequest::Read(ShardId(0)))
+    ask(&mut connect(cluster, "r0s0"), &ArbiterRequest::Read(ShardId(0)))
 }
 
 fn swap(cluster: &Cluster, next: Configuration) -> Option<Configuration> {
-    ask(&mut *connect(cluster, "r0s0"), &ArbiterRequest::Swap(next))
+    ask(&mut connect(cluster, "r0s0"), &ArbiterRequest::Swap(next))
 }
 
 fn stored(cluster: &Cluster) -> Vec<Configuration> {
@@ -64,9 +58,11 @@ fn stored(cluster: &Cluster) -> Vec<Configuration> {
 }
 
 fn create(cluster: &Cluster, configuration: &Configuration) -> Result<(), ArbiterError> {
-    eventually("the arbiter's reply", || match connect(cluster, "operator").create(configuration) {
-        Err(ArbiterError::Unreachable(..)) => None,
-        outcome => Some(outcome),
+    eventually("the arbiter's reply", || {
+        match connect(cluster, "operator").begin(std::slice::from_ref(configuration)) {
+            Err(ArbiterError::NoQuorum(_) | ArbiterError::NotEveryVoter(_)) => None,
+            outcome => Some(outcome),
+        }
     })
 }
 
@@ -105,7 +101,7 @@ with_an_arbiter! {
 
     fn each_shard_has_its_own_epochs(_, cluster) {
         let of_last = |epoch| Configuration { shard: ShardId(2), ..configuration(cluster, epoch, 0) };
-        let swap_last = |epoch| ask(&mut *connect(cluster, "r1s2"), &ArbiterRequest::Swap(of_last(epoch)));
+        let swap_last = |epoch| ask(&mut connect(cluster, "r1s2"), &ArbiterRequest::Swap(of_last(epoch)));
         swap(cluster, configuration(cluster, 1, 0));
         assert_eq!(swap_last(2).unwrap().epoch, Epoch(0));
         assert_eq!([1, 2].map(swap_last), [1, 2].map(|epoch| Some(of_last(epoch))));
@@ -137,7 +133,7 @@ with_an_arbiter! {
         assert_eq!((read(cluster), swap(cluster, configuration(cluster, 1, 0))), (None, None));
         create(cluster, &configuration(cluster, 7, 0)).unwrap();
         create(cluster, &configuration(cluster, 7, 0)).unwrap();
-        assert!(matches!(create(cluster, &configuration(cluster, 8, 0)), Err(ArbiterError::Exists(Epoch(7)))));
+        assert!(matches!(create(cluster, &configuration(cluster, 9, 0)), Err(ArbiterError::Exists(Epoch(7)))));
         assert_eq!(read(cluster), Some(configuration(cluster, 7, 0)));
     }
 
@@ -145,11 +141,11 @@ with_an_arbiter! {
         let cut = Point { slot: Slot(u64::MAX), digest: types::Digest::default().then(b"") };
         let ended = vec![Ended { epoch: Epoch(u64::MAX), cut, loss: Some(types::Loss::MembersMayRun) }; Configuration::ENDED_KEPT];
         let (largest, mut caller) = (Configuration { ended, ..configuration(cluster, 1, 0) }, connect(cluster, "r0s0"));
-        ask(&mut *caller, &ArbiterRequest::Swap(largest.clone()));
+        ask(&mut caller, &ArbiterRequest::Swap(largest.clone()));
         harness.kill_everything();
         assert!(caller.report(ShardId(0)).is_err());
         start_again(harness);
-        assert_eq!(ask(&mut *caller, &ArbiterRequest::Read(ShardId(0))), Some(largest));
+        assert_eq!(ask(&mut caller, &ArbiterRequest::Read(ShardId(0))), Some(largest));
     }
 
     fn a_swap_is_refused_if_it_comes_from_another_configuration_of_the_stored_epoch(_, cluster) {
@@ -162,14 +158,14 @@ with_an_arbiter! {
 
     fn a_swap_that_got_no_reply_is_settled_by_the_next(harness, cluster) {
         let mut caller = connect(cluster, "r0s0");
-        ask(&mut *caller, &ArbiterRequest::Read(ShardId(0)));
+        ask(&mut caller, &ArbiterRequest::Read(ShardId(0)));
         harness.local().voters().for_each(|process| harness.freeze(process));
         harness.wait_until_paused();
         assert!(caller.ask(&ArbiterRequest::Swap(configuration(cluster, 1, 1))).is_err());
         harness.local().voters().for_each(|process| harness.thaw(process));
         let winner = swap(cluster, configuration(cluster, 1, 2));
         assert!([1, 2].map(|mark| Some(configuration(cluster, 1, mark))).contains(&winner));
-        assert_eq!(ask(&mut *caller, &ArbiterRequest::Read(ShardId(0))), winner);
+        assert_eq!(ask(&mut caller, &ArbiterRequest::Read(ShardId(0))), winner);
     }
 
     fn its_clock_is_never_ahead_and_at_most_a_second_behind(_, cluster) {

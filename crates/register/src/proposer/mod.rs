@@ -19,6 +19,7 @@ use types::planted::Bug;
 use types::{Digest, Incarnation, MachineTime, Moment};
 
 use crate::quorum::{is_quorum, most_tolerance};
+use crate::record::everybody;
 use crate::timing::{LEAST_BACKOFF, MOST_BACKOFF, RESEND};
 use crate::{Answer, Ask, Ballot, Chain, Peer, Rank, Record, Reply, Request, Seat, Tag, VoterId};
 
@@ -77,6 +78,11 @@ impl Proposer {
     /// Takes the voters of a cluster file that has changed.
     pub fn set_directory(&mut self, directory: Vec<Peer>) {
         self.directory = directory;
+    }
+
+    /// Gives the later calls so much time.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
     }
 
     /// The latest record that it knows to be chosen.
@@ -207,10 +213,8 @@ impl Proposer {
         self.running = Some(running);
     }
 
-    /// The cluster file's voters are asked too. They may have moved, or may know of a record with other voters.
     fn peers(&self) -> BTreeSet<Peer> {
-        let listed = self.base.iter().flat_map(|base| &base.seats).map(|seat| &seat.peer);
-        listed.chain(&self.directory).cloned().collect()
+        everybody(&self.directory, self.base.iter().flat_map(|base| &base.seats))
     }
 
     fn request(&self, step: u64, ask: Ask, shows: bool) -> Request {

@@ -31,11 +31,7 @@ impl ArbiterProbe {
         let (mut arbiter, is_up) = (arbiter::connect(cluster, credentials), Arc::clone(&arbiter_probe.is_up));
         threads::spawn("arbiter-probe", Priority::Normal, move || {
             for (shard, seen) in wanted {
-                let configuration = arbiter
-                    .report(shard)
-                    .ok()
-                    .filter(|report| !report.is_full && report.doubt.is_none())
-                    .and_then(|report| report.configuration);
+                let configuration = arbiter.report(shard).ok().and_then(|report| report.configuration);
                 let has_configuration =
                     configuration.is_some_and(|configuration| configuration.epoch >= seen);
                 *is_up.lock().expect("a panic stops the process") = Some(has_configuration);

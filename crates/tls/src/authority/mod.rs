@@ -4,7 +4,6 @@
 //! has made. It has more than one key only while one replaces another. Authorities and lists that an operator
 //! has added to the shared files are left as they are.
 
-mod etcd;
 mod signer;
 
 use std::collections::BTreeSet;

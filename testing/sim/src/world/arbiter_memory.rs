@@ -61,8 +61,16 @@ impl ArbiterMemory {
     pub fn decide<'a>(&mut self, request: &'a ArbiterRequest, is_full: bool) -> Option<&'a Configuration> {
         let shard = request.shard().index();
         let stored = self.disk[shard].as_ref();
-        let new = arbiter::decide(stored, self.doubts[shard], request)
-            .filter(|&new| !is_full || Some(new) == stored)?;
+        let new = match request {
+            ArbiterRequest::Read(_) => None,
+            ArbiterRequest::Swap(next) => {
+                (self.doubts[shard].is_none() && next.succeeds(stored?)).then_some(next)
+            }
+            ArbiterRequest::CatchUp(ended, newest) => (self.doubts[shard] == Some(*ended)
+                && stored.is_none_or(|it| it.epoch <= newest.epoch))
+            .then_some(newest),
+        }
+        .filter(|&new| !is_full || Some(new) == stored)?;
         // A large cluster has many pasts, each of many shards.
         if self.pasts.len() * self.disk.len() < 1_024 {
             self.pasts.push(self.disk.clone());
@@ -74,7 +82,11 @@ impl ArbiterMemory {
 
     pub fn reply(&self, shard: ShardId, clocks: Vec<MachineTime>, is_full: bool) -> ArbiterReply {
         let (configuration, doubt) = (self.disk[shard.index()].clone(), self.doubts[shard.index()]);
-        arbiter::Report { configuration, doubt, clocks, is_full, pid: None }.into()
+        match (configuration, doubt) {
+            (stored, Some(doubt)) => ArbiterReply::InDoubt { doubt, stored, clocks },
+            (Some(configuration), None) => ArbiterReply::Current { configuration, clocks, is_full },
+            (None, None) => ArbiterReply::Unreachable,
+        }
     }
 }
 

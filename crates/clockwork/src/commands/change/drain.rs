@@ -163,10 +163,6 @@ pub fn read_configurations(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     let read = |shard| {
         let report = arbiter.report(shard).context("no node can hand over without the arbiter")?;
-        ensure!(
-            !report.is_full,
-            "no node can hand over while the arbiter cannot write; see `clockwork status`"
-        );
         report.configuration.context("the arbiter has no configuration; see `clockwork status`")
     };
     shards.iter().map(read).collect()

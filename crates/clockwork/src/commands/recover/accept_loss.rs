@@ -19,8 +19,6 @@ use crate::output::say;
 use crate::survey::survey;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// Nodes that can end the arbiter's doubt have done so by then.
-const TIME_TO_CATCH_UP: Duration = Duration::from_secs(5);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 #[derive(Debug, clap::Args)]
@@ -76,19 +74,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// An arbiter that is in doubt grants no swap (Rule 21), and a later epoch than the nodes know may have answered.
+/// Without a quorum of voters there is no swap, and a later epoch than the nodes know may have answered.
 fn expect_arbiter_sure(cluster: &Cluster, shard: ShardId) -> anyhow::Result<()> {
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    let deadline = Instant::now() + TIME_TO_CATCH_UP;
-    while arbiter.report(shard).context("no shard can go on without the arbiter")?.doubt.is_some() {
-        ensure!(
-            Instant::now() < deadline,
-            "nothing was changed, as the arbiter has restarted and too few of the processes of shard {} are there to catch it up; \
-             start them, or run `clockwork recover rebuild-configuration` first",
-            shard.0
-        );
-        thread::sleep(BETWEEN_LOOKS);
-    }
+    let report = arbiter.report(shard).context("no shard can go on without the arbiter")?;
+    ensure!(
+        report.configuration.is_some(),
+        "nothing was changed, as the arbiter has no configuration of shard {}; run `clockwork recover rebuild-configuration` first",
+        shard.0
+    );
     Ok(())
 }
 

@@ -1,14 +1,13 @@
 //! `clockwork recover rebuild-configuration`. [`protocol::recover::rebuild_configuration`] decides, and says why that
 //! is safe.
 
-use anyhow::{anyhow, ensure};
-use arbiter::Report;
+use anyhow::anyhow;
 use archive::Notice;
 use config::Cluster;
 use protocol::recover::{RebuildRefusal, Testimonies, may_have_served, rebuild_configuration};
 use server::admin::AdminError;
 use tls::Role;
-use types::{ArbiterRequest, Configuration, Epoch, NodeId, ReplicaSet, ShardId};
+use types::{Configuration, Epoch, NodeId, ReplicaSet, ShardId};
 
 use super::{each_shard, gather_testimonies, involved};
 use crate::archive_notice::ArchiveNotice;
@@ -30,8 +29,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let excused = select(cluster, args.risk_lost_answers_without.iter().map(String::as_str))?;
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    let reports = arbiter.report_all(cluster.grid)?;
-    let in_doubt = cluster.grid.shards_where(|shard| reports[shard.index()].doubt.is_some());
+    let reports = arbiter.report_each(cluster.grid.shard_ids());
+    let in_doubt = cluster
+        .grid
+        .shards_where(|shard| !reports[shard.index()].as_ref().is_ok_and(|it| it.configuration.is_some()));
     if in_doubt.is_empty() {
         say!(
             "The arbiter has a configuration for every shard and is sure of it, so there is nothing to rebuild."
@@ -40,14 +41,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
     // Only now that the arbiter is known to give out nothing can no node come by a later configuration than it testifies to.
     each_shard(&in_doubt.iter().collect::<Vec<_>>(), |shard| {
-        let Report { configuration: stored, doubt, .. } = &reports[shard.index()];
+        let stored = reports[shard.index()].as_ref().ok().and_then(|it| it.configuration.clone());
         let (grid, (testimonies, silent)) = (cluster.grid, gather_testimonies(cluster, shard));
-        let mut catch_up = |configuration| {
-            let request = ArbiterRequest::CatchUp(doubt.expect("the shard is in doubt"), configuration);
-            let is_sure = arbiter.ask(&request)?.doubt.is_none();
-            ensure!(is_sure, "the arbiter has restarted meanwhile; run this again");
-            Ok(())
-        };
+        let mut catch_up = |configuration| arbiter.rebuild(&[configuration]);
         let is_excused = |member| excused.contains(grid.node(member, shard));
         let unanswered = silent.iter().filter_map(|&(process, _)| grid.replica_id(process, shard));
         let everybody: ReplicaSet = unanswered.chain(testimonies.keys().copied()).collect();

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
 
-use arbiter::{ArbiterError, Report};
+use arbiter::{ArbiterError, Report, VoterState, VoterStatus};
 use config::Cluster;
 use protocol::{Holdup, Progress, State, Status, Unhealthy};
 use serde_json::{Value, json};
@@ -63,6 +63,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 struct Overview<'a> {
     cluster: &'a Cluster,
     arbiter: Result<Vec<Report>, ArbiterError>,
+    voters: Vec<VoterStatus>,
     edges: Vec<Edge<'a>>,
     /// The processes that have a replica, or should have.
     nodes: Vec<(NodeId, Found)>,
@@ -80,6 +81,7 @@ impl<'a> Overview<'a> {
         thread::scope(|scope| {
             let arbiter =
                 scope.spawn(|| arbiter::connect(cluster, operator.clone()).report_all(cluster.grid));
+            let voters = scope.spawn(|| arbiter::connect(cluster, operator.clone()).survey());
             let edges: Vec<_> = cluster.edges.iter().map(|edge| scope.spawn(|| Edge::ask(edge))).collect();
             let found = survey_patiently(cluster.grid.processes(), |process, timeout| {
                 admin::Line::with_timeout(cluster, process, timeout)?.process_status()
@@ -92,7 +94,8 @@ impl<'a> Overview<'a> {
             let (routers, spares) = others.into_iter().partition(|(process, _)| process.is_router());
             let edges =
                 edges.into_iter().map(|it| it.join().expect("asking an edge does not panic")).collect();
-            Self { cluster, arbiter, edges, nodes, routers, spares, lineups, shards }
+            let voters = voters.join().expect("asking the voters does not panic");
+            Self { cluster, arbiter, voters, edges, nodes, routers, spares, lineups, shards }
         })
     }
 
@@ -132,21 +135,6 @@ impl<'a> Overview<'a> {
         !self.routers.is_empty() && !self.routers.iter().any(|(_, found)| takes_requests(found))
     }
 
-    fn has_full_arbiter(&self) -> bool {
-        self.arbiter.iter().flatten().any(|report| report.is_full)
-    }
-
-    fn is_arbiter_sure(&self) -> bool {
-        self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.doubt.is_none()))
-    }
-
-    /// The spares that do not answer, if the arbiter is in doubt of a shard that has had no change of epoch (Rule 21).
-    fn spares_awaited_at_first_start(&self) -> NodeSet {
-        let mut in_doubt = self.arbiter.iter().flatten().filter(|report| report.doubt.is_some());
-        let is_new = in_doubt.any(|it| it.configuration.as_ref().is_some_and(|it| it.lineage.is_empty()));
-        self.cluster.grid.spare_ids().filter(|spare| is_new && self.report_of(spare).is_none())
-    }
-
     fn has_every_configuration(&self) -> bool {
         self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.configuration.is_some()))
     }
@@ -157,16 +145,14 @@ impl<'a> Overview<'a> {
     }
 
     fn arbiter_pid(&self) -> Option<u32> {
-        self.arbiter.as_ref().ok()?[0].pid
+        self.voters.iter().find_map(|voter| voter.pid)
     }
 
     fn arbiter_state(&self) -> &'static str {
         match &self.arbiter {
-            Ok(_) if self.has_full_arbiter() => "full",
-            Ok(_) if self.is_arbiter_sure() => "serving",
-            Ok(_) if self.has_every_configuration() => "catching up",
+            Ok(_) if self.has_every_configuration() => "serving",
             Ok(_) => "no configuration",
-            Err(ArbiterError::Unreachable(_, net::NetError::OtherVersion(_))) => "incompatible",
+            Err(_) if self.voters.iter().any(|it| it.state == VoterState::Incompatible) => "incompatible",
             Err(_) => "down",
         }
     }
@@ -349,17 +335,7 @@ impl<'a> Overview<'a> {
         notes.extend(self.lacks_router().then(|| "no router serves, so no gateway is served".into()));
         match &self.arbiter {
             Err(error) => notes.push(error.to_string()),
-            Ok(_) if self.is_arbiter_sure() => {}
-            Ok(_) if !self.spares_awaited_at_first_start().is_empty() => notes.push(format!(
-                "arbiter: a new or restored cluster waits for its spares, which may know that it has run before; start {spares}, or if it \
-                 has never run, use `clockwork recover rebuild-configuration --risk-lost-answers-without {spares}`",
-                spares = names(self.cluster, self.spares_awaited_at_first_start())
-            )),
-            Ok(_) if self.has_every_configuration() => notes.push(
-                "arbiter: it has restarted, and no epoch changes until enough of the nodes and spares have caught it up; \
-                 start those that are down, or else run `clockwork recover rebuild-configuration`"
-                    .into(),
-            ),
+            Ok(_) if self.has_every_configuration() => {}
             Ok(_) => notes.push(
                 "arbiter: for a new cluster run `clockwork init --configuration`, and for one that was just restored \
                  `clockwork restore --configuration`; one that has run before catches it up \
@@ -367,9 +343,6 @@ impl<'a> Overview<'a> {
                     .into(),
             ),
         }
-        notes.extend(self.has_full_arbiter().then(|| {
-            "the arbiter cannot write, so no shard can change its members; free space on its disk".into()
-        }));
         notes.extend(self.notes_on_copies());
         for (node, report) in self.nodes.iter().chain(&self.spares).chain(&self.routers) {
             let named = |remark| format!("{}: {remark}", self.cluster.grid.name(*node));
@@ -467,10 +440,10 @@ impl<'a> Overview<'a> {
         remarks.into_iter().flatten().collect()
     }
 
-    /// A node reports an arbiter that is in doubt or full just as it does one that it cannot reach.
+    /// A node reports an arbiter that has no configuration just as it does one that it cannot reach.
     fn explain(&self, unhealthy: Unhealthy, shard: ShardId) -> String {
         let report = self.arbiter.iter().flatten().nth(shard.0.into());
-        if unhealthy == Unhealthy::Arbiter && report.is_some_and(|it| it.doubt.is_some() || it.is_full) {
+        if unhealthy == Unhealthy::Arbiter && report.is_some_and(|it| it.configuration.is_none()) {
             return "it waits for the arbiter to serve again, or cannot reach it".into();
         }
         unhealthy.to_string()

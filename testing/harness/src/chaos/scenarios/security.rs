@@ -224,7 +224,9 @@ fn expect_no_operator(harness: &mut Harness, name: &str) -> Result<()> {
         ensure!(outcome.is_err(), "{name} injected a fault");
         Ok(matches!(outcome, Err(admin::AdminError::Unreachable { cause: NetError::WrongRole(_), .. })))
     })?;
-    let created = arbiter::connect(&cluster, credentials(harness, name)?).create(&configuration(harness)?);
+    let stored = configuration(harness)?;
+    let forged = Configuration { epoch: stored.epoch.next(), ..stored };
+    let created = arbiter::connect(&cluster, credentials(harness, name)?).rebuild(&[forged]);
     ensure!(created.is_err(), "the arbiter took a configuration from {name}");
     Ok(())
 }

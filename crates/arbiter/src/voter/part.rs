@@ -10,9 +10,8 @@ pub(crate) fn is_at_home(caller: &Identity, grid: Grid, shard: ShardId) -> bool 
 
 /// Whether it is at home there, is a spare that stands by for it, or has been given a part by the `stored` configuration.
 ///
-/// Another shard's node may come to serve this one, but only once this shard's own replicas have named it. What is stored
-/// counts even while it is in doubt. If it is too old to name a node, or if nothing is stored, one of the shard's own nodes
-/// or a spare catches the arbiter up. They follow its configurations even while they serve no part of it.
+/// Another shard's node may come to serve this one, but only once this shard's own replicas have named it. A voter whose
+/// record is too old to name that node refuses it, until somebody else has shown it a later one.
 pub(crate) fn has_part(
     caller: &Identity,
     grid: Grid,

@@ -1,0 +1,78 @@
+//! What is said on a voter's port. Each message is [`tagged`], and the stream's greeting has the version.
+
+use bytes::Bytes;
+use config::{Cluster, VoterConfig};
+use net::{Link, NetError, Service, Terms};
+use register::{Peer, Reply, Request, Seat, Summary, VoterId};
+use serde::{Deserialize, Serialize};
+use types::tagged;
+
+use crate::CALL_TIMEOUT;
+
+/// A configuration takes a few KiB.
+pub(crate) const MOST_VALUE_BYTES: usize = 64 << 10;
+
+/// The most requests in one message. They share a sync.
+pub(crate) const MOST_REQUESTS: usize = 32;
+
+/// A request has two records at most.
+pub(crate) const TERMS: Terms = Terms {
+    service: Service::Arbiter,
+    message_bytes: 3 * MOST_VALUE_BYTES * MOST_REQUESTS,
+    timeout: CALL_TIMEOUT,
+};
+
+/// A message to a voter. Each is safe to repeat.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToVoter {
+    /// Requests of the register. With none, it only tries the connection.
+    Requests(Vec<Request>),
+    /// Who is it, and what does it have?
+    Status,
+    /// It should end.
+    Stop(Ending),
+}
+
+/// A voter's message in reply.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FromVoter {
+    /// One for each request that the caller's certificate allows.
+    Replies(Vec<Reply>),
+    /// Its status.
+    Status(Status),
+    /// It answers nothing more.
+    Stopping,
+}
+
+/// What a voter says of itself.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Who it is.
+    pub seat: Seat,
+    /// Its process.
+    pub pid: u32,
+    /// What it has.
+    pub chains: Vec<Summary>,
+}
+
+/// How an operator wants a voter's process to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// For good.
+    Exit,
+    /// By starting its program again.
+    Restart,
+}
+
+pub(crate) fn call(link: &mut Link<String>, message: &ToVoter) -> Result<FromVoter, NetError> {
+    let reply: Bytes = link.call(&Bytes::from(tagged::encode(message)))?;
+    tagged::decode(&reply).map_err(|_| NetError::Stranger)
+}
+
+pub(crate) fn peer_of(voter: &VoterConfig) -> Peer {
+    Peer { id: VoterId(voter.number), address: voter.address.to_string() }
+}
+
+pub(crate) fn directory_of(cluster: &Cluster) -> Vec<Peer> {
+    cluster.voters.iter().map(peer_of).collect()
+}

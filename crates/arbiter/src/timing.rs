@@ -1,0 +1,39 @@
+//! The timeouts of the voters' processes and their clients, and the clocks that they read.
+
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use types::{Moment, UnixTime};
+
+/// A read or a swap that takes longer is given up.
+pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// When many chains are read at once, each further one adds this much.
+pub(crate) const TIMEOUT_PER_CHAIN: Duration = Duration::from_millis(4);
+
+/// How long an operator's change may take. It may need every voter, and nothing else waits for it.
+pub(crate) const OPERATOR_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A connection that is kept warm is tried after it has been idle for this long.
+pub(crate) const WARM_EVERY: Duration = Duration::from_secs(2);
+
+/// The connection to a voter that the cluster file lacks is closed after it has been idle for this long.
+pub(crate) const FORGET_LINK_AFTER: Duration = Duration::from_secs(60);
+
+/// The cluster file is read again this often at most.
+pub(crate) const FOLLOW_EVERY: Duration = Duration::from_secs(1);
+
+/// How often an operator's command looks whether the records name a voter.
+pub(crate) const POLL_EVERY: Duration = Duration::from_millis(25);
+
+/// A voter that is told to stop has this long to send its reply.
+pub(crate) const LAST_REPLY: Duration = Duration::from_millis(100);
+
+pub(crate) fn now() -> Moment {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    Moment(0) + ORIGIN.elapsed()
+}
+
+pub(crate) fn wall_clock() -> UnixTime {
+    UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
+}

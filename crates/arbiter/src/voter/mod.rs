@@ -1,0 +1,134 @@
+//! A voter's process: its port, its steward and its metrics.
+
+mod guard;
+pub mod log;
+mod monitor;
+mod part;
+mod store;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{process, thread};
+
+use bytes::Bytes;
+use config::{Address, Cluster, VoterConfig};
+use crossbeam_channel::{Sender, bounded};
+use guard::Guard;
+use net::Server;
+use register::{Seat, Steward, tolerance};
+pub(crate) use store::Store;
+use tls::{Credentials, Identity, Role};
+use types::{Grid, tagged};
+
+use crate::links::{Links, Transport};
+use crate::message::{FromVoter, MOST_REQUESTS, Status, TERMS, ToVoter, directory_of};
+use crate::timing::{FOLLOW_EVERY, LAST_REPLY, now};
+use crate::{ArbiterError, Ending};
+
+/// Two for each node of the largest grid, and as many stale streams of their former selves.
+const MAX_CONNECTIONS: usize = 4 * Grid::MAX_NODES;
+
+/// Runs one voter, until an operator stops it or its disk fails. The process must then end: a sync that failed once cannot be
+/// trusted when it is tried again.
+pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterError> {
+    let credentials = cluster.credentials_of(&cluster.voter_identity())?;
+    let store = Arc::new(Store::open(cluster, voter)?);
+    let (listener, metrics) = (listen(&voter.address)?, listen(&voter.metrics)?);
+    let server = Server::new(listener, TERMS, credentials.clone(), MAX_CONNECTIONS)
+        .map_err(|error| ArbiterError::Listen(voter.address.clone(), error))?;
+    tracing::info!("the voter {} listens on {}", voter.name, voter.address);
+    if store.summaries().is_empty() {
+        tracing::warn!(
+            "{} has no record, so it copies those of the other voters; if the cluster is new, start them all and run \
+             `clockwork init --configuration`",
+            voter.data_dir.display()
+        );
+    }
+
+    let (ends, end) = bounded(1);
+    let guard = Guard { cluster: cluster.id, grid: cluster.grid };
+    let port = Port { store: Arc::clone(&store), guard, is_stopping: AtomicBool::new(false), ends };
+    thread::spawn(move || {
+        server.run(move |session, bytes: Bytes| port.handle(session.peer().identity(), &bytes))
+    });
+    let (followed, seat, own) = (cluster.clone(), store.seat(), credentials.clone());
+    thread::spawn(move || run_steward(&followed, seat, own));
+    let shards = cluster.grid.shards;
+    thread::spawn(move || {
+        net::http::serve(metrics, move |path| monitor::get(path, &store, shards, &credentials))
+    });
+
+    let ending = end.recv().expect("the port is served for ever")?;
+    thread::sleep(LAST_REPLY);
+    Ok(ending)
+}
+
+fn listen(address: &Address) -> Result<TcpListener, ArbiterError> {
+    address
+        .listen_on()
+        .and_then(TcpListener::bind)
+        .map_err(|error| ArbiterError::Listen(address.clone(), error))
+}
+
+struct Port {
+    store: Arc<Store>,
+    guard: Guard,
+    is_stopping: AtomicBool,
+    /// `serve` waits for the first only.
+    ends: Sender<Result<Ending, ArbiterError>>,
+}
+
+impl Port {
+    /// With no reply, the caller is hung up on.
+    fn handle(&self, caller: &Identity, bytes: &[u8]) -> Option<Bytes> {
+        if self.is_stopping.load(Ordering::SeqCst) {
+            return None;
+        }
+        let reply = match tagged::decode(bytes).ok()? {
+            ToVoter::Requests(requests) if requests.len() <= MOST_REQUESTS => {
+                let replies =
+                    self.store.handle(&requests, |request, own| self.guard.allows(caller, request, own));
+                FromVoter::Replies(replies.map_err(|error| _ = self.ends.try_send(Err(error))).ok()?)
+            }
+            ToVoter::Status => {
+                let chains = self.store.summaries();
+                self.store.wait_for_disk().ok()?;
+                FromVoter::Status(Status { seat: self.store.seat(), pid: process::id(), chains })
+            }
+            ToVoter::Stop(ending) if caller.role() == Role::Operator => {
+                tracing::info!("stopping, as {caller} asks");
+                self.is_stopping.store(true, Ordering::SeqCst);
+                _ = self.ends.try_send(Ok(ending));
+                FromVoter::Stopping
+            }
+            _ => {
+                tracing::warn!("hung up on {caller}, whose role does not allow its call");
+                return None;
+            }
+        };
+        Some(tagged::encode(&reply).into())
+    }
+}
+
+fn run_steward(cluster: &Cluster, seat: Seat, credentials: Credentials) -> ! {
+    let (mut links, mut follower) = (Links::new(cluster, credentials), cluster.follow());
+    let f = tolerance(cluster.voters.len(), cluster.settings.min_copies);
+    let replace_after = Duration::from_millis(cluster.tuning.replace_after_millis.into());
+    let mut steward = Steward::new(seat, directory_of(cluster), f, replace_after);
+    let mut follow_at = now() + FOLLOW_EVERY;
+    loop {
+        if now() >= follow_at {
+            steward.set_directory(directory_of(follower.look()));
+            follow_at = now() + FOLLOW_EVERY;
+        }
+        steward.tick(now());
+        while let Some((peer, request)) = steward.poll_request() {
+            links.send(peer, request);
+        }
+        for reply in links.receive(steward.deadline().unwrap_or(follow_at)) {
+            steward.handle(now(), reply);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! What a voter tells a monitoring system.
+
+use std::time::UNIX_EPOCH;
+
+use net::http::Response;
+use net::metrics::Exposition;
+use tls::Credentials;
+
+use super::Store;
+
+/// Answers a `GET` in a cluster with so many `shards`.
+pub(super) fn get(path: &str, store: &Store, shards: u16, credentials: &Credentials) -> Response {
+    let summaries = store.summaries();
+    // Each shard has a chain, and so has the cluster.
+    let chains = summaries.len().max(usize::from(shards) + 1);
+    let named = summaries.iter().filter(|it| it.is_named).count();
+    match path {
+        "/metrics" => {
+            let mut page = Exposition::default();
+            page.gauge("voter_chains", "How many chains of records the voter should have", chains);
+            page.gauge(
+                "voter_chains_named",
+                "In how many of them the latest record names this run of the voter",
+                named,
+            );
+            page.counter("voter_syncs_total", "How often the voter has synced its log", store.syncs());
+            let expires =
+                credentials.certificate().expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+            page.gauge(
+                "voter_certificate_expiry_timestamp_seconds",
+                "When the voter's certificate expires",
+                expires,
+            );
+            Response { status: Response::OK, content_type: Exposition::CONTENT_TYPE, body: page.finish() }
+        }
+        "/healthz" => Response::text(Response::OK, "alive"),
+        "/readyz" if named == chains => Response::text(Response::OK, "serving"),
+        "/readyz" => {
+            Response::text(Response::UNAVAILABLE, &format!("{named} of {chains} records name this voter"))
+        }
+        _ => Response::text(Response::NOT_FOUND, "try /metrics, /healthz or /readyz"),
+    }
+}

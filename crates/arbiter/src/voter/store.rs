@@ -1,0 +1,147 @@
+//! A voter with its log, which many connections' threads use at once.
+//!
+//! Whoever finds the log free writes every change that has piled up, with one sync. The others wait for that, or for the next.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Condvar, Mutex, MutexGuard};
+
+use config::{Cluster, VoterConfig};
+use register::{Chain, ChainState, Life, Record, Reply, Request, Seat, Summary, Voter, VoterId};
+use types::{Configuration, Incarnation, MachineTime, ReplicaId};
+
+use super::log::Log;
+use crate::ArbiterError;
+use crate::message::peer_of;
+use crate::timing::wall_clock;
+
+const NEVER_POISONED: &str = "nothing panics while it has the voter's lock";
+
+pub(crate) struct Store {
+    folder: PathBuf,
+    machine: u32,
+    state: Mutex<State>,
+    synced: Condvar,
+}
+
+struct State {
+    voter: Voter,
+    /// What the next write will have.
+    unwritten: BTreeMap<Chain, ChainState>,
+    /// Taken by whoever writes, and not given back after a failure.
+    log: Option<Log>,
+    writes_begun: u64,
+    writes_synced: u64,
+    has_failed: bool,
+}
+
+impl Store {
+    /// Begins a new life of `voter`, on whatever its folder has.
+    pub fn open(cluster: &Cluster, voter: &VoterConfig) -> Result<Self, ArbiterError> {
+        let log = Log::open(&voter.data_dir, cluster.id, VoterId(voter.number), cluster.grid.shards.into())?;
+        let life = Life { incarnation: Incarnation(rand::random()), disk: log.disk() };
+        let state = State {
+            voter: Voter::new(Seat { peer: peer_of(voter), life }, log.states().cloned()),
+            unwritten: BTreeMap::new(),
+            log: Some(log),
+            writes_begun: 0,
+            writes_synced: 0,
+            has_failed: false,
+        };
+        let (folder, machine) = (voter.data_dir.clone(), cluster.voter_machine(voter));
+        Ok(Self { folder, machine, state: Mutex::new(state), synced: Condvar::new() })
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.state().voter.seat().clone()
+    }
+
+    /// They may be ahead of the disk.
+    pub fn summaries(&self) -> Vec<Summary> {
+        self.state().voter.summaries()
+    }
+
+    pub fn syncs(&self) -> u64 {
+        self.state().writes_synced
+    }
+
+    /// Answers the requests that `allows` lets through, which is also given the voter's record of that chain.
+    pub fn handle(
+        &self,
+        requests: &[Request],
+        allows: impl Fn(&Request, Option<&Record>) -> bool,
+    ) -> Result<Vec<Reply>, ArbiterError> {
+        let (mut replies, mut learned) = (Vec::new(), Vec::new());
+        for request in requests {
+            let own = self.state().voter.record(request.chain).cloned();
+            if !allows(request, own.as_ref()) {
+                continue;
+            }
+            let mut state = self.state();
+            let before = state.voter.record(request.chain).cloned();
+            replies.push(state.voter.handle(request, MachineTime::fresh(self.machine, wall_clock())));
+            for change in state.voter.take_changes() {
+                learned.extend(
+                    change
+                        .record
+                        .clone()
+                        .filter(|it| Some(it) != before.as_ref())
+                        .map(|it| (before.clone(), it)),
+                );
+                state.unwritten.insert(change.chain, change);
+            }
+        }
+        self.wait_for_disk()?;
+        learned.iter().for_each(|(before, record)| announce(before.as_ref(), record));
+        Ok(replies)
+    }
+
+    /// Returns when every change up to now is durable.
+    pub fn wait_for_disk(&self) -> Result<(), ArbiterError> {
+        let failed = |error| ArbiterError::Disk(self.folder.clone(), error);
+        let mut state = self.state();
+        let awaited = state.writes_begun + u64::from(!state.unwritten.is_empty());
+        while state.writes_synced < awaited {
+            if state.has_failed {
+                return Err(failed(io::Error::other("a write has failed")));
+            }
+            let Some(mut log) = state.log.take() else {
+                state = self.synced.wait(state).expect(NEVER_POISONED);
+                continue;
+            };
+            let changes = std::mem::take(&mut state.unwritten).into_values().collect();
+            state.writes_begun += 1;
+            drop(state);
+            let outcome = log.append(changes);
+            state = self.state();
+            self.synced.notify_all();
+            state.has_failed = outcome.is_err();
+            outcome.map_err(failed)?;
+            (state.log, state.writes_synced) = (Some(log), state.writes_begun);
+        }
+        Ok(())
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(NEVER_POISONED)
+    }
+}
+
+/// All chains change their voters alike, so the cluster's speaks for them.
+fn announce(before: Option<&Record>, record: &Record) {
+    if record.chain == Chain::Cluster {
+        let voters: Vec<_> = record.seats.iter().map(|seat| seat.peer.id.to_string()).collect();
+        tracing::info!(
+            "the cluster's record names the voters [{}], with f = {}",
+            voters.join(", "),
+            record.f
+        );
+    } else if before.is_some_and(|it| it.value != record.value)
+        && let Ok(Configuration { shard, epoch, members, .. }) = record.configuration()
+    {
+        let name = |id: &ReplicaId| id.process_name(shard) + if id.is_witness() { " (witness)" } else { "" };
+        let members: Vec<_> = members.keys().map(name).collect();
+        tracing::info!("epoch {epoch} of shard {} has the members [{}]", shard.0, members.join(", "));
+    }
+}
