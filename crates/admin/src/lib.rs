@@ -4,5 +4,6 @@ pub mod backup;
 pub mod bulk;
 pub mod clear;
 pub mod doctor;
+pub mod exceptions;
 pub mod import;
 pub mod link;

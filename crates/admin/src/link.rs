@@ -96,9 +96,7 @@ pub fn link_cards(
     while let Some(line) = records.advance()? {
         linker.tally.rows += 1;
         match records.parse("card").zip(records.parse("account")).filter(|_| records.miscount().is_none()) {
-            None if records.is_rounded("card") || records.is_rounded("account") => {
-                linker.report(line, ROUNDED)
-            }
+            None if records.rounded_among(&["card", "account"]).is_some() => linker.report(line, ROUNDED),
             None => linker.report(
                 line,
                 "it must have the header's fields, with the card and the account in digits alone",

@@ -1,21 +1,20 @@
-//! The archive's part in a request that the ledger has refused as `too_old`.
+//! The sender's part in a request that the ledger has refused as `too_old`, for an edge and for `clear` alike.
 //!
 //! What the archive has is final, so a retry of that is answered from here. What it lacks may have been decided since it was
 //! last written, which only the ledger can tell. So the archive never says "no": it says what it has and how far it reaches, and
 //! the ledger decides or refuses.
 //!
 //! Both hold only while the archive has the ledger's own history, which it has not between an accepted loss and its repair. So each
-//! late request begins with a read of its shard's [`Lineage`].
+//! late request begins with a read of its shard's [`Lineage`](types::Lineage). And the archive's silence means nothing
+//! unless it has no gap from a minute before the time in the ID.
 
-use client::feed::FeedPosition;
+use std::collections::BTreeMap;
+
+use client::feed::Change;
 use client::{Decision, Reply};
-use types::{
-    Branch, FollowUp, Kind, Late, LateStep, Lineage, NodeId, Outcome, Position, ProfileKey, Request,
-    RequestId,
-};
+use types::{Late, LateStep, NodeId, Outcome, Position, ProfileKey, Request, RequestId};
 
-use crate::manifest::Manifest;
-use crate::{Archive, ArchiveError, History, Placement, Result};
+use crate::{Archive, ArchiveError, Confirmed, Result, View};
 
 /// What to do with a request that is too old for the ledger alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,101 +26,76 @@ pub enum Settlement {
     Send(Late),
 }
 
+const BEHIND: Settlement = Settlement::Reply(Reply::Refused(Outcome::ARCHIVE_BEHIND));
+const TOO_OLD: Settlement = Settlement::Reply(Reply::Refused(Outcome::TOO_OLD));
+
+/// The changes that bear on one request.
+struct Record {
+    changes: Vec<Change>,
+    /// The hold whose changes are among them, besides those of the request's own ID.
+    hold: Option<RequestId>,
+}
+
 impl Archive {
-    /// `lineage` is the ledger's reply to [`Lineage::request`] for the request's account. After an error, refuse the request
-    /// as `archive_behind`.
+    /// `lineage` is the ledger's reply to [`Lineage::request`](types::Lineage::request) for the request's account. After an error,
+    /// refuse the request as `archive_behind`.
     pub fn settle(&self, request: &Request, lineage: &Reply) -> Result<Settlement> {
-        let refusal = |outcome| Ok(Settlement::Reply(Reply::Refused(outcome)));
-        let Reply::Decided(read) = lineage else { return refusal(Outcome::ARCHIVE_BEHIND) };
-        self.with_manifest(|manifest| {
-            let mut history = self.history_in(manifest, request.account, request.id)?;
-            ProfileKey::in_answer(&read.payload).inspect(|key| key.reveal(request, &mut history.changes));
-            let Some(branch) = shared_branch(manifest, read) else { return refusal(Outcome::ARCHIVE_BEHIND) };
-            if history.changes.iter().any(|change| change.position.slot <= manifest.unconfirmed_through) {
-                return refusal(Outcome::TOO_OLD);
-            }
-            Ok(match history.settle(request, branch) {
-                Settlement::Send(late) if request.id.has_whole_second() => {
-                    let late = match Placement::repeated_by(request, &history.changes) {
-                        Some(placement) => self.add_placement(manifest, read, request, placement, late)?,
-                        None => late,
-                    };
-                    Settlement::Send(self.add_namesakes(manifest, read, request, &history, late)?)
-                }
-                settlement => settlement,
-            })
+        let Reply::Decided(lineage) = lineage else { return Ok(BEHIND) };
+        Ok(self.settle_all(&[(*request, lineage)])?.remove(0))
+    }
+
+    /// The same for many requests, each with its account's lineage, in one pass over the index.
+    pub fn settle_all(&self, requests: &[(Request, &Decision)]) -> Result<Vec<Settlement>> {
+        let lineages = BTreeMap::from_iter(requests.iter().map(|&(_, it)| (it.position.shard(), it)));
+        self.read(|view| {
+            let confirm = |(&shard, lineage): (_, &&Decision)| match view.confirm(lineage) {
+                Err(ArchiveError::Unconfirmed(_) | ArchiveError::Starting) => Ok((shard, None)),
+                confirmed => Ok((shard, Some(confirmed?))),
+            };
+            let shards = lineages.iter().map(confirm).collect::<Result<BTreeMap<_, _>>>()?;
+            let settlements =
+                requests.iter().zip(records(view, requests)?).map(|((request, lineage), record)| {
+                    let shard = shards[&lineage.position.shard()].as_ref();
+                    shard.map_or(BEHIND, |shard| record.settle(request, lineage, shard))
+                });
+            Ok(settlements.collect())
         })
     }
 
-    /// A card network may have sent the same message with another time.
-    fn add_namesakes(
-        &self,
-        manifest: &Manifest,
-        lineage: &Decision,
-        request: &Request,
-        own: &History,
-        late: Late,
-    ) -> Result<Late> {
-        if !own.changes.is_empty() {
-            return Ok(late.with_namesakes(request, &own.changes));
-        }
-        let [day_before, half_a_year_before] = [FollowUp::FAR_REPEAT_MILLIS, FollowUp::REACH_MILLIS]
-            .map(|millis| RequestId::new(request.id.millis().saturating_sub(millis), 0));
-        let &Request { account, id, .. } = request;
-        let has_found = |late: &Late| late.approval.is_some() || late.is_ambiguous;
-        // Only the latest that is like it counts, so most of a large archive need not be read if there is one.
-        let near =
-            late.with_namesakes(request, &self.namesakes_in(manifest, account, id, day_before.millis())?);
-        if request.kind.base() != Kind::FIND_ORIGINAL || has_found(&near) {
-            return Ok(near);
-        }
-        let namesakes = self.far_namesakes(manifest, lineage, (account, id), half_a_year_before.millis())?;
-        let far = late.with_namesakes(request, &namesakes);
-        if has_found(&far) {
-            return Ok(far);
-        }
-        // To ask for half a year would have a new archive refuse, for as long, every repeat whose first copy was lost.
-        let [is_ambiguous, is_young] =
-            [day_before, half_a_year_before].map(|it| own.coverage.begins_too_late_for(it));
-        Ok(Late { is_ambiguous, is_young, ..far })
-    }
-
-    /// The ID under which to send a request that the ledger has refused as `too_old`, for an [ambiguous](Late::is_ambiguous) word.
-    /// See [`Request::repeat_in_its_place`]. `lineage` is as for [`Self::settle`].
-    pub fn repeat_in_place_of(
-        &self,
-        request: &Request,
-        undone: Option<u64>,
-        lineage: &Reply,
-    ) -> Result<Result<RequestId, Outcome>> {
-        let Reply::Decided(read) = lineage else { return Ok(Err(Outcome::ARCHIVE_BEHIND)) };
-        self.with_manifest(|manifest| {
-            if shared_branch(manifest, read).is_none() {
-                return Ok(Err(Outcome::ARCHIVE_BEHIND));
-            }
-            let namesakes = self.namesakes_in(manifest, request.account, request.id, request.id.millis())?;
-            Ok(request.repeat_in_its_place(undone, &namesakes).ok_or(Outcome::TOO_OLD))
-        })
-    }
-
-    /// Fails unless the archive has the history of the shard that gave this answer to [`Lineage::request`].
+    /// Fails unless the archive has the history of the shard that gave this answer to [`Lineage::request`](types::Lineage::request).
     pub fn expect_history(&self, lineage: &Decision) -> Result<()> {
-        let unconfirmed = || ArchiveError::Unconfirmed(FeedPosition::from(lineage.position).shard());
-        self.with_manifest(|manifest| shared_branch(manifest, lineage).map(drop).ok_or_else(unconfirmed))
+        self.read(|view| view.confirm(lineage).map(drop))
     }
 }
 
-/// The branch that vouches for all that the archive has of a shard, if that shard has it too.
-pub(crate) fn shared_branch(manifest: &Manifest, lineage: &Decision) -> Option<Branch> {
-    let read = manifest.lineages.get(FeedPosition::from(lineage.position).shard().index())?;
-    let (branch, theirs) = (read.at(manifest.complete_slot)?, Lineage::decode(&lineage.payload).ok()?);
-    theirs.has(branch).then_some(branch)
+fn records(view: &View, requests: &[(Request, &Decision)]) -> Result<Vec<Record>> {
+    let own = view.records(&Vec::from_iter(requests.iter().map(|(it, _)| (it.account, it.id))))?;
+    let record = |((request, _), changes): (_, Vec<_>)| Record {
+        hold: LateStep::also_needs(&request, &changes),
+        changes,
+    };
+    let mut records: Vec<_> = requests.iter().copied().zip(own).map(record).collect();
+    let holds =
+        requests.iter().zip(&records).filter_map(|((it, _), record)| Some((it.account, record.hold?)));
+    let of_holds = view.records(&Vec::from_iter(holds))?;
+    for (record, more) in records.iter_mut().filter(|record| record.hold.is_some()).zip(of_holds) {
+        record.changes.extend(more);
+        record.changes.sort_by_key(|change| change.position);
+        record.changes.dedup();
+    }
+    Ok(records)
 }
 
-impl History {
-    fn settle(&self, request: &Request, branch: Branch) -> Settlement {
-        Settlement::Reply(match LateStep::of(request, &self.changes, self.coverage.through.time, branch) {
-            LateStep::Answered { change, payload } => Reply::Decided(Decision {
+impl Record {
+    fn settle(mut self, request: &Request, lineage: &Decision, shard: &Confirmed) -> Settlement {
+        if self.changes.iter().any(|change| change.position.slot <= shard.unconfirmed_through) {
+            return TOO_OLD;
+        }
+        ProfileKey::in_answer(&lineage.payload).inspect(|key| key.reveal(request, &mut self.changes));
+        let has_gap =
+            self.hold.into_iter().chain([request.id]).any(|id| shard.coverage.begins_too_late_for(id));
+        match LateStep::of(request, &self.changes, shard.coverage.through.time, shard.branch) {
+            LateStep::Answered { change, payload } => Settlement::Reply(Reply::Decided(Decision {
                 outcome: change.outcome,
                 position: Position {
                     slot: change.position.slot,
@@ -131,12 +105,10 @@ impl History {
                 payload,
                 // The feed does not record which node gave the answer, and a retry may get it from any.
                 node: NodeId(0),
-            }),
-            LateStep::Conflict => Reply::Refused(Outcome::ID_CONFLICT),
-            LateStep::Send(_) if self.coverage.begins_too_late_for(request.id) => {
-                Reply::Refused(Outcome::TOO_OLD)
-            }
-            LateStep::Send(late) => return Settlement::Send(late),
-        })
+            })),
+            LateStep::Conflict => Settlement::Reply(Reply::Refused(Outcome::ID_CONFLICT)),
+            LateStep::Send(_) if has_gap => TOO_OLD,
+            LateStep::Send(late) => Settlement::Send(late),
+        }
     }
 }

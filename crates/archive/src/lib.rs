@@ -11,16 +11,12 @@
 //! Lookups need more: changes that are too recent to fill a file, and few files to look in. So they go by the
 //! manifest, which also lists runs of the writer's own. Replacing the manifest is the writer's only commit.
 
-mod clues;
 mod deadline;
 mod error;
 mod late;
-mod long_search;
 mod lookup;
 mod manifest;
 mod notice;
-mod placement;
-mod purchase;
 mod table;
 mod time;
 mod view;
@@ -32,8 +28,6 @@ pub use late::Settlement;
 pub use lookup::{Archive, Coverage, History, Query, Transactions};
 pub use notice::{BackupHistory, Notice, end_of};
 pub use place::Place;
-pub use placement::Placement;
-pub use purchase::{NoRow, Posted, Purchase, Span};
 pub use time::{format_time, parse_time};
 pub use view::{Confirmed, View};
 pub use writer::{Batcher, Limits, Options, Writer, follow};

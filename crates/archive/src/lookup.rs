@@ -8,12 +8,9 @@ use std::time::{Duration, Instant};
 use client::feed::{Change, FeedError, FeedPosition, Progress, Sources};
 use place::Place;
 use rayon::prelude::*;
-use types::{
-    AccountId, Branch, ClusterId, FollowUp, Kind, Lineage, Outcome, RequestId, ShardId, Slot, UnixTime,
-};
+use types::{AccountId, Branch, ClusterId, Kind, Lineage, Outcome, RequestId, ShardId, Slot, UnixTime};
 
 use crate::deadline::Deadline;
-use crate::long_search::Searches;
 use crate::manifest::{self, Entry, Extent, Manifest};
 use crate::table::{Filter, MOST_NAMESAKES, Table};
 use crate::{ArchiveError, Result, notice};
@@ -43,7 +40,6 @@ pub struct Archive {
     pub(crate) grace: Duration,
     /// A page of transactions ends after this long, well before its deadline, at which all that it had read would be lost.
     pub(crate) time_for_a_page: Duration,
-    pub(crate) searches: Searches,
     /// A published name recurs if the archive is written anew or repaired, so each is kept with what its file had then.
     tables: Mutex<HashMap<String, (Extent, Arc<Table>)>>,
     /// A process that cannot start them reads one run after another.
@@ -152,7 +148,6 @@ impl Archive {
             patience: Duration::MAX,
             grace: GRACE,
             time_for_a_page: Duration::MAX,
-            searches: Searches::default(),
             tables: Mutex::default(),
             threads,
         }
@@ -226,21 +221,6 @@ impl Archive {
         let changes =
             self.find_by_id(&[&manifest.entries, &manifest.stragglers], account, &Filter::Id(id), may_have)?;
         Ok(History { changes, coverage: Coverage::of(manifest)? })
-    }
-
-    /// The changes whose IDs have the name of `id`, and a time from `earliest_millis` until half a year after it. There may be others with that name too.
-    pub(crate) fn namesakes_in(
-        &self,
-        manifest: &Manifest,
-        account: AccountId,
-        id: RequestId,
-        earliest_millis: u64,
-    ) -> Result<Vec<Change>> {
-        let latest_millis = id.millis() + FollowUp::REACH_MILLIS;
-        let may_have = |extent: &Extent| {
-            extent.id_millis.is_some_and(|span| span.0 <= latest_millis && earliest_millis <= span.1)
-        };
-        self.find_by_id(&[&manifest.entries, &manifest.stragglers], account, &Filter::Name(id), may_have)
     }
 
     pub(crate) fn find_by_id(

@@ -23,7 +23,7 @@ const GROUPS: &[(&str, &[&str])] = &[
             "statement",
         ],
     ),
-    ("For the back office", &["import", "clear", "feed", "archive", "lookup"]),
+    ("For the back office", &["import", "clear", "exceptions", "resolve", "feed", "archive", "lookup"]),
     ("For operators: setting up", &["init", "doctor", "certificate", "completions"]),
     ("For operators: the processes of a cluster", &["node", "spare", "router", "arbiter", "edge"]),
     (

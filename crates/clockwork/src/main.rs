@@ -19,8 +19,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use commands::{
-    arbiter, archive, backup, certificate, change, clear, completions, dev, doctor, edge, feed, import, init,
-    inspect, lookup, node, recover, request, restore, status,
+    arbiter, archive, backup, certificate, change, clear, completions, dev, doctor, edge, exceptions, feed,
+    import, init, inspect, lookup, node, recover, request, resolve, restore, status,
 };
 #[cfg(feature = "rigs")]
 use commands::{bench, bench_edge, demo, fault};
@@ -69,6 +69,10 @@ enum Command {
     Import(import::Args),
     /// Post a clearing file in CSV, exactly once, and reconcile it
     Clear(clear::Args),
+    /// List the messages and rows that could not be applied, and need a person
+    Exceptions(exceptions::Args),
+    /// Apply or dismiss an exception, once
+    Resolve(resolve::Args),
     /// Send a trace or generated traffic, and report the latency
     #[cfg(feature = "rigs")]
     Load(load::command::Args),
@@ -143,6 +147,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Request(command) => request::run(&command),
         Command::Card(command) => request::cards::run(&command),
         Command::Clear(args) => clear::run(&args),
+        Command::Exceptions(args) => exceptions::run(&args),
+        Command::Resolve(args) => resolve::run(&args),
         Command::Feed(args) => feed::run(&args),
         Command::Archive(args) => archive::run(&args),
         Command::Lookup(args) => lookup::run(&args),

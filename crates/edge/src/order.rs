@@ -1,8 +1,7 @@
 //! What a listener or the command line makes of its input.
 
 use types::{
-    AccountId, Annotations, CardId, CardRequest, Event, Exception, FollowUp, Instruction, Kind, Request,
-    RequestId,
+    AccountId, Annotations, CardId, CardRequest, Event, Exception, Instruction, Kind, Request, RequestId,
 };
 
 /// How long a hold lasts unless its caller says otherwise: a week.
@@ -42,11 +41,6 @@ impl Order {
         Self::copy_of(instruction.request(account, id, &mut [0; 16]))
     }
 
-    /// What a card network says about the request with this `id`.
-    pub fn follow_up(account: AccountId, id: RequestId, follow_up: FollowUp) -> Self {
-        Self::copy_of(follow_up.request(account, id, &mut Vec::new()))
-    }
-
     /// A message or row of the purchase with this ID.
     pub fn event(account: AccountId, purchase: RequestId, event: &Event) -> Self {
         Self::copy_of(event.request(account, purchase, &mut [0; Event::BYTES]))
@@ -80,7 +74,8 @@ impl Order {
         Self::copy_of(self.request().annotate(annotations, &mut Vec::new()))
     }
 
-    pub(crate) fn copy_of(Request { kind, id, account, amount, payload }: Request<'_>) -> Self {
+    /// One that owns its payload.
+    pub fn copy_of(Request { kind, id, account, amount, payload }: Request<'_>) -> Self {
         Self::new(kind, account, id, amount).carrying(payload.into())
     }
 

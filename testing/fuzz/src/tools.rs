@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use admin::bulk::Line;
-use admin::clear::Terms;
 use admin::doctor::Link;
 use admin::import::Rows;
 use client::feed::FeedPosition;
-use types::{AccountId, Request, RequestId, UnixTime};
+use types::{AccountId, Request, UnixTime};
 
 pub fn accounts(input: &[u8]) {
     let Ok(mut rows) = Rows::new(input) else { return };
@@ -23,17 +22,9 @@ pub fn accounts(input: &[u8]) {
 
 /// A row that passes must not be refused half-way through a file.
 pub fn clearing_file(input: &[u8]) {
-    let Ok(mut rows) = admin::clear::Rows::new(input, None, UnixTime(1_830_297_599_000_000_000)) else {
-        return;
-    };
-    while let Ok(Some(_)) = rows.advance() {
-        for terms in [Terms::Plain, Terms::Final, Terms::FinalIfOpen] {
-            assert!(
-                rows.row()
-                    .ok()
-                    .is_none_or(|row| row.order(AccountId(1), RequestId(1), terms).request().is_valid())
-            );
-        }
+    let Ok(mut rows) = admin::clear::Rows::new(input, UnixTime(1_830_297_599_000_000_000)) else { return };
+    while let Ok(Some((_, row))) = rows.read() {
+        assert!(row.ok().is_none_or(|row| row.order(AccountId(1)).request().is_valid()));
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod columns;
 mod history;
+mod late;
 mod observer;
 mod records;
 mod sender;
@@ -10,9 +11,14 @@ mod source;
 pub(crate) use columns::Columns;
 pub use history::again_if_outrun;
 pub(crate) use history::{Branches, History};
+pub(crate) use late::{deliver, patiently};
 pub use observer::{Observer, Pass};
 pub use records::Line;
 pub(crate) use records::{ROUNDED, Records};
 pub use sender::Sender;
 pub(crate) use sender::Settled;
 pub(crate) use source::Source;
+
+pub(crate) fn wall_clock() -> types::UnixTime {
+    types::UnixTime(0) + std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

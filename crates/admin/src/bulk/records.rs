@@ -19,7 +19,7 @@ const HEAD_LINES: usize = 32;
 const MOST_ROW_BYTES: u64 = 1 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// What is wrong with a field that [is rounded](Records::is_rounded).
+/// What is wrong with a field that [is rounded](Records::rounded_among).
 pub const ROUNDED: &str = "a spreadsheet has rounded a long number, as in 7.4E+22; use the original file, or open its columns as text";
 
 /// A line of the file, counted from 1 as an editor does.
@@ -154,10 +154,13 @@ impl<R: Read> Records<R> {
         str::from_utf8(self.field(name)).ok()?.parse().ok()
     }
 
-    /// Whether a spreadsheet has saved a long number in this field as `7.4E+22`, and so lost its last digits.
-    pub fn is_rounded(&self, name: &str) -> bool {
-        let Ok(field) = str::from_utf8(self.field(name)) else { return false };
-        (field.contains("E+") || field.contains("e+")) && field.replace(',', ".").parse::<f64>().is_ok()
+    /// The first of these columns in which a spreadsheet has saved a long number as `7.4E+22`, and so lost its last digits.
+    pub fn rounded_among<'a>(&self, columns: &[&'a str]) -> Option<&'a str> {
+        let is_rounded = |column: &&str| {
+            let field = str::from_utf8(self.field(column)).unwrap_or_default();
+            (field.contains("E+") || field.contains("e+")) && field.replace(',', ".").parse::<f64>().is_ok()
+        };
+        self.text.contains(&b'+').then(|| columns.iter().copied().find(is_rounded))?
     }
 }
 

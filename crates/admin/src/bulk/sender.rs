@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 use std::num::NonZero;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use client::{Client, Decision, Outcome, Pending, Reply, RequestId};
-use types::Slot;
 
 /// Replies that are this late delay new requests, so a cluster that slows down is not pressed further.
 const LONGEST_LEAD: Duration = Duration::from_millis(20);
@@ -42,14 +42,13 @@ impl<T> Request<'_, T> {
     }
 }
 
-/// A tool's way to the cluster.
-#[derive(Debug)]
+/// A tool's way to the cluster. Its clones share one pace.
+#[derive(Clone, Debug)]
 pub struct Sender {
     client: Client,
     between_requests: Duration,
-    next_due: Instant,
+    next_due: Arc<Mutex<Instant>>,
     age_of_ids: Duration,
-    latest_slot: Slot,
 }
 
 impl Sender {
@@ -60,22 +59,12 @@ impl Sender {
     pub fn new(client: Client, rate: NonZero<u32>, retry_window: Duration) -> Self {
         let between_requests = Duration::from_secs(1) / rate.get();
         let age_of_ids = retry_window * 7 / 8;
-        Self { client, between_requests, next_due: Instant::now(), age_of_ids, latest_slot: Slot(0) }
+        Self { client, between_requests, next_due: Arc::new(Mutex::new(Instant::now())), age_of_ids }
     }
 
     /// Its gateway, for requests that are not paced.
     pub(crate) fn client(&self) -> &Client {
         &self.client
-    }
-
-    /// The latest slot in which any of its requests was decided.
-    pub(crate) fn latest_slot(&self) -> Slot {
-        self.latest_slot
-    }
-
-    /// How long it takes to send so many requests.
-    pub(crate) fn time_for(&self, requests: u32) -> Duration {
-        self.between_requests * requests
     }
 
     /// The time for an ID that need not be remembered for long. See [`Self::settle`].
@@ -117,23 +106,15 @@ impl Sender {
         Ok(settled.collect())
     }
 
-    /// Settles requests that must be applied at most once, and so keep their IDs. Each is decided, unless its ID, its
-    /// hold or another file stands in the way. One that is `too_old` can no longer be applied, but may have been.
+    /// Settles requests that must be applied at most once, and so keep their IDs. Each is decided, or has a refusal that is about
+    /// the request itself. One that is `too_old` can no longer be applied as it is, but may have been.
     pub(crate) fn settle_once<'a, T: 'a>(
         &mut self,
         rows: impl IntoIterator<Item = &'a T>,
         send: impl Fn(&Client, &T) -> Pending,
     ) -> anyhow::Result<Vec<Reply>> {
-        let is_final = |refusal| {
-            [
-                Outcome::TOO_OLD,
-                Outcome::ID_CONFLICT,
-                Outcome::RENAMED,
-                Outcome::ARCHIVE_BEHIND,
-                Outcome::HOLD_ENDED,
-                Outcome::HISTORY_NEEDED,
-            ]
-            .contains(&refusal)
+        let is_final = |it| {
+            ![Outcome::UNKNOWN, Outcome::UNAVAILABLE, Outcome::OVERLOADED, Outcome::FORBIDDEN].contains(&it)
         };
         let requests = self.send_until(rows, |_| 0, |client, row, _| send(client, row), is_final)?;
         Ok(requests.into_iter().map(|request| request.reply).collect())
@@ -158,11 +139,6 @@ impl Sender {
             self.attempt(open, &profile_bytes, |client, row| send(client, row, is_first));
             let left: Vec<_> = requests.iter().filter(|request| is_open(request)).collect();
             let Some(outcome) = left.first().map(|request| request.reply.outcome()) else {
-                let slots = requests.iter().filter_map(|request| match &request.reply {
-                    Reply::Decided(decision) => Some(decision.position.slot),
-                    _ => None,
-                });
-                self.latest_slot = slots.fold(self.latest_slot, Slot::max);
                 return Ok(requests);
             };
             if left.len() < fewest_left {
@@ -198,10 +174,14 @@ impl Sender {
 
     /// Sleeps until the next request may go, and returns the time.
     fn await_pace(&mut self, profile_bytes: usize) -> Instant {
-        let now = Instant::now();
-        let due = self.next_due.max(now - LONGEST_BURST);
-        self.next_due = due + self.between_requests * (1 + profile_bytes / BYTES_FOR_A_REQUEST) as u32;
-        thread::sleep(due.saturating_duration_since(now));
+        let (now, mut next_due) = (Instant::now(), self.next_due.lock().expect("nothing panics with it"));
+        let due = (now - LONGEST_BURST).max(*next_due);
+        *next_due = due + self.between_requests * (1 + profile_bytes / BYTES_FOR_A_REQUEST) as u32;
+        drop(next_due);
+        // A sleep for each request would cost more than the request.
+        if due > now + LONGEST_BURST {
+            thread::sleep(due - now);
+        }
         due.max(now)
     }
 }

@@ -1,44 +1,54 @@
 //! Reading the file. It may have card numbers, so no message repeats a field.
 
-use std::borrow::Cow;
+use std::collections::HashMap;
 use std::io::Read;
 use std::str::FromStr;
 
 use anyhow::ensure;
-use client::CardKey;
 use edge::Order;
 use edge::http::Id;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use types::{
-    AccountId, Alias, Annotations, CardId, ClearedRow, Currency, EncodedAnnotations, FollowUp, Instruction,
-    RequestId, UnixTime,
+    AccountId, Annotations, Currency, EncodedAnnotations, Event, EventClass, RequestId, Step, UnixTime,
 };
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
-use super::outline::Marks;
-use super::spelling::words_of;
-use crate::bulk::{Line, Records};
+use super::Quote;
+use crate::bulk::{Columns, Line, ROUNDED, Records};
 
-/// The columns beside `account` or `card`, and `amount`. A file's digest goes by this order, so add only at the end.
-const OPTIONAL: [&str; 11] = [
-    "type",
-    "currency",
+const COLUMNS: Columns = Columns {
+    required: &[&["account", "card"], &["amount"]],
+    weighty: &["life_cycle", "step", "reference", "currency", "type", "hold"],
+    optional: &[
+        "sent_at",
+        "trace",
+        "acquirer",
+        "terminal",
+        "retrieval_number",
+        "merchant",
+        "category",
+        "note",
+    ],
+};
+
+/// The columns that may have more digits than a spreadsheet shows.
+const LONG_NUMBERS: [&str; 9] = [
+    "account",
+    "card",
+    "amount",
+    "life_cycle",
     "hold",
-    "sent_at",
-    "trace",
+    "reference",
     "acquirer",
-    "terminal",
     "retrieval_number",
     "merchant",
-    "category",
-    "note",
 ];
-
-/// Field 7 has no year, and gets the one that makes it nearest to this age. So it may be 360 days old, but only two ahead.
-const USUAL_AGE_NANOS: u64 = 180 * 86_400 * 1_000_000_000;
+const TERMINAL_BYTES: usize = 8;
+const MOST_REFERENCE_BYTES: usize = 64;
+/// Each different row without a step takes about 30 bytes, to count the rows that equal it.
+const MOST_UNNUMBERED: usize = 16_000_000;
 
 /// What a row does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RowType {
     /// Debits the amount, and ends the hold.
@@ -50,6 +60,15 @@ pub enum RowType {
 }
 
 impl RowType {
+    /// That of the row which has this event.
+    pub fn of(event: &Event) -> Self {
+        match (event.is_refund, event.is_final) {
+            (true, _) => Self::Refund,
+            (false, true) => Self::Purchase,
+            (false, false) => Self::Partial,
+        }
+    }
+
     /// As the file spells it.
     pub fn name(self) -> &'static str {
         match self {
@@ -60,82 +79,24 @@ impl RowType {
     }
 }
 
-/// Whom a row is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Holder {
-    Account(AccountId),
-    Card(CardId),
-}
-
-impl Holder {
-    pub fn number(self) -> u128 {
-        match self {
-            Self::Account(account) => account.0.into(),
-            Self::Card(card) => card.0,
-        }
-    }
-}
-
 /// Money that the network has moved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
-    pub(super) holder: Holder,
-    pub(super) row_type: RowType,
-    pub(super) amount: u64,
-    pub(super) hold: Option<RequestId>,
-    /// The ID that it would have had as a 0200.
-    pub(super) financial_id: Option<RequestId>,
-    /// The ID that an earlier release may have given it as a 0220.
-    pub(super) former_id: Option<RequestId>,
+    /// The account's number, or the card's if the file names cards.
+    pub(super) holder: u64,
+    pub(super) purchase: RequestId,
+    pub(super) event: Event,
     pub(super) annotations: EncodedAnnotations,
-    pub(super) hashes: Hashes,
-    pub(super) marks: Marks,
-    /// Whether the file itself gives it a note.
-    pub(super) has_own_note: bool,
-}
-
-/// What a row says apart from its holder, however the file spells it. Every version must agree on these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Hashes {
-    /// Of every field.
-    pub exact: u128,
-    /// Of the fields that tell it from other purchases, without the zeros that a spreadsheet drops.
-    pub loose: u128,
-    /// Whether it has a reference that makes an equal row in another file the same purchase.
-    pub is_unique: bool,
-}
-
-/// What the request of a row says about the hold that it ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Terms {
-    /// Nothing, as in earlier versions.
-    Plain,
-    /// That no completion may follow.
-    Final,
-    /// That too, and that it must still be open.
-    FinalIfOpen,
+    /// If it has no ID. `purchase` is then the one that the last release would have made of this.
+    pub(super) quote: Option<Box<Quote>>,
 }
 
 impl Row {
-    /// The request that posts it, without its annotations.
-    pub fn order(&self, account: AccountId, id: RequestId, terms: Terms) -> Order {
-        let &Self { row_type, amount, hold, .. } = self;
-        if let Some(hold) = hold.filter(|_| terms != Terms::Plain && row_type != RowType::Partial) {
-            let alias = self.financial_id.map_or(Alias::NONE, Alias::of);
-            let (is_refund, needs_hold) = (row_type == RowType::Refund, terms == Terms::FinalIfOpen);
-            let row = ClearedRow { amount, hold, alias, is_refund, needs_hold };
-            return Order::follow_up(account, id, FollowUp::Clear(row));
-        }
-        let instruction = match row_type {
-            RowType::Refund => Instruction::PostRefund { amount, pending: hold },
-            _ => Instruction::Post { amount, hold, is_final: row_type == RowType::Purchase },
-        };
-        Order::instruct(account, id, instruction)
-    }
-
-    /// See [`RowId::tag`](types::RowId::tag).
-    pub(super) fn tag(&self) -> u32 {
-        self.hashes.loose as u32
+    /// The request that posts it.
+    pub fn order(&self, account: AccountId) -> Order {
+        Order::copy_of(
+            self.annotations.apply(self.event.request(account, self.purchase, &mut [0; _]), &mut Vec::new()),
+        )
     }
 
     pub(super) fn currency(&self) -> Option<Currency> {
@@ -152,227 +113,208 @@ pub enum Flaw {
     #[error("the {0} must be a whole number")]
     Number(&'static str),
     #[error(
-        "the amount must be 1 or more whole minor units, such as 1250 for 12.50; for a credit, the type is refund"
+        "the amount must be in whole minor units, such as 1250 for 12.50, and only a row with a life_cycle may have 0; \
+         for a credit, the type is refund"
     )]
     Amount,
     #[error("the type must be purchase, partial or refund")]
     Type,
     #[error("the currency must be its number in ISO 4217, such as 978 for the euro")]
     Currency,
-    #[error("the hold must be 32 hexadecimal digits, a UUID or a ULID")]
-    Hold,
-    #[error(
-        "sent_at must be MMDDhhmmss and trace up to 6 digits, as in fields 7 and 11 of the authorization"
-    )]
-    Authorization,
-    #[error("it names its authorization twice; give either hold, or sent_at and trace")]
-    NamedTwice,
-    #[error("a partial clearing must name its authorization")]
-    PartOfNothing,
-    #[error("{}", client::REFERENCE_RULE)]
+    #[error("it has no life_cycle, so nothing says which purchase it belongs to; ask the network for the ID")]
+    NoId,
+    #[error("a row with a life_cycle needs a {0} too")]
+    Missing(&'static str),
+    #[error("the {0} must be 32 hexadecimal digits, with any leading zeros, or a UUID or a ULID")]
+    Id(&'static str),
+    #[error("the step must be P01 to P99")]
+    Step,
+    #[error("the reference must be up to {MOST_REFERENCE_BYTES} printable ASCII characters")]
     Reference,
-    #[error("a spreadsheet has rounded the retrieval number; use the file as the network sent it")]
-    Rounded,
+    #[error(
+        "sent_at must be MMDDhhmmss, trace up to 6 digits and acquirer up to 11, as in fields 7, 11 and 32"
+    )]
+    Quote,
+    #[error(
+        "the terminal must be field 41, of up to 8 characters; one of digits has all 8, unless it has lost its zeros"
+    )]
+    Terminal,
+    #[error("it names two purchases; give only one of life_cycle, hold, and sent_at with trace")]
+    NamedTwice,
+    #[error("{}", client::REFERENCE_RULE)]
+    Merchant,
+    #[error("in the column {0}, {ROUNDED}")]
+    Rounded(&'static str),
+    #[error(
+        "a spreadsheet has saved the {0} with a decimal point; use the original file, or open its columns as text"
+    )]
+    Decimal(&'static str),
 }
 
 /// A cursor over the rows of a file.
 #[derive(Debug)]
-pub struct Rows<'a, R> {
+pub struct Rows<R> {
     pub(super) records: Records<R>,
-    /// Only if the file names cards.
-    pub(super) card_key: Option<&'a CardKey>,
-    /// What the operator has said of the whole file.
-    note: &'a str,
     now: UnixTime,
+    /// How many rows without a step have had each content.
+    unnumbered: HashMap<u64, u32>,
 }
 
-impl<'a, R: Read> Rows<'a, R> {
-    /// Reads the header, which names the columns in any order. An authorization is taken to be from the year before `now`.
-    pub fn new(input: R, card_key: Option<&'a CardKey>, now: UnixTime) -> anyhow::Result<Self> {
-        let columns = crate::bulk::Columns {
-            required: &[&["account", "card"], &["amount"]],
-            weighty: &OPTIONAL,
-            optional: &[],
-        };
-        let records = Records::new(input, &columns)?;
-        let has_cards = records.has_column("card");
-        // Taking the numbers for accounts would write them into the ledger.
+impl<R: Read> Rows<R> {
+    /// Reads the header. A `sent_at` is taken to be from the year before `now`.
+    pub fn new(input: R, now: UnixTime) -> anyhow::Result<Self> {
+        let records = Records::new(input, &COLUMNS)?;
         ensure!(
-            !has_cards || card_key.is_some(),
-            "the file has a card column, so give --card-key; if the edges have no key, name that column account"
+            ["life_cycle", "hold", "sent_at"].iter().any(|column| records.has_column(column)),
+            "the header has no column `life_cycle`, so no row has an ID and nothing was posted; a file needs life_cycle, \
+             step, reference and currency"
         );
-        Ok(Self { records, card_key: card_key.filter(|_| has_cards), note: "", now })
+        Ok(Self { records, now, unnumbered: HashMap::new() })
     }
 
-    /// Adds this to the notes of the rows. One with a reference stays the same row, so that it is never posted twice.
-    pub fn with_note(self, note: &'a str) -> Self {
-        Self { note: note.trim_ascii(), ..self }
+    /// Whether the rows have the numbers of cards, and not of accounts.
+    pub fn names_cards(&self) -> bool {
+        self.records.has_column("card")
     }
 
-    /// Moves to the next row that is not blank, and returns the line on which it starts.
-    pub fn advance(&mut self) -> anyhow::Result<Option<Line>> {
-        self.records.advance()
+    /// The next row, with its line.
+    pub fn read(&mut self) -> anyhow::Result<Option<(Line, Result<Row, Flaw>)>> {
+        let Some(line) = self.records.advance()? else { return Ok(None) };
+        ensure!(
+            self.unnumbered.len() < MOST_UNNUMBERED,
+            "a file may have {MOST_UNNUMBERED} rows without a step; split it before line {}",
+            line.0
+        );
+        let mut row = self.row();
+        row.iter_mut().filter(|row| row.event.step == Step::UNNUMBERED).for_each(|row| self.number(row));
+        Ok(Some((line, row)))
     }
 
-    /// The present row.
-    pub fn row(&self) -> Result<Row, Flaw> {
+    /// Only its content tells a row without a step from the others of its hold, and two shipments may well be equal.
+    fn number(&mut self, row: &mut Row) {
+        let [retrieval_number, note] = ["retrieval_number", "note"].map(|it| self.records.field(it));
+        let texts = [&row.event.payload(), without_leading_zeros(retrieval_number), note];
+        let content =
+            Event::digest_of(&[&Event::digest_of(&texts).to_le_bytes(), &row.event.amount.to_le_bytes()]);
+        let place = Event::digest_of(&[
+            &content.to_le_bytes(),
+            &row.holder.to_le_bytes(),
+            &row.purchase.0.to_le_bytes(),
+        ]);
+        let count = self.unnumbered.entry(place).or_default();
+        *count += 1;
+        row.event.digest = Event::digest_of(&[&content.to_le_bytes(), &count.to_le_bytes()]);
+    }
+
+    fn row(&self) -> Result<Row, Flaw> {
         if let Some((found, expected)) = self.records.miscount() {
             return Err(Flaw::Fields { found, expected });
         }
-        let number = |column| self.records.parse(column).ok_or(Flaw::Number(column));
-        let holder = match self.card_key {
-            Some(key) => Holder::Card(key.card_ids(number("card")?).last().expect("a file has a key")),
-            None => Holder::Account(AccountId(number("account")?)),
+        if let Some(column) = self.records.rounded_among(&LONG_NUMBERS) {
+            return Err(Flaw::Rounded(column));
+        }
+        let column = if self.names_cards() { "card" } else { "account" };
+        let holder = self.records.parse(column).ok_or(Flaw::Number(column))?;
+        let id = |column| Ok(self.optional(column, Flaw::Id(column))?.map(|Id(id)| id));
+        let (life_cycle, hold) = (id("life_cycle")?, id("hold")?);
+        if life_cycle.is_some() {
+            let missing =
+                ["step", "reference", "currency"].into_iter().find(|it| self.records.field(it).is_empty());
+            missing.map_or(Ok(()), |column| Err(Flaw::Missing(column)))?;
+        }
+        // A file with IDs may still have the columns that quote a message.
+        let quote = if life_cycle.is_some() { None } else { self.quote()? };
+        let purchase = match (life_cycle.or(hold), &quote) {
+            (Some(id), None) if hold.is_none_or(|hold| hold == id) => id,
+            (Some(_), _) => return Err(Flaw::NamedTwice),
+            (None, Some(quote)) => quote.id(self.now).ok_or(Flaw::Quote)?,
+            (None, None) => return Err(Flaw::NoId),
         };
-        let amount = self.records.parse("amount").filter(|&amount: &i64| amount > 0).ok_or(Flaw::Amount)?;
-        let (hold, financial_id, former_id) = (self.hold(100)?, self.hold(200)?, self.hold(220)?);
-        let row_type = match &self.records.field("type").to_ascii_lowercase()[..] {
-            b"" | b"purchase" => RowType::Purchase,
-            b"partial" if hold.is_none() => return Err(Flaw::PartOfNothing),
-            b"partial" => RowType::Partial,
-            b"refund" => RowType::Refund,
-            _ => return Err(Flaw::Type),
+        let event = self.event(i64::from(life_cycle.is_none()), quote.is_some())?;
+        Ok(Row { holder, purchase, event, annotations: self.annotations()?, quote })
+    }
+
+    fn event(&self, least_amount: i64, is_quoted: bool) -> Result<Event, Flaw> {
+        let amount =
+            self.records.parse("amount").filter(|&amount| amount >= least_amount).ok_or(Flaw::Amount)?;
+        let is_type = |name: &str| self.records.field("type").eq_ignore_ascii_case(name.as_bytes());
+        let (is_refund, is_final) = (is_type("refund"), !is_type("partial"));
+        if !is_refund && is_final && !is_type("purchase") && !is_type("") {
+            return Err(Flaw::Type);
+        }
+        let step = match self.records.field("step") {
+            // A plain hold has one final row.
+            [] if is_final && !is_quoted => Some(Step::P01),
+            [] => Some(Step::UNNUMBERED),
+            &[b'P' | b'p', tens @ b'0'..=b'9', ones @ b'0'..=b'9'] => {
+                Step::presentment((tens - b'0') * 10 + (ones - b'0'))
+            }
+            _ => None,
         };
-        let (amount, annotations) = (amount.cast_unsigned(), self.annotations()?);
-        let (hashes, marks) = (self.hashes(row_type, amount, hold), self.marks());
-        let has_own_note = !self.records.field("note").is_empty();
-        Ok(Row {
-            holder,
-            row_type,
-            amount,
-            hold,
-            financial_id,
-            former_id,
-            annotations,
-            hashes,
-            marks,
-            has_own_note,
+        let reference = self.text("reference", MOST_REFERENCE_BYTES, Flaw::Reference)?;
+        let digest = Event::digest_of(&[without_leading_zeros(reference.as_bytes())]);
+        Ok(Event {
+            is_refund,
+            is_final,
+            digest,
+            ..Event::new(step.ok_or(Flaw::Step)?, EventClass::Row, amount)
         })
     }
 
-    /// A field of the present row, as the file would have it if the operator's note were written in.
-    fn noted_field(&self, column: &str, has_reference: bool) -> Cow<'_, [u8]> {
-        let field = self.records.field(column);
-        if column != "note" || has_reference || self.note.is_empty() {
-            return field.into();
-        }
-        [field, b" ", self.note.as_bytes()].concat().trim_ascii().to_vec().into()
-    }
-
-    /// A copy may have kept or dropped the acquirer and the terminal whatever became of the other fields, so they count for nothing.
-    fn marks(&self) -> Marks {
-        let mark = |columns: &[&str]| {
-            let texts: Vec<_> = columns.iter().map(|column| self.noted_field(column, false)).collect();
-            let words: Vec<_> = texts.iter().flat_map(|text| words_of(text)).collect();
-            let is_filled = texts.iter().any(|text| !text.is_empty());
-            is_filled.then(|| hash_of_fields(words.iter().map(Vec::as_slice)) as u64)
+    fn quote(&self) -> Result<Option<Box<Quote>>, Flaw> {
+        let number = |column| self.optional::<u64>(column, Flaw::Quote);
+        let (sent_at, trace, acquirer) = match (number("sent_at")?, number("trace")?) {
+            (None, None) => return Ok(None),
+            (Some(sent_at @ ..10_000_000_000), Some(trace @ ..1_000_000)) => {
+                (sent_at, trace, number("acquirer")?.unwrap_or_default())
+            }
+            _ => return Err(Flaw::Quote),
         };
-        [&["hold", "sent_at", "trace"][..], &["retrieval_number"], &["merchant"], &["note"]].map(mark)
+        let terminal = self.text("terminal", TERMINAL_BYTES, Flaw::Terminal)?;
+        if is_digits(terminal) && terminal.len() < TERMINAL_BYTES {
+            return Err(Flaw::Terminal);
+        }
+        Ok(Some(Box::new(Quote { sent_at, trace, acquirer, terminal: terminal.into() })))
     }
 
-    /// Those of the present row, which is well-formed.
-    fn hashes(&self, row_type: RowType, amount: u64, hold: Option<RequestId>) -> Hashes {
-        let text = |column| self.records.field(column);
-        let number = |column| self.records.parse::<u64>(column).map_or([0xff; 8], u64::to_le_bytes);
-        // The ID that `sent_at` leads to depends on the year in which the file is read.
-        let id = hold.filter(|_| !text("hold").is_empty()).unwrap_or_default().0.to_le_bytes();
-        let acquirer = self.records.parse("acquirer").unwrap_or(0_u64).to_le_bytes();
-        let authorization = [&id[..], &number("sent_at"), &number("trace"), &acquirer].concat();
-        let money = [row_type.name().as_bytes(), &amount.to_le_bytes()].concat();
-        let codes = [number("currency"), number("category")].concat();
-        let has_retrieval_number = !text("retrieval_number").is_empty();
-        // Two parts of one hold may well be equal.
-        let is_unique = has_retrieval_number || hold.is_some() && row_type != RowType::Partial;
-        let note = self.noted_field("note", has_retrieval_number || hold.is_some());
-        let texts = [text("terminal"), text("retrieval_number"), text("merchant"), &note];
-
-        let [terminal, retrieval_number, merchant, note] = texts.map(without_leading_zeros);
-        let reference = if is_unique { retrieval_number } else { merchant };
-        Hashes {
-            exact: hash_of_fields([&money[..], &authorization, &codes].into_iter().chain(texts)),
-            loose: hash_of_fields([&money[..], &authorization, terminal, reference, note]),
-            is_unique,
-        }
+    fn annotations(&self) -> Result<EncodedAnnotations, Flaw> {
+        let currency = self.optional("currency", Flaw::Currency)?;
+        Ok(EncodedAnnotations::new(&Annotations {
+            currency: currency.map(|code| Currency::new(code).ok_or(Flaw::Currency)).transpose()?,
+            category: self.optional("category", Flaw::Number("category"))?,
+            retrieval_number: self.text(
+                "retrieval_number",
+                Annotations::MAX_RETRIEVAL_NUMBER_BYTES,
+                Flaw::Merchant,
+            )?,
+            merchant: self.text("merchant", Annotations::MAX_MERCHANT_BYTES, Flaw::Merchant)?,
+            ..Annotations::default()
+        }))
     }
 
     /// A field that may be empty.
     fn optional<T: FromStr>(&self, column: &str, flaw: Flaw) -> Result<Option<T>, Flaw> {
-        (!self.records.field(column).is_empty()).then(|| self.records.parse(column).ok_or(flaw)).transpose()
+        let field = Some(self.records.field(column)).filter(|field| !field.is_empty());
+        field.map(|field| str::from_utf8(field).ok().and_then(|it| it.parse().ok()).ok_or(flaw)).transpose()
     }
 
-    /// The ID in the `hold` column, or else that of the message of this type which the other columns quote.
-    fn hold(&self, message_type: u16) -> Result<Option<RequestId>, Flaw> {
-        let number = |column| self.optional::<u64>(column, Flaw::Authorization);
-        match (self.optional("hold", Flaw::Hold)?, number("sent_at")?, number("trace")?) {
-            (hold, None, None) => Ok(hold.map(|Id(id)| id)),
-            (Some(_), ..) => Err(Flaw::NamedTwice),
-            (None, Some(sent_at @ ..10_000_000_000), Some(trace @ ..1_000_000)) => {
-                let acquirer = self.optional("acquirer", Flaw::Number("acquirer"))?.unwrap_or_default();
-                let terminal = self.records.field("terminal");
-                let about = UnixTime(self.now.0.saturating_sub(USUAL_AGE_NANOS));
-                let id = edge::iso8583::message_id(message_type, sent_at, trace, acquirer, terminal, about);
-                id.map(Some).ok_or(Flaw::Authorization)
-            }
-            _ => Err(Flaw::Authorization),
+    /// A field of up to `most` printable characters.
+    fn text(&self, column: &'static str, most: usize, flaw: Flaw) -> Result<&str, Flaw> {
+        let text = str::from_utf8(self.records.field(column)).or(Err(flaw))?;
+        if text.strip_suffix(".0").is_some_and(is_digits) {
+            return Err(Flaw::Decimal(column));
         }
-    }
-
-    fn annotations(&self) -> Result<EncodedAnnotations, Flaw> {
-        let text = |column| str::from_utf8(self.records.field(column)).or(Err(Flaw::Reference));
-        let currency = self.optional("currency", Flaw::Currency)?;
-        let annotations = Annotations {
-            currency: currency.map(|code| Currency::new(code).ok_or(Flaw::Currency)).transpose()?,
-            category: self.optional("category", Flaw::Number("category"))?,
-            retrieval_number: text("retrieval_number")?,
-            merchant: text("merchant")?,
-            ..Annotations::default()
-        };
-        if is_rounded(annotations.retrieval_number) {
-            return Err(Flaw::Rounded);
-        }
-        if annotations.is_valid() { Ok(EncodedAnnotations::new(&annotations)) } else { Err(Flaw::Reference) }
-    }
-
-    /// Adds the present `row` to the digest that earlier versions made of a file, from its fields as they are spelled.
-    pub(super) fn add_to_text_digest(&self, row: &Result<Row, Flaw>, digest: &mut Xxh3Default) {
-        digest.update(&[row.is_ok().into()]);
-        let Ok(row) = row else { return };
-        digest.update([row.holder.number(), row.amount.into()].map(u128::to_le_bytes).as_flattened());
-        let fields =
-            OPTIONAL.iter().map(|name| self.noted_field(name, row.hashes.is_unique || row.hold.is_some()));
-        for (field, column) in fields.zip(2_u64..) {
-            if !field.is_empty() {
-                digest.update([column, field.len() as u64].map(u64::to_le_bytes).as_flattened());
-                digest.update(&field);
-            }
-        }
+        let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+        if is_printable && text.len() <= most { Ok(text) } else { Err(flaw) }
     }
 }
 
-/// Adds a row to the digest of its file, which no other spelling of the same rows changes.
-///
-/// The digest reaches the ledger, and a card's number could be found from it by trying them all. So it has a card's ID
-/// instead, and nothing of a flawed row, where the number could be in any field.
-pub(super) fn add_to_digest(row: &Result<Row, Flaw>, digest: &mut Xxh3Default) {
-    let words = row.as_ref().map_or([0; 2], |row| [row.holder.number(), row.hashes.exact]);
-    digest.update(words.map(u128::to_le_bytes).as_flattened());
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-fn hash_of_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> u128 {
-    let mut bytes = Vec::new();
-    for field in fields {
-        bytes.extend((field.len() as u64).to_le_bytes());
-        bytes.extend(field);
-    }
-    xxh3_128(&bytes)
-}
-
-/// A spreadsheet saves a number of 12 digits as `7.00512E+11`, and nothing then shows that its row has been posted.
-fn is_rounded(field: &str) -> bool {
-    field.contains(['E', 'e']) && field.contains('+') && field.replace(',', ".").parse::<f64>().is_ok()
-}
-
-pub(super) fn without_leading_zeros(field: &[u8]) -> &[u8] {
+/// A number that a spreadsheet has saved without its leading zeros is the same number.
+fn without_leading_zeros(field: &[u8]) -> &[u8] {
     &field[field.iter().take_while(|&&byte| byte == b'0').count()..]
 }
 
@@ -380,87 +322,73 @@ pub(super) fn without_leading_zeros(field: &[u8]) -> &[u8] {
 mod tests {
     use super::*;
 
-    const NEW_YEAR_2028: UnixTime = UnixTime(1_830_297_600_000_000_000);
+    const ID: &str = "01a2e47f3c5b7c1e9f0a6b1d2c3e4f50";
 
-    fn read(text: &str) -> anyhow::Result<(Vec<Result<Row, Flaw>>, u128)> {
-        let (mut rows, mut all) = (Rows::new(text.as_bytes(), None, NEW_YEAR_2028)?, Vec::new());
-        let mut digest = Xxh3Default::new();
-        while rows.advance()?.is_some() {
-            rows.add_to_text_digest(&rows.row(), &mut digest);
-            all.push(rows.row());
-        }
-        Ok((all, digest.digest128()))
+    fn read(text: &str) -> Vec<Result<Row, Flaw>> {
+        let text = text.replace("ID", ID);
+        let mut rows = Rows::new(text.as_bytes(), UnixTime(1_830_297_600_000_000_000)).unwrap();
+        std::iter::from_fn(|| Some(rows.read().unwrap()?.1)).collect()
     }
 
-    #[test]
-    fn the_digest_is_the_same_in_every_version_and_after_a_spreadsheet_has_saved_the_file() {
-        let digest = |text| read(text).unwrap().1;
-        let first = digest("account,amount,merchant\n7,100,CAFE\n8,5,\n");
-        assert_eq!(first, 0x9ca9_5a82_5579_3ff9_e85b_5bab_251c_aa4c);
-        assert_eq!(digest("\u{feff}Merchant,note,amount,account\r\n\"CAFE\",,100, 7\r\n\r\n,,5,8"), first);
-        assert_ne!(digest("account,amount,note\n7,100,CAFE\n8,5,\n"), first);
+    fn events(text: &str) -> Vec<Event> {
+        read(text).into_iter().map(|row| row.unwrap().event).collect()
     }
 
+    /// A file that is run again after an upgrade must make the same events.
     #[test]
-    fn a_rows_hashes_are_the_same_in_every_version_and_for_every_spelling() {
-        let hashes = |fields| {
-            let text = format!("account,amount,type,sent_at,trace,acquirer,currency\n{fields}");
-            read(&text).unwrap().0[0].as_ref().unwrap().hashes
-        };
-        let first = hashes("7,100,,0102030405,000001,,036");
+    fn a_rows_event_is_the_same_in_every_version_and_for_every_spelling() {
+        let first =
+            events("account,amount,currency,life_cycle,step,reference,merchant\n7,100,036,ID,P02,0074,CAFE");
         assert_eq!(
-            first,
-            Hashes {
-                exact: 0x8025683a25ef9bba12c243cca102bdad,
-                loose: 0xed1c9cda2e85cba2585f4ed5f0a7b0c4,
-                is_unique: true
-            }
+            events("Life Cycle;Step;Reference;Amount;Type;Currency;Account\nID;p02;74;100;Purchase;36;7"),
+            first
         );
-        assert_eq!(hashes("7,100,Purchase,102030405,1,0,36"), first);
-        assert_ne!(hashes("7,100,,0102030405,10,,036").loose, first.loose);
+        let unnumbered = events("account,amount,type,hold\n7,100,partial,ID");
+        assert_eq!([first[0].digest, unnumbered[0].digest], [0, 0]);
     }
 
     #[test]
-    fn an_authorization_of_over_half_a_year_ago_is_not_taken_for_one_that_is_yet_to_come() {
-        for (sent_at, days) in [("0601000000", -214), ("0110000000", -356), ("0102000000", 1)] {
-            let (rows, _) = read(&format!("account,amount,sent_at,trace\n7,100,{sent_at},1")).unwrap();
-            let expected = NEW_YEAR_2028.millis().strict_add_signed(days * 86_400_000);
-            assert_eq!(rows[0].as_ref().unwrap().hold.unwrap().millis(), expected);
-        }
-    }
-
-    #[test]
-    fn a_stray_quote_is_an_error_that_names_its_line() {
-        for rest in ["", "\n", "\n2,5,b\n", "\r\n2,5,b\r\n3,5,12\"\r\n4,5,d\r\n"] {
-            let error =
-                read(&format!("account,amount,note\n1,5,\"a, b\"\n\n1,5,\"Chez Ada{rest}")).unwrap_err();
-            assert!(error.to_string().starts_with("line 4 does not end"), "{rest:?}: {error}");
-        }
+    fn equal_parts_of_a_plain_hold_are_different_events_in_any_order() {
+        let parts = |amounts: [u8; 3]| {
+            let rows: String = amounts.iter().map(|amount| format!("7,{amount},partial,ID\n")).collect();
+            std::collections::BTreeSet::from_iter(events(&format!("account,amount,type,hold\n{rows}")))
+        };
+        assert_eq!(parts([5, 9, 5]).len(), 3);
+        assert_eq!(parts([5, 9, 5]), parts([9, 5, 5]));
     }
 
     #[test]
     fn each_bad_field_has_its_flaw() {
+        const FULL: &str = "currency,life_cycle,step,reference";
+        const QUOTE: &str = "sent_at,trace,terminal";
         for (columns, fields, flaw) in [
-            ("type", "1,2,refund,", Flaw::Fields { found: 4, expected: 3 }),
-            ("type", "4.11111E+15,2,", Flaw::Number("account")),
-            ("type", "1,12.50,", Flaw::Amount),
-            ("type", "1,-2,", Flaw::Amount),
-            ("type", "1,2,credit", Flaw::Type),
-            ("type", "1,2,partial", Flaw::PartOfNothing),
-            ("currency", "1,2,EUR", Flaw::Currency),
-            ("hold", "1,2,17", Flaw::Hold),
-            ("sent_at,trace", "1,2,0230120000,7", Flaw::Authorization),
-            ("sent_at,trace", "1,2,0228120000,", Flaw::Authorization),
-            ("hold,trace", "1,2,01FWHE4YDGFK1SHH6W1G60EECF,7", Flaw::NamedTwice),
-            ("merchant", "1,2,CAFÉ", Flaw::Reference),
+            ("hold", "1,2,ID,", Flaw::Fields { found: 4, expected: 3 }),
+            ("hold", "4.11111E+15,2,ID", Flaw::Rounded("account")),
+            ("hold", "1,12.50,ID", Flaw::Amount),
+            ("hold", "1,-2,ID", Flaw::Amount),
+            ("hold", "1,0,ID", Flaw::Amount),
+            ("hold", "1,2,", Flaw::NoId),
+            ("hold,type", "1,2,ID,credit", Flaw::Type),
+            ("hold,merchant", "1,2,ID,CAFÉ", Flaw::Merchant),
+            ("hold,sent_at,trace", "1,2,ID,0228120000,7", Flaw::NamedTwice),
+            (FULL, "1,2,978,,P01,74", Flaw::NoId),
+            (FULL, "1,2,,ID,P01,74", Flaw::Missing("currency")),
+            (FULL, "1,2,978,ID,,74", Flaw::Missing("step")),
+            (FULL, "1,2,978,ID,P01,", Flaw::Missing("reference")),
+            (FULL, "1,2,EUR,ID,P01,74", Flaw::Currency),
+            (FULL, &format!("1,2,978,{},P01,74", &ID[1..]), Flaw::Id("life_cycle")),
+            (FULL, "1,2,978,ID,A01,74", Flaw::Step),
+            (FULL, "1,2,978,ID,P00,74", Flaw::Step),
+            (FULL, "1,2,978,ID,P01,7.4E+22", Flaw::Rounded("reference")),
+            (FULL, "1,2,978,ID,P01,\"7,4E+22\"", Flaw::Rounded("reference")),
+            (FULL, "1,2,978,ID,P01,74.0", Flaw::Decimal("reference")),
+            (QUOTE, "1,2,0230120000,7,", Flaw::Quote),
+            (QUOTE, "1,2,0228120000,,", Flaw::Quote),
+            (QUOTE, "1,2,0228120000,7,12345", Flaw::Terminal),
+            (QUOTE, "1,2,0228120000,7,87654321.0", Flaw::Decimal("terminal")),
+            (QUOTE, "1,2,0228120000,7,TERMINAL 1", Flaw::Terminal),
         ] {
-            assert_eq!(read(&format!("account,amount,{columns}\n{fields}\n")).unwrap().0, [Err(flaw)]);
+            assert_eq!(read(&format!("account,amount,{columns}\n{fields}\n")), [Err(flaw)], "{fields}");
         }
-    }
-
-    #[test]
-    fn card_numbers_are_never_taken_for_accounts() {
-        assert!(read("card,amount\n").unwrap_err().to_string().contains("--card-key"));
-        assert!(read("card,account,amount\n").unwrap_err().to_string().contains("not both"));
     }
 }

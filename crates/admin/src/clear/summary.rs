@@ -5,30 +5,25 @@ use std::collections::BTreeMap;
 use serde::{Serialize, Serializer};
 
 use super::RowType;
-use super::report::{DONE_BEFORE, Entry, IN_DOUBT, POSTED, POSTED_BEFORE, READY};
+use super::report::{Entry, Verdict};
 
-type Group = (Option<u16>, Option<RowType>, String);
+type Group = (Option<u16>, Option<RowType>, Verdict);
 
-/// What became of a file's rows. The five counts after `rows` add up to it.
+/// What became of a file's rows. The four counts after `rows` add up to it.
 #[derive(Debug, Default, Serialize)]
 pub struct Summary {
-    /// All but the header and blank lines.
+    /// All but the header and empty lines.
     pub rows: u64,
-    /// Those that the report has as posted, by this run or an earlier one.
+    /// Those with which this run has moved money.
     pub posted: u64,
-    /// Those that a run with another report has posted, or a 0200, a 0220 or a capture.
+    /// Those that an earlier run, a message or a capture has posted, or that a person has resolved.
     pub done_before: u64,
-    /// Those that are malformed, or that the ledger declined.
+    /// Those that are malformed, or are exceptions.
     pub errors: u64,
-    /// Those that may have been posted.
-    pub in_doubt: u64,
     /// Those in which a dry run found nothing wrong.
     pub ready: u64,
-    /// How many rows the report had before this run.
-    pub resumed_after: u64,
-    /// Whether `done_before` has rows of an earlier version, which did not note those that it declined.
-    #[serde(skip)]
-    pub may_hide_declines: bool,
+    /// How many of the errors are exceptions.
+    pub exceptions: u64,
     #[serde(serialize_with = "values")]
     totals: BTreeMap<Group, Total>,
 }
@@ -42,7 +37,7 @@ pub struct Total {
     #[serde(rename = "type")]
     pub row_type: Option<RowType>,
     /// As in the report.
-    pub result: String,
+    pub result: &'static str,
     /// How many there are.
     pub rows: u64,
     /// The sum of their amounts.
@@ -52,21 +47,22 @@ pub struct Total {
 }
 
 impl Summary {
-    pub(super) fn add(&mut self, entry: Entry) {
-        let Entry { currency, row_type, result, amount, to_arrears, .. } = entry;
+    pub(super) fn add(&mut self, entry: &Entry) {
+        use Verdict::*;
         self.rows += 1;
-        *match &result[..] {
-            DONE_BEFORE | POSTED_BEFORE => &mut self.done_before,
-            IN_DOUBT => &mut self.in_doubt,
-            READY => &mut self.ready,
-            result if POSTED.contains(&result) => &mut self.posted,
-            _ => &mut self.errors,
+        self.exceptions += u64::from(matches!(entry.verdict, Exception(_)));
+        *match entry.verdict {
+            Matched | OverHold | NoHold | Credited | Corrected => &mut self.posted,
+            PostedBefore | DoneBefore | Resolved => &mut self.done_before,
+            Malformed | Exception(_) => &mut self.errors,
+            Ready => &mut self.ready,
         } += 1;
-        let none = Total { currency, row_type, result: result.clone(), rows: 0, amount: 0, to_arrears: 0 };
-        let total = self.totals.entry((currency, row_type, result)).or_insert(none);
+        let (currency, row_type, result) = (entry.currency(), entry.row_type(), entry.verdict.name());
+        let none = Total { currency, row_type, result, rows: 0, amount: 0, to_arrears: 0 };
+        let total = self.totals.entry((currency, row_type, entry.verdict)).or_insert(none);
         total.rows += 1;
-        total.amount += u128::from(amount.unwrap_or_default());
-        total.to_arrears += u128::from(to_arrears.unwrap_or_default());
+        total.amount += u128::from(entry.amount().unwrap_or_default());
+        total.to_arrears += u128::from(entry.arrears().unwrap_or_default());
     }
 
     /// By currency, type and result.

@@ -96,7 +96,7 @@ impl<R: Read> Rows<R> {
         if let Some((found, expected)) = self.0.miscount() {
             return Err(Flaw::Fields { found, expected });
         }
-        if ["number", "balance", "limit", "profile"].iter().any(|column| self.0.is_rounded(column)) {
+        if self.0.rounded_among(&["number", "balance", "limit", "profile"]).is_some() {
             return Err(Flaw::Rounded);
         }
         let account = self.account().ok_or(Flaw::Number)?;

@@ -36,8 +36,6 @@ const TOO_LARGE: &str = "a part of it is larger than any writer makes it";
 pub enum Filter {
     /// All with this ID.
     Id(RequestId),
-    /// All that [have the name](RequestId::has_name_of) of this ID.
-    Name(RequestId),
     /// The last so many within both bounds, without those that are `lost`.
     Latest { before: FeedPosition, times: Range<UnixTime>, count: usize, lost: Vec<Loss> },
 }
@@ -46,7 +44,7 @@ impl Filter {
     /// The columns that it looks at.
     fn columns(&self) -> &'static [usize] {
         match self {
-            Self::Id(_) | Self::Name(_) => &[ACCOUNT, ID],
+            Self::Id(_) => &[ACCOUNT, ID],
             Self::Latest { .. } => &[ACCOUNT, SLOT, PLACE, TIME],
         }
     }
@@ -54,7 +52,6 @@ impl Filter {
     fn takes(&self, change: &Change) -> bool {
         match self {
             Self::Id(id) => change.id == *id,
-            Self::Name(id) => change.id.has_name_of(*id),
             Self::Latest { before, times, lost, .. } => {
                 change.position < *before
                     && times.contains(&change.time)

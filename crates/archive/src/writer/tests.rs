@@ -16,8 +16,6 @@ use types::{
 
 use super::*;
 
-mod completions;
-mod long_searches;
 use crate::manifest::Loss;
 use crate::{Archive, Query, Settlement};
 

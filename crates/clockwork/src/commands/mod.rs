@@ -16,6 +16,7 @@ pub mod demo;
 pub mod dev;
 pub mod doctor;
 pub mod edge;
+pub mod exceptions;
 #[cfg(feature = "rigs")]
 pub mod fault;
 pub mod feed;
@@ -26,5 +27,6 @@ pub mod lookup;
 pub mod node;
 pub mod recover;
 pub mod request;
+pub mod resolve;
 pub mod restore;
 pub mod status;

@@ -9,7 +9,6 @@ mod connection;
 mod field;
 mod meaning;
 mod message;
-mod origin;
 mod price;
 mod response;
 mod task;
@@ -19,7 +18,6 @@ mod tests;
 pub(crate) use connection::converse;
 pub use field::Field;
 pub use message::{Flaw, Message, MessageType};
-pub use origin::message_id;
 pub use response::{Draft, Ending};
 pub use task::{Deed, Task};
 

@@ -1,0 +1,221 @@
+//! The archive's exceptions, with their copies grouped, and which of them are open.
+
+use std::collections::{BTreeMap, HashSet};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use archive::Archive;
+use edge::Order;
+use types::feed::{Change, Detail};
+use types::{
+    AccountId, CardId, Choice, Event, EventClass, Exception, ExceptionKey, Instruction, Outcome, RequestId,
+    Step, UnixTime,
+};
+
+use super::Sent;
+use crate::bulk::{Sender, patiently, wall_clock};
+
+pub(super) const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+/// How many records are looked up at once.
+pub(super) const BATCH_KEYS: usize = 16_384;
+
+/// One exception, with all its copies.
+#[derive(Clone, Debug)]
+pub struct Case {
+    /// Its name.
+    pub key: ExceptionKey,
+    /// The latest copy.
+    pub sent: Sent,
+    /// How many there are.
+    pub copies: u64,
+    /// The ledger time of the first.
+    pub first_seen: UnixTime,
+    /// That of the latest.
+    pub last_seen: UnixTime,
+    /// What a person has chosen, and when.
+    pub resolution: Option<(Choice, UnixTime)>,
+    /// Its own account, or the one that its card leads to now.
+    pub account: Option<AccountId>,
+    /// Whether it still needs a person: to choose, or to finish what was chosen.
+    pub is_open: bool,
+}
+
+/// The request that closes a case.
+#[derive(Debug)]
+pub(super) struct Remedy {
+    pub order: Order,
+    /// The exception that it becomes if it fails too.
+    pub sent: Sent,
+}
+
+impl Case {
+    /// Whether it is a row of a purchase that began under the last release.
+    pub(super) fn is_earlier_row(&self) -> bool {
+        let Exception { event, reason, .. } = self.sent.exception;
+        event.class == EventClass::Row && [Outcome::BEFORE_UPGRADE, Outcome::NO_PURCHASE_ID].contains(&reason)
+    }
+
+    /// What a resolution calls for, or without one, the event as it was sent. `None` if that is nothing, or it has no account.
+    pub(super) fn remedy(&self, resolution: Option<(Choice, UnixTime)>) -> Option<Remedy> {
+        let Sent { purchase: own, exception: Exception { event, reason, .. }, .. } = self.sent;
+        let (purchase, step) = match resolution {
+            None => (own, event.step),
+            Some((Choice::Dismiss, _)) => return None,
+            Some((Choice::Purchase(purchase, step), _)) => (purchase, step),
+            Some((Choice::New(purchase), _)) => (purchase, Step::P01),
+            Some((Choice::Earlier, time)) => (RequestId::new(time.millis(), self.key.0.into()), Step::P01),
+        };
+        let (account, exception) = (self.account?, Exception::new(Event { step, ..event }, reason));
+        let sent = Sent { account, purchase, exception, annotations: self.sent.annotations.clone() };
+        // An earlier hold has no record, and no event is taken in the minute after the upgrade.
+        let order = match resolution {
+            Some((Choice::Earlier, _)) => plain_posting(&sent, Some(own)),
+            Some((Choice::New(_), _)) if self.is_earlier_row() => plain_posting(&sent, None),
+            _ => sent.order(),
+        };
+        Some(Remedy { order, sent })
+    }
+}
+
+fn plain_posting(sent: &Sent, hold: Option<RequestId>) -> Order {
+    let Event { amount, is_refund, is_final, .. } = sent.exception.event;
+    let instruction = match amount.unsigned_abs() {
+        amount if is_refund => Instruction::PostRefund { amount, pending: hold },
+        amount => Instruction::Post { amount, hold, is_final: is_final || hold.is_none() },
+    };
+    Order::instruct(sent.account, sent.purchase, instruction).annotated(&sent.annotations.get())
+}
+
+impl Remedy {
+    fn is_among(&self, changes: &[Change]) -> bool {
+        let request = self.order.request();
+        let mut own = changes.iter().filter(|it| it.id == request.id && it.kind == request.kind.base());
+        own.any(|change| match change.fact() {
+            Some(fact) => fact.event == self.sent.exception.event && self.has_currency_of(change),
+            None => change.outcome == Outcome::OK,
+        })
+    }
+
+    fn has_currency_of(&self, change: &Change) -> bool {
+        self.sent.currency().zip(change.annotations().currency).is_none_or(|(ours, its)| ours == its)
+    }
+}
+
+/// Every exception that the archive has.
+#[derive(Debug)]
+pub struct Cases(pub(super) BTreeMap<ExceptionKey, Case>);
+
+impl Cases {
+    /// It asks for a way to the cluster only if some exception has a card that was unknown.
+    pub fn read(archive: &Archive, connect: impl FnOnce() -> anyhow::Result<Sender>) -> anyhow::Result<Self> {
+        let mut cases = Self::gather(archive)?;
+        cases.find_accounts(connect)?;
+        cases.close(archive)?;
+        Ok(cases)
+    }
+
+    /// Those that need a person, oldest first.
+    pub fn open(&self) -> Vec<&Case> {
+        let mut open: Vec<_> = self.0.values().filter(|case| case.is_open).collect();
+        open.sort_by_key(|case| case.first_seen);
+        open
+    }
+
+    fn gather(archive: &Archive) -> anyhow::Result<Self> {
+        let gather = |view: &archive::View| {
+            let mut cases = Self(BTreeMap::new());
+            view.for_each_exception(|change| cases.add(change))?;
+            Ok(cases)
+        };
+        let mut cases = patiently(|| archive.read(gather))?;
+        let resolutions = resolutions(archive)?;
+        cases.0.values_mut().for_each(|case| case.resolution = resolutions.get(&case.key).copied());
+        Ok(cases)
+    }
+
+    fn add(&mut self, change: &Change) {
+        let Some(sent) = Sent::of(change) else { return };
+        let (key, time) = (sent.key(), change.time);
+        let case = self.0.entry(key).or_insert_with(|| Case {
+            key,
+            sent: sent.clone(),
+            copies: 0,
+            first_seen: time,
+            last_seen: time,
+            resolution: None,
+            account: sent.exception.card.is_none().then_some(sent.account),
+            is_open: true,
+        });
+        case.copies += 1;
+        case.first_seen = case.first_seen.min(time);
+        if time > case.last_seen {
+            (case.sent, case.last_seen) = (sent, time);
+        }
+    }
+
+    fn find_accounts(&mut self, connect: impl FnOnce() -> anyhow::Result<Sender>) -> anyhow::Result<()> {
+        let may_need_one = |case: &&mut Case| !matches!(case.resolution, Some((Choice::Dismiss, _)));
+        let cases = self.0.values_mut().filter(may_need_one);
+        let (cards, cases): (Vec<CardId>, Vec<_>) =
+            cases.filter_map(|it| Some((it.sent.exception.card?, it))).unzip();
+        if !cards.is_empty() {
+            let reads = connect()?.settle(&cards, |_| 0, |client, _, &card| client.read_card(card))?;
+            for (case, read) in cases.into_iter().zip(reads) {
+                case.account = read.decision.card().map(|card| card.account);
+            }
+        }
+        Ok(())
+    }
+
+    /// A remedy that has become an exception itself is that one's business.
+    fn close(&mut self, archive: &Archive) -> anyhow::Result<()> {
+        let keys = Vec::from_iter(self.0.keys().copied());
+        for keys in keys.chunks(BATCH_KEYS) {
+            let cases = keys.iter().map(|key| &self.0[key]);
+            let remedies = Vec::from_iter(cases.filter_map(|it| Some((it.key, it.remedy(it.resolution)?))));
+            let names = Vec::from_iter(remedies.iter().map(|(_, it)| (it.sent.account, it.sent.purchase)));
+            for ((key, remedy), record) in
+                remedies.iter().zip(patiently(|| archive.read(|it| it.records(&names)))?)
+            {
+                let successor = Some(remedy.sent.key()).filter(|it| it != key && self.0.contains_key(it));
+                let case = self.0.get_mut(key).expect("the key is the case's own");
+                case.is_open = successor.is_none() && !remedy.is_among(&record);
+            }
+        }
+        let dismissed = self.0.values_mut().filter(|it| matches!(it.resolution, Some((Choice::Dismiss, _))));
+        dismissed.for_each(|case| case.is_open = false);
+        Ok(())
+    }
+}
+
+/// The choice that stands for each exception that has one, with the ledger time at which it was first made.
+pub(super) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<ExceptionKey, (Choice, UnixTime)>> {
+    let gather = |view: &archive::View| {
+        let mut found = BTreeMap::new();
+        view.for_each_exception(|change| {
+            if let (Some(Detail::Resolution(it)), Outcome::OK) = (change.detail.as_deref(), change.outcome) {
+                let (_, time) = found.entry(it.key).or_insert((it.choice, change.time));
+                *time = change.time.min(*time);
+            }
+        })?;
+        Ok(found)
+    };
+    Ok(patiently(|| archive.read(gather))?)
+}
+
+/// The exceptions for which a person has chosen.
+pub fn resolved_keys(archive: &Archive) -> anyhow::Result<HashSet<ExceptionKey>> {
+    Ok(resolutions(archive)?.into_keys().collect())
+}
+
+/// Waits for the archive to have all that has happened so far. Returns how far it has come, as an error if `patience` ran out first.
+pub fn await_archive(archive: &Archive, patience: Duration) -> anyhow::Result<Result<UnixTime, UnixTime>> {
+    let (began, now) = (Instant::now(), wall_clock());
+    loop {
+        match patiently(|| archive.progress())?.time {
+            through if through >= now => return Ok(Ok(through)),
+            through if began.elapsed() >= patience => return Ok(Err(through)),
+            _ => thread::sleep(BETWEEN_LOOKS),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The rows of purchases that were under way at the upgrade, which have no record to be part of.
+//!
+//! Two cases are plain enough to settle by rule: the hold is open and nothing has been posted, or just the row's amount has been.
+//! Both go by the names of the last release, which two purchases could share. So a name with more than one row is left to a person.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use anyhow::ensure;
+use serde::Serialize;
+use types::feed::Change;
+use types::{AccountId, Choice, Event, ExceptionKey, Kind, Outcome, RequestId, Statement, UnixTime};
+
+use super::{Case, Resolver, await_archive, obstacle};
+use crate::bulk::{Sender, patiently};
+use crate::clear::Quote;
+
+/// What has become of the open exceptions that are rows from before the upgrade.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct EarlierTally {
+    /// Those that were posted against their holds.
+    pub posted: u64,
+    /// Those whose amount had been posted.
+    pub dismissed: u64,
+    /// Those that a person must look at.
+    pub left: u64,
+}
+
+type Name = (AccountId, RequestId);
+
+impl Resolver<'_> {
+    /// Settles all such rows, or `only` one.
+    pub fn resolve_earlier(&mut self, only: Option<ExceptionKey>) -> anyhow::Result<EarlierTally> {
+        if let Some(key) = only {
+            ensure!(self.case(key)?.is_earlier_row(), "that exception is no row from before the upgrade");
+        }
+        let mut rows_of = HashMap::<_, u32>::new();
+        let rows = self.cases.0.values().filter(|case| case.is_earlier_row());
+        rows.clone().for_each(|case| *rows_of.entry((case.account, case.sent.purchase)).or_default() += 1);
+        let open: Vec<_> =
+            rows.filter(|it| it.is_open && only.is_none_or(|key| key == it.key)).cloned().collect();
+
+        let is_plain =
+            |case: &&Case| case.resolution.is_none() && rows_of[&(case.account, case.sent.purchase)] == 1;
+        let plain = open.iter().filter(is_plain).filter_map(|case| Some((case.account?, case)));
+        let choices = self.judge(&Vec::from_iter(plain))?;
+        let mut chosen = self.choose(&choices)?;
+        let is = |case: &Case, wanted| case.resolution.is_some_and(|(choice, _)| choice == wanted);
+        let dismissed = chosen.iter().filter(|case| is(case, Choice::Dismiss)).count() as u64;
+        // An interrupted run has made its choices already.
+        chosen.extend(open.iter().cloned());
+        chosen.retain(|case| is(case, Choice::Earlier));
+        let posted = self.carry_out(&chosen)?.iter().flatten().count() as u64;
+        Ok(EarlierTally { posted, dismissed, left: open.len() as u64 - posted - dismissed })
+    }
+
+    fn judge(&mut self, rows: &[(AccountId, &Case)]) -> anyhow::Result<Vec<(ExceptionKey, Choice)>> {
+        let reads =
+            self.sender.settle(rows, |_| 0, |client, _, &(account, _)| client.read_statement(account))?;
+        ensure!(
+            await_archive(self.archive, Sender::TIMEOUT)?.is_ok(),
+            "the archive is behind the ledger; see that `clockwork archive` runs, and run this again"
+        );
+        let judged =
+            rows.iter().zip(reads).zip(self.histories(rows)?).filter_map(|((&(_, case), read), history)| {
+                let statement = read.decision.statement()?;
+                let choice = judge(case.sent.purchase, &case.sent.exception.event, &statement, &history)?;
+                let may_post = obstacle(&read.decision, case.sent.currency()).is_none();
+                (choice == Choice::Dismiss || may_post).then_some((case.key, choice))
+            });
+        Ok(judged.collect())
+    }
+
+    /// For each row, the changes that have one of its names, those that name one as their hold, and the reversals of those.
+    ///
+    /// The files of the last release have no index by hold, so this reads all changes since the oldest of the purchases.
+    fn histories(&self, rows: &[(AccountId, &Case)]) -> anyhow::Result<Vec<Vec<Change>>> {
+        let mut row_of = HashMap::new();
+        for (index, &(account, case)) in rows.iter().enumerate() {
+            let (id, quote) = (case.sent.purchase, Quote::in_note(&case.sent.exception.note));
+            let ids = quote.iter().flat_map(|quote| quote.other_ids(id)).chain([id]);
+            row_of.extend(ids.map(|id| ((account, id), index)));
+        }
+        let Some(oldest) = row_of.keys().map(|(_, id)| id.millis()).min() else { return Ok(Vec::new()) };
+        let since = UnixTime(oldest.saturating_sub(RequestId::MOST_MILLIS_AHEAD).saturating_mul(1_000_000));
+        let gather = |view: &archive::View| {
+            let mut linked = BTreeSet::<(Name, usize)>::new();
+            view.for_each_change(since..UnixTime(u64::MAX), |change| {
+                let rows = change
+                    .hold
+                    .into_iter()
+                    .chain([change.id])
+                    .filter_map(|id| row_of.get(&(change.account, id)));
+                linked.extend(rows.map(|&row| ((change.account, change.id), row)));
+            })?;
+            let records = view.records(&Vec::from_iter(linked.iter().map(|&(name, _)| name)))?;
+            let mut histories = vec![BTreeMap::new(); rows.len()];
+            for (&(_, row), record) in linked.iter().zip(records) {
+                histories[row].extend(record.into_iter().map(|change| (change.position, change)));
+            }
+            Ok(histories.into_iter().map(|history| history.into_values().collect()).collect())
+        };
+        Ok(patiently(|| self.archive.read(gather))?)
+    }
+}
+
+fn judge(hold: RequestId, row: &Event, statement: &Statement, history: &[Change]) -> Option<Choice> {
+    let credited: i128 = history.iter().map(|change| i128::from(change.posted_change)).sum();
+    if credited != 0 {
+        return (credited == i128::from(if row.is_refund { row.amount } else { -row.amount }))
+            .then_some(Choice::Dismiss);
+    }
+    // A statement does not list the pending refunds.
+    let is_open = match history {
+        _ if !row.is_refund => statement.holds.iter().any(|open| open.id == hold && open.captured == 0),
+        [only] => (only.id, only.kind, only.outcome) == (hold, Kind::AUTHORIZE_REFUND, Outcome::OK),
+        _ => false,
+    };
+    (is_open && row.amount > 0).then_some(Choice::Earlier)
+}

@@ -1,0 +1,22 @@
+//! What could not be applied, and what a person does about it: `docs/clearing.md`.
+//!
+//! An exception is only a record in the feed, so the archive is the list. A person's choice is a *resolution*, which the ledger keeps
+//! for good and lets nobody change. It is written before any money moves, and says under which ID that moves. So whoever carries it
+//! out, however often, sends the same request. An exception is closed once the archive has what it or its resolution calls for.
+
+mod cases;
+mod earlier;
+mod reasons;
+mod resolve;
+mod sent;
+mod unconfirmed;
+
+pub(crate) use cases::resolved_keys;
+pub use cases::{Case, Cases, await_archive};
+pub use earlier::EarlierTally;
+pub use reasons::explain;
+pub(crate) use reasons::obstacle;
+pub use resolve::{Resolver, Wish, option};
+pub use sent::Sent;
+pub(crate) use sent::record;
+pub use unconfirmed::{Unconfirmed, unconfirmed};

@@ -1,0 +1,54 @@
+//! Why an event becomes an exception.
+
+use client::Decision;
+use types::{Currency, Outcome};
+
+/// What a reason means, and what to do about it.
+pub fn explain(reason: Outcome) -> &'static str {
+    match reason {
+        Outcome::ID_CONFLICT => "its ID and step have been used with another amount, type or reference",
+        Outcome::NO_CURRENCY => "its account has no currency; set one, and send it again",
+        Outcome::OTHER_CURRENCY => "its account has another currency; correct it, and send it again",
+        Outcome::NO_ACCOUNT => "there is no such account; open that, and send it again",
+        Outcome::UNKNOWN_CARD => "its card leads to no account; link that, and send it again",
+        Outcome::AFTER_ROW => "it reverses what a row has cleared, which only a refund takes back",
+        Outcome::RECORD_FULL => "its purchase has as many events as it may",
+        Outcome::BEFORE_UPGRADE => "its purchase began before the upgrade; see `clockwork resolve --earlier`",
+        Outcome::NO_PURCHASE_ID => {
+            "it has no life-cycle ID; for a row from before the upgrade, see `clockwork resolve --earlier`"
+        }
+        Outcome::MAY_BE_CAPTURED => "its hold has a capture of another amount, which may be this payment",
+        Outcome::OUT_OF_RANGE => "it would take the balance out of its range",
+        Outcome::TOO_OLD => {
+            "the archive does not reach back to its purchase without a gap, so it may have been posted"
+        }
+        Outcome::INVALID => "the ledger cannot take it, as when the time in its ID is yet to come",
+        Outcome::FORBIDDEN => "its sender was not allowed to send it",
+        Outcome::UNREADABLE => "its message could not be understood",
+        _ => "the ledger has not applied it",
+    }
+}
+
+/// Whether the same event may be applied when it is sent again, once the cause is mended.
+pub fn may_pass(reason: Outcome) -> bool {
+    use Outcome as O;
+    [
+        O::NO_CURRENCY,
+        O::OTHER_CURRENCY,
+        O::NO_ACCOUNT,
+        O::UNKNOWN_CARD,
+        O::OUT_OF_RANGE,
+        O::INVALID,
+        O::FORBIDDEN,
+    ]
+    .contains(&reason)
+}
+
+/// Why the account of this `summary` would take no event in `currency`.
+pub fn obstacle(summary: &Decision, currency: Option<Currency>) -> Option<Outcome> {
+    let Some(statement) = summary.statement() else { return Some(Outcome::NO_ACCOUNT) };
+    match (statement.currency, currency?) {
+        (None, _) => Some(Outcome::NO_CURRENCY),
+        (Some(has), named) => (has != named).then_some(Outcome::OTHER_CURRENCY),
+    }
+}

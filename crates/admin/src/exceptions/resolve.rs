@@ -1,0 +1,185 @@
+//! Making a person's choice, and carrying it out.
+
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use archive::Archive;
+use types::{Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Resolution, Step};
+
+use super::cases::{BETWEEN_LOOKS, Remedy, resolutions};
+use super::reasons::may_pass;
+use super::{Case, Cases, explain, obstacle, record};
+use crate::bulk::{Sender, deliver};
+
+/// What a person wants done with an exception.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wish {
+    /// Nothing is to move.
+    Dismiss,
+    /// It is an event of this purchase and step.
+    Purchase(RequestId, Step),
+    /// It is a row that nothing else has posted.
+    New,
+}
+
+/// An operator's way to the cluster and its archive.
+#[derive(Debug)]
+pub struct Resolver<'a> {
+    pub(super) sender: Sender,
+    pub(super) archive: &'a Archive,
+    pub(super) cases: Cases,
+}
+
+impl<'a> Resolver<'a> {
+    /// Reads the exceptions.
+    pub fn new(sender: Sender, archive: &'a Archive) -> anyhow::Result<Self> {
+        Ok(Self { cases: Cases::read(archive, || Ok(sender.clone()))?, sender, archive })
+    }
+
+    /// Does as wished, unless somebody has chosen otherwise. Returns what has become of the exception.
+    pub fn resolve(&mut self, key: ExceptionKey, wish: Wish) -> anyhow::Result<Case> {
+        let mut case = self.case(key)?.clone();
+        let choice = match wish {
+            Wish::Dismiss => Choice::Dismiss,
+            Wish::Purchase(purchase, step) => Choice::Purchase(purchase, step),
+            Wish::New => Choice::New(self.sender.client().new_id()),
+        };
+        if case.resolution.is_none() {
+            ensure!(
+                case.is_open,
+                "nothing was done, since that exception has been sent again and is no longer open"
+            );
+            if choice != Choice::Dismiss && self.vet(&case, choice)? {
+                // The ledger applies an event once, so this needs no resolution.
+                self.carry_out(&[case.clone()])?.remove(0)?;
+                return Ok(Case { is_open: false, ..case });
+            }
+            case = self.choose(&[(key, choice)])?.remove(0);
+        }
+        let (standing, _) = case.resolution.expect("a choice has been made");
+        ensure!(
+            option(standing) == option(choice),
+            "nothing was done, since that exception has been resolved with {}",
+            option(standing)
+        );
+        if case.is_open {
+            self.carry_out(&[case.clone()])?.remove(0)?;
+        }
+        Ok(Case { is_open: false, ..case })
+    }
+
+    pub(super) fn case(&self, key: ExceptionKey) -> anyhow::Result<&Case> {
+        let case = self.cases.0.get(&key);
+        case.with_context(|| format!("the archive has no exception {key}; `clockwork exceptions` lists them"))
+    }
+
+    /// A resolution is for good, so this refuses what is sure to fail. Returns whether to send the event as it was.
+    fn vet(&mut self, case: &Case, choice: Choice) -> anyhow::Result<bool> {
+        let Exception { event, reason, .. } = case.sent.exception;
+        ensure!(
+            event.class != EventClass::Request,
+            "its sender was told that it failed, so it can only be dismissed"
+        );
+        ensure!(
+            reason != Outcome::UNREADABLE,
+            "its message could not be understood, so it can only be dismissed"
+        );
+        let is_new = matches!(choice, Choice::New(_));
+        ensure!(
+            !is_new || event.class == EventClass::Row,
+            "only a row can be --new; give --purchase and --step"
+        );
+        let remedy = case.remedy(Some((choice, case.last_seen)));
+        let Remedy { sent, .. } = remedy.with_context(|| refusal(Outcome::UNKNOWN_CARD))?;
+        sent.exception.event.check().map_err(|why| anyhow!("nothing was done, since {why}"))?;
+        let summary = self.sender.settle([&sent.account], |_| 0, |client, _, &it| client.read_summary(it))?;
+        if let Some(reason) = obstacle(&summary[0].decision, sent.currency()) {
+            bail!(refusal(reason));
+        }
+        if choice == Choice::Purchase(case.sent.purchase, event.step) {
+            ensure!(!case.is_earlier_row(), refusal(reason));
+            return Ok(true);
+        }
+        // Its sender may send it again at any time, and it would then be applied beside its copy.
+        if may_pass(reason) && case.sent.purchase != RequestId(0) {
+            ensure!(
+                is_new,
+                "nothing was done, since it can be applied under its own ID and step; give those, or --dismiss"
+            );
+            return Ok(true);
+        }
+        ensure!(
+            !self.cases.0.contains_key(&sent.key()),
+            "nothing was done, since that would be exception {}",
+            sent.key()
+        );
+        Ok(false)
+    }
+
+    /// Writes these choices where none has been made, and returns the cases with whichever stand.
+    ///
+    /// It waits until the archive has them, since that is where `clear` learns which rows to leave out.
+    pub(super) fn choose(&mut self, choices: &[(ExceptionKey, Choice)]) -> anyhow::Result<Vec<Case>> {
+        let answers = self.sender.settle(
+            choices,
+            |_| 0,
+            |client, id, &(key, choice)| client.resolve(id, Resolution { key, choice }),
+        )?;
+        for outcome in answers.iter().map(|answer| answer.decision.outcome) {
+            let stands = [Outcome::OK, Outcome::ALREADY_RESOLVED].contains(&outcome);
+            ensure!(stands, "the ledger cannot keep the choice, as it answers `{outcome}`");
+        }
+        let began = Instant::now();
+        loop {
+            let standing = resolutions(self.archive)?;
+            let case = |(key, _): &(_, _)| {
+                Some(Case { resolution: Some(*standing.get(key)?), ..self.cases.0[key].clone() })
+            };
+            if let Some(cases) = choices.iter().map(case).collect() {
+                return Ok(cases);
+            }
+            ensure!(
+                began.elapsed() < Sender::TIMEOUT,
+                "the choice is made, but the archive lacks it; see that `clockwork archive` runs, and run this again"
+            );
+            thread::sleep(BETWEEN_LOOKS);
+        }
+    }
+
+    /// Sends what each case calls for. Whatever fails becomes an exception in its turn.
+    pub(super) fn carry_out(&mut self, cases: &[Case]) -> anyhow::Result<Vec<anyhow::Result<()>>> {
+        let remedies = cases.iter().enumerate().filter_map(|(index, case)| {
+            case.remedy(case.resolution).map(|Remedy { order, sent }| (order, (index, sent)))
+        });
+        let (orders, sent): (Vec<_>, Vec<_>) = remedies.unzip();
+        let (mut results, mut unrecorded) = (Vec::from_iter(cases.iter().map(|_| Ok(()))), Vec::new());
+        for ((index, mut sent), reply) in
+            sent.into_iter().zip(deliver(&mut self.sender, self.archive, &orders)?)
+        {
+            let reason = reply.outcome();
+            if ![Outcome::OK, Outcome::NOTHING_TO_REVERSE].contains(&reason) {
+                sent.exception.reason = reason;
+                results[index] =
+                    Err(anyhow!("it is now exception {}, `{reason}`: {}", sent.key(), explain(reason)));
+                unrecorded.push(sent);
+            }
+        }
+        record(&mut self.sender, &unrecorded)?;
+        Ok(results)
+    }
+}
+
+fn refusal(reason: Outcome) -> String {
+    format!("nothing was done, since {}", explain(reason))
+}
+
+/// The options of `clockwork resolve` that make this choice.
+pub fn option(choice: Choice) -> String {
+    match choice {
+        Choice::Dismiss => "--dismiss".into(),
+        Choice::Purchase(purchase, step) => format!("--purchase {:032x} --step {step}", purchase.0),
+        Choice::New(_) => "--new".into(),
+        Choice::Earlier => "--earlier".into(),
+    }
+}

@@ -1,0 +1,71 @@
+//! Postings that a message has made and no row has confirmed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use archive::{Archive, ArchiveError, View};
+use types::feed::Change;
+use types::{AccountId, EncodedAnnotations, EventClass, RequestId, Step, UnixTime};
+
+use super::cases::BATCH_KEYS;
+use crate::bulk::patiently;
+
+/// One presentment that stands without its row.
+#[derive(Clone, Debug)]
+pub struct Unconfirmed {
+    /// Whose it is.
+    pub account: AccountId,
+    /// Its life-cycle ID.
+    pub purchase: RequestId,
+    /// Its step.
+    pub step: Step,
+    /// What it has added to the posted balance.
+    pub posted_change: i64,
+    /// When it was first posted.
+    pub time: UnixTime,
+    /// Its currency and reference.
+    pub annotations: EncodedAnnotations,
+}
+
+type Name = (AccountId, RequestId, Step);
+
+/// Those that were posted at these `times`, oldest first. It reads all the archive's changes of those times.
+pub fn unconfirmed(archive: &Archive, times: Range<UnixTime>) -> anyhow::Result<Vec<Unconfirmed>> {
+    let gather = |view: &View| {
+        let (mut found, mut batch, mut result) = (BTreeMap::new(), Vec::new(), Ok(()));
+        view.for_each_change(times.clone(), |change| {
+            let event = change.fact().map(|fact| fact.event).filter(|it| it.class != EventClass::Row);
+            batch.extend(
+                event.filter(|_| change.posted_change != 0).map(|it| (change.account, change.id, it.step)),
+            );
+            if batch.len() == BATCH_KEYS {
+                let batch = std::mem::take(&mut batch);
+                result =
+                    std::mem::replace(&mut result, Ok(())).and_then(|()| examine(view, &batch, &mut found));
+            }
+        })?;
+        result.and_then(|()| examine(view, &batch, &mut found)).map(|()| found)
+    };
+    let mut found = Vec::from_iter(patiently(|| archive.read(gather))?.into_values());
+    found.sort_by_key(|posting| posting.time);
+    Ok(found)
+}
+
+fn examine(view: &View, names: &[Name], found: &mut BTreeMap<Name, Unconfirmed>) -> Result<(), ArchiveError> {
+    let records = view.records(&Vec::from_iter(names.iter().map(|&(account, id, _)| (account, id))))?;
+    found.extend(
+        names.iter().zip(records).filter_map(|(&name, record)| Some((name, standing(name, &record)?))),
+    );
+    Ok(())
+}
+
+/// An event changes the posted balance only by what its own step stands at.
+fn standing((account, purchase, step): Name, record: &[Change]) -> Option<Unconfirmed> {
+    let events = record.iter().filter_map(|change| Some((change.fact()?.event, change)));
+    let own: Vec<_> = events.filter(|(event, _)| event.step == step).collect();
+    let posted_change = own.iter().fold(0_i64, |sum, (_, change)| sum.wrapping_add(change.posted_change));
+    let (_, first) = own.iter().find(|(_, change)| change.posted_change != 0)?;
+    let (time, annotations) = (first.time, first.annotations.clone());
+    let is_unconfirmed = posted_change != 0 && own.iter().all(|(event, _)| event.class != EventClass::Row);
+    is_unconfirmed.then_some(Unconfirmed { account, purchase, step, posted_change, time, annotations })
+}

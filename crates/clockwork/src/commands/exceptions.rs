@@ -1,0 +1,254 @@
+//! `clockwork exceptions`.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use admin::bulk::Sender;
+use admin::exceptions::{Case, Cases, Unconfirmed, await_archive, explain, option, unconfirmed};
+use anyhow::Context;
+use archive::{Archive, Place, format_time, parse_time};
+use config::Cluster;
+use serde::Serialize;
+use serde_json::json;
+use types::{Annotations, Currency, Exception, Outcome, RequestId, UnixTime};
+
+use super::request::connect_for_a_file;
+use crate::cluster_file::ClusterFile;
+use crate::output::{count, say, table};
+
+/// How long a person waits for the archive to have what has just happened.
+const TIME_TO_CATCH_UP: Duration = Duration::from_secs(10);
+/// Requests a second, for the commands about exceptions.
+pub const RATE: NonZero<u32> = NonZero::new(100_000).unwrap();
+
+/// The cluster and its archive.
+#[derive(Debug, clap::Args)]
+pub struct Books {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// The folder or s3://BUCKET/PREFIX that `clockwork archive` writes [default: the cluster file's]
+    #[arg(long, value_name = "DIR")]
+    archive: Option<String>,
+}
+
+impl Books {
+    pub fn open(&self) -> anyhow::Result<(Cluster, Archive)> {
+        let cluster = self.cluster.load()?;
+        let place = self.archive.as_ref().or(cluster.archive.as_ref());
+        let place = place.context(
+            "this needs the cluster's archive; name it as `archive` in the cluster file, or give --archive",
+        )?;
+        let archive = Archive::at(Place::at(place)?).of_cluster(cluster.id);
+        Ok((cluster, archive))
+    }
+
+    pub fn sender(cluster: &Cluster, rate: NonZero<u32>) -> anyhow::Result<Sender> {
+        Ok(Sender::new(connect_for_a_file(cluster)?, rate, cluster.settings.retry_window()))
+    }
+}
+
+/// Returns up to when the archive is complete.
+pub fn catch_up(archive: &Archive) -> anyhow::Result<UnixTime> {
+    let through = await_archive(archive, TIME_TO_CATCH_UP)?;
+    Ok(through.unwrap_or_else(|through| {
+        tracing::warn!("the archive ends at {}; see that `clockwork archive` runs", format_time(through));
+        through
+    }))
+}
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "An exception is a message or a row that could not be applied, and has moved no money. \
+    `clockwork resolve` closes it. So does sending it again once its cause is mended."
+)]
+pub struct Args {
+    #[command(flatten)]
+    books: Books,
+    /// List instead what messages have posted at least this many days ago, and no row has confirmed
+    #[arg(long, value_name = "DAYS")]
+    unconfirmed: Option<u16>,
+    /// With --unconfirmed, read only the postings from this time on, in UTC, such as 2027-01-05
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "unconfirmed")]
+    from: Option<UnixTime>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// An open exception, or a posting without a row.
+#[derive(Serialize)]
+struct Item<'a> {
+    key: Option<String>,
+    reason: String,
+    time: String,
+    account: Option<u64>,
+    card: Option<String>,
+    life_cycle: Option<String>,
+    step: String,
+    class: Option<&'static str>,
+    refund: bool,
+    amount: i64,
+    currency: Option<u16>,
+    merchant: &'a str,
+    retrieval_number: &'a str,
+    note: &'a str,
+    copies: u64,
+    /// The options of a `resolve` that was interrupted.
+    unfinished: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Total<'a> {
+    currency: Option<u16>,
+    reason: &'a str,
+    count: u64,
+    purchases: i128,
+    refunds: i128,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let (cluster, archive) = args.books.open()?;
+    let through = catch_up(&archive)?;
+    if let Some(days) = args.unconfirmed {
+        let until = UnixTime((through.0 + 1).saturating_sub(u64::from(days) * 86_400_000_000_000));
+        let postings = unconfirmed(&archive, args.from.unwrap_or_default()..until)?;
+        args.show("unconfirmed", &Vec::from_iter(postings.iter().map(Item::of_posting)), through);
+        return Ok(ExitCode::SUCCESS);
+    }
+    let cases = Cases::read(&archive, || Books::sender(&cluster, RATE))?;
+    let open = cases.open();
+    args.show("exceptions", &Vec::from_iter(open.iter().copied().map(Item::of_case)), through);
+    if !args.json {
+        let reasons =
+            std::collections::BTreeSet::from_iter(open.iter().map(|case| case.sent.exception.reason.0));
+        reasons.into_iter().map(Outcome).for_each(|reason| say!("{reason}: {}.", explain(reason)));
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn show(&self, subject: &str, items: &[Item], through: UnixTime) {
+        let (totals, through) = (totals(items), format_time(through));
+        if self.json {
+            let archive = json!({ "through_time": through });
+            return say!(
+                "{}",
+                json!({ subject: items, "open": items.len(), "totals": totals, "archive": archive })
+            );
+        }
+        if !items.is_empty() {
+            let header = [
+                "KEY",
+                "TIME",
+                "REASON",
+                "ACCOUNT",
+                "LIFE CYCLE",
+                "EVENT",
+                "AMOUNT",
+                "CURRENCY",
+                "COPIES",
+                "NOTE",
+            ];
+            say!("{}\n", table(header, items.iter().map(Item::cells)));
+            let cells = |it: &Total| {
+                let [count, purchases, refunds] =
+                    [it.count.into(), it.purchases, it.refunds].map(|it| it.to_string());
+                [currency(it.currency), it.reason.into(), count, purchases, refunds]
+            };
+            say!(
+                "{}\n",
+                table(["currency", "reason", "count", "purchases", "refunds"], totals.iter().map(cells))
+            );
+        }
+        let what = if self.unconfirmed.is_some() { "without a row" } else { "open" };
+        say!("{} {what}. The archive is complete up to {through}.", count(items.len() as u64));
+    }
+}
+
+fn totals<'a>(items: &'a [Item]) -> Vec<Total<'a>> {
+    let mut totals = BTreeMap::new();
+    for &Item { currency, ref reason, refund, amount, .. } in items {
+        let none = Total { currency, reason, count: 0, purchases: 0, refunds: 0 };
+        let total = totals.entry((currency, reason)).or_insert(none);
+        total.count += 1;
+        *if refund { &mut total.refunds } else { &mut total.purchases } += i128::from(amount);
+    }
+    totals.into_values().collect()
+}
+
+impl<'a> Item<'a> {
+    fn of_case(case: &'a Case) -> Self {
+        let Exception { event, reason, card, note } = &case.sent.exception;
+        let Annotations { currency, merchant, retrieval_number, .. } = case.sent.annotations.get();
+        Self {
+            key: Some(case.key.to_string()),
+            reason: reason.to_string(),
+            time: format_time(case.first_seen),
+            account: case.account.map(|account| account.0),
+            card: card.map(|card| format!("{:032x}", card.0)),
+            life_cycle: life_cycle(case.sent.purchase),
+            step: event.step.to_string(),
+            class: Some(event.class.name()),
+            refund: event.is_refund,
+            amount: event.amount,
+            currency: currency.map(Currency::code),
+            merchant,
+            retrieval_number,
+            note,
+            copies: case.copies,
+            unfinished: case.resolution.map(|(choice, _)| option(choice)),
+        }
+    }
+
+    fn of_posting(posting: &'a Unconfirmed) -> Self {
+        let Annotations { currency, merchant, retrieval_number, .. } = posting.annotations.get();
+        Self {
+            key: None,
+            reason: "unconfirmed".into(),
+            time: format_time(posting.time),
+            account: Some(posting.account.0),
+            card: None,
+            life_cycle: life_cycle(posting.purchase),
+            step: posting.step.to_string(),
+            class: None,
+            refund: posting.posted_change > 0,
+            amount: posting.posted_change.saturating_abs(),
+            currency: currency.map(Currency::code),
+            merchant,
+            retrieval_number,
+            note: "",
+            copies: 1,
+            unfinished: None,
+        }
+    }
+
+    fn cells(&self) -> [String; 10] {
+        let words =
+            |words: &[&str]| Vec::from_iter(words.iter().copied().filter(|it| !it.is_empty())).join(" ");
+        let unfinished = self.unfinished.as_ref().map(|it| format!("(run `resolve` with {it} again)"));
+        let account =
+            self.account.map(|it| it.to_string()).or(self.card.as_ref().map(|it| format!("card {it}")));
+        [
+            self.key.clone().unwrap_or("-".into()),
+            self.time.clone(),
+            self.reason.clone(),
+            account.unwrap_or_default(),
+            self.life_cycle.clone().unwrap_or("-".into()),
+            words(&[&self.step, if self.refund { "refund" } else { "" }, self.class.unwrap_or_default()]),
+            self.amount.to_string(),
+            currency(self.currency),
+            self.copies.to_string(),
+            words(&[self.retrieval_number, self.merchant, self.note, &unfinished.unwrap_or_default()]),
+        ]
+    }
+}
+
+fn life_cycle(purchase: RequestId) -> Option<String> {
+    (purchase != RequestId(0)).then(|| format!("{:032x}", purchase.0))
+}
+
+pub fn currency(code: Option<u16>) -> String {
+    code.map_or("-".into(), |code| format!("{code:03}"))
+}
