@@ -843,19 +843,19 @@ tests:
   - name: fires after a new exception, but not for old ones
     interval: 15s
     input_series:
-      - series: clockwork_edge_exceptions_total{job="clockwork", instance="a"}
+      - series: clockwork_archive_exceptions_total{job="clockwork", instance="a"}
         values: 0x8 1x70
-      - series: clockwork_edge_exceptions_total{job="clockwork-well", instance="b"}
+      - series: clockwork_archive_exceptions_total{job="clockwork-well", instance="b"}
         values: 7x80
     alert_rule_test:
-      - { alertname: ClockworkExceptionsRecorded, eval_time: 1m, exp_alerts: [] }
-      - alertname: ClockworkExceptionsRecorded
+      - { alertname: ClockworkExceptionsWaiting, eval_time: 1m, exp_alerts: [] }
+      - alertname: ClockworkExceptionsWaiting
         eval_time: 4m
         exp_alerts:
           - exp_labels: { job: clockwork, severity: warning }
             exp_annotations:
-              summary: "Messages could not be matched to purchases, and wait for a person"
-              runbook: docs/runbook.md#clockworkexceptionsrecorded
+              summary: "Messages or clearing rows could not be matched to purchases, and wait for a person"
+              runbook: docs/runbook.md#clockworkexceptionswaiting
 
   - name: fires when 30 days are left, but not for a year
     interval: 15s

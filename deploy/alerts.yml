@@ -322,12 +322,12 @@ groups:
           summary: "The edge {{ $labels.instance }} cannot decide over 1% of its requests"
           runbook: docs/runbook.md#clockworkedgefailing
 
-      - alert: ClockworkExceptionsRecorded
-        expr: sum by (job) (increase(clockwork_edge_exceptions_total[1h])) > 0
+      - alert: ClockworkExceptionsWaiting
+        expr: sum by (job) (increase(clockwork_archive_exceptions_total[1h])) > 0
         labels: { severity: warning }
         annotations:
-          summary: "Messages could not be matched to purchases, and wait for a person"
-          runbook: docs/runbook.md#clockworkexceptionsrecorded
+          summary: "Messages or clearing rows could not be matched to purchases, and wait for a person"
+          runbook: docs/runbook.md#clockworkexceptionswaiting
 
       - alert: ClockworkCertificateExpiring
         expr: |

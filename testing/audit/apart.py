@@ -81,7 +81,7 @@ def merge(parts):
         span = min(each.sent for each in part.attempts), max(each.answered for each in part.attempts)
         correct, error = clocks.correction(readings, *span) if number else (int, 0)
         machine = f"recorder {number}"
-        whole = whole or Record(part.retry_window, arbiter_lag=SECOND, shards=part.shards, apis=part.apis)
+        whole = whole or Record(part.retry_window, shards=part.shards, apis=part.apis)
         whole.attempts += (each._replace(sent=correct(each.sent), answered=correct(each.answered), machine=machine)
                            for each in part.attempts)
         whole.clock_errors[machine] = error

@@ -1,10 +1,10 @@
-"""Scenarios with holds and controls in their traffic: about those, datagrams, etcd, undoing and overload."""
+"""Scenarios with holds and controls in their traffic: about those, datagrams, voters, undoing and overload."""
 
 import asyncio
 from asyncio import sleep
 
 import scenarios
-from cluster import ETCD, Stuck
+from cluster import Stuck
 from record import *
 from scenarios import JUMPY, PATIENT, all_but, replica, scenario
 from wire import Connection
@@ -88,72 +88,76 @@ async def flood(trial):
         raise Stuck(f"the flooder had {len(flooder.unanswered)} unanswered and {refused} refused")
 
 
-@scenario("3x1", "3x2", extras="cards etcd", **PATIENT)
-async def etcd_any_two_die(trial):
-    """Each replica in turn is left alone. etcd's leader dies in the same moment."""
+@scenario("3x1", "3x2", extras="cards by_hand", **PATIENT)
+async def voters_any_two_die(trial):
+    """Each replica in turn is left alone. Two voters die in the same moment, and once lose their disks too."""
     for number in range(3):
         await trial.expect_everybody()
         survivors = replica(trial, number)
-        victims = [await trial.cluster.etcd_leader(), *all_but(trial, survivors)]
+        await trial.cluster.wait_for_voters()
+        victims = [*trial.random.sample(trial.cluster.voters, 2), *all_but(trial, survivors)]
         await trial.kill(*victims)
         await trial.expect_service(*survivors)
         await sleep(0.5)
         if number == 1:
-            for node in victims[1:]:
+            for node in victims:
                 trial.cluster.empty_disk(node)
         trial.start(*victims)
 
 
-@scenario("3x1", extras="cards etcd", **PATIENT)
-async def etcd_loses_its_majority(trial):
+@scenario("3x1", extras="cards by_hand", **PATIENT)
+async def voters_lose_their_majority(trial):
     await trial.expect_everybody()
-    leader = await trial.cluster.etcd_leader()
-    followers = [member for member in ETCD if member != leader]
-    await trial.kill(*followers)
+    await trial.cluster.wait_for_voters()
+    most = trial.cluster.voters[2:]
+    await trial.kill(*most)
     await trial.expect_service()
     await trial.kill("r0s0")
-    await trial.expect_silence("a lone leader cannot name survivors", "r1s0", "r2s0")
-    await trial.kill(leader)
-    trial.start(*followers)
+    await trial.expect_silence("two voters of five cannot name survivors", "r1s0", "r2s0")
+    trial.start(*most)
     await trial.expect_service()
-    trial.start(leader, "r0s0")
+    trial.start("r0s0")
 
 
-@scenario("3x1", extras="cards etcd", **PATIENT)
-async def etcd_old_leader_wakes_alone(trial):
-    """A frozen leader and a frozen replica both wake in the past, with nobody to tell them."""
+@scenario("3x1", extras="cards by_hand", **PATIENT)
+async def voters_wake_in_the_past(trial):
+    """Two frozen voters and a frozen replica wake beside a voter with an old disk. Together they are a majority that knows nothing."""
+    cluster = trial.cluster
     await trial.expect_everybody()
-    leader = await trial.cluster.etcd_leader()
-    others = ["r1s0", "r2s0", *(member for member in ETCD if member != leader)]
-    trial.freeze(leader, "r0s0")
+    await cluster.wait_for_voters()
+    frozen, old, others = cluster.voters[:2], cluster.voters[2], ["r1s0", "r2s0", *cluster.voters[3:]]
+    await trial.save_running_disk(old, "old")
+    trial.freeze(*frozen, "r0s0")
     await trial.expect_service("r1s0", "r2s0")
-    await trial.kill(*others)
-    trial.wake(leader, "r0s0")
+    await trial.kill(old, *others)
+    cluster.restore_disk(old, "old")
+    trial.start(old)
+    trial.wake(*frozen, "r0s0")
     await trial.expect_silence("the others went on without them", "r0s0")
     trial.start(*others)
     await trial.lean_on("r0s0")
 
 
-@scenario("3x1", extras="cards etcd", **PATIENT)
-async def etcd_survivor_returns_late(trial):
-    """Holds must expire after an outage, also when only one replica and etcd can tell the time."""
+@scenario("3x1", extras="cards by_hand", **PATIENT)
+async def voters_survivor_returns_late(trial):
+    """Holds must expire after an outage, also when only one replica and the voters can tell the time."""
     await trial.expect_everybody()
     await trial.kill("r1s0", "r2s0")
     await trial.expect_service("r0s0")
-    await trial.kill("r0s0", *ETCD)
+    await trial.kill("r0s0", "arbiter")
     await sleep(8)
-    trial.start("r0s0", *ETCD)
+    trial.start("r0s0", "arbiter")
     await trial.expect_service("r0s0")
     await sleep(3)
     trial.start("r1s0", "r2s0")
 
 
-@scenario("3x1", extras="cards etcd", **JUMPY)
-async def etcd_random_faults(trial):
+@scenario("3x1", extras="cards by_hand", **JUMPY)
+async def voters_random_faults(trial):
     random = trial.random
     for _ in range(20):
         victims = random.sample(trial.cluster.nodes, random.choice([1, 2, 2]))
-        victims += random.choice([[await trial.cluster.etcd_leader()], random.sample(ETCD, 2), []])
+        victims += random.sample(trial.cluster.voters, random.choice([0, 1, 2]))
         if random.random() < 0.5:
             await trial.kill(*victims)
             await sleep(random.uniform(0.02, 0.4))

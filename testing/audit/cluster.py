@@ -8,7 +8,6 @@ import re
 import select
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tomllib
@@ -21,7 +20,6 @@ PATIENCE = 30 * SECOND
 HTTP_PORT, ISO_PORT = 8443, 8583
 EDGES = ["edge0", "edge1"]
 ARCHIVER = "archiver"
-ETCD = ["etcd0", "etcd1", "etcd2"]
 
 
 class Stuck(Exception):
@@ -56,6 +54,7 @@ class Cluster:
         self.environment = {**os.environ, "CLOCKWORK_CLUSTER": str(folder / "cluster.toml")}
         self.children, self.gateways, self.edges = [], [], {}
         self.file, self.spares, self.edge_options = {"nodes": {}}, [], ""
+        self.voters = []
         # Held by pidfd, so that a signal can never reach a stranger with a reused ID.
         self.running = {}
 
@@ -86,15 +85,15 @@ class Cluster:
         await until(f"{name} says '{text}'", is_there)
 
     async def create(self, settings):
-        self.launch("dev", f"dev --dir {self.folder} {as_options({'spares': 0, **settings})}")
+        self.launch("dev", f"dev --dir {self.folder} --no-archive --set card_key= {as_options({'spares': 0, **settings})}")
         await self.wait_for_log("dev", "Every node is serving")
         self.read_file()
         status = await self.status()
-        self.running = {node["name"]: os.pidfd_open(node["pid"]) for node in status["nodes"] + status["routers"] + status["spares"]}
-        self.running["arbiter"] = os.pidfd_open(status["arbiter_pid"])
+        processes = status["nodes"] + status["routers"] + status["spares"] + status["voters"]
+        self.running = {process["name"]: os.pidfd_open(process["pid"]) for process in processes}
 
-    async def create_with_etcd(self, settings):
-        """As docs/operating.md says to. Each node has a loopback address of its own for a host."""
+    async def create_by_hand(self, settings):
+        """As docs/deploy.md says to. Each process has a loopback address of its own for a host."""
         settings = {**settings, "allow_faults": "true", "touch_id_memory": "false"}
         if "spares" in settings:
             settings["spares"] = ",".join(loopback(100 + number) for number in range(settings["spares"]))
@@ -102,24 +101,16 @@ class Cluster:
             settings.setdefault("min_copies", 1)
         count = int(settings["replicas"]) * int(settings.pop("shards"))
         hosts = ",".join(loopback(number + 1) for number in range(count))
-        # etcd wants a peer's certificate to name the address that it calls from, which is always this one.
-        port = self.claim_ports(2 * len(ETCD))
-        members = ",".join(f"https://127.0.0.1:{port + 2 * number}" for number in range(len(ETCD)))
-        await self.run(f"init --hosts {hosts} --etcd {members} --no-configuration {as_options(settings)}")
+        voters = ",".join(loopback(150 + number) for number in range(2 * int(settings["replicas"]) - 1))
+        await self.run(f"init --hosts {hosts} --arbiter {voters} --no-configuration {as_options(settings)}")
         self.read_file()
-        self.start(ETCD)
-        await self.etcd_leader()
-        await self.run("init --configuration")
-        self.start(self.nodes + self.spares)
+        self.start(self.voters)
 
-    def claim_ports(self, count):
-        """Returns the first of a range that no other scenario has, for as long as this process lives."""
-        self.claim = socket.socket(socket.AF_UNIX)
-        for port in range(8_000, 8_400, count):
-            with contextlib.suppress(OSError):
-                self.claim.bind(f"\0clockwork-audit-{port}")
-                return port
-        raise Stuck("every range of ports for etcd is taken")
+        async def has_begun():
+            return (await self.try_to("init --configuration")).returncode == 0
+
+        await until("the cluster has begun", has_begun)
+        self.start(self.nodes + self.spares)
 
     async def add_edges(self):
         """As docs/http.md says to, with TLS. Each has a loopback address of its own."""
@@ -128,22 +119,21 @@ class Cluster:
             await self.run(f"certificate issue {name} --role issuer --host {host}")
         self.start(EDGES)
 
-    async def etcd_leader(self):
-        leaders = []
+    async def wait_for_voters(self):
+        async def all_serve():
+            return all(voter["state"] == "serving" for voter in (await self.status())["voters"])
 
-        async def has_one():
-            states = [member["state"] for member in (await self.status())["etcd"]]
-            leaders[:] = [name for name, state in zip(ETCD, states) if state == "leader"]
-            return len(leaders) == 1
+        await until("every record names every voter", all_serve)
 
-        await until("etcd has a leader", has_one)
-        return leaders[0]
+    def each(self, names):
+        """The name `arbiter` stands for every voter."""
+        return [each for name in names for each in (self.voters if name == "arbiter" else [name])]
 
     def read_file(self):
         """Routers' and spares' addresses are kept with the nodes'. So are those of a node that has left, which the probe goes on asking."""
         known, self.file = self.file["nodes"], tomllib.loads((self.folder / "cluster.toml").read_text())
         self.nodes, self.routers = sorted(self.file["nodes"]), sorted(self.file.get("routers", {}))
-        self.spares = sorted(self.file.get("spares", {}))
+        self.spares, self.voters = sorted(self.file.get("spares", {})), sorted(self.file["voters"])
         self.file["nodes"] = known | self.file["nodes"] | self.file.get("routers", {}) | self.file.get("spares", {})
 
     async def relay(self, seed):
@@ -166,15 +156,15 @@ class Cluster:
     async def status(self):
         done = await self.try_to("status --json")
         status = json.loads(done.stdout.splitlines()[-1])
-        if done.returncode != (0 if status["serving"] else 1):
-            raise Stuck(f"`status` exited with {done.returncode}, but `serving` is {status['serving']}")
+        if done.returncode != (0 if status["serving"] and status["quorum"] else 1):
+            raise Stuck(f"`status` exited with {done.returncode}, with `serving` {status['serving']} and `quorum` {status['quorum']}")
         return status
 
     async def epochs(self):
         return [shard["epoch"] for shard in (await self.status())["shards"]]
 
     def signal(self, number, names):
-        for name in names:
+        for name in self.each(names):
             with contextlib.suppress(ProcessLookupError):
                 signal.pidfd_send_signal(self.running[name], number)
 
@@ -184,6 +174,8 @@ class Cluster:
         await self.wait_for_end(names)
 
     async def wait_for_end(self, names):
+        names = self.each(names)
+
         async def have_ended():
             return all(has_ended(self.running[name]) for name in names)
 
@@ -192,10 +184,10 @@ class Cluster:
             os.close(self.running.pop(name))
 
     def start(self, names):
-        for name in names:
-            command = "arbiter" if name == "arbiter" else f"node --name {name}"
-            if name in ETCD:
-                command = f"arbiter --member {ETCD.index(name)}"
+        for name in self.each(names):
+            command = f"node --name {name}"
+            if name in self.voters:
+                command = f"arbiter --name {name}"
             elif name in self.routers:
                 command = f"router --name {name}"
             elif name in self.spares:
@@ -217,14 +209,17 @@ class Cluster:
                 raise Stuck(f"{name} ended by itself; its exit codes so far are {codes}")
 
     def save_disk(self, name, label):
-        shutil.copytree(self.folder / name, self.folder / f"{name}-{label}")
+        for each in self.each([name]):
+            shutil.copytree(self.folder / each, self.folder / f"{each}-{label}")
 
     def restore_disk(self, name, label):
         self.empty_disk(name)
-        shutil.copytree(self.folder / f"{name}-{label}", self.folder / name)
+        for each in self.each([name]):
+            shutil.copytree(self.folder / f"{each}-{label}", self.folder / each)
 
     def empty_disk(self, name):
-        shutil.rmtree(self.folder / name)
+        for each in self.each([name]):
+            shutil.rmtree(self.folder / each)
 
     def damage_disk(self, name, pattern):
         """Flips a bit in every 64 KiB of the files that match."""

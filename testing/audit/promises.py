@@ -108,7 +108,7 @@ def positions_tell_shard_and_time(record):
     for attempt in decided(record):
         if not shards.setdefault(attempt.request.account, attempt.shard()) == attempt.shard() < record.shards:
             yield f"{attempt} is not in its account's shard"
-        earliest = sent[identity(attempt)].sent - error - record.arbiter_lag
+        earliest = sent[identity(attempt)].sent - error
         if not earliest <= attempt.position[0] * MILLISECOND <= attempt.answered + error:
             yield f"{attempt} has a slot from another time"
 

@@ -237,8 +237,6 @@ class Record:
     retry_window: int
     # How early a hold may expire. With sound clocks this is the audit's own demand.
     ledger_lead: int = 250 * MILLISECOND
-    # How far the arbiter's clock may be behind. A node that starts with no peer sets its slot clock by it.
-    arbiter_lag: int = 0
     # How many the cluster has. None if positions need not tell: a restored cluster inherits some, and has its own slots.
     shards: int | None = None
     attempts: list = field(default_factory=list)

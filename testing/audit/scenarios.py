@@ -16,7 +16,7 @@ JUMPY = {"crash_after": 20}
 
 
 def scenario(*grids, extras="", **settings):
-    """`extras` may name `cards` for that traffic, `relay` for a bad network before the load tool, `apis`, and `etcd`."""
+    """`extras` may name `cards` for that traffic, `relay` for a bad network before the load tool, `apis`, and `by_hand` for a cluster from `init`."""
 
     def add(function):
         for grid in grids:
@@ -228,6 +228,11 @@ async def arbiter_fails(trial):
     trial.start("arbiter")
     await trial.expect_silence("the configuration is lost, and r1s0 may have gone on alone", "r0s0")
     trial.start("r1s0")
+
+    async def is_rebuilt():
+        return (await trial.cluster.try_to("recover rebuild-configuration")).returncode == 0
+
+    await until("the configuration is rebuilt", is_rebuilt)
     await trial.expect_everybody()
 
 
@@ -244,17 +249,20 @@ async def pause_without_the_arbiter(trial):
 
 @scenario("2x1", **PATIENT)
 async def old_configuration_is_refused(trial):
-    """The survivor has seen a newer configuration than the arbiter's, and must not go back with it."""
+    """One voter missed the swap and another has forgotten it. The evicted replica must not go on with their word."""
     cluster = trial.cluster
     await trial.expect_everybody()
-    await trial.save_running_disk("arbiter", "old")
+    await cluster.wait_for_voters()
+    await trial.save_running_disk("arbiter0", "old")
+    trial.freeze("arbiter1")
     await trial.kill("r1s0")
     await trial.expect_service()
-    await trial.kill("arbiter", "r0s0")
-    cluster.restore_disk("arbiter", "old")
-    trial.start("arbiter", "r1s0")
+    await trial.kill("arbiter0", "arbiter2", "r0s0")
+    cluster.restore_disk("arbiter0", "old")
+    trial.wake("arbiter1")
+    trial.start("arbiter0", "r1s0")
     await trial.expect_silence("the configuration is rolled back", "r1s0")
-    trial.start("r0s0")
+    trial.start("arbiter2", "r0s0")
     await trial.expect_everybody()
 
 

@@ -4,7 +4,7 @@ import contextlib
 from asyncio import sleep
 
 import feed
-from cluster import ETCD, Stuck
+from cluster import Stuck
 from promises import overtakings
 from record import *
 from scenarios import PATIENT, all_but, replica, scenario, shard
@@ -87,13 +87,13 @@ async def shards_beyond_the_bound(trial):
         raise Stuck("no request overtook another, so the skew had no effect")
 
 
-@scenario("2x2", extras="etcd", **PATIENT)
-async def shards_restart_by_the_clock_of_etcd(trial):
-    """Lone survivors start alone and together, each with a reading that is up to a second old. No clock is wrong."""
+@scenario("2x2", **PATIENT)
+async def shards_restart_by_the_clock_of_the_voters(trial):
+    """Lone survivors start alone and together. No clock is wrong."""
     await trial.expect_everybody()
     await trial.kill(*replica(trial, 1))
     await trial.expect_service()
-    for victims in [["r0s0"], ["r0s1"], ["r0s0", "r0s1", *ETCD]] * 2:
+    for victims in [["r0s0"], ["r0s1"], ["r0s0", "r0s1", "arbiter"]] * 2:
         await trial.kill(*victims)
         await sleep(trial.random.uniform(0.2, 1.2))
         trial.start(*victims)

@@ -140,7 +140,7 @@ for prefix, grid, options in [
     ("spares", "3x1", {"spares": 2}),
     ("spares_extra", "3x2", {"spares": 3}),
     ("spares_feed", "2x1", {"spares": 1, "extras": UPKEEP}),
-    ("spares_etcd", "2x1", {"spares": 1, "extras": "etcd"}),
+    ("spares_by_hand", "2x1", {"spares": 1, "extras": "by_hand"}),
     ("spares_small", "2x1", {"spares": 2, "witness_bytes": "2MiB"}),
 ]:
     again(prefix, evictions_then_destruction, grid, **{**SPARES, **JUMPY, **options})

@@ -27,15 +27,13 @@ class Trial:
         self.settings, self.seed, self.random = {**SIZES, **settings}, seed, Random(seed)
         self.cluster = Cluster(binary, folder)
         self.record = Record(self.settings["retry_window_millis"] * MILLISECOND, shards=int(settings["shards"]))
-        # etcd tells the time in whole seconds.
-        self.record.arbiter_lag = SECOND if "etcd" in extras else 0
         self.steps = folder / "steps.log"
 
     async def tell(self, scenario, rate):
         """Returns the record. It is whole only if the scenario did not get stuck."""
         try:
             cluster, extras = self.cluster, self.extras
-            await (cluster.create_with_etcd if "etcd" in extras else cluster.create)(self.settings)
+            await (cluster.create_by_hand if "by_hand" in extras else cluster.create)(self.settings)
             file = await cluster.relay(self.seed) if "relay" in extras else cluster.folder / "cluster.toml"
             background = self.background = Background(cluster)
             await background.start(self.seed, rate, "cards" in extras, file)

@@ -289,7 +289,7 @@ async def upkeep_one_host_lags(trial):
     lagging = await upkeep.isolate_host("r0s0")
 
     async def fail_and_catch_up():
-        for victims in (["r1s0"], [name for name in cluster.running if name != "arbiter"]):
+        for victims in (["r1s0"], [name for name in cluster.running if name not in cluster.voters]):
             await trial.kill(*victims)
             await sleep(1)
             trial.start(*victims)
@@ -415,7 +415,7 @@ async def upkeep_under_random_faults(trial):
 
     async def supervise():
         upkeep.reap()
-        trial.start(*(name for name in ["arbiter", *cluster.nodes] if name not in cluster.running))
+        trial.start(*(name for name in [*cluster.voters, *cluster.nodes] if name not in cluster.running))
 
     async def strike():
         while True:

@@ -15,9 +15,10 @@ class Cluster:
     """Real processes, each on a loopback address of its own, so that each counts as a machine. Uses ports `port` to `port + 99`.
 
     Keyword arguments are keys of the cluster file. Without spares, `min_copies` is 1 unless it is given.
+    A lone voter is `arbiter`, and several are `arbiter0` and so on. With `voters=None`, `init` places them.
     Each process has its folder at `dir/NAME` and its log at `dir/NAME.log`. KEEP=1 keeps them, and REGRESSION_TMP says where.
     """
-    def __init__(s, binary, port, replicas=2, shards=1, init=True, spares=0, routers=0, **sets):
+    def __init__(s, binary, port, replicas=2, shards=1, init=True, spares=0, routers=0, voters=1, **sets):
         s.bin, s.port, s.R, s.P, s.procs, s.env = os.path.abspath(binary), port, replicas, shards, {}, {}
         s.dir = tempfile.mkdtemp(prefix='cw-', dir=os.environ.get('REGRESSION_TMP')); s.file = s.dir + '/cluster.toml'; s.owner = os.getpid()
         atexit.register(s.close); signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -26,10 +27,11 @@ class Cluster:
         s.nodes = [f'r{r}s{p}' for r in range(replicas) for p in range(shards)]
         s.spares, s.routers = [f'spare{n}' for n in range(spares)], [f'router{n}' for n in range(routers)]
         hosts = lambda names, first: ','.join(f'127.0.0.{first + n}' for n in range(len(names)))
-        s.cli('init', '--hosts', hosts(s.nodes, 10), '--arbiter', '127.0.0.2', '--replicas', replicas, '--port', port,
+        s.cli('init', '--hosts', hosts(s.nodes, 10), *(['--arbiter', hosts(range(voters), 2)] if voters else []), '--replicas', replicas, '--port', port,
               *(['--spares', hosts(s.spares, 100)] if spares else []), *(['--routers', hosts(s.routers, 150)] if routers else []),
               *([] if init else ['--no-configuration']), *[x for k, v in sets.items() for x in ('--set', f'{k}={v}')], check=True)
         s.text = open(s.file).read(); s.id = int(re.search(r'^id = "(\w+)"', s.text, re.M)[1], 16)
+        s.voters = ['arbiter'] if voters == 1 else re.findall(r'^\[voters\.(\w+)\]', s.text, re.M)
     def address(s, name, what):
         host, port = re.search(rf'^\[\w+\.{name}\].*?^{what} = "([\d.]+):(\d+)"', s.text, re.S | re.M).groups()
         return host, int(port)
@@ -40,6 +42,7 @@ class Cluster:
     def start(s, n, *extra):
         """Starts `arbiter`, `r0s0`, `spare0`, `router0`, `edge0` or `archive`, with any further options."""
         if n in ('arbiter', 'archive'): a = [n]
+        elif n.startswith('arbiter'): a = ['arbiter', '--name', n]
         elif n.startswith('edge'):
             port = s.http(int(n[4:])); a = ['edge', '--number', n[4:], '--http', f'127.0.0.1:{port}', '--iso8583', f'127.0.0.1:{port + 1}']
         else: a = ['spare' if n.startswith('spare') else 'router' if n.startswith('router') else 'node', '--name', n]
@@ -47,7 +50,7 @@ class Cluster:
         s.procs[n] = subprocess.Popen([s.bin, *a, '--cluster', s.file, *map(str, extra)], stdout=log, stderr=log, env=dict(os.environ, **s.env.get(n, {})))
     def http(s, e=0): return s.port + 90 + 2*e
     def up(s, edges=1, edge_options=()):
-        for n in ['arbiter'] + s.nodes + s.spares + s.routers: s.start(n)
+        for n in s.voters + s.nodes + s.spares + s.routers: s.start(n)
         if not s.wait(s.nodes + s.routers, 60): give_up('the cluster did not start')
         for e in range(edges): s.start(f'edge{e}', *edge_options)
         time.sleep(1 if edges or s.spares else 0); return s

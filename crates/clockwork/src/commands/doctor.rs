@@ -23,7 +23,7 @@ use crate::placement::Placement;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// The node or router whose host this is. Without it no cluster file is read, and no link is measured
+    /// The node, router or voter whose host this is. Without it no cluster file is read. A voter's links are not measured
     #[arg(long)]
     name: Option<String>,
     /// Where to measure syncs [default: the node's data folder, or else the current one]
@@ -43,11 +43,13 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.name.as_ref().map(|_| args.cluster.load()).transpose()?;
     let place = cluster.as_ref().zip(args.name.as_ref());
+    let voter = place.and_then(|(cluster, name)| cluster.find_voter(Some(name)).ok());
+    let place = place.filter(|_| voter.is_none());
     let place = place.map(|(cluster, name)| cluster.find(name).map(|node| (cluster, node))).transpose()?;
     let data_dir = place
         .filter(|(_, node)| !node.is_router())
         .map(|(cluster, node)| cluster.node(node).data_dir.clone());
-    let folder = args.dir.clone().or(data_dir).unwrap_or_else(|| ".".into());
+    let folder = args.dir.clone().or(data_dir).or(voter.map(|it| it.data_dir.clone())).unwrap_or_else(|| ".".into());
     let (address, peers) = match place {
         Some((cluster, node)) => (cluster.node(node).transfer.listen_on()?, peers_of(cluster, node)?),
         None => ((Ipv4Addr::LOCALHOST, 0).into(), Vec::new()),
