@@ -139,12 +139,7 @@ impl Folders {
         let disk = FileDisk::open(cluster.folder_of(*me, member))?;
         let disk = disk.reserving_space(cluster.reserve_disk).on(device.clone());
         activity.get_or_init(|| disk.activity());
-        let identity = Identity {
-            cluster: cluster.id,
-            node: *me,
-            shard: member.shard,
-            is_witness: member.replica.is_witness(),
-        };
+        let identity = Identity { cluster: cluster.id, shard: member.shard, replica: member.replica };
         Store::open(disk, identity, cluster.settings, cluster.tuning, memory.clone())
     }
 }

@@ -35,7 +35,7 @@ impl BacklogFile {
     ) -> Result<Option<Self>, StoreError> {
         let entries = survive(log.read_entries(read))?.unwrap_or_default();
         let Some(last) = entries.last() else { return Ok(None) };
-        let contents = checked::encode(&entries);
+        let contents = checked::encode_entries(&entries);
         let file = Self { after: read.after, through: last.point.slot, bytes: contents.len() as u64 };
         if folder.free_bytes() < spare_bytes.saturating_add(file.bytes) {
             return Ok(None);
@@ -54,7 +54,7 @@ impl BacklogFile {
 
     /// Its entries after the slot `after`.
     pub(crate) fn read<D: Disk>(self, folder: &Folder<D>, after: Slot) -> Result<Vec<Entry>, ReadError> {
-        let mut entries: Vec<Entry> = checked::read(folder, &self.name())?;
+        let mut entries = checked::read_entries(folder, &self.name())?;
         entries.retain(|entry| entry.point.slot > after);
         Ok(entries)
     }

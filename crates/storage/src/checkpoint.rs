@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use aws_lc_rs::digest::{SHA256, digest};
-use ledger::{Image, PartKey};
+use ledger::{Image, Ledger, Part, PartKey, SnapshotStep};
 use serde::{Deserialize, Serialize};
 use types::{Epoch, Point};
-use xxhash_rust::xxh3::xxh3_128;
 
 /// Names a part by its contents, so that a part checks itself and equal parts share one file.
 ///
@@ -23,11 +22,6 @@ impl PartId {
     pub fn of(bytes: &[u8]) -> Self {
         let hash = *digest(&SHA256, bytes).as_ref().first_chunk().expect("SHA-256 has 32 bytes");
         Self { hash, bytes: bytes.len() as u64 }
-    }
-
-    /// The ID that such a part has in an earlier backup. It shows damage, but anybody can make two that are equal.
-    pub fn in_earlier_formats(bytes: &[u8]) -> Self {
-        Self { hash: xxh3_128(bytes).to_be_bytes(), bytes: bytes.len() as u64 }
     }
 
     /// The length of the part.
@@ -67,6 +61,27 @@ impl Checkpoint {
     /// The checkpoint of a new ledger.
     pub fn empty() -> Self {
         Self { image: Image::empty(), parts: Vec::new() }
+    }
+
+    /// The first checkpoint of a `ledger` that nothing else uses meanwhile. `store` gets each part.
+    pub fn first_of<E>(
+        ledger: &mut Ledger,
+        part_bytes: usize,
+        mut store: impl FnMut(PartId, Part) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let mut written = BTreeMap::new();
+        ledger.begin_snapshot(part_bytes);
+        loop {
+            match ledger.poll_snapshot() {
+                SnapshotStep::Working => {}
+                SnapshotStep::Part(part) => {
+                    let id = PartId::of(&part.bytes);
+                    written.insert(part.key, id);
+                    store(id, part)?;
+                }
+                SnapshotStep::Done(image) => return Ok(Self::empty().followed_by(image, &written).0),
+            }
+        }
     }
 
     /// What a witness publishes in place of a checkpoint: no state, but the entry after which its stretch begins.
@@ -112,6 +127,8 @@ impl Checkpoint {
 
 #[cfg(test)]
 mod tests {
+    use xxhash_rust::xxh3::xxh3_128;
+
     use super::*;
 
     #[test]
@@ -125,7 +142,7 @@ mod tests {
             bytes
         };
         let (one, other) = (part(1, 9), part(9, 1));
-        assert_eq!(PartId::in_earlier_formats(&one), PartId::in_earlier_formats(&other));
+        assert_eq!(xxh3_128(&one), xxh3_128(&other));
         assert_ne!(PartId::of(&one), PartId::of(&other));
     }
 }

@@ -3,8 +3,12 @@
 use std::io;
 
 use rustix::io::Errno;
+use types::RulesVersion;
 
 use crate::{FORMAT, Identity};
+
+/// The format that `clockwork migrate` converts.
+const FORMAT_TO_MIGRATE: u32 = 13;
 
 /// A failure after which the process must stop (Rule 11).
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +26,17 @@ pub enum StoreError {
          version that wrote it, or take a backup with that version and restore it with this one"
     )]
     UnknownFormat { folder: String, found: u32 },
+    #[error(
+        "the data folder {folder} has format {FORMAT_TO_MIGRATE}, but this program knows only format {FORMAT}; stop the whole \
+         cluster and run `clockwork migrate`, or empty this folder if the cluster has been migrated without it"
+    )]
+    NotMigrated { folder: String },
+    #[error(
+        "the data folder {folder} has a log under version {found} of the ledger's rules, but this program knows only version {}; \
+         run the release that wrote it",
+        RulesVersion::CURRENT
+    )]
+    UnknownRules { folder: String, found: RulesVersion },
     #[error(
         "the data folder {folder} was written under other settings than the cluster file's; put them back to \
          {found}"
@@ -44,6 +59,14 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    pub(crate) fn of_format(folder: String, found: u32) -> Self {
+        if found == FORMAT_TO_MIGRATE {
+            Self::NotMigrated { folder }
+        } else {
+            Self::UnknownFormat { folder, found }
+        }
+    }
+
     pub(crate) fn of(action: &'static str, path: String, cause: io::Error) -> Self {
         match cause.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full { path },

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use types::RulesVersion;
+
 use crate::buffer::{Buffer, PAGE};
 use crate::error::ReadError;
 use crate::{Access, Disk, DiskFile, StoreError};
@@ -37,6 +39,15 @@ impl<D: Disk> Folder<D> {
 
     pub fn describe(&self, name: &str) -> String {
         self.disk.describe(name)
+    }
+
+    /// Rules that it does not know are no damage, as the release that wrote them can read the folder.
+    pub fn check_rules(&self, found: RulesVersion) -> Result<(), StoreError> {
+        if found.is_known() {
+            Ok(())
+        } else {
+            Err(StoreError::UnknownRules { folder: self.describe(ROOT), found })
+        }
     }
 
     pub fn allows_threads(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use types::{ClusterId, NodeId, ShardId};
+use types::{ClusterId, ReplicaId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer::{Buffer, PAGE};
@@ -11,23 +11,50 @@ use crate::error::survive;
 use crate::folder::{Folder, IDENTITY, ROOT};
 use crate::{Access, Disk, FORMAT, StoreError};
 
-/// The node that a data folder belongs to.
+/// The member that a data folder belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Named", into = "Named")]
 pub struct Identity {
     /// Its cluster.
     pub cluster: ClusterId,
-    /// Its place in the grid.
-    pub node: NodeId,
     /// The shard that it contains.
     pub shard: ShardId,
-    /// Whether it is a witness's, which has a stretch of the log and no ledger.
-    pub is_witness: bool,
+    /// Who it is to that shard. A witness has a stretch of the log and no ledger.
+    pub replica: ReplicaId,
+}
+
+/// An identity as it is stored. It has its process's name, which stays the same however processes come to be numbered.
+#[derive(Serialize, Deserialize)]
+struct Named {
+    cluster: ClusterId,
+    process: String,
+    shard: ShardId,
+    is_witness: bool,
+}
+
+impl From<Identity> for Named {
+    fn from(Identity { cluster, shard, replica }: Identity) -> Self {
+        Self { cluster, process: replica.process_name(shard), shard, is_witness: replica.is_witness() }
+    }
+}
+
+impl TryFrom<Named> for Identity {
+    type Error = &'static str;
+
+    fn try_from(Named { cluster, process, shard, is_witness }: Named) -> Result<Self, Self::Error> {
+        let mut replicas = (0..=u8::MAX).map(ReplicaId).filter(|it| it.is_witness() == is_witness);
+        let replica = replicas
+            .find(|it| it.process_name(shard) == process)
+            .ok_or("no such process serves the shard")?;
+        Ok(Self { cluster, shard, replica })
+    }
 }
 
 impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let part = if self.is_witness { "witness of shard" } else { "shard" };
-        write!(f, "node {} ({part} {}) of cluster {}", self.node.0, self.shard.0, self.cluster)
+        let Named { cluster, process, shard, is_witness } = (*self).into();
+        let part = if is_witness { "witness of shard" } else { "shard" };
+        write!(f, "{process} ({part} {}) of cluster {cluster}", shard.0)
     }
 }
 
@@ -48,10 +75,9 @@ fn field<'a>(lines: &'a str, name: &str) -> Option<&'a str> {
 
 impl Identity {
     pub(crate) fn write<D: Disk>(self, folder: &Folder<D>) -> Result<(), StoreError> {
-        let Self { cluster: ClusterId(cluster), node: NodeId(node), shard: ShardId(shard), is_witness } =
-            self;
+        let Named { cluster: ClusterId(cluster), process, shard: ShardId(shard), is_witness } = self.into();
         let mut text = format!(
-            "Clockwork data folder\nformat {FORMAT}\ncluster {cluster:016x}\nnode {node}\nshard {shard}\n"
+            "Clockwork data folder\nformat {FORMAT}\ncluster {cluster:016x}\nprocess {process}\nshard {shard}\n"
         );
         text += if is_witness { "role witness\n" } else { "" };
         text += &checksum_line(&text);
@@ -67,17 +93,18 @@ impl Identity {
         };
         match field(lines, "format").and_then(|format| format.parse().ok()) {
             Some(FORMAT) => Ok(Self::parse(lines)),
-            Some(found) => Err(StoreError::UnknownFormat { folder: folder.describe(ROOT), found }),
+            Some(found) => Err(StoreError::of_format(folder.describe(ROOT), found)),
             None => Ok(None),
         }
     }
 
     fn parse(lines: &str) -> Option<Self> {
-        Some(Self {
+        let named = Named {
             cluster: ClusterId(u64::from_str_radix(field(lines, "cluster")?, 16).ok()?),
-            node: NodeId(field(lines, "node")?.parse().ok()?),
+            process: field(lines, "process")?.into(),
             shard: ShardId(field(lines, "shard")?.parse().ok()?),
             is_witness: field(lines, "role") == Some("witness"),
-        })
+        };
+        named.try_into().ok()
     }
 }

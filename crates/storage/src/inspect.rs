@@ -208,7 +208,7 @@ impl Report {
             visit(&entry, Standing::Committed);
         };
         let replayed = LogFile::open(folder, published.ring)
-            .and_then(|file| recovery::replay(&file, published, folder.allows_threads(), observe, committed));
+            .and_then(|file| recovery::replay(&file, published, folder, observe, committed));
         log.end = log.committed;
         match survive(replayed)? {
             Ok(replayed) => {

@@ -39,7 +39,7 @@ pub use job::{Done, Job, Queue};
 pub use log::{Batch, Log, LogPosition, LogRead, LogScrub, Synced};
 pub use recovery::{Recovered, Recovery, Stretch};
 pub use saved::{Saved, Saving};
-pub use store::Store;
+pub use store::{Store, conversion};
 
 /// The version of the on-disk formats that this program reads and writes.
 pub const FORMAT: u32 = 14;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use types::{Configuration, Epoch, Point, Reader};
+use types::{Configuration, Epoch, Point, Reader, tagged};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer::Buffer;
@@ -47,11 +47,11 @@ impl Published {
 }
 
 impl Manifest {
-    /// Lays out `checksum u64 | magic | format u32 | contents | zeros`, in whole pages.
+    /// Lays out `checksum u64 | magic | format u32 | length u32 | contents (tagged) | zeros`, in whole pages.
     pub fn write<D: Disk>(&self, folder: &Folder<D>) -> Result<(), StoreError> {
-        let head = [&[0; CHECKSUM_BYTES][..], &MAGIC, &FORMAT.to_le_bytes()].concat();
-        let mut buffer = Buffer::default();
-        buffer.fill_from(&postcard::to_extend(self, head).expect("a manifest can be encoded"));
+        let (contents, mut buffer) = (tagged::encode(self), Buffer::default());
+        let numbers = [FORMAT, contents.len() as u32].map(u32::to_le_bytes);
+        buffer.fill_from(&[&[0; CHECKSUM_BYTES][..], &MAGIC, numbers.as_flattened(), &contents].concat());
         let (checksum, rest) = buffer.split_at_mut(CHECKSUM_BYTES);
         checksum.copy_from_slice(&xxh3_64(rest).to_le_bytes());
         folder.replace(MANIFEST, &buffer, Access::Direct)
@@ -65,11 +65,12 @@ impl Manifest {
         let mut buffer = Buffer::default();
         folder.read(MANIFEST, Access::Direct, MOST_BYTES, &mut buffer)?;
         let garbled = || ReadError::Damage(format!("{} is garbled", folder.describe(MANIFEST)));
-        let (found, contents) = checked_contents(&buffer).ok_or_else(garbled)?;
+        let (found, rest) = checked_contents(&buffer).ok_or_else(garbled)?;
         if found != FORMAT {
-            return Err(StoreError::UnknownFormat { folder: folder.describe(ROOT), found }.into());
+            return Err(StoreError::of_format(folder.describe(ROOT), found).into());
         }
-        let manifest: Self = postcard::from_bytes(contents).map_err(|_| garbled())?;
+        let manifest: Self = Reader::new(rest).sized().and_then(tagged::decode).map_err(|_| garbled())?;
+        manifest.published.iter().try_for_each(|it| folder.check_rules(it.configuration.rules))?;
         let is_consistent = manifest.published.as_ref().is_none_or(Published::is_consistent);
         if is_consistent { Ok(Some(manifest)) } else { Err(garbled()) }
     }

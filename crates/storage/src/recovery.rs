@@ -133,16 +133,20 @@ pub(crate) struct Replayed {
 pub(crate) fn replay<F: DiskFile>(
     file: &LogFile<F>,
     published: &Published,
-    threaded: bool,
+    folder: &Folder<impl Disk>,
     mut observe: impl FnMut(&Stored),
     mut committed: impl FnMut(Entry),
 ) -> Result<Replayed, ReadError> {
     let lap = published.lap();
     let mut replay = Replay::new(published.checkpoint.image.applied);
     let mut batches = Batches::new(file, lap.clone());
-    read_ahead(threaded, vec![&mut batches], |batches| {
+    read_ahead(folder.allows_threads(), vec![&mut batches], |batches| {
         for batch in batches {
             let batch = batch?;
+            let rules = batch.contents.notes.configuration.iter().map(|it| it.rules);
+            rules
+                .chain(batch.contents.entries.iter().map(|it| it.rules))
+                .try_for_each(|it| folder.check_rules(it))?;
             observe(&batch);
             replay.add(batch, &mut committed)?;
         }

@@ -67,7 +67,7 @@ impl Saved {
         let mut bytes = Vec::new();
         Contents { entries, committed: last.slot, ..Contents::default() }
             .encode(|it| bytes.extend_from_slice(it));
-        let bytes = checked::encode(&bytes);
+        let bytes = checked::encode(&Bytes::from(bytes));
         let saved = Self { run: Run { after: read.after, through: last.slot }, bytes: bytes.len() as u64 };
         if saved.bytes > room.min(folder.free_bytes().saturating_sub(SPARE_BYTES)) {
             return Ok(Saving::NoRoom(read.after));
@@ -106,7 +106,7 @@ impl Saved {
         after: Slot,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, ReadError> {
-        let payload = Bytes::from(checked::read::<_, Vec<u8>>(folder, &self.name())?);
+        let payload = checked::read::<_, Bytes>(folder, &self.name())?;
         let contents = Contents::decode(&payload).map_err(|why| ReadError::Damage(why.to_string()))?;
         let mut bytes = 0;
         let fits = |entry: &Entry| {

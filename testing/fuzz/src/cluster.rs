@@ -130,7 +130,7 @@ impl Cluster {
             receive_buffer_bytes: 64 << 10,
             seed: self.next_serial(),
         };
-        let identity = Identity { cluster: ID, node: me, shard: grid.shard_of(me), is_witness: false };
+        let identity = Identity { cluster: ID, shard: grid.shard_of(me), replica: grid.replica_of(me) };
         let store = Store::open(disk, identity, settings, self.tuning, Memory::default()).ok();
         self.processes[me.index()] =
             store.map(|store| Process { core: router::Process::new(config, &[], self.now), store });

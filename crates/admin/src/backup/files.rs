@@ -51,7 +51,7 @@ fn read(place: &Place, name: &str, id: PartId) -> Result<Bytes, BackupError> {
         return Err(BackupError::Damaged(format!("{name} is larger than any file of a backup")));
     }
     match place.read_within(name, id.bytes())? {
-        Some(Ok(bytes)) if PartId::in_earlier_formats(&bytes) == id || PartId::of(&bytes) == id => Ok(bytes),
+        Some(Ok(bytes)) if PartId::of(&bytes) == id => Ok(bytes),
         Some(_) => Err(BackupError::Damaged(format!("{name} has been altered"))),
         None => Err(BackupError::Damaged(format!("{name} is missing"))),
     }

@@ -106,8 +106,11 @@ impl Backup {
 
     fn blank_folder(&self, cluster: &Cluster, node: NodeId) -> Result<Store<FileDisk>, BackupError> {
         let path = &cluster.node(node).data_dir;
-        let identity =
-            Identity { cluster: cluster.id, node, shard: cluster.grid.shard_of(node), is_witness: false };
+        let identity = Identity {
+            cluster: cluster.id,
+            shard: cluster.grid.shard_of(node),
+            replica: cluster.grid.replica_of(node),
+        };
         let memory = self.memory.clone();
         let disk = FileDisk::open(path)?.reserving_space(cluster.reserve_disk);
         let folder = Store::open(disk, identity, cluster.settings, cluster.tuning, memory)?;

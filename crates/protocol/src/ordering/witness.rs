@@ -317,7 +317,7 @@ impl Witness {
 #[cfg(test)]
 mod tests {
     use storage::{Identity, MemoryDisk, Recovery, Store};
-    use types::{ClusterId, Entry, HashKey, NodeId, Settings, ShardId, Slot, Tuning, UnixTime};
+    use types::{ClusterId, Entry, HashKey, ReplicaId, Settings, ShardId, Slot, Tuning, UnixTime};
 
     use super::*;
     use crate::Action;
@@ -335,7 +335,7 @@ mod tests {
         let (cx, cluster, shard) = (Context::example(), ClusterId(7), ShardId(0));
         let configuration =
             Configuration::genesis(cluster, shard, Settings::default(), HashKey::new([1; 16]));
-        let identity = Identity { cluster, node: NodeId::spare(0), shard, is_witness: true };
+        let identity = Identity { cluster, shard, replica: ReplicaId(64).as_witness() };
         let tuning = Tuning { witness_bytes: 64 << 10, ..Tuning::default() };
         let store =
             Store::open(MemoryDisk::new(0), identity, Settings::default(), tuning, Default::default())

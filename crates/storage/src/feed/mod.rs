@@ -8,6 +8,7 @@
 //! they may run ahead of the log, when a replica has extended them for a checkpoint that it then did not take.
 //! Only an accepted loss can make a block untrue, and [`history`] deals with that.
 
+mod completing;
 mod history;
 mod reading;
 mod remake;
@@ -23,6 +24,7 @@ use ledger::Trail;
 use types::feed::Block;
 use types::{Ended, Epoch, Slot, Tuning};
 
+pub(crate) use self::completing::remove_kept_states;
 pub use self::remake::{Allowance, Remake};
 pub use self::repair::FeedRepair;
 use self::segment::{Mark, Segment, read_sound_pages, sound_runs};

@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledger::{Ledger, Loader, Memory};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::feed::Run;
 use types::planted::Bug;
@@ -30,7 +29,7 @@ use crate::recovery::{self, LedgerTerms};
 use crate::{Access, Checkpoint, Disk, PartId, StoreError, checked};
 
 /// With a checkpoint's slot, the name of the file that lists it. Those of its parts and of its entries begin with that name.
-const BASE: &str = "remake-";
+pub(super) const BASE: &str = "remake-";
 const ENTRIES: &str = "-entries-";
 const FILE_BYTES: usize = 8 << 20;
 /// The most that the files may take, for a second ledger to be made beside a running one.
@@ -64,9 +63,8 @@ impl Allowance {
         &mut self,
         folder: &Folder<D>,
         name: &str,
-        contents: &impl Serialize,
+        contents: Vec<u8>,
     ) -> Result<bool, StoreError> {
-        let contents = checked::encode(contents);
         let (bytes, is_careless) = (contents.len() as u64, Bug::OldStatesTakeNoRoom.is_planted());
         if bytes > self.room.min(folder.free_bytes().saturating_sub(self.spare_bytes)) && !is_careless {
             return Ok(false);
@@ -86,7 +84,11 @@ impl Allowance {
         entries: &[Entry],
     ) -> Result<bool, StoreError> {
         let Some(Point { slot, digest }) = entries.last().map(|last| last.point) else { return Ok(true) };
-        self.write(folder, &format!("{}{:020}-{}", base.entries_prefix(), slot.0, digest.0), &entries)
+        self.write(
+            folder,
+            &format!("{}{:020}-{}", base.entries_prefix(), slot.0, digest.0),
+            checked::encode_entries(entries),
+        )
     }
 }
 
@@ -135,7 +137,7 @@ impl<D: Disk> Feed<D> {
         let replayed = recovery::replay(
             log,
             published,
-            folder.allows_threads(),
+            folder,
             |_| {},
             |entry| {
                 bytes += entry.body.len() + size_of::<Entry>();
@@ -151,7 +153,7 @@ impl<D: Disk> Feed<D> {
         entries.extend(replayed.tail.into_iter().filter(|entry| entry.point.slot <= committed));
         let had_room = written?
             && allowance.write_entries(folder, &base, &entries)?
-            && allowance.write(folder, &base.name(), &base)?;
+            && allowance.write(folder, &base.name(), checked::encode(&base))?;
         if !had_room {
             remove_all(folder, &base.name())?;
         }
@@ -202,7 +204,7 @@ impl<D: Disk> Feed<D> {
     ) -> Result<Vec<Remake>, StoreError> {
         let mut all = Vec::new();
         for name in states(folder)? {
-            let left = read::<_, Base>(folder, &name).and_then(|base| {
+            let left = checked::read::<_, Base>(folder, &format!("{FEED}/{name}")).and_then(|base| {
                 self.progress(folder, &base)?.map_or(Ok(()), |left| step(&base, left))?;
                 self.progress(folder, &base)
             });
@@ -236,7 +238,7 @@ impl<D: Disk> Feed<D> {
         }
         let (gaps, mut ledger, mut blocks) = (self.gaps_after(base), load(folder, terms, base)?, Vec::new());
         for name in names(folder, &base.entries_prefix())? {
-            for entry in read::<_, Vec<Entry>>(folder, &name)? {
+            for entry in checked::read_entries(folder, &format!("{FEED}/{name}"))? {
                 if !entry.follows(ledger.applied()) {
                     return Err(ReadError::Damage(format!("{name} does not follow the entries before it")));
                 }
@@ -294,7 +296,7 @@ fn states<D: Disk>(folder: &Folder<D>) -> Result<BTreeSet<String>, StoreError> {
 }
 
 /// The file that lists the checkpoint sorts first, so a crash leaves nothing that counts.
-fn remove_all<D: Disk>(folder: &Folder<D>, state: &str) -> Result<(), StoreError> {
+pub(super) fn remove_all<D: Disk>(folder: &Folder<D>, state: &str) -> Result<(), StoreError> {
     let names = names(folder, state)?;
     names.iter().try_for_each(|name| folder.remove(&format!("{FEED}/{name}")))?;
     if names.is_empty() { Ok(()) } else { folder.sync_directory(FEED) }
@@ -314,8 +316,4 @@ fn put<D: Disk>(folder: &Folder<D>, name: &str, bytes: &[u8]) -> Result<(), Stor
     folder.remove(&temporary)?;
     folder.create(&temporary, bytes.len() as u64, Access::Buffered)?.write_whole(bytes)?;
     folder.rename(&temporary, &format!("{FEED}/{name}"))
-}
-
-fn read<D: Disk, T: DeserializeOwned>(folder: &Folder<D>, name: &str) -> Result<T, ReadError> {
-    checked::read(folder, &format!("{FEED}/{name}"))
 }

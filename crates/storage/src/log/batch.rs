@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{Configuration, Digest, Entry, Epoch, Malformed, Point, Reader, RulesVersion, Slot, UnixTime};
+use types::{
+    Configuration, Digest, Entry, Epoch, Malformed, Point, Reader, RulesVersion, Slot, UnixTime, tagged,
+};
 
 use super::dense;
 use super::ring::{HEADER, PAYLOAD, Ring};
@@ -29,7 +31,7 @@ pub struct Batch {
 #[derive(Debug)]
 pub struct Synced(pub(super) Range<LogPosition>);
 
-/// Laid out as `committed u64 | length u32 | notes | count u32 | entries`, and then zeros.
+/// Laid out as `committed u64 | length u32 | notes (tagged) | count u32 | entries`, and then zeros.
 #[derive(Debug, Default)]
 pub(crate) struct Contents {
     pub notes: Notes,
@@ -50,8 +52,16 @@ pub(crate) struct Notes {
 
 impl Notes {
     pub(super) fn bytes(&self) -> usize {
-        let counter = postcard::ser_flavors::Size::default();
-        postcard::serialize_with_flavor(self, counter).expect("notes can be encoded")
+        self.encode().len()
+    }
+
+    /// Most batches have none, and then these take no bytes.
+    fn encode(&self) -> Vec<u8> {
+        if *self == Self::default() { Vec::new() } else { tagged::encode(self) }
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        if bytes.is_empty() { Ok(Self::default()) } else { tagged::decode(bytes) }
     }
 }
 
@@ -113,7 +123,7 @@ impl Contents {
 
     /// Hands its bytes to `put`, piece by piece.
     pub(crate) fn encode(&self, mut put: impl FnMut(&[u8])) {
-        let notes = postcard::to_stdvec(&self.notes).expect("notes can be encoded");
+        let notes = self.notes.encode();
         put(&self.committed.0.to_le_bytes());
         put(&(notes.len() as u32).to_le_bytes());
         put(&notes);
@@ -133,7 +143,7 @@ impl Contents {
     pub(crate) fn decode(payload: &Bytes) -> Result<Self, Malformed> {
         let mut reader = Reader::new(payload);
         let committed = Slot(reader.u64()?);
-        let notes = postcard::from_bytes(reader.sized()?).map_err(|_| Malformed("a batch's notes"))?;
+        let notes = Notes::decode(reader.sized()?)?;
         let mut entries = Vec::new();
         for _ in 0..reader.u32()? {
             entries.push(Entry {

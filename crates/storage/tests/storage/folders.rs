@@ -10,7 +10,7 @@ use storage::inspect::{self, Verify};
 use storage::{
     Checkpoint, DiskFault, FileDisk, FileKind, Identity, Job, MemoryDisk, Recovery, Store, StoreError,
 };
-use types::{ClusterId, NodeId, Settings, Slot, Tuning};
+use types::{ClusterId, ReplicaId, Settings, Slot, Tuning};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rig::{IDENTITY, LOG_BYTES, Rig, configuration, intact, open, recover, settings};
@@ -21,7 +21,9 @@ fn open_as(disk: &MemoryDisk, identity: Identity, settings: Settings) -> Option<
 
 #[test]
 fn a_folder_of_another_cluster_or_node_is_refused_even_without_its_identity_file() {
-    for other in [Identity { cluster: ClusterId(8), ..IDENTITY }, Identity { node: NodeId(0), ..IDENTITY }] {
+    for other in
+        [Identity { cluster: ClusterId(8), ..IDENTITY }, Identity { replica: ReplicaId(0), ..IDENTITY }]
+    {
         let claimed = MemoryDisk::new(0);
         assert!(matches!(recover(&claimed), Recovery::Blank));
         let (installed, _) = Rig::new();

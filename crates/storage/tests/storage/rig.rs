@@ -8,12 +8,11 @@ use storage::{
     Checkpoint, Disk, Done, Identity, Job, MemoryDisk, PartId, Recovered, Recovery, Store, StoreError,
 };
 use types::{
-    AccountId, ClusterId, Configuration, Entry, Epoch, Kind, NodeId, Point, Request, RequestId, Settings,
+    AccountId, ClusterId, Configuration, Entry, Epoch, Kind, Point, ReplicaId, Request, RequestId, Settings,
     ShardId, Slot, Tuning, UnixTime,
 };
 
-pub const IDENTITY: Identity =
-    Identity { cluster: ClusterId(7), node: NodeId(1), shard: ShardId(0), is_witness: false };
+pub const IDENTITY: Identity = Identity { cluster: ClusterId(7), shard: ShardId(0), replica: ReplicaId(1) };
 pub const LOG_BYTES: u64 = 64 << 10;
 pub const PAGE: usize = 4096;
 pub const SECTOR: usize = 512;
@@ -58,7 +57,7 @@ pub fn entry_after(previous: Point, epoch: u64, commands: u64) -> Entry {
         Request { kind: Kind::OPEN, id, account, amount: epoch, payload: &[0; 8] }.encode(&mut frame);
     }
     let mut body = Vec::new();
-    Entry::push_frame(&mut body, types::ReplicaId(0), &frame);
+    Entry::push_frame(&mut body, ReplicaId(0), &frame);
     Entry::new(previous.digest, Epoch(epoch), slot, UnixTime(slot.0 * 1_000_000), body.into())
 }
 

@@ -11,8 +11,10 @@ use types::{Epoch, Point, Slot, Tuning};
 use crate::rig::{IDENTITY, LOG_BYTES, Rig, configuration, entry_after, open, recover, recovery, settings};
 
 fn open_as_witness(disk: &MemoryDisk) -> Result<Store<MemoryDisk>, StoreError> {
-    let (identity, tuning) =
-        (Identity { is_witness: true, ..IDENTITY }, Tuning { witness_bytes: LOG_BYTES, ..Tuning::default() });
+    let (identity, tuning) = (
+        Identity { replica: IDENTITY.replica.as_witness(), ..IDENTITY },
+        Tuning { witness_bytes: LOG_BYTES, ..Tuning::default() },
+    );
     Store::open(disk.clone(), identity, settings(), tuning, Memory::default())
 }
 

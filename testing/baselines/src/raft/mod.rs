@@ -142,7 +142,7 @@ fn open_store(cluster: &Cluster, me: NodeId) -> anyhow::Result<(Arc<Store<FileDi
         })?;
     }
     let disk = FileDisk::open(&cluster.node(me).data_dir)?;
-    let identity = Identity { cluster: cluster.id, node: me, shard: ShardId(0), is_witness: false };
+    let identity = Identity { cluster: cluster.id, shard: ShardId(0), replica: cluster.grid.replica_of(me) };
     let store = Store::open(disk, identity, cluster.settings, cluster.tuning, memory)?;
     let Done::Recovered(Recovery::Blank) = store.run(Job::Recover)? else {
         bail!("a member cannot come back; start it on an empty folder")

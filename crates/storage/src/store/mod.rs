@@ -4,6 +4,8 @@
 //! manifest names is durable before that manifest is. Nothing is removed until a manifest that does not name
 //! it is durable.
 
+pub mod conversion;
+
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -11,7 +13,7 @@ use bytes::Bytes;
 use ledger::Memory;
 use types::feed::{Call, Frontier, Ranges, Reply};
 use types::planted::Bug;
-use types::{Configuration, Digest, Requests, Settings, Slot, Tuning};
+use types::{Configuration, Digest, Epoch, Requests, Settings, Slot, Tuning};
 
 use crate::buffer::Buffer;
 use crate::error::{ReadError, survive};
@@ -73,16 +75,27 @@ impl<D: Disk> Store<D> {
         if written.is_none() {
             identity.write(&folder)?;
         }
+        Self::of(folder, identity, settings, tuning, memory)
+    }
+
+    /// It takes the folder for this identity's, whatever its files say.
+    fn of(
+        folder: Folder<D>,
+        identity: Identity,
+        settings: Settings,
+        tuning: Tuning,
+        memory: Memory,
+    ) -> Result<Self, StoreError> {
         // What one checkpoint makes obsolete grows with the log between two, so the log's size suits the spares.
         let parts = Parts::with_spares(tuning.log_bytes);
         parts.clear_scratch(&folder)?;
-        let has_feed = tuning.feed_bytes > 0 && !identity.is_witness;
+        let has_feed = tuning.feed_bytes > 0 && !identity.replica.is_witness();
         Ok(Self {
             feed: has_feed.then(|| Feed::open(&folder, &tuning)).transpose()?,
             folder,
             identity,
             terms: LedgerTerms { shard: identity.shard, settings, memory },
-            log_bytes: if identity.is_witness { tuning.witness_bytes } else { tuning.log_bytes },
+            log_bytes: if identity.replica.is_witness() { tuning.witness_bytes } else { tuning.log_bytes },
             parts,
             log: Mutex::default(),
             append_buffer: Mutex::default(),
@@ -131,7 +144,8 @@ impl<D: Disk> Store<D> {
                 Done::PartStored { id, intact }
             }
             Job::Install { checkpoint, configuration } => {
-                Done::Recovered(self.install(checkpoint, configuration)?)
+                let born_in = configuration.epoch;
+                Done::Recovered(self.install(checkpoint, configuration, born_in)?)
             }
             Job::WritePart(part) => {
                 let id = PartId::of(&part.bytes);
@@ -336,17 +350,18 @@ impl<D: Disk> Store<D> {
         &self,
         checkpoint: Arc<Checkpoint>,
         configuration: Configuration,
+        born_in: Epoch,
     ) -> Result<Recovery, StoreError> {
         assert!(self.log.lock().unwrap().is_none(), "only a blank folder takes a checkpoint");
         // A new folder has no manifest yet, and a log without one would look like damage.
         self.mark_blank()?;
-        let Identity { cluster, node, .. } = self.identity;
-        let origin = [cluster.0, node.0.into(), configuration.epoch.0, checkpoint.image.applied.digest.0];
+        let Identity { cluster, shard, replica } = self.identity;
+        let member = u64::from(shard.0) << 8 | u64::from(replica.0);
+        let origin = [cluster.0, member, configuration.epoch.0, checkpoint.image.applied.digest.0];
         let salt = Digest::default().then(origin.map(u64::to_le_bytes).as_flattened());
         let ring = Ring::new(self.log_bytes, salt.0 as u32);
         LogFile::create(&self.folder, ring)?;
         self.folder.sync_directory(ROOT)?;
-        let born_in = configuration.epoch;
         self.publish(Published {
             checkpoint,
             replay_from: LogPosition::default(),
@@ -368,7 +383,7 @@ impl<D: Disk> Store<D> {
         };
         // A blank folder keeps its parts, so that a copy that was interrupted need not start over.
         let Some(published) = published else { return self.folder.remove(LOG).map(|()| Recovery::Blank) };
-        let resumed = if self.identity.is_witness {
+        let resumed = if self.identity.replica.is_witness() {
             self.resume_stretch(&published).map(|stretch| Recovery::Stretch(Box::new(stretch)))
         } else {
             self.resume(&published).map(|recovered| Recovery::Intact(Box::new(recovered)))
@@ -390,7 +405,7 @@ impl<D: Disk> Store<D> {
         let Replayed { log, tail, torn } = recovery::replay(
             &file,
             published,
-            self.folder.allows_threads(),
+            &self.folder,
             |batch| recovery::note_configuration(&mut configuration, batch),
             |entry| committed = (entry.point, entry.epoch),
         )?;
@@ -427,7 +442,7 @@ impl<D: Disk> Store<D> {
         let replayed = recovery::replay(
             &file,
             published,
-            self.folder.allows_threads(),
+            &self.folder,
             |batch| recovery::note_configuration(&mut configuration, batch),
             |entry| {
                 ledger.apply(&entry, |_, _| {});

@@ -1,0 +1,151 @@
+//! Turns a data folder of an earlier format into one of this format, in place, and without reading the old state.
+//!
+//! Whoever converts a shard first *prepares* all its replicas' folders. That only adds files, which the old program passes over, and
+//! ends with a record of the new state. Each folder is then *switched*, which begins by replacing its manifest and ends by replacing
+//! its identity. In between, both programs refuse it. Every step can be repeated after a crash.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledger::Memory;
+use serde::{Deserialize, Serialize};
+use types::{Configuration, Ended, Epoch, Settings, Tuning};
+
+use super::Store;
+use crate::error::survive;
+use crate::folder::{FEED, Folder, IDENTITY, LOG, MANIFEST, PARTS, ROOT, SCRATCH};
+use crate::manifest::Manifest;
+use crate::{Access, Checkpoint, Disk, FileDisk, Identity, PartId, Recovery, Saved, StoreError, checked};
+
+/// The name of the record.
+const RECORD: &str = "migration";
+
+/// The state that a prepared folder is to have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Its parts are in the folder.
+    pub checkpoint: Arc<Checkpoint>,
+    /// The first under the new format. The checkpoint is at its last cut.
+    pub configuration: Configuration,
+}
+
+/// Which format a folder has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// It has no manifest that can be read, and nothing says that it is of this format.
+    Unclaimed,
+    /// The earlier one.
+    Old,
+    /// Its switch has begun, and has not ended.
+    Switching,
+    /// This one.
+    New,
+}
+
+/// Says how far the folder at `path` has come, and what it was prepared for. This changes nothing.
+pub fn examine(path: &Path) -> Result<(Stage, Option<Record>), StoreError> {
+    let folder = Folder::new(FileDisk::read_only(path));
+    let is_new = |read: Result<bool, StoreError>| match read {
+        Err(StoreError::NotMigrated { .. }) => Ok(Some(false)),
+        other => other.map(|is_there| is_there.then_some(true)),
+    };
+    let manifest = is_new(survive(Manifest::read(&folder)).map(|it| matches!(it, Ok(Some(_)))))?;
+    let stage = match (manifest, is_new(Identity::read(&folder).map(|it| it.is_some()))?) {
+        (Some(false), _) | (None, Some(false)) => Stage::Old,
+        (_, Some(true)) => Stage::New,
+        (Some(true), _) => Stage::Switching,
+        (None, None) => Stage::Unclaimed,
+    };
+    Ok((stage, survive(checked::read(&folder, RECORD))?.ok()))
+}
+
+/// A replica's folder that is being converted.
+pub struct Conversion<D: Disk>(Store<D>);
+
+impl<D: Disk> Conversion<D> {
+    /// Takes the folder for that of `identity`, which the caller has checked.
+    pub fn open(disk: D, identity: Identity, settings: Settings, tuning: Tuning) -> Result<Self, StoreError> {
+        Store::of(Folder::new(disk), identity, settings, tuning, Memory::default()).map(Self)
+    }
+
+    /// Begins to prepare it, perhaps anew. Blocks of its feed that lie past the cuts of the epochs that have `ended` are set aside.
+    pub fn begin(&self, ended: &[Ended]) -> Result<(), StoreError> {
+        let Store { folder, feed, .. } = &self.0;
+        remove_record(folder)?;
+        feed.iter().try_for_each(|feed| feed.list(folder, ended).map(drop))
+    }
+
+    /// Adds those of these `blocks` that its feed lacks.
+    pub fn add_blocks(&self, blocks: &Bytes) -> Result<(), StoreError> {
+        self.0.feed.iter().try_for_each(|feed| feed.add_lacking(&self.0.folder, blocks))
+    }
+
+    /// Adds what its feed lacks of that in the folder at `path`, which has the same history.
+    pub fn add_feed_of(&self, path: &Path) -> Result<(), StoreError> {
+        let other = Folder::new(FileDisk::read_only(path));
+        self.0.feed.iter().try_for_each(|feed| feed.add_feed_of(&self.0.folder, &other))
+    }
+
+    /// Stores a part of the new checkpoint.
+    pub fn write_part(&self, id: PartId, bytes: &[u8]) -> Result<(), StoreError> {
+        self.0.parts.write(&self.0.folder, id, bytes)
+    }
+
+    /// Ends the preparation, once the feed is whole and every part is stored.
+    pub fn prepare(&self, record: &Record) -> Result<(), StoreError> {
+        let Store { folder, feed, .. } = &self.0;
+        folder.sync_directory(PARTS)?;
+        feed.iter().try_for_each(|feed| feed.sync(folder))?;
+        folder.replace(RECORD, &checked::encode(record), Access::Buffered)
+    }
+
+    /// Says what is wrong with the parts that it was prepared with, if anything. The old program removes them if it is started.
+    pub fn check(&self, record: &Record) -> Result<Result<(), String>, StoreError> {
+        let Store { folder, parts, .. } = &self.0;
+        survive(record.checkpoint.parts.iter().try_for_each(|&id| parts.read(folder, id).map(drop)))
+    }
+
+    /// Gives up the old state for the prepared one, and loads that as a node will. The inner error says why it did not load.
+    pub fn switch(&self, record: &Record) -> Result<Result<(), String>, StoreError> {
+        let (store, Record { checkpoint, configuration }) = (&self.0, record.clone());
+        store.mark_blank()?;
+        crate::feed::remove_kept_states(&store.folder)?;
+        // It has had every entry of the epochs before, as a member that lost its power as this one began would have.
+        let born_in = Epoch(configuration.epoch.0 - 1);
+        match store.install(checkpoint, configuration, born_in)? {
+            Recovery::Damaged { reason, .. } => Ok(Err(reason)),
+            _ => store.identity.write(&store.folder).map(Ok),
+        }
+    }
+}
+
+/// Removes the record, once nothing is left to convert.
+pub fn finish(disk: impl Disk) -> Result<(), StoreError> {
+    remove_record(&Folder::new(disk))
+}
+
+fn remove_record<D: Disk>(folder: &Folder<D>) -> Result<(), StoreError> {
+    folder.remove(RECORD)?;
+    folder.sync_directory(ROOT)
+}
+
+/// Empties an old folder that the shard no longer needs. What was set aside for an operator after an accepted loss stays.
+///
+/// The files that give its format go last, so a crash leaves a folder that is still known to be old.
+pub fn discard(disk: impl Disk) -> Result<(), StoreError> {
+    let folder = Folder::new(disk);
+    let saved = Saved::list(&folder)?;
+    saved.into_iter().try_for_each(|saved| saved.remove(&folder))?;
+    for directory in [PARTS, FEED, SCRATCH] {
+        for name in folder.list(directory)?.iter().filter(|name| !name.starts_with("given-up-")) {
+            folder.remove(&format!("{directory}/{name}"))?;
+        }
+        folder.sync_directory(directory)?;
+    }
+    for name in [RECORD, LOG, MANIFEST, IDENTITY] {
+        folder.remove(name)?;
+        folder.sync_directory(ROOT)?;
+    }
+    Ok(())
+}
