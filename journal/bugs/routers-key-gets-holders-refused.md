@@ -15,3 +15,13 @@ Nor can the replicas limit what one router sends, since any router may be the on
 **What to do.** Revoke the router's certificate. Its counts are forgotten within a retry window.
 
 **Test.** `a_router_that_lies_takes_nothing_from_a_holder_at_another_router`, which is expected to fail.
+
+## Looked at again on 2027-01-08
+
+Two ideas were thought through, and neither was built.
+
+- **Gateways sign each request.** This alone ends the false blame. But it changes both versions of the gateway protocol, and a replica would check a signature for each batch on the main job's path. The thief could still fill the memory, unless only signed requests were taken.
+- **Replicas grade routers as routers grade holders,** so that the router that has sent most must leave the most free. That keeps a part of the memory from the thief. It does not end the false blame, and an honest router
+  that carries a flood would then be held back as a whole, with its modest gateways.
+
+A router's key can also credit any account, and falsify the answers of its own gateways. So it must be guarded as an issuer's is in any case, and SECURITY.md says so.

@@ -36,6 +36,7 @@ mod undo;
 
 pub use accounts::ACCOUNT_BYTES;
 pub use annex::{CONTROLS_BYTES, HOLD_BYTES, HOLDS_PART_OF_MEMORY};
+pub use idempotency::Streams;
 pub use image::{Image, Part, PartKey, SnapshotStep};
 pub use ledger::{Ledger, Stats};
 pub use loader::{LoadError, Loader};

@@ -18,6 +18,7 @@ mod pages;
 mod repeats;
 mod room;
 mod stored_response;
+mod streams;
 
 use types::cache::Address;
 use types::planted::Bug;
@@ -28,10 +29,12 @@ pub use buckets::RequestKey;
 pub use forgotten_names::ForgottenNames;
 use namesakes::Namesakes;
 pub use namesakes::{Name, second_of};
-use pages::{Pages, Stream};
+use pages::Pages;
 pub use repeats::{Likeness, Search, seems_to_keep_its_time};
 use room::Gauge;
 pub use stored_response::{Detail, Framed, StoredResponse};
+use streams::Stream;
+pub use streams::Streams;
 pub use types::are_one_message;
 
 use crate::image::Sum;
@@ -44,9 +47,6 @@ use crate::{Memory, OutOfMemory, Part, PartKey, Rules};
 /// A budget under 4 KiB is taken to be about that.
 const PAGES_SHARE: usize = 2;
 const BUCKETS_SHARE: usize = 1;
-/// An ID is early if it is ahead by more than this part of the retry window. One that is not keeps its whole
-/// page that much longer.
-const TIMELY_PART_OF_WINDOW: u64 = 32;
 
 /// What the table has under one account and ID, but for partial reversals and follow-ups, of which there can be several.
 pub struct Recalled {
@@ -70,6 +70,7 @@ pub struct Reservation {
 
 pub struct IdempotencyTable {
     pub pages: Pages,
+    streams: Streams,
     buckets: Buckets,
     namesakes: Namesakes,
     /// IDs from before this millisecond are too old.
@@ -97,6 +98,7 @@ impl IdempotencyTable {
         let pages = Pages::new(for_pages, memory)?;
         let buckets = Buckets::new(for_buckets, pages.capacity(), retry_window_millis as usize, memory)?;
         Ok(Self {
+            streams: Streams::new(retry_window_millis, pages.count_in(for_pages)),
             pages,
             buckets,
             namesakes: Namesakes::new(settings.id_memory),
@@ -118,6 +120,7 @@ impl IdempotencyTable {
     pub fn undo_step(&mut self, undo_step: UndoStep) {
         let Self {
             pages,
+            streams: _,
             buckets,
             namesakes,
             horizon_millis,
@@ -199,8 +202,7 @@ impl IdempotencyTable {
         recalled: &Recalled,
         now_millis: u64,
     ) -> Result<Reservation, Outcome> {
-        let is_early = key.id.millis() > now_millis + self.retry_window_millis / TIMELY_PART_OF_WINDOW;
-        let stream = if is_early { Stream::Early } else { Stream::Timely };
+        let stream = self.streams.of(key.id.millis().saturating_sub(now_millis));
         if recalled.vacancy.is_some() && self.pages.obstacle(stream).is_none() {
             return Ok(Reservation { stream, vacancy: recalled.vacancy });
         }

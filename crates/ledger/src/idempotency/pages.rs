@@ -3,7 +3,7 @@
 //! A page only grows, and is the same on every replica. So it is a part of a checkpoint just as it is, and once
 //! it is full it is written only once.
 //!
-//! A page can be forgotten only when its newest ID can. So IDs from the future fill pages of their own, and
+//! A page can be forgotten only when its newest ID can. So IDs from the future fill [pages of their own](super::streams), and
 //! pages are forgotten in the order of their newest IDs, whenever they were filled.
 
 use std::collections::VecDeque;
@@ -13,6 +13,7 @@ use types::cache::Address;
 use types::{Budgets, Digest, Malformed, Reader};
 
 use super::stored_response::{Origin, StoredResponse};
+use super::streams::Stream;
 use crate::image::{STEP_BYTES, Sum};
 use crate::index::power_of_two_within;
 use crate::region::Region;
@@ -25,16 +26,6 @@ const LEAST_PAGES: usize = 4;
 const URGENT_PAGES: usize = 4;
 /// How far ahead of the newest stored response its page is brought into the cache.
 const PREFETCH_LINES: usize = 16;
-
-/// Stored responses that may share a page.
-#[derive(Clone, Copy)]
-pub enum Stream {
-    Timely,
-    /// Their IDs were well ahead of ledger time when they came.
-    Early,
-}
-
-const STREAMS: [Stream; 2] = [Stream::Timely, Stream::Early];
 
 #[derive(Clone, Copy, Default)]
 struct Page {
@@ -56,7 +47,7 @@ pub struct Pages {
     /// The places of the pages that are not forgotten, by number.
     live: Map<u64, usize>,
     /// The place of each stream's last page, which is never forgotten.
-    filling: Value<[Option<usize>; STREAMS.len()]>,
+    filling: Value<[Option<usize>; Stream::MOST]>,
     /// The places of the other live pages, in the order of forgetting: by newest time and number.
     full: Map<(u64, u64), usize>,
     /// The places of forgotten pages, in the order of their next use.
@@ -109,7 +100,7 @@ impl Pages {
     }
 
     pub fn set_budget(&mut self, budget: usize) {
-        self.page_count = (budget / self.page_bytes).max(LEAST_PAGES);
+        self.page_count = self.count_in(budget);
     }
 
     /// An undo may take back a snapshot's note that a page is stored. The next snapshot then writes it again.
@@ -133,21 +124,26 @@ impl Pages {
         (self.live.len() * self.page_bytes) as u64
     }
 
+    /// How many pages `budget` has.
+    pub fn count_in(&self, budget: usize) -> usize {
+        (budget / self.page_bytes).max(LEAST_PAGES)
+    }
+
     pub fn budget(&self) -> usize {
         self.page_count * self.page_bytes
     }
 
     /// What would be taken if the IDs from before `millis` were forgotten, for an ID that is timely.
     pub fn bytes_from(&self, millis: u64) -> usize {
-        let [timely, early] = *self.filling;
-        let whole = self.full.range((millis, 0)..).count() + usize::from(early.is_some());
+        let [timely, early @ ..] = *self.filling;
+        let whole = self.full.range((millis, 0)..).count() + early.iter().flatten().count();
         whole * self.page_bytes + timely.map_or(0, |place| self.pages[place].length)
     }
 
     /// The place of the stream's last page, if another stored response fits there.
     #[inline]
     fn place_with_space(&self, stream: Stream) -> Option<usize> {
-        self.filling[stream as usize]
+        self.filling[usize::from(stream.0)]
             .filter(|&place| self.pages[place].length + StoredResponse::MAX_BYTES <= self.page_bytes)
     }
 
@@ -189,14 +185,14 @@ impl Pages {
     #[cold]
     fn turn_page(&mut self, stream: Stream, number: u64, origin: Origin) -> usize {
         let place = self.take_place();
-        if let Some(last) = self.filling[stream as usize].replace(place) {
+        if let Some(last) = self.filling[usize::from(stream.0)].replace(place) {
             self.full.insert((self.pages[last].newest_millis, self.pages[last].number), last);
         }
         self.live.insert(number, place);
         *self.pages.edit(place) = Page { number, origin, length: HEADER_BYTES, ..Page::default() };
         let start = place * self.page_bytes;
         let header = self.bytes.edit_span(start..start + HEADER_BYTES);
-        header[0] = stream as u8;
+        header[0] = stream.0;
         origin.encode(&mut header[1..]);
         place
     }
@@ -331,8 +327,9 @@ impl Pages {
             return Err(Malformed("the checkpoint's idempotency table does not fit in id_memory"));
         }
         let mut reader = Reader::new(bytes);
-        let stream =
-            *STREAMS.get(usize::from(reader.u8()?)).ok_or(Malformed("a page's stream is unknown"))?;
+        let stream = Some(Stream(reader.u8()?))
+            .filter(|it| usize::from(it.0) < Stream::MOST)
+            .ok_or(Malformed("a page's stream is unknown"))?;
         let origin = Origin::decode(&mut reader)?;
         let place = self.turn_page(stream, number, origin);
         let end = place * self.page_bytes + bytes.len();

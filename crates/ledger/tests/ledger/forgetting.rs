@@ -160,3 +160,18 @@ fn one_id_from_the_future_keeps_no_others_from_being_forgotten() {
 fn a_gateway_with_a_fast_clock_takes_space_only_for_its_own_ids() {
     carry_load_beside(|millis| (millis % 8 == 0).then_some(60_000));
 }
+
+#[test]
+fn ids_that_are_a_little_ahead_are_not_kept_for_a_few_that_are_far_ahead() {
+    let mut shard = Shard::new(Settings { id_memory: 1 << 20, ..Settings::default() });
+    shard.open(1, 0, 0, &[]);
+    // The memory has room for 140 s of them, but not for 180 s.
+    for second in 0..600 {
+        shard.now_millis += 1_000;
+        let lead = |index| if index == 0 { 60_000 } else { 4_000 };
+        let id = |index| RequestId::new(shard.now_millis + lead(index), index);
+        let asks: Vec<Ask> = (0..170).map(|index| Ask::new(Kind::CREDIT, 1, id(index), 1)).collect();
+        let replies = shard.apply_frames(&[&asks]);
+        assert!(replies.iter().all(|reply| reply.outcome == Outcome::OK), "refused after {second} s");
+    }
+}

@@ -10,6 +10,8 @@ use crate::SendWindows;
 use crate::holder::Holders;
 
 const CAPACITY: u64 = 100_000;
+/// As many as the default `id_memory` has.
+const PAGES: usize = 341;
 const WINDOW_S: u64 = 120;
 const ROUTERS: u64 = 16;
 
@@ -40,11 +42,18 @@ struct Sender {
     is_large: bool,
     /// How far its IDs are ahead.
     lead_s: u64,
-    /// Whether the shard keeps them for the longest life, as they share pages with IDs that are further ahead.
+    /// Whether the shard keeps them longer, as they share pages with IDs that are as far ahead as those pages allow.
     is_pinned: bool,
 }
 
 impl Sender {
+    fn life_s(&self, window_s: u64) -> u64 {
+        let pinned_s = ledger::Streams::new(window_s * 1_000, PAGES)
+            .furthest_beside(self.lead_s * 1_000)
+            .div_ceil(1_000);
+        window_s + if self.is_pinned { pinned_s } else { self.lead_s }
+    }
+
     fn footprint(&self, second: u64, config: &RouterConfig) -> Footprint {
         let (kind, amount) =
             if self.is_large { (Kind::INCREASE_HOLD, 1 << 62) } else { (Kind::AUTHORIZE, 1) };
@@ -94,7 +103,7 @@ fn admitted_despite(lie: TopSenders, window_s: u64, routers: u64, senders: &[Sen
             let (footprint, size) = (sender.footprint(second, &config), 1 + u64::from(sender.is_large));
             let claim = Claim { shard: ShardId(0), period, caller: sender.caller, footprint };
             let sent = &holders[sender.holder];
-            let life_s = window_s + if sender.is_pinned { 60 } else { sender.lead_s };
+            let life_s = sender.life_s(window_s);
             for _ in 0..sender.per_second / turns {
                 let room = IdRoom::new(CAPACITY * IdRoom::BYTES_FOR_AN_ID, free * IdRoom::PARTS / CAPACITY);
                 let share = room.map_or(Share::Own, |room| {
@@ -198,13 +207,17 @@ fn nor_does_a_flood_whose_ids_are_kept_longer_than_they_say() {
     }
 }
 
-/// See `journal/bugs/paced-flood-hides-in-shared-pages.md`.
 #[test]
-#[should_panic = "it is displaced"]
 fn nor_does_such_a_flood_that_keeps_a_pace() {
-    let per_second = CAPACITY * 7 / 10 / (WINDOW_S + 60);
-    let flood = Sender { lead_s: 4, is_pinned: true, per_second, ..flood(1, 200) };
-    assert_eq!(missed_of(40, 0, WINDOW_S, flood), 0, "it is displaced");
+    for (window_s, lead_s) in [(120, 4), (120, 20), (30, 1), (30, 4), (30, 30), (10, 1), (10, 4), (10, 30)] {
+        for tenths in 5..=10 {
+            let flood = Sender { lead_s, is_pinned: true, ..flood(1, 200) };
+            let flood = Sender { per_second: CAPACITY * tenths / 10 / flood.life_s(window_s), ..flood };
+            // Beside so short a window, the lives in one stream differ by a seventh.
+            let hundredths = if window_s == 10 { 35 } else { 40 };
+            assert_eq!(missed_of(hundredths, 0, window_s, flood), 0, "{window_s}, {lead_s}, {tenths}");
+        }
+    }
 }
 
 /// See `journal/bugs/routers-key-gets-holders-refused.md`.

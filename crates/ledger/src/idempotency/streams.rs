@@ -1,0 +1,60 @@
+//! Which IDs may share a page: those that must be kept for about as long.
+//!
+//! A page stays until its newest ID may go. If IDs that are a little ahead shared pages with one that is a minute ahead, a sender
+//! could have the shard keep far more of its IDs than their own times say, and routers would hold back somebody else in its place.
+
+use types::RequestId;
+
+/// An ID is timely unless it is ahead by more than this part of the retry window.
+const TIMELY_PART_OF_WINDOW: u64 = 32;
+/// The longest life in a stream is at least so many 64ths of that in the one before.
+const LEAST_GROWTH: u64 = 66;
+/// Each stream always has a page, so there is an early one for no fewer pages than this.
+const PAGES_FOR_A_STREAM: usize = 16;
+
+/// The number of a stream. The first has the timely IDs.
+#[derive(Clone, Copy)]
+pub struct Stream(pub u8);
+
+impl Stream {
+    /// No table has more.
+    pub const MOST: usize = 16;
+}
+
+/// For each stream, how many milliseconds its IDs are ahead at most.
+#[derive(Clone, Copy, Debug)]
+pub struct Streams([u64; Stream::MOST]);
+
+impl Streams {
+    /// The finest that a table of so many `pages` can afford.
+    pub fn new(retry_window_millis: u64, pages: usize) -> Self {
+        let last = (pages / PAGES_FOR_A_STREAM).clamp(1, Stream::MOST - 1);
+        let growing_by = |growth: u64| {
+            let mut leads = [retry_window_millis / TIMELY_PART_OF_WINDOW; Stream::MOST];
+            for stream in 1..Stream::MOST {
+                let life = retry_window_millis.saturating_add(leads[stream - 1]).max(64);
+                leads[stream] = (life.saturating_mul(growth) / 64)
+                    .saturating_sub(retry_window_millis)
+                    .max(leads[stream - 1]);
+            }
+            leads
+        };
+        let mut candidates = (LEAST_GROWTH..).map(growing_by);
+        Self(
+            candidates
+                .find(|leads| leads[last] >= RequestId::MOST_MILLIS_AHEAD)
+                .expect("the leads grow without bound"),
+        )
+    }
+
+    #[inline]
+    pub(super) fn of(&self, lead_millis: u64) -> Stream {
+        let lead_millis = lead_millis.min(RequestId::MOST_MILLIS_AHEAD);
+        Stream(self.0.iter().take_while(|&&most| most < lead_millis).count() as u8)
+    }
+
+    /// How far ahead an ID can be that shares a page with one that is `lead_millis` ahead.
+    pub fn furthest_beside(&self, lead_millis: u64) -> u64 {
+        self.0[usize::from(self.of(lead_millis).0)].min(RequestId::MOST_MILLIS_AHEAD)
+    }
+}
