@@ -4,6 +4,7 @@ mod archive_notice;
 mod cluster_file;
 mod commands;
 mod feed_survey;
+mod hangup;
 mod help;
 mod hosts;
 mod log;
@@ -24,6 +25,7 @@ use commands::{
 };
 #[cfg(feature = "rigs")]
 use commands::{bench, bench_edge, demo, fault};
+use hangup::Hangup;
 
 /// A replicated ledger for card authorizations.
 #[derive(Debug, Parser)]
@@ -107,9 +109,25 @@ enum Command {
     Completions(completions::Args),
 }
 
+impl Command {
+    fn hangup(&self) -> Hangup {
+        match self {
+            Self::Node(_)
+            | Self::Spare(_)
+            | Self::Router(_)
+            | Self::Arbiter(_)
+            | Self::Edge(_)
+            | Self::Archive(_) => Hangup::Reloads,
+            Self::Dev(_) => Hangup::ReloadsWhileAttended,
+            _ => Hangup::Ends,
+        }
+    }
+}
+
 fn main() {
     let matches = help::grouped(Command::command()).get_matches();
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    command.hangup().arrange().expect("a new process can block a signal and start a thread");
     let (format, outcome) = match log::Format::chosen() {
         Ok(format) => {
             // The last lines of the log often explain the error, so they are written first.
