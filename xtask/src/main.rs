@@ -5,6 +5,7 @@ mod dependencies;
 mod fuzz;
 mod python;
 mod regressions;
+mod seaweedfs;
 mod tally;
 mod test;
 

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use crate::python::Python;
 use crate::tally::Tally;
-use crate::{cargo, debian, finish, regressions, root};
+use crate::{cargo, debian, finish, regressions, root, seaweedfs};
 
 /// The package whose tests start real processes.
 const BINARY: &str = "clockwork";
@@ -94,5 +94,6 @@ fn test_end_to_end(python: &Python, filter: Option<&str>, tally: &mut Tally) -> 
         .current_dir(root().join("testing/end_to_end"));
     pytest.env("CLOCKWORK_BINARY", env::current_exe()?.with_file_name(BINARY));
     pytest.envs([debian::PROMTOOL.obtain()?, debian::CHROMIUM.obtain()?]);
+    pytest.envs(seaweedfs::obtain()?);
     tally.run_excusing(pytest.env("PYTHONDONTWRITEBYTECODE", "1"), filter.map(|_| NO_TEST_MATCHED))
 }
