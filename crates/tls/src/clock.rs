@@ -7,6 +7,7 @@
 use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::{CertificateDer, UnixTime};
+use x509_parser::certificate::X509Certificate;
 
 /// No process runs for this long after its own certificate has ended, so a clock that says so is wrong. A clock that
 /// is less far ahead cannot be told from a certificate that nobody has renewed, and is believed.
@@ -16,15 +17,18 @@ const INCREDIBLY_LATE: Duration = Duration::from_secs(20 * 365 * 24 * 60 * 60);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Validity {
     start: SystemTime,
-    end: SystemTime,
+    pub end: SystemTime,
 }
 
 impl Validity {
     pub(crate) fn of(certificate: &[u8]) -> Option<Self> {
-        let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        x509_parser::parse_x509_certificate(certificate).ok().map(|(_, parsed)| Self::of_parsed(&parsed))
+    }
+
+    pub(crate) fn of_parsed(parsed: &X509Certificate<'_>) -> Self {
         let [start, end] = [parsed.validity().not_before, parsed.validity().not_after]
             .map(|time| SystemTime::UNIX_EPOCH + Duration::from_secs(time.timestamp().max(0) as u64));
-        Some(Self { start, end })
+        Self { start, end }
     }
 
     /// The time, as well as the holder of this certificate can tell it from what its `clock` says.
@@ -38,9 +42,17 @@ impl Validity {
         chain: impl Iterator<Item = &'a CertificateDer<'a>>,
         clock: UnixTime,
     ) -> UnixTime {
-        let now = self.correct(SystemTime::UNIX_EPOCH + Duration::from_secs(clock.as_secs()));
+        let now = self.correct(system_time(clock));
         let starts = chain.filter_map(|certificate| Self::of(certificate)).map(|validity| validity.start);
-        let latest = starts.fold(now, SystemTime::max);
-        UnixTime::since_unix_epoch(latest.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+        unix_time(starts.fold(now, SystemTime::max))
     }
+}
+
+/// Certificates count whole seconds.
+pub(crate) fn unix_time(time: SystemTime) -> UnixTime {
+    UnixTime::since_unix_epoch(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+}
+
+pub(crate) fn system_time(time: UnixTime) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(time.as_secs())
 }

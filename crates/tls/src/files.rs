@@ -3,10 +3,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use pem::{EncodeConfig, LineEnding, Pem};
-use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use zeroize::Zeroizing;
 
@@ -70,13 +68,16 @@ impl PemFile {
         Ok(sections)
     }
 
-    /// Its certificates, as the authorities to trust.
-    pub(crate) fn roots(&self) -> Result<Arc<RootCertStore>, TrustError> {
-        let mut roots = RootCertStore::empty();
-        for authority in self.all()? {
-            roots.add(authority).map_err(|error| self.unusable(error))?;
+    /// The same, for a file that must hold nothing else. The parser would pass over another kind of section, or one that begins
+    /// on the last line of the one before.
+    pub(crate) fn nothing_but<T: PemObject>(&self, kind: &str) -> Result<Vec<T>, TrustError> {
+        let sections = self.all()?;
+        let begun = str::from_utf8(&self.text).map(|text| text.matches("-----BEGIN").count());
+        if begun == Ok(sections.len()) {
+            Ok(sections)
+        } else {
+            Err(self.unusable(format!("a part of it is no {kind} in PEM that begins on a line of its own")))
         }
-        Ok(Arc::new(roots))
     }
 
     pub(crate) fn unusable(&self, why: impl ToString) -> TrustError {

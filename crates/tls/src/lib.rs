@@ -9,6 +9,7 @@
 //! A certificate names an [`Identity`]: a cluster, a [`Role`] and a name. Nothing here owns a socket. All the
 //! cryptography is that of rustls and AWS-LC.
 
+mod anchors;
 mod authority;
 mod certificate;
 mod clock;
@@ -21,6 +22,7 @@ mod frames;
 mod identity;
 mod peer;
 mod policy;
+mod revocations;
 mod session;
 mod verifier;
 

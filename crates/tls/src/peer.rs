@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::SystemTime;
 
 use rustls::pki_types::CertificateDer;
 
+use crate::clock::unix_time;
 use crate::policy::Policy;
 use crate::{Certificate, Identity};
 
@@ -34,6 +34,8 @@ struct Standing {
     chain: Vec<CertificateDer<'static>>,
     /// The edition of the policy that last accepted the chain.
     accepted_by: AtomicU64,
+    /// The last second before a certificate ends that the chain may rest on.
+    accepted_through: AtomicU64,
     is_dismissed: Arc<AtomicBool>,
 }
 
@@ -61,7 +63,7 @@ impl Peer {
         Arc::strong_count(&self.holder)
     }
 
-    /// Whether its certificate has expired, been revoked or lost its authority since the handshake.
+    /// Whether a certificate of its chain has expired, been revoked or lost its authority since the handshake.
     #[inline]
     pub fn is_dismissed(&self) -> bool {
         self.standing.is_dismissed.load(Relaxed)
@@ -86,12 +88,13 @@ struct Entries {
 }
 
 impl PeerRegistry {
-    /// Enters a chain that the policy of this `edition` has accepted, which may no longer be the newest.
+    /// Enters a chain that `policy` has accepted, no earlier than in the second `since`. It may no longer be the newest policy.
     pub(crate) fn enter(
         &self,
         certificate: Certificate,
         chain: &[CertificateDer<'static>],
-        edition: u64,
+        policy: &Policy,
+        since: u64,
     ) -> Peer {
         let Entries { standings, holders } = &mut *self.entries();
         let entry = holders.entry(certificate.identity.dns_name()).or_default();
@@ -101,8 +104,15 @@ impl PeerRegistry {
         let entry = standings.entry(chain[0].to_vec()).or_default();
         let known = entry.upgrade().filter(|standing| !standing.is_dismissed.load(Relaxed));
         let standing = known.unwrap_or_else(|| {
-            let (accepted_by, is_dismissed) = (edition.into(), Arc::default());
-            Arc::new(Standing { certificate, chain: chain.into(), accepted_by, is_dismissed })
+            let (accepted_by, is_dismissed) = (policy.edition.into(), Arc::default());
+            let accepted_through = policy.verdict_lasts_through(chain, since).into();
+            Arc::new(Standing {
+                certificate,
+                chain: chain.into(),
+                accepted_by,
+                accepted_through,
+                is_dismissed,
+            })
         });
         *entry = Arc::downgrade(&standing);
         Peer { standing, holder }
@@ -112,14 +122,16 @@ impl PeerRegistry {
     ///
     /// It begins with the certificates that seem revoked or expired, so no number of good ones delays their end.
     pub(crate) fn review(&self, policy: &Policy) -> bool {
-        let (now, mut unchecked) = (SystemTime::now(), Vec::new());
+        let (now, mut unchecked) = (policy.now(), Vec::new());
         for standing in self.present().into_iter().filter(|standing| !standing.is_dismissed.load(Relaxed)) {
-            let is_unchecked = standing.accepted_by.load(Relaxed) != policy.edition;
-            let is_due = is_unchecked || now > standing.certificate.expires;
-            if is_due && policy.suspects(&standing.certificate, now) {
-                standing.check(policy);
-            } else if is_unchecked {
-                unchecked.push(standing);
+            let has_lapsed = now > standing.accepted_through.load(Relaxed);
+            if has_lapsed || standing.accepted_by.load(Relaxed) != policy.edition {
+                let certificate = &standing.certificate;
+                if policy.lists(certificate) || now > unix_time(certificate.expires).as_secs() {
+                    standing.check(policy);
+                } else {
+                    unchecked.push(standing);
+                }
             }
         }
         unchecked.iter().take(CHECKS_IN_A_REVIEW).for_each(|standing| standing.check(policy));
@@ -142,6 +154,7 @@ impl PeerRegistry {
 impl Standing {
     fn check(&self, policy: &Policy) {
         self.accepted_by.store(policy.edition, Relaxed);
+        self.accepted_through.store(policy.verdict_lasts_through(&self.chain, policy.now()), Relaxed);
         if !policy.accepts(&self.chain) {
             self.is_dismissed.store(true, Relaxed);
             let Certificate { identity, serial, .. } = &self.certificate;

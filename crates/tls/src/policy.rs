@@ -1,6 +1,5 @@
 //! One reading of the files: how this process proves itself, and whom it believes.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -10,17 +9,19 @@ use rustls::crypto::aws_lc_rs::cipher_suite::{
     TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256,
 };
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{CertificateError as Flaw, ClientConfig, ServerConfig};
 
-use crate::clock::Validity;
+use crate::anchors::Anchor;
+use crate::clock::{Validity, unix_time};
 use crate::files::PemFile;
+use crate::revocations::Revocations;
 use crate::verifier::{LongChain, Verifier};
-use crate::{Certificate, Folder, Serial, TrustError};
+use crate::{Certificate, Folder, TrustError};
 
 pub(crate) const HAS_TLS13: &str = "the provider has TLS 1.3";
 
@@ -45,14 +46,11 @@ impl Sources {
     fn own_key(&self, provider: &CryptoProvider) -> Result<CertifiedKey, TrustError> {
         let file = &self.holder;
         let key = file.all::<PrivateKeyDer>()?.pop().ok_or_else(|| file.unusable("it is empty"))?;
-        CertifiedKey::from_der(file.all()?, key, provider).map_err(|error| file.unusable(error))
-    }
-
-    fn blame(&self, error: VerifierBuilderError) -> TrustError {
-        match error {
-            VerifierBuilderError::InvalidCrl(_) => self.revoked.unusable(error),
-            _ => self.authorities.unusable(error),
+        let chain: Vec<CertificateDer> = file.all()?;
+        if chain.iter().skip(1).any(|certificate| Certificate::parse(certificate).is_some()) {
+            return Err(file.unusable("it must have one holder's certificate, before any intermediates"));
         }
+        CertifiedKey::from_der(chain, key, provider).map_err(|error| file.unusable(error))
     }
 }
 
@@ -60,12 +58,11 @@ pub(crate) struct Policy {
     pub sources: Sources,
     /// Counts the readings that this process has taken up.
     pub edition: u64,
+    /// It expires with the first certificate of its chain that does, the authority's included.
     pub own: Certificate,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub verifier: Arc<Verifier<dyn ClientCertVerifier>>,
-    /// The serials on all of the revocation lists.
-    listed: BTreeSet<Serial>,
 }
 
 impl Policy {
@@ -73,34 +70,34 @@ impl Policy {
     /// with no list has revoked nothing, and a list does not expire: a late one must not stop payments.
     pub(crate) fn new(sources: Sources, edition: u64) -> Result<Self, TrustError> {
         let provider = Arc::new(provider());
-        let (key, roots, lists) =
-            (sources.own_key(&provider)?, sources.authorities.roots()?, sources.revoked.all()?);
+        let key = sources.own_key(&provider)?;
+        let revocations = Arc::new(Revocations::read(&sources.revoked)?);
+        let anchors = Anchor::all_in(&sources.authorities, &revocations)?;
         let own = Certificate::parse(&key.cert[0]).zip(Validity::of(&key.cert[0]));
-        let (own, validity) = own.ok_or_else(|| {
+        let (mut own, validity) = own.ok_or_else(|| {
             sources
                 .holder
                 .unusable("its certificate needs one name like NAME.ROLE.CLUSTER.clockwork.internal")
         })?;
-        let listed = serials_on(&lists);
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .with_crls(lists.clone())
-            .allow_unknown_revocation_status()
-            .build()
-            .map_err(|error| sources.blame(error))?;
-        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
-            .with_crls(lists)
-            .allow_unknown_revocation_status()
-            .build()
-            .map_err(|error| sources.blame(error))?;
-        let verifier = Arc::new(Verifier { library: verifier, own: validity });
+        let verifier = Verifier::new(&anchors, revocations.clone(), validity, |roots| {
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()
+        });
+        let verifier = Arc::new(verifier.map_err(|error| sources.authorities.unusable(error))?);
+        let server_verifier = Verifier::new(&anchors, revocations, validity, |roots| {
+            WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()
+        });
+        let server_verifier = Arc::new(server_verifier.map_err(|error| sources.authorities.unusable(error))?);
         check_own(&sources, verify(&*verifier, &key.cert))?;
+        own.expires = ends_in(&key.cert)
+            .chain(verifier.last_authority_of(&key.cert))
+            .fold(own.expires, SystemTime::min);
 
         let key = Arc::new(SingleCertAndKey::from(key));
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect(HAS_TLS13)
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Verifier { library: server_verifier, own: validity }))
+            .with_custom_certificate_verifier(server_verifier)
             .with_client_cert_resolver(key.clone());
         client.resumption = Resumption::disabled();
         let mut server = ServerConfig::builder_with_provider(provider)
@@ -109,7 +106,7 @@ impl Policy {
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(key);
         server.send_tls13_tickets = 0;
-        Ok(Self { sources, edition, own, client: client.into(), server: server.into(), verifier, listed })
+        Ok(Self { sources, edition, own, client: client.into(), server: server.into(), verifier })
     }
 
     /// Whether a handshake with this chain would succeed now.
@@ -117,18 +114,25 @@ impl Policy {
         verify(&*self.verifier, chain).is_ok()
     }
 
-    /// Whether a certificate seems to have expired or been revoked. It takes no time, but is no verdict.
-    pub(crate) fn suspects(&self, certificate: &Certificate, clock: SystemTime) -> bool {
-        self.verifier.own.correct(clock) > certificate.expires || self.listed.contains(&certificate.serial)
+    /// Whether a holder's own certificate is on a list. It takes no time, unlike a check of the chain.
+    pub(crate) fn lists(&self, certificate: &Certificate) -> bool {
+        self.verifier.revocations.has(&certificate.signer, &certificate.serial)
+    }
+
+    /// The second that it is, as well as this process can tell.
+    pub(crate) fn now(&self) -> u64 {
+        unix_time(self.verifier.own.correct(SystemTime::now())).as_secs()
+    }
+
+    /// The last second for which a verdict on `chain` holds, if it was given in the second `given`.
+    pub(crate) fn verdict_lasts_through(&self, chain: &[CertificateDer<'_>], given: u64) -> u64 {
+        let ends = ends_in(chain).map(unix_time).chain(self.verifier.ends());
+        ends.map(|end| end.as_secs()).filter(|&end| end >= given).min().unwrap_or(u64::MAX)
     }
 }
 
-fn serials_on(lists: &[CertificateRevocationListDer<'_>]) -> BTreeSet<Serial> {
-    let mut serials = BTreeSet::new();
-    for (_, list) in lists.iter().filter_map(|list| x509_parser::parse_x509_crl(list).ok()) {
-        serials.extend(list.iter_revoked_certificates().map(|entry| Serial(entry.raw_serial().into())));
-    }
-    serials
+fn ends_in<'a>(chain: &'a [CertificateDer<'_>]) -> impl Iterator<Item = SystemTime> + 'a {
+    chain.iter().filter_map(|certificate| Validity::of(certificate)).map(|validity| validity.end)
 }
 
 /// AES-128 comes first, for the sake of its SHA-256: most processors have instructions for that, and not SHA-384.
@@ -149,7 +153,6 @@ fn check_own(sources: &Sources, verdict: Result<(), rustls::Error>) -> Result<()
         Ok(()) | Err(rustls::Error::InvalidCertificate(Flaw::ExpiredContext { .. } | Flaw::Revoked)) => {
             Ok(())
         }
-        Err(error @ rustls::Error::InvalidCertRevocationList(_)) => Err(sources.revoked.unusable(error)),
         Err(rustls::Error::InvalidCertificate(Flaw::Other(flaw))) if flaw.0.is::<LongChain>() => {
             Err(sources.holder.unusable(flaw))
         }

@@ -9,6 +9,7 @@ use std::mem;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, Connection, ServerConnection, Side};
 
+use crate::policy::Policy;
 use crate::{Certificate, Credentials, FrameKeys, GatewayKeys, Identity, Peer, SessionError};
 
 /// Space for a chain of several large RSA certificates. Ours take about 1 KiB.
@@ -41,7 +42,9 @@ enum Stage {
 #[derive(Debug)]
 struct Handshake {
     credentials: Credentials,
+    /// The policy with which it began, and in which second.
     edition: u64,
+    began: u64,
     /// Whom a client means to reach.
     wanted: Option<Identity>,
     received_bytes: usize,
@@ -53,19 +56,26 @@ impl Session {
         let name = ServerName::try_from(server.dns_name()).expect("an identity is a DNS name");
         let policy = credentials.policy();
         let tls = ClientConnection::new(policy.client.clone(), name)?;
-        Ok(Self::new(tls.into(), credentials, policy.edition, Some(server.clone())))
+        Ok(Self::new(tls.into(), credentials, &policy, Some(server.clone())))
     }
 
     /// The server's end of a session with any holder of this cluster. What that may do is for the caller to say.
     pub fn accept(credentials: &Credentials) -> Result<Self, SessionError> {
         let policy = credentials.policy();
         let tls = ServerConnection::new(policy.server.clone())?;
-        Ok(Self::new(tls.into(), credentials, policy.edition, None))
+        Ok(Self::new(tls.into(), credentials, &policy, None))
     }
 
-    fn new(mut tls: Connection, credentials: &Credentials, edition: u64, wanted: Option<Identity>) -> Self {
+    fn new(
+        mut tls: Connection,
+        credentials: &Credentials,
+        policy: &Policy,
+        wanted: Option<Identity>,
+    ) -> Self {
         tls.set_buffer_limit(None);
-        let handshake = Handshake { credentials: credentials.clone(), edition, wanted, received_bytes: 0 };
+        let (edition, began) = (policy.edition, policy.now());
+        let handshake =
+            Handshake { credentials: credentials.clone(), edition, began, wanted, received_bytes: 0 };
         Self { tls, stage: Stage::Shaking(handshake), encrypted: 0, without_data: 0, has_given_keys: false }
     }
 
@@ -195,7 +205,7 @@ impl Handshake {
         if policy.edition != self.edition && !policy.accepts(chain) {
             return Err(SessionError::Dismissed);
         }
-        Ok(self.credentials.roll().enter(certificate, chain, policy.edition))
+        Ok(self.credentials.roll().enter(certificate, chain, &policy, self.began))
     }
 }
 

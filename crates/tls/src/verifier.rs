@@ -1,19 +1,25 @@
-//! What comes before the library's check of a chain, at both ends of every link.
+//! What comes before and after the library's check of a chain, at both ends of every link.
 //!
 //! The library searches for a path among whatever certificates a peer has sent, before it checks any signature. Fifty
-//! made-up ones that name each other keep it busy for seconds. So a long chain is refused unseen.
+//! made-up ones that name each other keep it busy for seconds. So a long chain is refused unseen. A chain that it accepts
+//! must also have no [revoked](crate::revocations) certificate, and end in an [authority that still counts](crate::anchors).
 
 use std::iter;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::VerifierBuilderError;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{
-    CertificateError, DigitallySignedStruct, DistinguishedName, Error, OtherError, SignatureScheme,
+    CertificateError, DigitallySignedStruct, DistinguishedName, Error, OtherError, RootCertStore,
+    SignatureScheme,
 };
 
-use crate::clock::Validity;
+use crate::anchors::Anchor;
+use crate::clock::{Validity, system_time, unix_time};
+use crate::revocations::Revocations;
 
 /// There are at most 16 paths through these.
 const MAX_INTERMEDIATES: usize = 3;
@@ -25,23 +31,86 @@ pub(crate) struct LongChain;
 /// One of the library's verifiers, with a bound on its work and a [corrected clock](crate::clock).
 #[derive(Debug)]
 pub(crate) struct Verifier<V: ?Sized> {
-    pub library: Arc<V>,
+    /// It trusts every authority.
+    library: Arc<V>,
+    authorities: Vec<ForAuthority<V>>,
+    pub revocations: Arc<Revocations>,
     /// That of this process's own certificate.
     pub own: Validity,
 }
 
+/// A verifier of the library that trusts one authority.
+#[derive(Debug)]
+struct ForAuthority<V: ?Sized> {
+    library: Arc<V>,
+    end: UnixTime,
+    is_revoked: bool,
+}
+
+impl<V: ?Sized> ForAuthority<V> {
+    fn objection(&self, time: UnixTime) -> Option<CertificateError> {
+        let expiry =
+            (time > self.end).then_some(CertificateError::ExpiredContext { time, not_after: self.end });
+        self.is_revoked.then_some(CertificateError::Revoked).or(expiry)
+    }
+}
+
 impl<V: ?Sized> Verifier<V> {
-    /// The time at which to judge a chain, unless it is too long.
-    fn screen(
+    pub(crate) fn new(
+        anchors: &[Anchor],
+        revocations: Arc<Revocations>,
+        own: Validity,
+        build: impl Fn(Arc<RootCertStore>) -> Result<Arc<V>, VerifierBuilderError>,
+    ) -> Result<Self, VerifierBuilderError> {
+        let all = anchors.iter().flat_map(|anchor| anchor.roots.roots.clone());
+        let for_one = |anchor: &Anchor| {
+            let (end, is_revoked) = (unix_time(anchor.end), anchor.is_revoked);
+            Ok(ForAuthority { library: build(anchor.roots.clone())?, end, is_revoked })
+        };
+        let authorities = anchors.iter().map(for_one).collect::<Result<_, VerifierBuilderError>>()?;
+        Ok(Self { library: build(Arc::new(all.collect()))?, authorities, revocations, own })
+    }
+
+    /// `check` asks one of the library's verifiers about the chain, at a time.
+    fn judge<T>(
         &self,
         holder: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
         clock: UnixTime,
-    ) -> Result<UnixTime, Error> {
+        check: impl Fn(&V, UnixTime) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         if intermediates.len() > MAX_INTERMEDIATES {
             return Err(CertificateError::Other(OtherError(Arc::new(LongChain))).into());
         }
-        Ok(self.own.time_for(iter::once(holder).chain(intermediates), clock))
+        let mut chain = iter::once(holder).chain(intermediates);
+        let now = self.own.time_for(chain.clone(), clock);
+        let verified = check(&self.library, now)?;
+        if chain.any(|certificate| self.revocations.has_certificate(certificate)) {
+            return Err(CertificateError::Revoked.into());
+        }
+        if self.authorities.iter().all(|authority| authority.objection(now).is_none()) {
+            return Ok(verified);
+        }
+        let vouching = self.authorities.iter().filter(|authority| check(&authority.library, now).is_ok());
+        let objections: Option<Vec<_>> = vouching.map(|authority| authority.objection(now)).collect();
+        objections
+            .map_or(Ok(verified), |mut all| Err(all.pop().unwrap_or(CertificateError::UnknownIssuer).into()))
+    }
+
+    /// When each authority ends.
+    pub(crate) fn ends(&self) -> impl Iterator<Item = UnixTime> {
+        self.authorities.iter().map(|authority| authority.end)
+    }
+}
+
+impl Verifier<dyn ClientCertVerifier> {
+    /// When the last of the authorities that vouch for `chain` ends.
+    pub(crate) fn last_authority_of(&self, chain: &[CertificateDer<'_>]) -> Option<SystemTime> {
+        let now = self.own.time_for(chain.iter(), UnixTime::now());
+        let vouches = |it: &&ForAuthority<dyn ClientCertVerifier>| {
+            !it.is_revoked && it.library.verify_client_cert(&chain[0], &chain[1..], now).is_ok()
+        };
+        self.authorities.iter().filter(vouches).map(|it| system_time(it.end)).max()
     }
 }
 
@@ -83,7 +152,9 @@ impl<V: ClientCertVerifier + ?Sized> ClientCertVerifier for Verifier<V> {
         intermediates: &[CertificateDer<'_>],
         clock: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.library.verify_client_cert(holder, intermediates, self.screen(holder, intermediates, clock)?)
+        self.judge(holder, intermediates, clock, |library, now| {
+            library.verify_client_cert(holder, intermediates, now)
+        })
     }
 
     check_signatures_as_the_library_does!();
@@ -98,8 +169,9 @@ impl<V: ServerCertVerifier + ?Sized> ServerCertVerifier for Verifier<V> {
         ocsp_response: &[u8],
         clock: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let now = self.screen(holder, intermediates, clock)?;
-        self.library.verify_server_cert(holder, intermediates, name, ocsp_response, now)
+        self.judge(holder, intermediates, clock, |library, now| {
+            library.verify_server_cert(holder, intermediates, name, ocsp_response, now)
+        })
     }
 
     check_signatures_as_the_library_does!();

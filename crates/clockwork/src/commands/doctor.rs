@@ -49,7 +49,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let data_dir = place
         .filter(|(_, node)| !node.is_router())
         .map(|(cluster, node)| cluster.node(node).data_dir.clone());
-    let folder = args.dir.clone().or(data_dir).or(voter.map(|it| it.data_dir.clone())).unwrap_or_else(|| ".".into());
+    let folder =
+        args.dir.clone().or(data_dir).or(voter.map(|it| it.data_dir.clone())).unwrap_or_else(|| ".".into());
     let (address, peers) = match place {
         Some((cluster, node)) => (cluster.node(node).transfer.listen_on()?, peers_of(cluster, node)?),
         None => ((Ipv4Addr::LOCALHOST, 0).into(), Vec::new()),

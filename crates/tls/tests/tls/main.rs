@@ -1,5 +1,6 @@
 //! Certificates, sessions and frames, with no sockets.
 
+mod chains;
 mod changes;
 mod frames;
 mod gateways;

@@ -20,6 +20,9 @@ fn certificates_and_revocations_from_openssl_work_like_our_own() {
     };
 
     follow_next_recipe();
+    let mut strictly = Command::new("openssl");
+    strictly.args(["verify", "-x509_strict", "-CAfile", "authorities.pem", "holders/r0s0.pem"]);
+    assert!(strictly.current_dir(place.path().join("certificates")).status().unwrap().success());
     let folder = Folder(place.path().join("certificates"));
     let [gateway, node] =
         ["gateway", "r0s0"].map(|name| Credentials::load(&folder, &folder.holder(name)).unwrap());
