@@ -14,7 +14,7 @@ The archiver published a file by renaming it, and kept other writers out of a fo
 | Two archivers on two mounts of one folder published 179 rows for 100 payments. | Linux hands a directory's `flock` to no file server. |
 | The archiver ended on a store without the call that deletes many objects. | The client used that call for a single file too. |
 
-An earlier fix, for [a 409 on a copy](bugs/README.md), had added that one status to a list of errors to repeat. That was the wrong lesson: the list can never be whole.
+An earlier fix, for [a 409 on a copy](bugs/s3-conflict-loses-an-archive-file.md), had added that one status to a list of errors to repeat. That was the wrong lesson: the list can never be whole.
 
 ## Options
 
