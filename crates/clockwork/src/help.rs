@@ -28,7 +28,18 @@ const GROUPS: &[(&str, &[&str])] = &[
     ("For operators: the processes of a cluster", &["node", "spare", "router", "arbiter", "edge"]),
     (
         "For operators: day to day",
-        &["status", "wait", "drain", "restart", "move", "replica", "routers", "raise-memory", "backup"],
+        &[
+            "status",
+            "wait",
+            "drain",
+            "restart",
+            "move",
+            "replica",
+            "routers",
+            "voter",
+            "raise-memory",
+            "backup",
+        ],
     ),
     ("For operators: after a disaster", &["inspect", "restore", "recover"]),
     (

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use anyhow::bail;
-use config::{Address, NodeConfig, VoterConfig};
+use config::{Address, Cluster, NodeConfig, VoterConfig};
 
 /// The first port on a host, unless the operator chooses another.
 pub const FIRST_PORT: u16 = 7400;
@@ -43,6 +43,17 @@ pub fn addresses_on<'a>(
         }
     }
     Ok(addresses.as_chunks().0.to_vec())
+}
+
+/// The first of the usual ports on `host` that `cluster` leaves free for one more process.
+pub fn first_free_port(cluster: &Cluster, host: &str) -> u16 {
+    let of_voters = cluster.voters.iter().flat_map(VoterConfig::addresses);
+    let taken = cluster.processes().flat_map(NodeConfig::addresses).chain(of_voters);
+    let taken = taken.map(|(_, address)| address).chain(cluster.edges.iter().map(|edge| &edge.metrics));
+    let taken: Vec<_> = taken.filter(|it| it.host().eq_ignore_ascii_case(host)).map(Address::port).collect();
+    let is_free =
+        |&first: &u16| !taken.iter().any(|port| port.wrapping_sub(first) < NodeConfig::PORTS as u16);
+    (FIRST_PORT..=u16::MAX).step_by(PORT_STEP).find(is_free).unwrap_or(FIRST_PORT)
 }
 
 /// Which of a process's `addresses` a voter takes, so that metrics are at the same offset for all.

@@ -143,7 +143,7 @@ impl Layout {
     fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {
         let layout = Self {
             grid,
-            voters: 1,
+            voters: config::fewest_voters(grid.replicas),
             has_configuration: true,
             hash_key: HashKey::new(rand::random()),
             overrides: Vec::new(),

@@ -5,7 +5,9 @@ use std::process::ExitStatus;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use arbiter::VoterState;
 use server::admin;
+use tls::Role;
 use types::NodeSet;
 
 use crate::{LocalCluster, LocalError, Process};
@@ -18,7 +20,13 @@ impl LocalCluster {
         self.obstacle(nodes).is_none()
     }
 
-    /// Waits until they do. It gives up early if one of them, or a voter, ends by itself.
+    /// Whether some record has yet to name a voter that runs. Until it does, the loss of another voter may end the quorum.
+    pub fn has_joining_voter(&self) -> bool {
+        let Ok(operator) = self.cluster().credentials_for(Role::Operator) else { return false };
+        arbiter::connect(self.cluster(), operator).survey().iter().any(|it| it.state == VoterState::Joining)
+    }
+
+    /// Waits until all of `nodes` serve. It gives up early if one of them, or a voter, ends by itself.
     pub fn wait_until_serving(&mut self, nodes: NodeSet, limit: Duration) -> Result<(), LocalError> {
         let deadline = Instant::now() + limit;
         while let Some(obstacle) = self.obstacle(nodes) {

@@ -28,7 +28,7 @@ fn clusters_laid_out_at_once_share_no_port_although_none_of_them_runs() {
     let lay_out = |folder: std::path::PathBuf| thread::spawn(move || create(&folder).unwrap());
     let threads: Vec<_> = (0..40).map(|index| lay_out(root.path().join(index.to_string()))).collect();
     let clusters: Vec<_> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
-    assert_eq!(clusters.iter().flat_map(ports).collect::<BTreeSet<_>>().len(), 40 * 22);
+    assert_eq!(clusters.iter().flat_map(ports).collect::<BTreeSet<_>>().len(), 40 * 26);
 }
 
 #[test]

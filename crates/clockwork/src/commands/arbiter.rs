@@ -1,7 +1,11 @@
 //! `clockwork arbiter`.
 
+use std::env;
 use std::process::ExitCode;
 
+use arbiter::Ending;
+
+use super::node::start_again;
 use crate::cluster_file::ClusterFile;
 
 #[derive(Debug, clap::Args)]
@@ -15,6 +19,11 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
-    arbiter::serve(&cluster, cluster.find_voter(args.name.as_deref())?)?;
-    Ok(ExitCode::SUCCESS)
+    // Asked now, because by the time of a restart a new release may have taken this one's path.
+    let program = env::current_exe()?;
+    net::host::raise_descriptor_limit();
+    match arbiter::serve(&cluster, cluster.find_voter(args.name.as_deref())?)? {
+        Ending::Exit => Ok(ExitCode::SUCCESS),
+        Ending::Restart => Err(start_again(&program, "voter")),
+    }
 }

@@ -79,7 +79,7 @@ struct Purchase {
 
 impl<'a> Demo<'a> {
     fn start(folder: &Path, stop: &'a Stop) -> anyhow::Result<Self> {
-        say!("1. Start two replicas, a spare, and an arbiter to break ties between them");
+        say!("1. Start two replicas, a spare, and three voters to break ties between them");
         let began = Instant::now();
         let mut local = LocalCluster::create(&env::current_exe()?, folder, &Layout::small(GRID))?;
         local.start_all()?;

@@ -91,7 +91,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             say!("{ending}");
         }
         let is_edge_late = || local.pid(Process::Edge).is_some() && !is_listening(&http);
-        if !has_served && local.is_serving(local.cluster().grid.processes()) && !is_edge_late() {
+        if !has_served
+            && local.is_serving(local.cluster().grid.processes())
+            && !is_edge_late()
+            && !local.has_joining_voter()
+        {
             has_served = true;
             suggest(&binary, &local.file());
             suggest_page(local.cluster());

@@ -1,10 +1,11 @@
 //! `clockwork node`, `clockwork spare` and `clockwork router`.
 
+use std::env;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, ExitCode};
-use std::{env, io};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use server::admin::AfterDrain;
 use tls::Role;
 
@@ -74,10 +75,14 @@ fn run_as(role: Role, file: &ClusterFile, name: &str) -> anyhow::Result<ExitCode
         AfterDrain::Exit => Ok(ExitCode::SUCCESS),
         AfterDrain::Restart => {
             scheduling.restore();
-            let error: io::Error = Command::new(&program).args(env::args_os().skip(1)).exec();
-            Err(error).with_context(|| {
-                format!("cannot start {} again; start the {role} by hand", program.display())
-            })
+            Err(start_again(&program, role.name()))
         }
     }
+}
+
+/// Executes `program` in place of this process, with the same arguments. It returns only if that fails.
+pub fn start_again(program: &Path, what: &str) -> anyhow::Error {
+    let error = Command::new(program).args(env::args_os().skip(1)).exec();
+    anyhow::Error::new(error)
+        .context(format!("cannot start {} again; start the {what} by hand", program.display()))
 }

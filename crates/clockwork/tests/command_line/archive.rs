@@ -264,9 +264,9 @@ fn expect_gap_after_restore(old: &Harness) {
 
 /// Has shard 0 go on without what `work` did, from old copies of its disks and the arbiter's. That leaves no record of a loss.
 fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
-    while_stopped(harness, "mkdir old && cp -a arbiter r?s0 old");
+    while_stopped(harness, "mkdir old && cp -a arbiter? r?s0 old");
     work(harness);
-    while_stopped(harness, "rm -r arbiter r?s0 && mv old/* .");
+    while_stopped(harness, "rm -r arbiter? r?s0 && mv old/* .");
 }
 
 /// Has shard 0 go on without what `work` did, by `--risk-lost-answers-without`.
@@ -276,9 +276,7 @@ pub fn lose_at_a_risk(harness: &mut Harness, work: impl FnOnce(&Harness)) {
     harness.kill(R0S0);
     work(harness);
     harness.kill_everything();
-    for folder in ["arbiter", "r1s0"] {
-        std::fs::remove_dir_all(harness.path().join(folder)).unwrap();
-    }
+    ["arbiter", "r1s0"].iter().for_each(|name| harness.wipe(name).unwrap());
     harness.start("arbiter").unwrap();
     (nodes - emptied).iter().for_each(|node| harness.start(node).unwrap());
     let rebuild = "recover rebuild-configuration --risk-lost-answers-without r1s0";
@@ -323,7 +321,7 @@ fn a_backup_with_changes_that_were_lost_without_a_record_leaves_a_gap_too() {
 
 /// Stops the cluster, keeps its disks under the name `save`, and starts it from those that were kept as `load`.
 fn switch_disks(harness: &mut Harness, save: &str, load: &str) {
-    while_stopped(harness, &format!("mkdir {save} && mv arbiter r?s? {save} && cp -a {load}/* ."));
+    while_stopped(harness, &format!("mkdir {save} && mv arbiter? r?s? {save} && cp -a {load}/* ."));
 }
 
 /// Stops the cluster, runs a shell `script` in its folder, and starts it again.

@@ -46,7 +46,9 @@ fn a_taken_port_is_named() {
     );
     harness.run("node --name r0s0").fails_with(&format!("cannot listen on {gateways}"));
     harness.run("node --name r1s0").fails_with(&format!("cannot listen on {frames}"));
-    harness.run("arbiter").fails_with(&format!("cannot listen on {}", cluster.voters[0].address));
+    harness
+        .run("arbiter --name arbiter0")
+        .fails_with(&format!("cannot listen on {}", cluster.voters[0].address));
 }
 
 #[test]
@@ -60,7 +62,7 @@ fn a_node_that_could_outgrow_its_machine_does_not_start() {
 fn a_second_process_on_a_folder_is_turned_away_and_the_first_carries_on() {
     let harness = Harness::serving();
     harness.run("node --name r0s0").fails_with("another process is using");
-    harness.run("arbiter").fails_with("another process is using");
+    harness.run("arbiter --name arbiter0").fails_with("another process is using");
     harness.run("dev --dir .").fails_with("another process is running the cluster");
     assert_eq!(harness.balance(), 1000);
 }
@@ -71,13 +73,12 @@ fn the_folder_of_another_cluster_is_refused_and_left_as_it_was() {
     owner.kill_everything();
     let folder_of = |process: Process| owner.local().data_dir(process).display();
     let layout = Layout::small(PAIR).set("nodes.r0s0.data_dir", folder_of(R0S0.into()));
+    let layout = layout.set("voters.arbiter0.data_dir", folder_of(Process::Voter(0))).without_configuration();
     let stranger = Harness::laid_out(&layout);
-    fs::copy(format!("{}/record-0", folder_of(Process::Voter(0))), stranger.path().join("arbiter0/record-0"))
-        .unwrap();
 
     let owners_id = owner.cluster().id.to_string();
     stranger.run("node --name r0s0").fails_with(&owners_id);
-    stranger.run("arbiter").fails_with(&owners_id);
+    stranger.run("arbiter --name arbiter0").fails_with(&owners_id);
     owner.start_all().unwrap();
     assert_eq!(owner.balance(), 1000);
 }

@@ -11,14 +11,17 @@ use crate::support::{Background, clockwork, decide, eventually, exists, signal, 
 
 const DEV: &str = "dev --dir . --set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
 
-/// Starts `dev`, and gives the pids of its nodes and then of its arbiter.
+/// Starts `dev`, and gives the pids of its nodes and then of its voters.
 fn start(folder: &Path, options: &str) -> (Background, Vec<u64>) {
     let mut dev = Background::start(folder, &format!("{DEV} {options}"));
     dev.wait_for("Every node is serving");
-    let is_whole = |status: &Value| status["arbiter_pid"].is_u64() && !states(status).contains(&"down");
+    let is_whole = |status: &Value| {
+        status["voters"].as_array().unwrap().iter().all(|it| it["pid"].is_u64())
+            && !states(status).contains(&"down")
+    };
     let status = status_when(folder, "every process", is_whole);
-    let nodes = status["nodes"].as_array().unwrap().iter().map(|node| &node["pid"]);
-    (dev, nodes.chain([&status["arbiter_pid"]]).map(|pid| pid.as_u64().unwrap()).collect())
+    let processes = ["nodes", "voters"].iter().flat_map(|list| status[list].as_array().unwrap());
+    (dev, processes.map(|it| it["pid"].as_u64().unwrap()).collect())
 }
 
 #[test]
@@ -26,7 +29,7 @@ fn sigterm_stops_every_process_and_the_same_command_resumes_the_ledger() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
     let (mut dev, pids) = start(folder, "--shards 2");
-    assert_eq!(pids.len(), 5);
+    assert_eq!(pids.len(), 7);
     decide(folder, "open --account 7 --balance 70").exits(0);
     assert!(dev.end_with(Signal::TERM).success());
     assert!(!pids.into_iter().any(exists));

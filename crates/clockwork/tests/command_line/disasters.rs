@@ -123,7 +123,7 @@ fn a_wrong_balance_that_reached_a_checkpoint_is_found_and_replaced_under_checked
 }
 
 #[test]
-fn a_lost_replica_a_full_disk_a_lost_arbiter_and_a_restart_of_all_are_each_repaired_under_checked_load() {
+fn a_lost_replica_a_full_disk_a_lost_voter_and_a_restart_of_all_are_each_repaired_under_checked_load() {
     let mut harness = Harness::started(&Layout::small(PAIR));
     let load = harness.checked_load(12);
     harness.wipe(R1S0).unwrap();
@@ -139,9 +139,9 @@ fn a_lost_replica_a_full_disk_a_lost_arbiter_and_a_restart_of_all_are_each_repai
     harness.start(R0S0).unwrap();
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
 
-    harness.wipe("arbiter").unwrap();
-    harness.start("arbiter").unwrap();
-    status_when(harness.path(), "the new arbiter", |status| status["arbiter_state"] == "serving");
+    harness.wipe("arbiter1").unwrap();
+    harness.start("arbiter1").unwrap();
+    status_when(harness.path(), "the new voter", |status| status["voters"][1]["state"] == "serving");
 
     harness.kill_everything();
     harness.start_all().unwrap();

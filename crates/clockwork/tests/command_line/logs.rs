@@ -1,7 +1,7 @@
 //! What the logs say of a change of epoch.
 
+use harness::Layout;
 use harness::rig::Harness;
-use harness::{Layout, Process};
 use serde_json::Value;
 use types::{Grid, NodeId};
 
@@ -40,7 +40,7 @@ fn every_node_logs_the_same_reason_for_an_epoch_even_one_that_slept_through_it()
     let layout = Layout::small(TRIO).set("crash_after", 2_000).set("hung_after", 30_000);
     let mut harness = Harness::laid_out(&layout.set("skew_bound_micros", 1_000_000));
     let r0s0 = Background::start_with_variable(harness.path(), "node --name r0s0", JSON);
-    for process in [Process::Voter(0), R1S0.into(), R2S0.into()] {
+    for process in ["arbiter", "r1s0", "r2s0"] {
         harness.start(process).unwrap();
     }
     let began = adoption(&r0s0, "r0s0, r1s0, r2s0", "the cluster started");

@@ -23,7 +23,7 @@ fn a_loss_names_the_silent_witness_and_its_log_is_kept() {
 
     let advice = || Some(harness.run("recover accept-loss")).filter(|ran| ran.stdout.contains("MAY LOSE"));
     eventually("the advice", advice).says("spare0 does not answer").says("r0s0 does not answer");
-    let accept = || Some(harness.run("recover accept-loss --lose-acknowledged-answers").code? == 0);
+    let accept = || Some(harness.run("recover accept-loss --shard 0 --lose-acknowledged-answers").code? == 0);
     eventually("the consent", || accept().filter(|&is_given| is_given));
     harness.start("spare0").unwrap();
     assert_eq!(harness.balance(), 1_000);
@@ -45,7 +45,7 @@ fn a_replica_that_was_given_up_keeps_even_its_last_answer() {
     harness.decide(&format!("authorize --account 1 --amount 7 --id {id}")).exits(0);
     harness.kill("r0s0");
     harness.start("r1s0").unwrap();
-    let accept = || Some(harness.run("recover accept-loss --lose-acknowledged-answers").code? == 0);
+    let accept = || Some(harness.run("recover accept-loss --shard 0 --lose-acknowledged-answers").code? == 0);
     eventually("the consent", || accept().filter(|&is_given| is_given));
 
     harness.start("r0s0").unwrap();
@@ -67,20 +67,21 @@ fn inspect_finds_a_replica_that_has_anothers_place() {
 }
 
 #[test]
-fn a_loss_waits_for_an_arbiter_that_is_in_doubt_and_says_how_to_end_that() {
+fn a_loss_waits_for_voters_that_have_lost_their_disks_and_says_how_to_go_on() {
     let mut harness = Harness::started(&Layout::small(Grid { spares: 1, ..PAIR }));
     harness.decide("open --account 1 --balance 1000").exits(0);
     harness.wait_until_all_serve().unwrap();
-    // A spare that has yet to write a configuration down could vouch for none.
+    // A spare that has yet to write a configuration down could show none.
     eventually("the spare's folder", || {
         let report = server::admin::process_status(harness.cluster(), types::NodeId::spare(0)).ok()?;
         report.witnesses.iter().any(|it| it.durable.slot > types::Slot(0)).then_some(())
     });
     harness.kill_everything();
+    harness.wipe("arbiter").unwrap();
     harness.start("arbiter").unwrap();
     ["r0s0", "spare0"].into_iter().for_each(|name| harness.start(name).unwrap());
 
-    let accept = "recover accept-loss --lose-acknowledged-answers";
+    let accept = "recover accept-loss --shard 0 --lose-acknowledged-answers";
     eventually("the advice", || harness.run(accept).stderr.contains("rebuild-configuration").then_some(()));
     for line in ["recover rebuild-configuration --risk-lost-answers-without r1s0", accept] {
         eventually(line, || harness.run(line).code.filter(|&code| code == 0));

@@ -29,3 +29,4 @@ mod routers;
 mod shipping;
 mod spares;
 mod support;
+mod voters;

@@ -146,7 +146,7 @@ fn the_metrics_show_a_lost_arbiter_before_it_is_needed() {
     wait_for(&harness, "\nclockwork_arbiter_up 0");
     harness.start("arbiter").unwrap();
     wait_for(&harness, "\nclockwork_arbiter_up 1");
-    // An arbiter that has lost its disk is of no use until the nodes have caught it up, which takes both replicas.
+    // Voters that have all lost their disks are of no use until an operator rebuilds the records, which takes both replicas.
     harness.kill("arbiter");
     harness.kill(R1S0);
     harness.wipe("arbiter").unwrap();
@@ -158,6 +158,7 @@ fn the_metrics_show_a_lost_arbiter_before_it_is_needed() {
         assert!(get(&harness, R0S0, "/metrics").unwrap().1.contains("\nclockwork_arbiter_up 0"));
     }
     harness.start(R1S0).unwrap();
+    harness.rebuild_configuration().unwrap();
     wait_for(&harness, "\nclockwork_arbiter_up 1");
 }
 
@@ -185,7 +186,7 @@ fn random_bytes_at_every_port_change_nothing() {
 
 #[test]
 fn a_log_that_nobody_reads_holds_up_neither_a_node_nor_the_arbiter() {
-    let mut harness = Harness::laid_out(&Layout::small(PAIR));
+    let mut harness = Harness::laid_out(&Layout::small(PAIR).with_voters(1));
     // A socket stands in for the pipe, because it can be filled without blocking.
     let (mut full, _unread) = UnixStream::pair().unwrap();
     full.set_nonblocking(true).unwrap();

@@ -193,7 +193,7 @@ fn faults_add_up_until_they_are_cleared() {
 
     harness.run("fault clear").exits(0);
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
-    harness.run("status").exits(0).says("r1s0     serving");
+    harness.run("status").exits(0).says("r1s0      serving");
 }
 
 #[test]
@@ -323,12 +323,13 @@ fn a_lost_configuration_is_rebuilt_only_with_the_word_of_every_node() {
     assert_eq!(harness.configuration(), None);
 
     harness.start(R1S0).unwrap();
+    harness.rebuild_configuration().unwrap();
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
     assert_eq!(harness.balance(), 999);
 }
 
 #[test]
-fn status_does_not_call_an_arbiter_in_doubt_unreachable() {
+fn status_does_not_call_empty_voters_unreachable() {
     let mut harness = Harness::serving();
     harness.kill_everything();
     harness.wipe("arbiter").unwrap();
@@ -338,7 +339,6 @@ fn status_does_not_call_an_arbiter_in_doubt_unreachable() {
     };
     has_note(&harness, "r0s0: it cannot reach the arbiter");
 
-    // The doubt lasts, as r1s0 may have gone on alone.
     harness.start("arbiter").unwrap();
     has_note(&harness, "r0s0: it waits for the arbiter to serve again");
 }
@@ -351,8 +351,8 @@ fn each_shards_configuration_is_rebuilt_alone_and_one_that_the_arbiter_has_is_le
     harness.kill(NodeId(2));
     harness.start("arbiter").unwrap();
     status_when(harness.path(), "the arbiter", |status| status["arbiter_state"] == "no configuration");
-    eventually("shard 1's configuration", || harness.configuration_of(types::ShardId(1)));
     harness.run("recover rebuild-configuration").fails_with("--risk-lost-answers-without r1s0");
+    eventually("shard 1's configuration", || harness.configuration_of(types::ShardId(1)));
     assert_eq!(harness.configuration(), None);
 
     // Shard 1 can fail over again, which takes it to an epoch that must not be replaced.

@@ -87,7 +87,7 @@ fn routers_follow_a_rebuilt_configuration_back_to_an_earlier_epoch() {
     harness.start("arbiter").unwrap();
     harness.start("r1s0").unwrap();
     succeeds(&harness, "recover rebuild-configuration --risk-lost-answers-without r0s0");
-    succeeds(&harness, "recover accept-loss --lose-acknowledged-answers");
+    succeeds(&harness, "recover accept-loss --shard 0 --lose-acknowledged-answers");
     assert_eq!(harness.balance(), 1000);
 }
 

@@ -96,6 +96,7 @@ fn a_lost_configuration_is_rebuilt_with_its_replacements() {
     replace(&mut harness, "r1s0", "spare0");
     harness.wipe("arbiter").unwrap();
     harness.start("arbiter").unwrap();
+    harness.rebuild_configuration().unwrap();
     assert_eq!(eventually("the configuration", || harness.configuration()).replacements.len(), 1);
 
     harness.wait_until_all_serve().unwrap();
@@ -134,8 +135,12 @@ fn a_configuration_is_not_rebuilt_behind_the_back_of_a_witness_that_is_down() {
     harness.start("spare0").unwrap();
     let rebuilt = || Some(harness.run(rebuild)).filter(|ran| ran.code == Some(0));
     eventually("the configuration", rebuilt).says("spare0 has seen epoch");
-    let accept =
-        || harness.run("recover accept-loss --lose-acknowledged-answers").code.filter(|&code| code == 0);
+    let accept = || {
+        harness
+            .run("recover accept-loss --shard 0 --lose-acknowledged-answers")
+            .code
+            .filter(|&code| code == 0)
+    };
     eventually("the consent", accept);
     assert_eq!(harness.balance(), 999);
 }
@@ -188,8 +193,12 @@ fn after_more_than_f_machines_are_destroyed_the_loss_can_be_accepted() {
     for name in ["r1s0", "spare0"] {
         harness.start(name).unwrap();
     }
-    let accept =
-        || harness.run("recover accept-loss --lose-acknowledged-answers").code.filter(|&code| code == 0);
+    let accept = || {
+        harness
+            .run("recover accept-loss --shard 0 --lose-acknowledged-answers")
+            .code
+            .filter(|&code| code == 0)
+    };
     eventually("the consent", accept);
     assert_eq!(harness.balance(), 1_000);
 }

@@ -131,7 +131,7 @@ pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
 pub fn status_when(folder: &Path, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
     eventually(what, || {
         let run = clockwork(folder, "status --json");
-        let code = i32::from(run.json()["serving"] != true);
+        let code = i32::from(run.json()["serving"] != true || run.json()["quorum"] != true);
         Some(run.exits(code).json()).filter(&holds)
     })
 }
@@ -334,5 +334,6 @@ impl CommandLine for Harness {
 fn in_service(mut harness: Harness) -> Harness {
     harness.start_all().unwrap();
     harness.wait_until_in_service(harness.cluster().grid.processes()).unwrap();
+    eventually("the voters", || (!harness.local().has_joining_voter()).then_some(()));
     harness
 }

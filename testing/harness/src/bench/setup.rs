@@ -95,7 +95,7 @@ impl Setup {
         Ok(Self {
             scenario,
             grid,
-            voters: args.voters.unwrap_or(1),
+            voters: args.voters.unwrap_or(config::fewest_voters(args.replicas)),
             with_voter: args.with_voter,
             replicas_lost: args.replicas_lost,
             one_node: args.one_node,

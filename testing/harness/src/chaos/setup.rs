@@ -51,7 +51,7 @@ pub(crate) fn grid(replicas: u8, shards: u16) -> Setup {
         grid: Grid::new(replicas, shards),
         workload: Workload::default(),
         relaxed: None,
-        voters: 1,
+        voters: config::fewest_voters(replicas),
         overrides: Vec::new(),
     }
 }

@@ -185,9 +185,10 @@ impl Harness {
         self.expected_alarms.push(text);
     }
 
-    /// How many times the process has logged `text`, in all its lives.
+    /// How many times the process has logged `text`, in all its lives. For `arbiter` it is the least of any voter.
     pub fn count_in_log(&self, name: &str, text: &str) -> usize {
-        self.local.log(self.process(name)).matches(text).count()
+        let count = |process| self.local.log(process).matches(text).count();
+        self.processes(name).into_iter().map(count).min().unwrap_or(0)
     }
 
     /// Puts a remark on the time line.

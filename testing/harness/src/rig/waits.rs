@@ -77,6 +77,13 @@ impl Harness {
         Ok(())
     }
 
+    /// Runs `recover rebuild-configuration` until it has had the word of every process.
+    pub fn rebuild_configuration(&mut self) -> Result<()> {
+        self.wait("the configuration is rebuilt", |harness| {
+            Ok(harness.operate(&["recover", "rebuild-configuration"]).is_ok())
+        })
+    }
+
     /// Lets the load run.
     pub fn let_run(&mut self, millis: u64) -> Result<()> {
         thread::sleep(Duration::from_millis(millis));
@@ -89,11 +96,14 @@ impl Harness {
     }
 
     /// Waits until every node and router serves, each shard in one epoch that has all its replicas as members, and
-    /// every spare stands by.
+    /// every spare stands by. If all voters run, it waits for them too.
     pub fn wait_until_all_serve(&mut self) -> Result<()> {
         self.wait("every node serves", |harness| Ok(harness.statuses_if_all_serve().is_some()))?;
         let routers = self.cluster().grid.router_ids();
         self.wait("every router serves", |harness| Ok(harness.local.is_serving(routers)))?;
+        if self.local.voters().all(|voter| self.is_awake(voter)) {
+            self.wait("every voter is named", |harness| Ok(!harness.local.has_joining_voter()))?;
+        }
         self.note("every node serves");
         Ok(())
     }

@@ -34,15 +34,8 @@ pub struct MoveArgs {
     cluster: ClusterFile,
     /// Such as r1s0 or router2. It may be running, or gone for good
     node: String,
-    /// Its new host
-    #[arg(long)]
-    host: String,
-    /// The name of the new host's machine, if the host's own does not tell it [default: that of the other processes there]
-    #[arg(long)]
-    machine: Option<String>,
-    /// The new host's zone [default: that of the other processes there, or else the node's usual one]
-    #[arg(long)]
-    zone: Option<String>,
+    #[command(flatten)]
+    host: NewHost,
     // This saves one of a move's two copies, and needs no spare with room. The time was not measured. It is off because
     // the shard then has a replica fewer until the copy ends. Turn it on if no spare has room, and keep the old disk.
     // See journal/bugs/move-drains-before-it-copies.md.
@@ -58,6 +51,34 @@ pub struct MoveArgs {
     older_feed: OlderFeed,
     #[command(flatten)]
     output_mode: OutputMode,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct NewHost {
+    /// Its new host
+    #[arg(long)]
+    pub host: String,
+    /// The name of the new host's machine, if the host's own does not tell it [default: that of the other processes there]
+    #[arg(long)]
+    machine: Option<String>,
+    /// The new host's zone [default: that of the other processes there, or else its usual one]
+    #[arg(long)]
+    zone: Option<String>,
+}
+
+impl NewHost {
+    /// The old `machine` and `zone` say nothing of the new host.
+    pub fn place(&self, cluster: &Cluster, process: &str, draft: Draft) -> Draft {
+        let there = cluster.processes().filter(|it| it.frames.host() == self.host);
+        // The process itself is among them if only its ports change.
+        let neighbour = there.max_by_key(|it| (it.name == process, it.machine.is_some()));
+        let given =
+            [("machine", &self.machine), ("zone", &self.zone)].into_iter().filter_map(|(key, name)| {
+                let key = format!("{}.{key}", config::table_of(process));
+                Some(Override::new(&key, format_args!("{:?}", name.as_ref()?)))
+            });
+        draft.with_place_like(process, neighbour.map(|it| &*it.name)).with(&given.collect::<Vec<_>>())
+    }
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -93,9 +114,11 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     let path = &args.cluster.path;
     let process = before.find(&args.node)?;
     let moved = NodeSet::only(process);
-    let addresses = addresses_on([&*args.host], args.port)?;
-    let draft =
-        || Draft::read(path).map(|draft| args.place(&before, draft).with_node(&args.node, &addresses[0]));
+    let addresses = addresses_on([&*args.host.host], args.port)?;
+    let draft = || {
+        Draft::read(path)
+            .map(|draft| args.host.place(&before, &args.node, draft).with_node(&args.node, &addresses[0]))
+    };
     draft()?.check(path)?;
     let mut successor = None;
     if is_gone(&before, process)? {
@@ -155,19 +178,6 @@ impl MoveArgs {
             ));
         }
         Ok(None)
-    }
-
-    /// The old `machine` and `zone` say nothing of the new host.
-    fn place(&self, cluster: &Cluster, draft: Draft) -> Draft {
-        let there = cluster.processes().filter(|it| it.frames.host() == self.host);
-        // The process itself is among them if only its ports change.
-        let neighbour = there.max_by_key(|it| (it.name == self.node, it.machine.is_some()));
-        let given =
-            [("machine", &self.machine), ("zone", &self.zone)].into_iter().filter_map(|(key, name)| {
-                let key = format!("{}.{key}", config::table_of(&self.node));
-                Some(Override::new(&key, format_args!("{:?}", name.as_ref()?)))
-            });
-        draft.with_place_like(&self.node, neighbour.map(|it| &*it.name)).with(&given.collect::<Vec<_>>())
     }
 
     fn tell_place(&self, old: &NodeConfig, new: &NodeConfig) {

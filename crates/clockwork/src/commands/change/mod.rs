@@ -1,4 +1,4 @@
-//! Changing a cluster while it serves: `drain`, `restart`, `wait`, `move`, `replica`, `routers` and `raise-memory`.
+//! Changing a cluster while it serves: `drain`, `restart`, `wait`, `move`, `replica`, `routers`, `voter` and `raise-memory`.
 
 mod drain;
 mod feed;
@@ -9,6 +9,7 @@ mod output_mode;
 mod restart;
 mod routers;
 mod successor;
+mod voters;
 mod wait;
 
 use std::process::ExitCode;
@@ -17,9 +18,9 @@ use std::process::ExitCode;
 pub enum Command {
     /// Have nodes or routers hand over and exit. Refuses if the cluster cannot spare them
     Drain(drain::Args),
-    /// Restart nodes and routers in place and in turn, each once the cluster is whole again
+    /// Restart voters, nodes and routers in place and in turn, each once the cluster is whole again
     Restart(restart::Args),
-    /// Wait until every node and router serves, and the older feed has been fetched
+    /// Wait until every node, router and voter serves, and the older feed has been fetched
     Wait(wait::Args),
     /// Have a spare take over from a node, drain it, and give it another host in the cluster file. Also for a router
     Move(layout::MoveArgs),
@@ -29,6 +30,9 @@ pub enum Command {
     /// Add routers that run on their own, or remove the last ones
     #[command(subcommand)]
     Routers(routers::Command),
+    /// Add, replace or remove a voter
+    #[command(subcommand)]
+    Voter(voters::Command),
     /// Give every shard more memory, up to four times what it was created with
     RaiseMemory(memory::Args),
 }
@@ -41,6 +45,7 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
         Command::Move(args) => layout::move_node(args)?,
         Command::Replica(command) => layout::change_replicas(command)?,
         Command::Routers(command) => routers::run(command)?,
+        Command::Voter(command) => voters::run(command)?,
         Command::RaiseMemory(args) => memory::run(args)?,
     }
     Ok(ExitCode::SUCCESS)

@@ -13,17 +13,18 @@ use super::drain::{expect_dispensable, read_members};
 use super::feed::OlderFeed;
 use super::last_router::wait_for_another_router;
 use super::output_mode::OutputMode;
+use super::voters;
 use super::wait::{Timeout, expect_whole};
 use crate::cluster_file::{ClusterFile, select_processes};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "Each node takes up its cluster file afresh, and the release that is now at its program's path."
+    after_help = "Each process takes up its cluster file afresh, and the release that is now at its program's path."
 )]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// Such as r1s0 or router2, or r1 for a whole replica set
+    /// Such as r1s0, router2 or arbiter0, or r1 for a whole replica set, or voters
     #[arg(default_value = "all", value_delimiter = ',')]
     nodes: Vec<String>,
     #[command(flatten)]
@@ -36,10 +37,26 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    let nodes = select_processes(&cluster, args.nodes.iter().map(String::as_str))?;
-    if expect_whole(&cluster).is_err() {
+    let (of_voters, others): (Vec<_>, Vec<_>) = args
+        .nodes
+        .iter()
+        .map(String::as_str)
+        .partition(|name| *name == "voters" || name.starts_with("arbiter"));
+    let nodes = select_processes(&cluster, others.iter().copied())?;
+    let mut chosen = Vec::new();
+    for name in of_voters.iter().filter(|&&name| name != "voters") {
+        chosen.push(cluster.find_voter(Some(name))?);
+    }
+    if of_voters.contains(&"voters") || others.contains(&"all") {
+        chosen = cluster.voters.iter().collect();
+    }
+    if !nodes.is_empty() && expect_whole(&cluster).is_err() {
         args.output_mode.say("Waiting until every node serves.");
         args.timeout.until_whole(&cluster).context("no node was restarted")?;
+    }
+    for voter in chosen {
+        voters::restart(&cluster, voter, args.timeout, args.output_mode)
+            .with_context(|| format!("stopped at {}", voter.name))?;
     }
     for node in nodes.iter() {
         let (name, started) = (cluster.grid.name(node), Instant::now());

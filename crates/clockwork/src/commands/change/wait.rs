@@ -11,6 +11,7 @@ use server::admin::{self, AdminError, Lineup, ProcessReport};
 
 use super::feed::OlderFeed;
 use super::output_mode::{OutputMode, name_list};
+use super::voters;
 use crate::cluster_file::{ClusterFile, names};
 use crate::survey::survey;
 
@@ -40,7 +41,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     args.timeout.until_whole(&cluster)?;
     args.older_feed.wait_until_whole(&cluster, args.timeout)?;
     // The wait for the feed may have taken minutes, so this looks at everything again.
-    args.timeout.until(|| expect_whole(&cluster).and_then(|()| expect_payments_taken(&cluster)))?;
+    args.timeout.until(|| {
+        expect_whole(&cluster)?;
+        voters::expect_all_serve(&cluster)?;
+        expect_payments_taken(&cluster)
+    })?;
     let routers = if cluster.grid.routers == 0 { "" } else { " and every router" };
     args.output_mode.say(format!("All {} nodes{routers} serve.", cluster.grid.size()));
     args.output_mode.report(&json!({ "serving": name_list(&cluster, cluster.grid.processes()) }));
@@ -50,6 +55,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 impl Timeout {
     pub fn of(longest: Duration) -> Self {
         Self { seconds: u32::MAX }.at_most(longest)
+    }
+
+    pub fn duration(self) -> Duration {
+        Duration::from_secs(self.seconds.into())
     }
 
     pub fn until_whole(self, cluster: &Cluster) -> anyhow::Result<()> {

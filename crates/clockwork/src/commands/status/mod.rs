@@ -1,8 +1,10 @@
-//! `clockwork status`. It prints whatever it finds, and succeeds only if every shard serves, and gateways have a router.
+//! `clockwork status`. It prints whatever it finds, and succeeds only if every shard serves, gateways have a router, and the
+//! voters have a quorum.
 
 mod copies;
 mod edges;
 mod extremes;
+mod voters;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -57,7 +59,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             say!("\n{}", notes.join("\n"));
         }
     }
-    Ok(if overview.is_serving() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if overview.is_serving() && overview.has_quorum() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 struct Overview<'a> {
@@ -135,26 +137,9 @@ impl<'a> Overview<'a> {
         !self.routers.is_empty() && !self.routers.iter().any(|(_, found)| takes_requests(found))
     }
 
-    fn has_every_configuration(&self) -> bool {
-        self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.configuration.is_some()))
-    }
-
     /// The sum of the shards' epochs, which rises whenever any does. Without one of them it would seem to fall.
     fn epoch(&self) -> Option<u64> {
         self.lineups.iter().map(|lineup| Some(lineup.as_ref()?.epoch.0)).sum()
-    }
-
-    fn arbiter_pid(&self) -> Option<u32> {
-        self.voters.iter().find_map(|voter| voter.pid)
-    }
-
-    fn arbiter_state(&self) -> &'static str {
-        match &self.arbiter {
-            Ok(_) if self.has_every_configuration() => "serving",
-            Ok(_) => "no configuration",
-            Err(_) if self.voters.iter().any(|it| it.state == VoterState::Incompatible) => "incompatible",
-            Err(_) => "down",
-        }
     }
 
     /// The folder of the process's replica, which is below its `data_dir` if it has another's place.
@@ -193,12 +178,14 @@ impl<'a> Overview<'a> {
             "cluster": self.cluster.id.to_string(),
             "serving": self.is_serving(),
             "epoch": self.epoch(),
-            "arbiter_pid": self.arbiter_pid(),
+            "quorum": self.has_quorum(),
+            "arbiter_pid": self.voters.iter().find_map(|voter| voter.pid),
             "arbiter_state": self.arbiter_state(),
             "shards": shards.collect::<Vec<_>>(),
             "nodes": nodes,
             "routers": routers,
             "spares": spares,
+            "voters": self.voters_to_json(),
             "edges": self.edges.iter().map(Edge::to_json).collect::<Vec<_>>(),
             "notes": self.notes(),
         })
@@ -217,6 +204,11 @@ impl<'a> Overview<'a> {
             }),
             (grid.routers > 0).then(|| format!("{} routers", share(&self.routers))),
             Some(format!("{} nodes", share(&self.nodes))),
+            Some(format!(
+                "{} of {} voters",
+                self.voters.iter().filter(|it| it.state == VoterState::Serving).count(),
+                self.voters.len()
+            )),
         ];
         let ready =
             self.spares.iter().filter(|(_, found)| found.as_ref().is_ok_and(|it| it.is_standing_by()));
@@ -280,7 +272,7 @@ impl<'a> Overview<'a> {
         format!("{} accounts.", count(accounts.sum()))
     }
 
-    /// A row for each of the `listed` processes, and for the arbiter.
+    /// A row for each of the `listed` processes, and for each voter and edge.
     fn table(&self, listed: NodeSet) -> String {
         // A shard's replicas stand together, as their epochs, slots and digests are to be compared.
         let mut nodes: Vec<_> = self.nodes.iter().collect();
@@ -313,15 +305,17 @@ impl<'a> Overview<'a> {
                 version,
             ]
         });
-        let arbiter = row([
-            "arbiter".into(),
-            self.arbiter_state().into(),
-            self.arbiter_pid().map(|pid| pid.to_string()).unwrap_or_default(),
-        ]);
+        let voters = self.each_voter().map(|(config, status)| {
+            row([
+                config.name.clone(),
+                status.state.name().into(),
+                status.pid.map(|pid| pid.to_string()).unwrap_or_default(),
+            ])
+        });
         let header =
             ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG", "VERSION"];
         let edges = self.edges.iter().map(|edge| row([edge.config.name.clone(), edge.state.into()]));
-        table(header, nodes.chain([arbiter]).chain(edges))
+        table(header, nodes.chain(voters).chain(edges))
     }
 
     /// A line for each thing that is out of the ordinary.
@@ -333,16 +327,7 @@ impl<'a> Overview<'a> {
             unserved.iter().map(|shard| format!("shard {} does not serve", shard.0)).collect()
         };
         notes.extend(self.lacks_router().then(|| "no router serves, so no gateway is served".into()));
-        match &self.arbiter {
-            Err(error) => notes.push(error.to_string()),
-            Ok(_) if self.has_every_configuration() => {}
-            Ok(_) => notes.push(
-                "arbiter: for a new cluster run `clockwork init --configuration`, and for one that was just restored \
-                 `clockwork restore --configuration`; one that has run before catches it up \
-                 once its nodes and spares are there, or else run `clockwork recover rebuild-configuration`"
-                    .into(),
-            ),
-        }
+        notes.extend(self.notes_on_voters());
         notes.extend(self.notes_on_copies());
         for (node, report) in self.nodes.iter().chain(&self.spares).chain(&self.routers) {
             let named = |remark| format!("{}: {remark}", self.cluster.grid.name(*node));

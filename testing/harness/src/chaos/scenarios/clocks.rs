@@ -34,12 +34,11 @@ scenarios! {
         expect_service_on_time(harness, "r0s0")
     }
 
-    /// A lone survivor stops without the arbiter's clock. An arbiter that has lost its configuration still tells the time.
+    /// A lone survivor stops without the voters, which give it its lease and its second clock.
     lone_survivor_needs_a_second_clock(trial: grid(2, 1)) {
-        trial.allow_alarm("has no configuration");
         trial.kill_and_fail_over(&["r1s0"])?;
         trial.expect_service()?;
-        trial.wipe("arbiter")?;
+        trial.kill("arbiter");
         trial.wait_until("r0s0", "stops", |status| status.state == State::Stalled)?;
         trial.expect_no_service("r0s0")?;
         trial.start("arbiter")?;

@@ -19,19 +19,27 @@ scenarios! {
         harness.operate(&["recover", "accept-loss", "--shard", "0", "--lose-acknowledged-answers"])?;
         harness.expect_service()?;
         harness.start("r1s0")?;
+        harness.rebuild_configuration()?;
         harness.prove_alone("r1s0")
     }
 
-    /// The arbiter loses its configuration, and a replica is killed. No tie is broken until that replica is back.
+    /// Every voter loses its disk, and a replica is killed. Only an operator, with that replica's word, ends the wait.
     rebuild_the_configuration(harness: grid(2, 1)) {
         harness.allow_alarm("has no configuration");
         harness.kill_arbiter_while_all_serve()?;
         harness.wipe("arbiter")?;
-        outlive_a_lost_configuration(harness, &["arbiter"])?;
-        harness.expect_log("arbiter", "has no configuration")
+        harness.expect_service()?;
+        harness.kill("r1s0");
+        harness.start("arbiter")?;
+        harness.expect_log("r0s0", "the arbiter has no configuration")?;
+        harness.expect_no_service("r0s0")?;
+        ensure!(harness.operate(&["recover", "rebuild-configuration"]).is_err(), "a configuration was rebuilt without r1s0");
+        harness.start("r1s0")?;
+        harness.rebuild_configuration()?;
+        harness.prove_alone("r1s0")
     }
 
-    /// The arbiter's configuration is rolled back. A node that saw a newer one raises the alarm, and waits for its peer.
+    /// Every voter's disk is rolled back, far more than is allowed for. A node that saw a newer configuration raises the alarm.
     configuration_rolled_back(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         const ALARM: &str = "the arbiter has no configuration of epoch";
         harness.allow_alarm("has no configuration");
@@ -55,6 +63,7 @@ scenarios! {
         ensure!(harness.operate(&["recover", "rebuild-configuration"]).is_err(), "a configuration was rebuilt without r1s0");
 
         harness.start("r1s0")?;
+        harness.rebuild_configuration()?;
         harness.prove_alone("r1s0")
     }
 
@@ -98,16 +107,4 @@ fn expect_the_same_commands(harness: &mut Harness, nodes: [&str; 2]) -> Result<(
     ensure!(first.contains("authorize"), "slots {from} to {to} list no authorization");
     harness.note(format_args!("both list the same {} lines", first.lines().count()));
     Ok(())
-}
-
-/// For a 2x1 whose `arbiters` are down and have lost the configuration: it serves until a tie needs breaking, and again once both
-/// replicas have caught the arbiter up.
-pub(super) fn outlive_a_lost_configuration(harness: &mut Harness, arbiters: &[&str]) -> Result<()> {
-    harness.expect_service()?;
-    harness.kill("r1s0");
-    arbiters.iter().try_for_each(|arbiter| harness.start(arbiter))?;
-    harness.expect_log("r0s0", "the arbiter has no configuration")?;
-    harness.expect_no_service("r0s0")?;
-    harness.start("r1s0")?;
-    harness.prove_alone("r1s0")
 }

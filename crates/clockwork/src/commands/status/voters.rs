@@ -1,0 +1,66 @@
+//! What `status` says of the voters, and of the arbiter that they make together.
+
+use arbiter::{VoterState, VoterStatus};
+use config::VoterConfig;
+use serde_json::{Value, json};
+
+use super::Overview;
+
+impl Overview<'_> {
+    /// Whether a quorum has shown every shard's configuration, so that any shard could fail over.
+    pub(super) fn has_quorum(&self) -> bool {
+        self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.configuration.is_some()))
+    }
+
+    pub(super) fn arbiter_state(&self) -> &'static str {
+        let is_any = |state| self.voters.iter().any(|it| it.state == state);
+        match &self.arbiter {
+            Ok(_) if self.has_quorum() => "serving",
+            Ok(_) => "no configuration",
+            Err(_) if is_any(VoterState::Incompatible) => "incompatible",
+            Err(_) if self.voters.iter().all(|it| it.state == VoterState::Down) => "down",
+            Err(_) => "no quorum",
+        }
+    }
+
+    pub(super) fn each_voter(&self) -> impl Iterator<Item = (&VoterConfig, &VoterStatus)> {
+        self.cluster.voters.iter().zip(&self.voters)
+    }
+
+    pub(super) fn voters_to_json(&self) -> Vec<Value> {
+        let describe = |(config, status): (&VoterConfig, &VoterStatus)| {
+            json!({
+                "name": config.name,
+                "pid": status.pid,
+                "data_dir": config.data_dir.to_string_lossy(),
+                "state": status.state.name(),
+                "metrics_url": config.metrics_url(),
+            })
+        };
+        self.each_voter().map(describe).collect()
+    }
+
+    pub(super) fn notes_on_voters(&self) -> Vec<String> {
+        match &self.arbiter {
+            // It names each voter's trouble.
+            Err(error) => return vec![format!("no shard can fail over: {error}")],
+            Ok(_) if self.has_quorum() => {}
+            Ok(_) => {
+                return vec![
+                    "the voters have no record of some shard; for a new cluster run `clockwork init --configuration`, for one that \
+                     was just restored `clockwork restore --configuration`, and for one that has run before start the other \
+                     voters, or else run `clockwork recover rebuild-configuration`"
+                        .into(),
+                ];
+            }
+        }
+        let note = |(VoterConfig { name, address, .. }, status): (&VoterConfig, &VoterStatus)| match status {
+            VoterStatus { error: Some(error), .. } => {
+                Some(format!("cannot reach {name} at {address}: {error}"))
+            }
+            VoterStatus { named, chains, .. } => (named < chains)
+                .then(|| format!("{name}: {named} of {chains} records name it; restart no other voter yet")),
+        };
+        self.each_voter().filter_map(note).collect()
+    }
+}

@@ -1,0 +1,86 @@
+//! Seeing, restarting, adding, replacing and removing the voters of a running cluster.
+
+use harness::Layout;
+use harness::rig::Harness;
+use serde_json::{Value, json};
+
+use crate::support::{Background, CommandLine, PAIR, R1S0, eventually, status_when};
+
+fn column(status: &Value, key: &str) -> Value {
+    status["voters"].as_array().unwrap().iter().map(|voter| voter[key].clone()).collect()
+}
+
+/// A cluster that a busy machine does not make change its epoch.
+fn calm(voters: u8) -> Harness {
+    let layout = Layout::small(PAIR).with_voters(voters).set("crash_after", 700).set("hung_after", 10_000);
+    let harness = Harness::started(&layout.set("skew_bound_micros", 100_000));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness.run("wait --seconds 90").exits(0);
+    harness
+}
+
+#[test]
+fn status_lists_the_voters_and_fails_once_their_quorum_is_gone_although_the_shard_serves() {
+    let mut harness = calm(3);
+    let status = status_when(harness.path(), "a quorum", |status| status["quorum"] == true);
+    assert_eq!(column(&status, "name"), json!(["arbiter0", "arbiter1", "arbiter2"]));
+    assert_eq!(status["voters"][1]["pid"], harness.local().pid(harness::Process::Voter(1)).unwrap());
+    assert_eq!(status["voters"][1]["data_dir"], harness.path().join("arbiter1").to_str().unwrap());
+
+    harness.kill("arbiter0");
+    let status = status_when(harness.path(), "a quorum of two", |status| status["quorum"] == true);
+    assert_eq!(column(&status, "state"), json!(["down", "serving", "serving"]));
+    harness.run("wait --seconds 1").fails_with("arbiter0 is down");
+
+    harness.kill("arbiter2");
+    harness.run("status").exits(1).says("no shard can fail over");
+    let status = status_when(harness.path(), "service", |status| status["serving"] == true);
+    assert_eq!(status["arbiter_state"], "no quorum");
+    assert_eq!(harness.balance(), 1000);
+}
+
+#[test]
+fn restart_takes_one_voter_at_a_time_and_none_while_another_is_down() {
+    let mut harness = calm(3);
+    let before = status_when(harness.path(), "a quorum", |status| status["quorum"] == true);
+    let starts = |harness: &Harness| {
+        ["arbiter0", "arbiter1", "arbiter2"].map(|it| harness.count_in_log(it, "listens on"))
+    };
+    harness.run("restart voters").exits(0).says("arbiter2 serves again");
+    eventually("the logs", || (starts(&harness) == [2; 3]).then_some(()));
+    let after = status_when(harness.path(), "a quorum", |status| status["quorum"] == true);
+    assert_eq!((column(&after, "pid"), &after["epoch"]), (column(&before, "pid"), &before["epoch"]));
+
+    harness.kill("arbiter2");
+    harness.run("restart arbiter0 --seconds 1").fails_with("arbiter2 is down");
+    harness.run("voter replace arbiter0 --host 127.0.1.1").fails_with("only 1 of 3 voters would serve");
+    assert_eq!(starts(&harness), [2; 3]);
+}
+
+#[test]
+fn a_shard_fails_over_with_voters_none_of_which_it_began_with() {
+    let mut harness = calm(3);
+    // The blocks of ports are this cluster's own on every loopback address.
+    let ports: Vec<_> = harness.cluster().voters.iter().map(|voter| voter.address.port()).collect();
+    let start = |harness: &Harness, change: &str, name: &str| {
+        harness.run(change).exits(0).says(&format!("clockwork arbiter --name {name}"));
+        _ = std::fs::remove_dir_all(harness.path().join(name));
+        let voter = Background::start(harness.path(), &format!("arbiter --name {name}"));
+        harness.run("wait --seconds 90").exits(0);
+        voter
+    };
+    harness.run("voter remove arbiter0").fails_with("needs 3 voters");
+    let added = start(&harness, &format!("voter add --host 127.0.1.1 --port {}", ports[0]), "arbiter3");
+    harness.run("voter remove arbiter0").exits(0).says("Stopped arbiter0");
+    harness.kill("arbiter1");
+    let _replaced = [1, 2].map(|number| {
+        let change = format!("voter replace arbiter{number} --host 127.0.1.1 --port {}", ports[number]);
+        start(&harness, &change, &format!("arbiter{number}"))
+    });
+    let status = status_when(harness.path(), "a quorum", |status| status["quorum"] == true);
+    assert_eq!(column(&status, "name"), json!(["arbiter1", "arbiter2", "arbiter3"]));
+
+    drop(added);
+    harness.kill(R1S0);
+    assert_eq!(harness.decide("authorize --account 1 --amount 1").exits(0).json()["balance"], 999);
+}
