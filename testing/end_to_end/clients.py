@@ -82,9 +82,10 @@ class Curl:
         assert (answer.status, answer.body.get("class")) == (200, "decided"), answer
         return answer.body
 
-    def open(self, balance, **more):
+    def open(self, balance, currency=978, **more):
+        """An edge without a card key takes the account's number for a card's."""
         card = new_card_number()
-        assert self.decide("PUT", card, body={"balance": str(balance)} | more)["outcome"] == "ok"
+        assert self.decide("PUT", card, body={"balance": str(balance), "currency": currency} | more)["outcome"] == "ok"
         return card
 
     def standing(self, card):
@@ -96,25 +97,34 @@ class Curl:
         return int(self.decide("GET", card)["balance"])
 
 
+def life_cycle(offset_seconds=0):
+    """A new purchase's ID."""
+    return new_key(offset_seconds).replace("-", "")
+
+
 def message(kind, card, amount, offset_seconds=0, **fields):
-    """Other fields are given as `f25="06"`."""
-    return {
+    """The first message of a new purchase. Other fields are given as `f25="06"`, and `None` leaves one out."""
+    usual = {
         "t": kind,
         "2": card,
         "3": "000000",
         "4": f"{amount:012}",
         "7": time.strftime("%m%d%H%M%S", time.gmtime(time.time() + offset_seconds)),
-        "11": f"{next(traces):06}",
+        "11": f"{next(traces) % 10**6:06}",
         "32": "4711",
         "41": "TILL 1  ",
         "49": "978",
-    } | {name[1:]: value for name, value in fields.items()}
+        "62": life_cycle(offset_seconds) + ("A01" if kind[1] == "1" else "P01"),
+    }
+    merged = usual | {name[1:]: value for name, value in fields.items()}
+    return {number: value for number, value in merged.items() if value is not None}
 
 
-def about(kind, original, amount=None, **fields):
-    """A reversal or a completion of `original`."""
-    quote = original["t"] + original["11"] + original["7"] + original["32"].zfill(11) + "0" * 11
-    return message(kind, original["2"], amount or int(original["4"]), f90=quote, **fields)
+def about(kind, original, amount=None, step=None, **fields):
+    """Another message of the purchase of `original`. It has that one's step, or P01 if it completes a hold."""
+    id, own_step = original["62"][:32], original["62"][32:]
+    step = step or ("P01" if kind[1] == "2" and own_step[0] == "A" else own_step)
+    return message(kind, original["2"], amount or int(original["4"]), **{"f3": original["3"], "f62": id + step} | fields)
 
 
 def leaving(amount):
@@ -158,3 +168,6 @@ class Line:
             return response["39"] not in PASSING_CODES and response
 
         return eventually("a lasting response", attempt)
+
+    def codes(self, *requests):
+        return [self.ask(request)["39"] for request in requests]

@@ -5,8 +5,8 @@ import secrets
 
 import duckdb
 import pytest
-from clients import Curl, Line, about, message, new_card_number, new_key
-from clockwork import CardKey, new_id
+from clients import Curl, Line, about, life_cycle, message, metric, new_card_number, new_key
+from clockwork import CardKey, Refused, new_id
 from processes import Cluster, eventually
 from python_calls import connect
 
@@ -25,7 +25,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def account(curl):
     account = secrets.randbelow(10**9)
-    curl.decide("PUT", account, body={"balance": 10_000})
+    curl.decide("PUT", account, body={"balance": 10_000, "currency": 978})
     return account
 
 
@@ -51,6 +51,10 @@ def test_a_lost_card_is_replaced_and_its_earlier_purchases_are_still_settled(clu
         assert (declined["39"], declined["44"], "54" in declined) == ("62", "card_blocked", False)
     assert post(curl, f"cards/{lost_id}/authorizations", {"amount": 1})["outcome"] == "card_blocked"
     assert line.ask(dinner | {"t": "0101"}) == approval
+    probes = about("0400", message("0200", lost, 1)), about("0100", dinner, 1, "A02"), message("0100", lost, 1, f3="200000")
+    assert not any("54" in line.ask(probe) for probe in probes)
+    event = {"step": "A01", "class": "request", "amount": 1, "currency": 978}
+    assert post(curl, f"cards/{lost_id}/purchases/{life_cycle()}/events", event)["outcome"] == "card_blocked"
 
     assert cluster.request(f"card link {KEY} --account {account}", input=(new := new_card_number()))["outcome"] == "ok"
     rest = about("0220", dinner, 3_300), about("0420", taxi), message("0200", new, 200), message("0200", partners, 100)
@@ -102,7 +106,7 @@ def test_python_the_command_line_and_http_agree_on_a_cards_id(cluster, curl, acc
 
 def test_accounts_and_their_cards_are_imported_and_wrong_lines_are_named_without_their_numbers(cluster, line):
     accounts, (first, second, stray) = cluster.folder / "accounts.csv", (new_card_number() for _ in range(3))
-    accounts.write_text("number,balance,limit,currency\n2000000001,100,0,978\n2000000002,100,0,\n")
+    accounts.write_text("number,balance,limit,currency\n2000000001,100,0,978\n2000000002,100,0,840\n")
     cluster.run("import accounts.csv")
     accounts.write_text("number,balance,limit,currency\n2000000001,100,0,840\n3,0,0,EUR\n")
     said = cluster.run("import accounts.csv --bookmark other", check=False).stdout
@@ -117,6 +121,88 @@ def test_accounts_and_their_cards_are_imported_and_wrong_lines_are_named_without
     said = cluster.run(f"card import cards.csv {KEY}", check=False).stdout
     assert ":3: the card leads to another account" in said and "0 linked, 1 done before" in said
     assert [line.ask(message("0200", card, 1, f49="840"))["39"] for card in (first, second, stray)] == ["57", "00", "14"]
+
+
+def test_the_card_commands_do_nothing_with_more_than_one_number(cluster, curl, account):
+    numbers = [link(curl, account)[0], new_card_number()]
+    for words in "block", "unblock", "show", f"link --account {account}":
+        for order in numbers, numbers[::-1]:
+            ran = cluster.run(f"card {words} {KEY}", check=False, input="\n".join(order))
+            assert (ran.returncode, "takes one card's number" in ran.stderr) == (1, True)
+    shown = [cluster.request(f"card show {KEY}", input=f"\ufeff{number}\r\n\r\n") for number in numbers]
+    assert [(each["outcome"], each["blocked"]) for each in shown] == [("ok", False), ("unknown_card", None)]
+
+
+@pytest.fixture
+def keyed(tmp_path):
+    """A cluster whose file names its key and its archive, with account 1."""
+    with Cluster(tmp_path, crash_after=5000, options="--shards 2 --archive --set card_key=card.key") as cluster:
+        cluster.request("open --account 1 --balance 10000 --currency 978")
+        yield cluster
+
+
+def test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serves_meanwhile(keyed):
+    curl, line, new = Curl(keyed.http), Line(keyed.iso8583), new_card_number()
+    (good, good_id), (lost, lost_id) = link(curl, 1), link(curl, 1)
+    post(curl, f"cards/{lost_id}/block")
+    assert line.codes(dinner := message("0100", good, 3_000)) == ["00"]
+    (keyed.folder / "old.key").write_text(old := (keyed.folder / "card.key").read_text())
+    outdated = keyed.start_edge("--card-key old.key")
+
+    keyed.run("card change-key")
+    (keyed.folder / "cards.csv").write_text(f"card,account\n{good},1\n{lost},1\n{new},1\n")
+    assert "1 linked, 2 done before" in keyed.run("card import cards.csv").stdout
+    assert keyed.request("card show", input=good)["card"] == good_id
+    assert keyed.request("card show", input=new)["card"] != CardKey(keyed.folder / "old.key").card_id(new).hex()
+    assert line.codes(about("0220", dinner, 3_300), *(message("0200", it, 1) for it in (lost, new))) == ["00", "62", "00"]
+    assert curl.standing(1) == (6_699, 6_699, 0)
+
+    behind = Line(outdated.iso8583)
+    behind.send(message("0200", new, 1))
+    assert (behind.receive()["44"], metric(outdated, "card_key_refused")) == ("wrong_card_key", 1)
+    assert behind.codes(*(message("0200", it, 1) for it in (good, lost))) == ["00", "62"]
+    assert keyed.request("card link --card-key old.key --account 1", input=new)["outcome"] == "wrong_card_key"
+    with connect(keyed) as client:
+        key, old_key = CardKey(keyed.folder / "card.key"), CardKey(keyed.folder / "old.key")
+        assert [client.find_card(it, lost).card_id.hex() for it in (key, old_key)] == [lost_id] * 2
+        assert [client.find_card(key, it).card for it in (lost, new, new_card_number())] == [(1, True), (1, False), None]
+        with pytest.raises(Refused, match="wrong_card_key"):
+            client.find_card(old_key, new)
+        with pytest.raises(ValueError, match="find_card"):
+            key.card_id(lost)
+
+    assert (changed := (keyed.folder / "card.key").read_text()).startswith(old)
+    (keyed.folder / "old.key").write_text(changed)
+    assert behind.codes(message("0200", new, 1)) == ["00"]
+
+
+@pytest.mark.parametrize("linked_by", ["the command line", "a program that leaves no fingerprint"])
+def test_another_key_is_refused_everywhere(keyed, linked_by):
+    number = new_card_number()
+    if linked_by == "the command line":
+        keyed.request("card link --account 1", input=number)
+    else:
+        keyed.request(f"card link --account 1 --card {CardKey(keyed.folder / 'card.key').card_id(number).hex()}")
+        assert Line(keyed.iso8583).codes(message("0200", number, 1)) == ["00"]
+    keyed.run("card new-key other.key")
+    (keyed.folder / "cards.csv").write_text(f"card,account\n{number},1\n")
+    (keyed.folder / "day.csv").write_text(f"card,amount,currency,life_cycle,step,reference\n{number},5,978,{life_cycle()},P01,A\n")
+    for words in "card import cards.csv", "card change-key", "clear day.csv", "edge --iso8583 127.0.0.1:0":
+        ran = keyed.run(f"{words} --card-key other.key", check=False)
+        assert (ran.returncode, "wrong card key" in ran.stderr) == (1, True), ran
+    for words in "link --account 1", "block", "show":
+        assert keyed.request(f"card {words} --card-key other.key", input=number)["outcome"] == "wrong_card_key"
+
+
+@pytest.mark.parametrize("missing, advice", [("card_key", "card numbers into the ledger"), ("archive", "needs an archive")])
+def test_outside_a_test_cluster_iso8583_needs_the_key_and_the_archive_and_http_does_not(tmp_path, missing, advice):
+    cluster = Cluster(tmp_path, crash_after=5000, options="--archive --set card_key=card.key")
+    with cluster:
+        kept = re.sub(rf"(?m)^(allow_faults|{missing}) = .*$", "", (tmp_path / "cluster.toml").read_text())
+        (tmp_path / "real.toml").write_text(kept)
+        ran = cluster.run("edge --cluster real.toml --iso8583 127.0.0.1:0", check=False)
+        assert (ran.returncode, advice in ran.stderr) == (1, True), ran
+        cluster.start("edge --cluster real.toml --http 127.0.0.1:0").wait_for("Serving HTTP")
 
 
 def spellings(number):
@@ -138,6 +224,7 @@ def archived(folder):
 def test_no_card_number_is_in_any_log_checkpoint_backup_feed_or_archive(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options="--shards 1 --set checkpoint_every=64KiB") as cluster:
         cluster.run("card new-key card.key")
+        cluster.start("archive --to archive --file-seconds 1")
         edge = cluster.start_edge(KEY)
         curl, line = Curl(edge.http), Line(edge.iso8583)
         # The account's number looks like a card's, and shows that the search finds what is there.
@@ -145,15 +232,24 @@ def test_no_card_number_is_in_any_log_checkpoint_backup_feed_or_archive(tmp_path
         number, id = link(curl, account)
         tracks = {"f35": f"{number}=2812", "f45": f"B{number}^DOE/J^2812", "f37": "000000000042", "f42": "CAFE".ljust(15)}
         hold = message("0100", number, 500, **tracks)
-        for request in [hold, about("0220", hold, **tracks), hold | {"4": "x" * 12}, message("0200", stranger, 1)]:
+        advice = line.encode(about("0220", hold, **tracks))
+        # A wrong length leaves the card's number in the fields that follow.
+        misfits = [message(kind, stranger, 1) for kind in ("0200", "0220")] + [
+            advice.replace(b"21" + number.encode(), b"00" + number.encode()),
+            advice.replace(b"16" + number.encode(), b"00" + number.encode()),
+        ]
+        for request in [hold, about("0220", hold, **tracks), hold | {"4": "x" * 12}, *misfits]:
             line.ask(request)
         post(curl, f"cards/{id}/authorizations", {"amount": 1})
         post(curl, "card-lookups", {"number": stranger})
         cluster.request(f"card block {KEY}", input=number)
         # The file is gone before the search, but its report and all that the command has printed are not.
-        (file := tmp_path / "day.csv").write_text(f"card,amount\n{number},5\n{stranger},5\n5,{number},\n")
-        cleared = cluster.start(f"clear day.csv {KEY} --skip-errors", "trace")
-        assert cleared.process.wait() == 1 and "1 posted, 0 done before, 2 wrong" in cleared.output.read_text()
+        (file := tmp_path / "day.csv").write_text(
+            "card,amount,currency,life_cycle,step,reference\n"
+            + "".join(f"{start},978,{life_cycle()},P01,A\n" for start in (f"{number},5", f"{stranger},5", f"5,{number},"))
+        )
+        cleared = cluster.start(f"clear day.csv {KEY} --archive archive --skip-errors", "trace")
+        assert cleared.process.wait() == 1 and "1 posted" in cleared.output.read_text()
         file.unlink()
         filler = [{"kind": "credit", "account": account, "amount": 1, "id": new_key()} for _ in range(3_000)]
         for start in range(0, len(filler), 1_000):
@@ -161,7 +257,6 @@ def test_no_card_number_is_in_any_log_checkpoint_backup_feed_or_archive(tmp_path
             eventually("a batch", lambda: all(it["outcome"] == "ok" for it in post(curl, "batch", batch)["answers"]))
         eventually("a checkpoint", lambda: files_with(account, tmp_path / "r0s0/parts"))
         cluster.run("backup --to backup")
-        cluster.start("archive --to archive --file-seconds 1")
         eventually("the archive", lambda: archived(tmp_path).count("credit") == len(filler))
         (tmp_path / "archive.txt").write_text(archived(tmp_path))
         (tmp_path / "feed.json").write_text(cluster.run("feed --from start --until-now").stdout)

@@ -33,8 +33,13 @@ def test_the_http_guide_shows_what_happens(cluster):
     assert_session_works(cluster, blocks("http.md", "console").replace("http://127.0.0.1:8080", cluster.http))
 
 
-def test_the_guide_to_cards_shows_what_happens(cluster):
-    assert_session_works(cluster, blocks("cards.md", "console"))
+def as_dev_starts_it(folder):
+    return Cluster(folder, crash_after=5000, options="--archive --set card_key=card.key")
+
+
+def test_the_guide_to_cards_shows_what_happens(tmp_path):
+    with as_dev_starts_it(tmp_path) as cluster:
+        assert_session_works(cluster, blocks("cards.md", "console"))
 
 
 def test_the_tls_example_works(cluster):
@@ -45,10 +50,11 @@ def test_the_tls_example_works(cluster):
     assert '"class":"decided"' in run(cluster, "bash", "-ec", "\n".join(call).replace("8443", port))
 
 
-def test_the_iso8583_guide_shows_what_happens(cluster, curl):
-    curl.decide("PUT", 5555555555554444, body={"balance": 10_000})
-    script = blocks("iso8583.md", "python").replace("8583))", cluster.iso8583.split(":")[1] + "))")
-    assert_shows(run(cluster, sys.executable, "-c", script), re.findall(r"(?m)^print.*  # (.*)$", script))
+def test_the_iso8583_guide_shows_what_happens(tmp_path):
+    with as_dev_starts_it(tmp_path) as cluster:
+        assert_session_works(cluster, blocks("iso8583.md", "console"))
+        script = blocks("iso8583.md", "python").replace("8583))", cluster.iso8583.split(":")[1] + "))")
+        assert_shows(run(cluster, sys.executable, "-c", script), re.findall(r"(?m)^print.*  # (.*)$", script))
 
 
 def test_the_guide_to_a_purchase_shows_what_happens(tmp_path):

@@ -1,8 +1,9 @@
 import subprocess
 import sys
+from functools import partial
 
-from clients import PASSING_STATUSES, Curl, new_key
-from processes import eventually
+from clients import PASSING_STATUSES, Curl, new_card_number, new_key
+from processes import Cluster, eventually
 
 
 def assert_refused(answer, status, outcome, detail=""):
@@ -62,11 +63,12 @@ def test_a_hold_is_increased_captured_released_listed_and_closed(curl, card):
     assert curl.decide("DELETE", card, f"/holds/{listed['ulid']}")["balance"] == "9800"
 
 
-def test_what_cannot_be_declined_becomes_arrears_and_a_closed_account_can_still_be_settled(curl, card):
+def test_what_cannot_be_declined_becomes_arrears_and_a_closed_account_can_still_be_settled(curl):
     def send(path, key=None, **body):
         return curl.decide("POST", card, path, body or None, key)
 
     hold, payment, refund = new_key(), new_key(), new_key()
+    card = curl.open(10_000, currency=None)
     curl.decide("PUT", card, "/currency", {"currency": 978})
     assert [send("/verifications", currency=code)["outcome"] for code in (978, 840)] == ["ok", "wrong_currency"]
     send("/authorizations", payment, amount=3_000)
@@ -115,6 +117,26 @@ def test_bad_input_names_its_place_and_changes_nothing(curl, card):
     assert curl.balance(card) == 10_000
 
 
+def test_no_route_passes_over_a_query_a_body_or_a_condition(curl, card):
+    named = {"account": card, "card": "0" * 32} | dict.fromkeys(["hold", "id", "purchase"], new_key())
+    for path, operations in curl.call("GET", "/openapi.json").body["paths"].items():
+        for method, operation in operations.items():
+            call, url = partial(curl.call, method.upper(), key=new_key()), path.format(**named)
+            assert_refused(call(url, headers=["If-Match: *"]), 400, "invalid", "If-Match: ")
+            assert_refused(call(f"{url}?at=2027-01-01"), 400, "invalid", "query: ")
+            assert_refused(call(url, {"at": 1}), 400, "invalid", "at" if "requestBody" in operation else "takes none")
+    zipped = ["Content-Type: application/json", "Content-Encoding: gzip"]
+    assert_refused(curl.call("POST", "/v1/batch", {"requests": []}, headers=zipped), 415, "invalid", "Content-Encoding")
+    assert curl.decide("POST", card, "/freeze", {})["outcome"] == "ok"
+
+
+def test_a_key_that_is_used_again_with_another_currency_is_a_conflict(curl):
+    account, opening, payment = f"/v1/accounts/{new_card_number()}", new_key(), new_key()
+    for method, path, body, key in ("PUT", "", {"balance": 500}, opening), ("POST", "/authorizations", {"amount": 1}, payment):
+        assert curl.call(method, account + path, body | {"currency": 978}, key).body["outcome"] == "ok"
+        assert_refused(curl.call(method, account + path, body | {"currency": 840}, key), 409, "id_conflict")
+
+
 def test_no_web_page_reads_an_account_even_if_its_name_points_at_loopback(curl, card):
     for header in ["Origin: http://a.example", "Host: a.example:8080", "Host: localhost.a.example"]:
         assert_refused(curl.call("GET", f"/v1/accounts/{card}", headers=[header]), 403, "forbidden", "web page")
@@ -139,8 +161,9 @@ def test_a_full_batch_is_answered_in_order_and_a_bad_one_not_at_all(curl, card):
     assert curl.balance(card) == 10_000 - 998
 
 
-def test_schemathesis_finds_the_listener_true_to_its_document(cluster, tmp_path):
+def test_schemathesis_finds_the_listener_true_to_its_document(tmp_path):
     options = "--checks all --max-examples 10 --phases coverage,fuzzing --suppress-health-check all --no-color"
-    command = [sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.http}/openapi.json", *options.split()]
-    ran = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    with Cluster(tmp_path, crash_after=5000, options="--archive --set card_key=card.key") as cluster:
+        command = [sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.http}/openapi.json", *options.split()]
+        ran = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert ran.returncode == 0, ran.stdout + ran.stderr

@@ -1,7 +1,7 @@
 import socket
 
 import pytest
-from clients import PASSING_CODES, Line, about, balances, leaving, message
+from clients import PASSING_CODES, Line, about, balances, leaving, message, metric
 from iso8583.specs import default, default_ascii
 
 
@@ -57,23 +57,23 @@ def test_a_hold_is_completed_reduced_and_later_closed(line, card):
     hold = message("0100", card, 5_000, offset_seconds=-20, f25="06")
     assert line.ask(hold)["39"] == "00"
     assert inquire() == {"02": 5_000, "01": 10_000}
-    assert line.ask(about("0400", hold, f25="06", f95=leaving(4_000)))["39"] == "00"
-    assert line.ask(about("0200", hold, 4_001, f25="06"))["39"] == "13"
+    assert line.ask(about("0400", hold, step="A02", f25="06", f95=leaving(4_000)))["39"] == "00"
+    assert line.ask(about("0200", hold, 10_001, "P02", f25="06"))["39"] == "51"
     assert line.ask(about("0200", hold, 1_500, f25="06"))["39"] == "00"
     assert inquire() == {"02": 6_000, "01": 8_500}
-    assert line.ask(about("0420", hold, offset_seconds=45, f25="06"))["39"] == "00"
+    assert line.ask(about("0420", hold, f25="06"))["39"] == "00"
     assert inquire() == {"02": 8_500, "01": 8_500}
 
 
 @pytest.mark.parametrize("spec", [default_ascii, default], ids=["hexadecimal", "raw"])
-def test_every_standard_field_is_read_and_only_descriptive_ones_are_ignored(cluster, card, spec):
+def test_every_standard_field_is_read_and_those_that_do_not_bear_on_money_are_passed_over(cluster, card, spec):
     def longest(field):
         return "1" * spec[field]["max_len"] * (2 if spec[field]["data_enc"] == "b" else 1)
 
     line, everything = Line(cluster.iso8583, spec=spec), {str(field): longest(str(field)) for field in range(2, 129)}
     declined = line.ask(everything | message("0100", card, 1))
     assert (declined["39"], declined["44"]) == ("12", "field 25: unsupported")
-    descriptive = [*range(12, 25), 26, 27, 33, 36, 37, 40, 42, 43, 44, 45, 52, 53, 55, 64, 100, 128]
+    descriptive = set(range(9, 129)) - {25, 28, 34, 35, 39, 51, 54, 95, 102, 103}
     approved = line.ask({str(field): longest(str(field)) for field in descriptive} | message("0100", card, 1))
     assert (approved["39"], balances(approved)) == ("00", {"02": 9_999})
     echo = line.ask({"t": "0800", "11": "000001", "70": "301"})
@@ -85,16 +85,17 @@ def test_bad_input_names_its_field_and_changes_nothing(curl, line, card):
     for bad, code, reason in [
         (good | {"4": "00000000012."}, "30", "field 4: not digits"),
         (good | {"4": "0" * 12}, "13", "field 4: out of range"),
-        (good | {"7": "0230120000"}, "30", "field 7: no such time"),
+        (message("0200", card, 1, f11=good["11"], f62=None), "30", "field 62: missing"),
+        (message("0200", card, 1, f11=good["11"], f49=None), "30", "field 49: missing"),
+        (good | {"62": good["62"][:32]}, "30", "field 62: bad ID or step"),
         (good | {"3": "400000"}, "12", "field 3: unsupported"),
-        (about("0200", good, f11=good["11"]), "12", "field 90: not an 0100"),
+        (good | {"t": "0100"}, "12", "field 62: not an A step"),
         (good | {"6": "000000000130"}, "30", "field 51: missing"),
-        (about("0200", good, f11=good["11"], f3="200000", f25="06"), "12", "field 25: only for debits"),
+        (good | {"3": "310000", "28": "D00000150"}, "12", "field 28: needs an amount"),
         (good | {"t": "0600"}, "12", "unsupported message type"),
-        (good | {"t": "0400"}, "30", "field 90: missing"),
         (about("0400", good, f11=good["11"], f95="1" * 12 + "0" * 30), "13", "field 95: out of range"),
         (message("0200", card, 1, offset_seconds=3_600, f11=good["11"]), "12", "invalid"),
-        (line.encode(good)[:-1], "30", "field 49: cut short"),
+        (line.encode(good)[:-1], "30", "field 62: cut short"),
         (line.encode(good) + b"0", "30", "bytes after last field"),
     ]:
         response = line.ask(bad)
@@ -114,3 +115,13 @@ def test_messages_in_flight_are_all_answered_even_after_the_sender_has_finished(
     again = Line(cluster.iso8583)
     assert {again.ask(payments[at])["39"] if code in PASSING_CODES else code for at, code in codes.items()} == {"00"}
     assert curl.balance(card) == 8_500
+
+
+def test_another_framing_is_dropped_and_the_log_says_what_to_send(cluster):
+    edge, echo = cluster.start_edge(), "0800" + "0020000000000000" + "000001"
+    for body in b"\x60\0\x01\0\0" + echo.encode(), bytes.fromhex(echo), echo.encode("cp037"):
+        (line := Line(edge.iso8583)).send(body)
+        with pytest.raises(ConnectionError):
+            line.receive()
+    edge.wait_for("does not begin with four ASCII digits. Send the 1987 format")
+    assert metric(edge, "unreadable_connections_total") == 3

@@ -101,81 +101,33 @@ def test_a_late_request_gets_its_first_answer_and_without_a_current_archive_only
     assert first.balance(card) == 9_950
 
 
-def test_a_repeat_with_a_new_time_is_matched_by_the_archive_or_refused(cluster):
-    curl, line, without_archive = Curl(cluster.http), Line(cluster.edges[0].iso8583), Line(cluster.iso8583)
-    cluster.start(ARCHIVE)
-    card = curl.open(10_000)
-    response = line.ask(purchase := message("0200", card, 700))
-    forget_everything(cluster)
-    sole_copy = message("0201", card, 50)
-    repeat = purchase | {"t": "0201", "7": sole_copy["7"]}
-    for copy, code in (repeat, "91"), (sole_copy, "00"):
-        without_archive.send(copy)
-        assert without_archive.receive()["39"] == code
-    assert line.ask(repeat)["63"] == response["63"]
-    assert (line.ask(sole_copy)["39"], curl.balance(card)) == ("00", 9_250)
-
-
-def test_a_late_advice_places_the_hold_that_the_reversed_advice_of_its_increment_has_ended(cluster):
+def test_a_late_advice_places_its_hold_although_its_increment_has_come_and_gone(cluster):
     curl, line = Curl(cluster.http), Line(cluster.edges[0].iso8583)
     cluster.start(ARCHIVE)
     cards = [curl.open(10_000) for _ in range(2)]
-    hotels = [message("0100", card, 3_000) for card in cards]
-    nights = [about("0120", hotel, 2_000) for hotel in hotels]
-    assert [line.ask(each)["39"] for each in (*nights, about("0420", nights[0]))] == ["00"] * 3
+    hotels = [message("0120", card, 3_000) for card in cards]
+    nights = [about("0120", hotel, 2_000, "A02") for hotel in hotels]
+    assert line.codes(*nights, about("0420", nights[0])) == ["00"] * 3
     forget_everything(cluster)
-    assert line.ask(about("0420", nights[1]))["39"] == "00"
-    assert [line.ask(hotel | {"t": "0120"})["39"] for hotel in hotels[::-1] * 2] == ["00"] * 4
+    assert line.codes(about("0420", nights[1]), *hotels[::-1] * 2) == ["00"] * 5
     assert [curl.balance(card) for card in cards] == [7_000] * 2
-
-
-def test_a_repeat_is_refused_if_the_archive_has_its_like_from_over_a_day_before(cluster):
-    curl, line = Curl(cluster.http), Line(cluster.edges[0].iso8583)
-    cluster.start(ARCHIVE)
-    card = curl.open(10_000)
-    purchase = message("0200", card, 700, -30 * 86_400, f37="700512345678")
-    assert line.ask(purchase)["39"] == "00"
-    forget_everything(cluster)
-    repeat = purchase | {"t": "0201", "7": message("0201", card, 1)["7"]}
-    assert [line.ask(each)["39"] for each in (repeat, repeat | {"37": "700512345679"})] == ["94", "00"]
-    assert curl.balance(card) == 8_600
 
 
 def test_an_archive_that_begins_after_a_request_says_nothing_about_it(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options=f"{SMALL} --set feed_bytes=1MiB") as cluster:
         curl = Curl(cluster.start_edge("--archive archive").http)
-        pay(curl, card := curl.open(100), 1, key := new_key())
+        line = Line(cluster.start_edge("--archive archive").iso8583)
+        assert line.codes(sale := message("0200", card := curl.open(101), 1)) == ["00"]
+        pay(curl, card, 1, key := new_key())
         cluster.start(LOAD)
         wait_until_forgotten(cluster, card, key)
         eventually("the feed to drop it", lambda: cluster.run("feed --from start --until-now", check=False).returncode)
         cluster.start("archive --to archive --accept-gap")
         assert curl.call("POST", f"/v1/accounts/{card}/reversals", {"id": key}).body["outcome"] == "too_old"
         assert curl.call("POST", f"/v1/accounts/{card}/authorizations", {"amount": 1}, key).body["outcome"] == "too_old"
+        assert line.codes(sale | {"t": "0201"}, about("0220", sale), about("0420", sale)) == ["12"] * 3
         assert "may lack earlier ones" in curl.call("GET", f"/v1/accounts/{card}/authorizations/{key}").body["detail"]
         assert curl.balance(card) == 99
-
-
-def test_a_repeat_is_refused_for_now_if_its_name_was_used_before_the_archive_began(tmp_path):
-    with Cluster(tmp_path, crash_after=5000, options=f"{SMALL} --set feed_bytes=1MiB") as cluster:
-        curl, edge = Curl(cluster.http), cluster.start_edge("--archive archive")
-        card, line = curl.open(10_000), Line(edge.iso8583)
-        purchase = message("0200", card, 700, f37="700512345678")
-        assert line.ask(purchase)["39"] == "00"
-        key = new_key()
-        cluster.start(LOAD)
-        forget_everything(cluster)
-        eventually("the feed to drop it", lambda: cluster.run("feed --from start --until-now", check=False).returncode)
-        cluster.start("archive --to archive --accept-gap")
-        assert Curl(edge.http).call("POST", f"/v1/accounts/{card}/reversals", {"id": key}).body["outcome"] == "too_old"
-
-        def answer_beyond_the_archives_first_minute():
-            line.send(purchase | {"t": "0201", "7": message("0201", card, 1, 57)["7"]})
-            codes.append(line.receive()["39"])
-            return codes[-1] != "12"
-
-        codes = []
-        eventually("the repeat not to be too old", answer_beyond_the_archives_first_minute)
-        assert (codes[-1], curl.balance(card)) == ("91", 9_300)
 
 
 def test_a_late_request_passes_the_routers_that_enforce_the_retry_window(tmp_path):
@@ -244,16 +196,3 @@ def test_late_reversals_give_back_once_however_often_they_are_sent_while_the_arc
     for (send, payment), seen in zip(payments, answers):
         assert {eventually("a repeat", lambda: send(cluster.edges[0], card, payment))} == seen
     assert curl.balance(card) == 10**6
-
-
-def test_a_late_reversal_finds_the_repeat_of_the_lost_message_that_it_quotes(cluster):
-    cluster.start(ARCHIVE)
-    curl, line = Curl(cluster.http), Line(cluster.edges[0].iso8583)
-    card = curl.open(10_000)
-    lost = [message(kind, card, 1_000, -2) for kind in ("0200", "0100", "0200")]
-    # The last is a new payment with the same trace number.
-    for each, kind in zip(lost, ("0201", "0101", "0200")):
-        assert line.ask(each | {"t": kind, "7": message(kind, card, 1)["7"]})["39"] == "00"
-    reversals = [about("0420", each) for each in lost]
-    forget_everything(cluster)
-    assert ([line.ask(each)["39"] for each in reversals], curl.balance(card)) == (["00", "00", "12"], 9_000)

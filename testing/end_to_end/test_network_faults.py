@@ -10,23 +10,24 @@ from clients import PASSING_CODES, Curl, Line, about, leaving, message, new_card
 from processes import Cluster, eventually
 
 OPENING, REFUND = 1_000_000, {"f3": "200000"}
+# An edge with this role cannot use the archive.
+GATEWAY = "--identity certificates/holders/gateway.pem"
 
 
 def purchases(card):
     """Each is the messages of one purchase with the codes that they must get, and what it costs in the end."""
     stay = message("0100", card, 300)
-    yield [(stay, "00"), (about("0100", stay, 200), "00"), (about("0420", stay, 500, f95=leaving(400)), "00"),
+    yield [(stay, "00"), (about("0100", stay, 200, "A02"), "00"), (about("0420", stay, 500, "A03", f95=leaving(400)), "00"),
            (about("0220", stay, 450), "00")], 450
     lost = message("0100", card, 70)
     yield [(lost, "00"), (lost | {"t": "0120", "39": "00"}, "00"), (about("0220", lost, 60), "00")], 60
-    # These two take several requests each, so an edge can die half-way through a message.
     car = message("0200", card, 2 * OPENING)
     advice = car | {"t": "0220", "39": "00"}
     yield [(car, "51"), (advice, "00"), (message("0100", card, 0), "51"), (about("0420", advice), "00")], 0
     cash = message("0200", card, 90)
     yield [(cash, "00"), (cash | {"t": "0220"}, "00"), (about("0420", cash, f95=leaving(20)), "00")], 20
     refund = message("0100", card, 9, **REFUND)
-    yield [(refund, "00"), (about("0220", refund, **REFUND), "00"), (message("0100", card, 0), "85")], -9
+    yield [(refund, "00"), (about("0220", refund), "00"), (message("0100", card, 0), "85")], -9
 
 
 def through(edge, request):
@@ -98,17 +99,17 @@ def test_a_purchases_messages_get_their_first_answers_after_the_ledger_has_forgo
     with Cluster(tmp_path, crash_after=5000, options=f"--archive {forgetful}") as cluster:
         cluster.run("card new-key card.key")
         card = open_with_card(cluster, 1)
-        line, forgetting = (Line(cluster.start_edge(f"--card-key card.key {more}").iso8583) for more in ("--archive archive", ""))
+        line, forgetting = (Line(cluster.start_edge(f"--card-key card.key {more}").iso8583) for more in ("", GATEWAY))
         answered, spent = [], 0
         for steps, cost in purchases(card):
             answered += [(request, line.ask(request)) for request, _ in steps]
             assert [response["39"] for _, response in answered[-len(steps) :]] == [code for _, code in steps]
             spent += cost
-        # A network stores its advices while it cannot reach us, and forwards them with their first times.
+        # A network stores its advices while it cannot reach us, and forwards them later.
         stand_in = message("0120", card, 40)
         stored = [stand_in, about("0220", stand_in, 45), message("0220", card, 5)]
         probe = message("0100", card, 0, offset_seconds=1)
-        eventually("the names to be forgotten", lambda: forgetting.ask(probe).get("44") == "too_old")
+        eventually("the IDs to be forgotten", lambda: forgetting.ask(probe).get("44") == "too_old")
 
         assert [(request, line.ask(request)) for request, _ in answered] == answered
         assert [line.ask(request)["39"] for request in stored * 2] == ["00"] * 6

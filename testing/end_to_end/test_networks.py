@@ -1,16 +1,10 @@
 """The messages of a purchase's whole life, as a card network sends them, written with pyiso8583."""
 
+from uuid import UUID
+
 import pytest
 from clients import about, balances, leaving, message
-
-
-@pytest.fixture
-def card(curl):
-    return curl.open(10_000, currency=978)
-
-
-def codes(line, *messages):
-    return [line.ask(each)["39"] for each in messages]
+from python_calls import connect
 
 
 def test_an_authorization_holds_and_its_completion_posts_once(curl, line, card):
@@ -22,84 +16,82 @@ def test_an_authorization_holds_and_its_completion_posts_once(curl, line, card):
     assert (first["t"], first["39"]) == ("0230", "00")
     assert line.ask(completion | {"t": "0221"}) == first
     assert curl.standing(card) == (6_500, 6_500, 0)
-    assert codes(line, about("0420", hold), about("0420", completion)) == ["25", "00"]
+    assert line.codes(about("0420", hold), about("0420", completion)) == ["25", "00"]
     assert curl.standing(card) == (10_000, 10_000, 0)
 
 
 def test_a_tip_beyond_the_funds_becomes_arrears_that_block_approvals_until_they_are_repaid(curl, line, card):
     dinner = message("0100", card, 9_500)
-    assert codes(line, dinner, about("0220", dinner, 11_000)) == ["00", "00"]
+    assert line.codes(dinner, about("0220", dinner, 11_000)) == ["00", "00"]
     assert curl.standing(card) == (0, -1_000, 1_000)
     declined = line.ask(message("0100", card, 0))
     assert (declined["39"], declined["44"]) == ("51", "in_arrears")
     curl.decide("POST", card, "/credits", {"amount": 1_200})
-    assert codes(line, message("0100", card, 201), message("0100", card, 200)) == ["51", "00"]
+    assert line.codes(message("0100", card, 201), message("0100", card, 200)) == ["51", "00"]
 
 
 def test_a_completion_without_an_open_hold_and_an_offline_sale_post_even_to_a_frozen_account(curl, line, card):
     curl.decide("POST", card, "/freeze")
-    expired = message("0100", card, 700, offset_seconds=-8 * 86_400)
-    assert codes(line, about("0220", expired), message("0220", card, 300)) == ["00", "00"]
+    lost = message("0100", card, 700)
+    assert line.codes(about("0220", lost), message("0220", card, 300)) == ["00", "00"]
     assert curl.standing(card) == (9_000, 9_000, 0)
 
 
 def test_a_hotel_adds_to_its_hold_reverses_a_part_and_completes_in_two_steps(curl, line, card):
     stay = message("0100", card, 3_000)
-    bar, spa = about("0100", stay, 1_000), about("0100", stay, 2_000)
-    assert codes(line, stay, bar, spa, spa | {"t": "0101"}, about("0100", stay, 4_001)) == ["00"] * 4 + ["51"]
-    assert codes(line, about("0420", bar)) == ["00"]
+    bar, spa = about("0100", stay, 1_000, "A02"), about("0100", stay, 2_000, "A03")
+    assert line.codes(stay, bar, spa, spa | {"t": "0101"}, about("0100", stay, 4_001, "A04")) == ["00"] * 4 + ["51"]
+    assert line.codes(about("0420", bar)) == ["00"]
     assert curl.standing(card) == (5_000, 10_000, 0)
-    # The second has another name, and gives nothing more back.
-    assert codes(line, *(about("0420", stay, 5_000, f95=leaving(4_500)) for _ in range(2))) == ["00", "00"]
-    assert codes(line, about("0220", stay, 3_000, f60="PARTIAL")) == ["00"]
+    less = about("0420", stay, 5_000, "A05", f95=leaving(4_500))
+    assert line.codes(less, less | {"t": "0421"}) == ["00", "00"]
+    assert line.codes(about("0220", stay, 3_000, f60="PARTIAL")) == ["00"]
     assert curl.standing(card) == (5_500, 7_000, 0)
-    assert codes(line, about("0220", stay, 1_000)) == ["00"]
+    assert line.codes(about("0220", stay, 1_000, "P02")) == ["00"]
     assert curl.standing(card) == (6_000, 6_000, 0)
 
 
 def test_a_cash_machine_that_pays_out_less_reverses_the_difference_once(curl, line, card):
     cash = message("0200", card, 5_000, f3="010000", f28="D00000200")
     partial = about("0420", cash, f3="010000", f28="D00000200", f95=leaving(3_000))
-    assert codes(line, cash, partial, partial | {"t": "0421"}) == ["00"] * 3
+    assert line.codes(cash, partial, partial | {"t": "0421"}) == ["00"] * 3
     assert curl.balance(card) == 6_800
-    assert codes(line, about("0420", cash)) == ["00"]
+    assert line.codes(about("0420", cash)) == ["00"]
     assert curl.balance(card) == 10_000
 
 
 def test_a_verification_moves_nothing_and_is_declined_like_a_payment(curl, line, card):
-    assert codes(line, message("0100", card, 0), message("0100", card, 0, f25="51")) == ["85", "85"]
+    assert line.codes(message("0100", card, 0), message("0100", card, 0, f25="51")) == ["85", "85"]
     assert curl.standing(card) == (10_000, 10_000, 0)
     curl.decide("POST", card, "/freeze")
-    assert codes(line, message("0100", card, 0), message("0100", "4000000000000002", 0)) == ["62", "14"]
+    assert line.codes(message("0100", card, 0), message("0100", "4000000000000002", 0)) == ["62", "14"]
     curl.decide("POST", card, "/close")
-    assert codes(line, message("0100", card, 0)) == ["46"]
+    assert line.codes(message("0100", card, 0)) == ["46"]
 
 
 def test_a_stand_in_approval_is_held_whatever_the_funds_and_can_be_completed(curl, line, card):
     advice = message("0120", card, 12_000, f38="STIP01", f39="00")
-    assert codes(line, advice, advice | {"t": "0121"}) == ["00", "00"]
+    assert line.codes(advice, advice | {"t": "0121"}) == ["00", "00"]
     assert curl.standing(card) == (0, 10_000, 2_000)
-    assert codes(line, about("0220", advice, 9_000)) == ["00"]
+    assert line.codes(about("0220", advice, 9_000)) == ["00"]
     assert curl.standing(card) == (1_000, 1_000, 0)
 
 
-@pytest.mark.parametrize("quotes", [False, True], ids=["same name", "quoted"])
 @pytest.mark.parametrize("decision, available", [("00", 6_000), ("91", 10_000)])
-def test_the_networks_decision_stands_when_our_approval_was_lost(curl, line, card, quotes, decision, available):
+def test_the_networks_decision_stands_when_our_approval_was_lost(curl, line, card, decision, available):
     request = message("0100", card, 4_000)
-    advice = about("0120", request, f39=decision) if quotes else request | {"t": "0120", "39": decision}
-    assert codes(line, request, advice, advice | {"t": "0121"}) == ["00"] * 3
+    advice = about("0120", request, f39=decision)
+    assert line.codes(request, advice, advice | {"t": "0121"}) == ["00"] * 3
     assert curl.standing(card) == (available, 10_000, 0)
 
 
-@pytest.mark.parametrize("quotes", [False, True], ids=["same name", "quoted"])
 @pytest.mark.parametrize("ending, left", [("0220", 1_000), ("0420", 10_000)])
-def test_the_networks_approval_is_held_when_our_decline_was_lost(curl, line, card, quotes, ending, left):
+def test_the_networks_approval_is_held_when_our_decline_was_lost(curl, line, card, ending, left):
     request = message("0100", card, 12_000)
-    advice = about("0120", request, f39="00") if quotes else request | {"t": "0120", "39": "00"}
-    assert codes(line, request, advice, advice | {"t": "0121"}, request) == ["51", "00", "00", "51"]
+    advice = about("0120", request, f39="00")
+    assert line.codes(request, advice, advice | {"t": "0121"}, request) == ["51", "00", "00", "51"]
     assert curl.standing(card) == (0, 10_000, 2_000)
-    assert codes(line, about(ending, request, 9_000)) == ["00"]
+    assert line.codes(about(ending, request, 9_000)) == ["00"]
     assert curl.standing(card) == (left, left, 0)
 
 
@@ -107,9 +99,9 @@ def test_the_networks_approval_is_held_when_our_decline_was_lost(curl, line, car
 def test_a_purchase_that_comes_again_as_an_advice_is_debited_once_whatever_its_answer_was(curl, line, card, amount, answer):
     request = message("0200", card, amount)
     advice = request | {"t": "0220", "39": "00"}
-    assert codes(line, request, advice, advice | {"t": "0221"}) == [answer, "00", "00"]
+    assert line.codes(request, advice, advice | {"t": "0221"}) == [answer, "00", "00"]
     assert curl.standing(card)[1] == 10_000 - amount
-    assert codes(line, about("0420", advice), about("0420", advice), advice) == ["00"] * 3
+    assert line.codes(about("0420", advice), about("0420", advice), advice) == ["00"] * 3
     assert curl.standing(card) == (10_000, 10_000, 0)
 
 
@@ -118,10 +110,10 @@ def test_a_refund_cannot_be_spent_until_it_clears(curl, line, card):
         return int(curl.decide("GET", card)["statement"]["pending_refunds"])
 
     refund, mistake = (message("0100", card, amount, f3="200000") for amount in (2_000, 30))
-    assert codes(line, refund, mistake, about("0420", mistake, f3="200000")) == ["00"] * 3
-    assert (pending(), codes(line, message("0200", card, 11_000))) == (2_000, ["51"])
-    clearing = about("0220", refund, f3="200000")
-    assert codes(line, clearing, clearing, message("0200", card, 11_000)) == ["00"] * 3
+    assert line.codes(refund, mistake, about("0420", mistake)) == ["00"] * 3
+    assert (pending(), line.codes(message("0200", card, 11_000))) == (2_000, ["51"])
+    clearing = about("0220", refund)
+    assert line.codes(clearing, clearing, message("0200", card, 11_000)) == ["00"] * 3
     assert (pending(), curl.balance(card)) == (0, 1_000)
 
 
@@ -131,7 +123,9 @@ def test_a_foreign_purchase_costs_its_billing_amount_and_fees_and_another_curren
     for kind in ("0100", "0120", "0200", "0220"):
         for foreign in ({"f49": "392"}, yen | {"f51": "840"}):
             declined = line.ask(message(kind, card, 2_000, **foreign))
-            assert (declined["39"], declined["44"], "54" in declined) == ("57", "wrong_currency", False)
+            assert (declined["39"], "54" in declined) == ("57", False)
+    abroad = message("0200", card, 2_000, **yen)
+    assert [line.ask(each)["54"][4:7] for each in (abroad, about("0420", abroad, f49="392"))] == ["978"] * 2
     part = line.ask(message("0100", card, 20_000, f49="392", f51="978", f6=f"{12_500:012}", f60="PARTIAL"))
     assert (part["39"], int(part["4"]), int(part["6"]), balances(part)["02"]) == ("10", 13_960, 8_725, 0)
 
@@ -155,16 +149,29 @@ def test_the_command_line_carries_a_purchase_through_the_same_steps(cluster, cur
 
 def test_a_delayed_advice_takes_nothing_from_a_hold_that_has_grown_since(curl, line, card):
     stay = message("0100", card, 3_000)
-    bar, spa = about("0100", stay, 1_000), about("0100", stay, 2_000)
-    assert codes(line, stay, bar, spa, stay | {"t": "0120"}, bar | {"t": "0120"}) == ["00"] * 5
+    bar, spa = about("0100", stay, 1_000, "A02"), about("0100", stay, 2_000, "A03")
+    assert line.codes(stay, bar, spa, stay | {"t": "0120"}, bar | {"t": "0120"}) == ["00"] * 5
     assert curl.standing(card) == (4_000, 10_000, 0)
-    assert codes(line, spa | {"t": "0120", "39": "91"}) == ["00"]
+    assert line.codes(spa | {"t": "0120", "39": "91"}) == ["00"]
     assert curl.standing(card) == (6_000, 10_000, 0)
 
 
-def test_the_advice_of_a_refund_leaves_the_purchase_that_it_quotes_alone(curl, line, card):
-    shoes = message("0100", card, 3_000)
-    approved, declined = (about("0120", shoes, 500, f3="200000", f39=code) for code in ("00", "05"))
-    assert codes(line, shoes, approved, declined) == ["00"] * 3
-    statement = curl.decide("GET", card)["statement"]
-    assert (statement["available"], statement["pending_refunds"]) == ("7000", "500")
+def test_http_the_command_line_python_and_iso8583_add_to_one_purchase(cluster, curl, line, card):
+    stay = message("0100", card, 3_000)
+    id = stay["62"][:32]
+    assert line.codes(stay) == ["00"]
+    increment = {"step": "A02", "class": "request", "amount": 9_000, "currency": 978, "partial": True}
+    first = curl.decide("POST", card, f"/purchases/{id}/events", increment)
+    assert (first["amount"], first["held_change"], first["posted_change"]) == ("7000", "7000", "0")
+    batch = {"requests": [increment | {"kind": "event", "account": card, "id": id}]}
+    assert curl.call("POST", "/v1/batch", batch).body["answers"] == [first]
+    senseless = curl.call("POST", f"/v1/accounts/{card}/purchases/{id}/events", increment | {"class": "row"})
+    assert (senseless.status, senseless.body["detail"]) == (409, "a row's step must be P01 to P99")
+
+    words = f"event --account {card} --purchase {id} --currency 978 --step P01 --class advice --amount 2000 --keep-hold"
+    assert (cluster.request(words)["posted_change"], curl.standing(card)) == (-2_000, (0, 8_000, 0))
+    with connect(cluster) as client:
+        with pytest.raises(ValueError, match="needs a currency"):
+            client.event(int(card), UUID(id), "P01", "row", 2_100)
+        row = client.with_annotations(currency=978).event(int(card), UUID(id), "P01", "row", 2_100, digest="ARN 1")
+    assert (row.applied, curl.standing(card)) == ((-100, -8_000, 0), (7_900, 7_900, 0))

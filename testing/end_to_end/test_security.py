@@ -45,7 +45,7 @@ def test_the_feed_names_the_edge_and_its_caller_for_a_credit_but_not_for_a_payme
         curl, line = callers(cluster, secure_edge(cluster, "edge-7", "issuer"), "payroll")
         card = curl.open(0)
         curl.decide("POST", card, "/credits", {"amount": 500, "reference": {"retrieval_number": "MAY"}})
-        line.ask(message("0200", card, 1))
+        curl.decide("POST", card, "/authorizations", {"amount": 1})
         line.ask(message("0220", card, 1))
         cluster.request(f"control limit --account {card} --limit -5")
         fields = "kind", "author", "on_behalf_of", "retrieval_number"
@@ -53,7 +53,7 @@ def test_the_feed_names_the_edge_and_its_caller_for_a_credit_but_not_for_a_payme
             ("open", "edge-7", "payroll", None),
             ("credit", "edge-7", "payroll", "MAY"),
             ("authorize", None, None, None),
-            ("post", "edge-7", "payroll", None),
+            ("event", "edge-7", "payroll", None),
             ("set_limit", "issuer", None, None),
         ]
 

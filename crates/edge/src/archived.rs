@@ -8,6 +8,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+use types::Outcome;
 
 use crate::complaint::Complaint;
 use crate::share::Share;
@@ -17,7 +18,7 @@ pub(crate) const MAX_LOOKUPS: usize = 32;
 /// A bucket that does not answer is retried for minutes, which no caller would wait for.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Why a lookup gave no result. Each reason may pass.
+/// Why a lookup gave no result. Each reason but damage may pass.
 #[derive(Debug, thiserror::Error)]
 pub enum Unanswered {
     #[error("the archive took over {LOOKUP_TIMEOUT:?}")]
@@ -25,8 +26,17 @@ pub enum Unanswered {
     /// The cause names files and hosts, so only the log has it.
     #[error("the archive cannot be read; the edge's log says why")]
     Unreadable,
+    #[error("a file of the archive is missing or damaged; the edge's log names it")]
+    Damaged,
     #[error("the account's shard does not answer, so the archive may have changes that it has given up")]
     Unconfirmed,
+}
+
+impl Unanswered {
+    /// The refusal that a caller gets.
+    pub fn outcome(&self) -> Outcome {
+        if let Self::Damaged = self { Outcome::ARCHIVE_DAMAGED } else { Outcome::ARCHIVE_BEHIND }
+    }
 }
 
 /// What all of an edge's connections share.
@@ -69,7 +79,7 @@ impl Archived {
                 if self.complaint.is_due() {
                     tracing::warn!("lookups and late requests are refused: {error}");
                 }
-                Err(Unanswered::Unreadable)
+                Err(if error.is_lasting() { Unanswered::Damaged } else { Unanswered::Unreadable })
             }
             Ok(Err(_)) | Err(_) => Err(Unanswered::Slow),
         }

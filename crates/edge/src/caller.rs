@@ -134,7 +134,7 @@ impl Caller {
             Ok(Settlement::Send(late)) => {
                 self.send_in_own_role(late.wrap(order.request(), &mut Vec::new())).await
             }
-            Err(_) => Reply::Refused(Outcome::ARCHIVE_BEHIND),
+            Err(unanswered) => Reply::Refused(unanswered.outcome()),
         }
     }
 

@@ -102,6 +102,8 @@ named_codes! {
     HOLD_ENDED = 79, "hold_ended";
     /// The sender's card key is not the cluster's, or is out of date. No ledger says this.
     WRONG_CARD_KEY = 90, "wrong_card_key";
+    /// A file of the archive is missing or damaged, so a retry will not help until it is repaired. No ledger says this.
+    ARCHIVE_DAMAGED = 91, "archive_damaged";
     /// The request names a currency, and the account has none. It may be sent again after `set_currency`.
     NO_CURRENCY = 74, "no_currency";
     /// An advice, reversal or row names another currency than the account's.

@@ -153,9 +153,16 @@ impl Event {
         fields.iter().fold(0, |seed, field| xxh3_64_with_seed(field, seed))
     }
 
-    /// The same with the digest of `text`, or with none if that is empty.
+    /// The same with the digest of `text`, or with none if that is empty. Leading zeros do not count, as spreadsheets drop them.
     pub fn digesting(self, text: &str) -> Self {
-        Self { digest: if text.is_empty() { 0 } else { Self::digest_of(&[text.as_bytes()]) }, ..self }
+        Self {
+            digest: if text.is_empty() {
+                0
+            } else {
+                Self::digest_of(&[text.trim_start_matches('0').as_bytes()])
+            },
+            ..self
+        }
     }
 
     /// The same, and final if it tells that a presentment has been paid, unless `more_follow`.

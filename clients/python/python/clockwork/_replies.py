@@ -66,6 +66,7 @@ class Outcome(enum.Enum):
     NO_PURCHASE_ID = 87
     UNREADABLE = 88
     WRONG_CARD_KEY = 90
+    ARCHIVE_DAMAGED = 91
 
     @classmethod
     def _missing_(cls, value: object) -> Outcome | None:

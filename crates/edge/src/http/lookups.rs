@@ -233,7 +233,7 @@ impl Paging {
 
 impl From<Unanswered> for Problem {
     fn from(unanswered: Unanswered) -> Self {
-        Self::of(Outcome::ARCHIVE_BEHIND).saying(unanswered.to_string())
+        Self::of(unanswered.outcome()).saying(unanswered.to_string())
     }
 }
 
@@ -338,8 +338,8 @@ async fn list_transactions(
     Account(account): Account,
     _: NoBody,
 ) -> Result<Json<Transactions>, Problem> {
-    let archive = archive_for(&caller, Kind::READ_STATEMENT)?;
     let query = Paging::parse(&text)?;
+    let archive = archive_for(&caller, Kind::READ_STATEMENT)?;
     caller.expect_same_history(archive, AccountId(account)).await?;
     let page =
         archive.look(caller.share(), move |archive| archive.transactions(AccountId(account), &query)).await?;

@@ -10,7 +10,7 @@ use super::problem::{MEDIA_TYPE, Problem};
 const DECIDED: &str = "Decided: `outcome` is `ok` or a decline.";
 
 /// Any call can end in one of these.
-const PROBLEMS: [(&str, &str); 10] = [
+const PROBLEMS: [(&str, &str); 11] = [
     ("400", "Refused: the call is malformed, and `detail` says where."),
     ("403", "Refused: the caller's role does not allow it."),
     ("404", "Refused: no such path. An account that does not exist is a decision, `unknown_account`."),
@@ -19,6 +19,7 @@ const PROBLEMS: [(&str, &str); 10] = [
     ("413", "Refused: the body is over 512 KiB."),
     ("415", "Refused: the body is not `application/json`."),
     ("429", "Refused: overloaded. Slow down."),
+    ("500", "Refused: a file of the archive is missing or damaged."),
     ("503", "Refused: no node took it within 2 s. Retry later."),
     ("504", "**Unknown**: it may have been applied. Retry with the same key, or reverse."),
 ];

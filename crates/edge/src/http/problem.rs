@@ -24,7 +24,7 @@ pub struct Problem {
     /// What was wrong, and what to do next.
     detail: String,
     class: Undecided,
-    /// `unknown`, `unavailable`, `overloaded`, `too_old`, `id_conflict`, `invalid`, `forbidden`, `archive_behind`, `wrong_card_key`, `no_currency`,
+    /// `unknown`, `unavailable`, `overloaded`, `too_old`, `id_conflict`, `invalid`, `forbidden`, `archive_behind`, `archive_damaged`, `wrong_card_key`, `no_currency`,
     /// for an event the reason of its exception, for a
     /// payment with a card `unknown_card`, for a link `unknown_account`, or for a lookup `not_found`.
     outcome: String,
@@ -118,6 +118,11 @@ fn wording(outcome: Outcome) -> (StatusCode, &'static str, &'static str) {
             StatusCode::SERVICE_UNAVAILABLE,
             "The archive is behind",
             "the key is too old for the ledger alone; retry later with the same key",
+        ),
+        Outcome::ARCHIVE_DAMAGED => (
+            StatusCode::INTERNAL_SERVER_ERROR,
+            "The archive is damaged",
+            "a file of the archive is missing or damaged; the edge's log names it",
         ),
         Outcome::NO_CURRENCY => {
             (StatusCode::CONFLICT, "The account has no currency", "give it one, and send the request again")
