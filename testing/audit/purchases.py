@@ -50,6 +50,7 @@ class Purchases:
         cluster.start([ARCHIVER])
         await asyncio.gather(*(cluster.run(f"open --account {account} --balance {OPENING_BALANCE} --limit={LIMIT}")
                                for account in [*DEBTORS, *CLEARED]))
+        await asyncio.gather(*(cluster.run(f"control currency --account {account} --currency 978") for account in CLEARED))
         await cluster.run(f"card new-key {self.key}")
         cards.write_text("card,account\n" + "".join(f"{card_of(each, which)},{each}\n" for each in DEBTORS for which in (0, 1)))
         await cluster.run(f"card import {cards} --card-key {self.key}")
@@ -137,8 +138,11 @@ class Purchases:
     def write_clearing_file(self):
         random = self.random
         self.record.cleared = [(random.choice(CLEARED), random.randint(1, 9_999) * random.choice([-1, 1])) for _ in range(ROWS)]
-        rows = (f"{account},{abs(amount)},{'refund' if amount > 0 else 'purchase'}\n" for account, amount in self.record.cleared)
-        (self.cluster.folder / "day.csv").write_text("account,amount,type\n" + "".join(rows))
+        # Every other purchase is a day old, and so needs the archive.
+        ids = (f"{now() // 10**6 - row % 2 * 86_400_000:012x}{random.getrandbits(80):020x}" for row in range(ROWS))
+        rows = (f"{account},{abs(amount)},978,{'refund' if amount > 0 else 'purchase'},{id},P01,{id}\n"
+                for (account, amount), id in zip(self.record.cleared, ids))
+        (self.cluster.folder / "day.csv").write_text("account,amount,currency,type,life_cycle,step,reference\n" + "".join(rows))
 
     def clear(self, report, rate=1_000):
         folder = self.cluster.folder

@@ -58,11 +58,9 @@ def test_the_iso8583_guide_shows_what_happens(tmp_path):
 
 
 def test_the_guide_to_a_purchase_shows_what_happens(tmp_path):
-    with Cluster(tmp_path, crash_after=5000) as cluster:
-        setup, archive, _, serve, rest = re.split(r"(?m)^\$ clockwork (.*) &\n", blocks("purchase.md", "console"))
+    with Cluster(tmp_path, crash_after=5000, options="--archive --set card_key=card.key") as cluster:
+        setup, serve, rest = re.split(r"(?m)^\$ clockwork (.*) &\n", blocks("purchase.md", "console"))
         assert_session_works(cluster, setup)
-        cluster.start(archive)
-        edge = cluster.start(re.sub(r":\d+", ":0", serve))
-        http, port = edge.wait_for(r"(?s)HTTP at (\S+)\n.*ISO 8583 at \S+:(\d+)\n").groups()
+        port = cluster.start(re.sub(r":\d+", ":0", serve)).wait_for(r"ISO 8583 at \S+:(\d+)\n")[1]
         (tmp_path / "till.py").write_text(blocks("purchase.md", "python").replace("8583))", f"{port}))"))
-        assert_session_works(cluster, rest.replace("http://127.0.0.1:8080", http))
+        assert_session_works(cluster, rest)
