@@ -1,0 +1,318 @@
+//! Rules V1 to V6: one chain of the arbiter, with the shipped [`Voter`] and [`Proposer`].
+//!
+//! Each proposer makes one call. The calls begin in any order and overlap freely. A request may reach any voter at any time, and
+//! its reply may be lost. An accept may also come at any later time, again and again. A dead or paused voter is one that gets
+//! nothing. Three things keep the states few, and leave out no run that could break a promise:
+//!
+//! - A reply comes at once or never. A late one is the same as a proposer that is slow to act on it.
+//! - A promise whose reply is lost is left out, as it can only hold others up.
+//! - A disk goes back to how it began. Old messages can then make it any image that it ever had.
+//!
+//! A voter is *behind* from a restart with an old or blank disk until it stores a record that names its new life.
+
+mod suite;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use register::timing::RESEND;
+use register::{
+    Answer, Ask, Call, Chain, ChainState, DiskId, Found, Life, Peer, Proposer, Record, Reply, Request, Seat, Tag,
+    Upkeep, Voter, VoterId,
+};
+use stateright::{Model, Property};
+pub use suite::{Bounds, SUITE, Wish};
+use types::{Incarnation, MachineTime, Moment, UnixTime};
+
+const CHAIN: Chain = Chain::Cluster;
+const NO_TAG: Tag = Tag { asker: Incarnation(0), step: 0 };
+
+pub const ONE_RECORD: &str = "no version has two records";
+pub const FRESH: &str = "a call finds no record whose successor was chosen before it began";
+
+/// A part of the state with its hash, so that a step copies and hashes only what it changes.
+#[derive(Clone, Debug)]
+struct Shared<T>(u64, Arc<T>);
+
+impl<T: Hash> Shared<T> {
+    fn new(value: T) -> Self {
+        let mut hasher = DefaultHasher::new();
+        value.hash(&mut hasher);
+        Self(hasher.finish(), Arc::new(value))
+    }
+}
+
+impl<T> Hash for Shared<T> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.hash(hasher);
+    }
+}
+
+impl<T> PartialEq for Shared<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+#[derive(Clone, Debug, Hash, PartialEq)]
+enum Caller {
+    Waiting,
+    Running {
+        proposer: Shared<Proposer>,
+        /// What it asks of every voter now.
+        request: Shared<Request>,
+        /// How many records had been chosen when it began.
+        floor: usize,
+    },
+    Done,
+}
+
+#[derive(Clone, Debug, Hash, PartialEq)]
+pub struct State {
+    voters: Vec<Shared<Voter>>,
+    behind: BTreeSet<usize>,
+    callers: Vec<Caller>,
+    /// Every accept that was ever sent, in the order of their hashes.
+    accepts: Vec<Shared<Request>>,
+    /// By version, each record that a proposer has found to be chosen.
+    chosen: Vec<Shared<Record>>,
+    restarts: u8,
+    retries: u8,
+    broken: Option<&'static str>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Disk {
+    Sound,
+    Blank,
+    /// The voter's first disk, as it began.
+    First,
+    /// The disk that replaced that one, as it began.
+    Emptied,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Call { caller: usize },
+    Ask { caller: usize, voter: usize },
+    Retry { caller: usize },
+    StrayAccept { accept: usize, voter: usize },
+    Show { version: usize, voter: usize },
+    Restart { voter: usize, disk: Disk },
+}
+
+fn seat(voter: usize, restart: u8, disk: DiskId) -> Seat {
+    let incarnation = Incarnation(voter as u64 * 256 + u64::from(restart));
+    Seat { peer: peer(voter), life: Life { incarnation, disk } }
+}
+
+fn peer(voter: usize) -> Peer {
+    Peer { id: VoterId(voter as u8), address: String::new() }
+}
+
+fn clock() -> MachineTime {
+    MachineTime::fresh(0, UnixTime(0))
+}
+
+impl Bounds {
+    fn first_record(&self) -> Option<Record> {
+        let seats = (0..self.voters).map(|voter| seat(voter, 0, DiskId(0))).collect();
+        (!self.wishes.contains(&Wish::Begin)).then(|| Record::first(CHAIN, vec![0].into(), self.f, seats))
+    }
+
+    fn first_disk(&self, voter: usize) -> Option<ChainState> {
+        self.first_record().filter(|_| voter < self.voters).map(ChainState::holding)
+    }
+
+    fn call(&self, state: &State, caller: usize) -> Call {
+        let value = vec![caller as u8 + 1].into();
+        match self.wishes[caller] {
+            Wish::Read => Call::Read,
+            Wish::Swap => Call::Swap { value, follows: |next, current| next > current },
+            Wish::Begin => Call::Begin { value, f: self.f },
+            Wish::Name(voter) => {
+                Call::Tend(Upkeep { seat: state.voters[voter].1.seat().clone(), f: self.f, silent: Vec::new() })
+            }
+            Wish::Remove(voter) => Call::Remove(VoterId(voter as u8)),
+        }
+    }
+
+    fn restart(&self, state: &mut State, voter: usize, disk: Disk) -> Option<()> {
+        state.restarts += 1;
+        let old = &state.voters[voter].1;
+        let own = old.seat().life.disk;
+        let (id, stored) = match disk {
+            Disk::Sound => (own, old.states().next().cloned()),
+            Disk::Blank => (DiskId(state.restarts.into()), None),
+            Disk::First => (DiskId(0), self.first_disk(voter)),
+            Disk::Emptied => (Some(own).filter(|&it| it != DiskId(0))?, None),
+        };
+        state.voters[voter] = Shared::new(Voter::new(seat(voter, state.restarts, id), stored));
+        state.behind.extend((disk != Disk::Sound).then_some(voter));
+        (state.behind.len() <= self.behind).then_some(())
+    }
+}
+
+impl State {
+    fn deliver(&mut self, voter: usize, request: &Request) -> Reply {
+        let mut next = (*self.voters[voter].1).clone();
+        let reply = next.handle(request, clock());
+        if !next.take_changes().is_empty() {
+            if next.record(CHAIN).is_some_and(|record| record.names(next.seat())) {
+                self.behind.remove(&voter);
+            }
+            self.voters[voter] = Shared::new(next);
+        }
+        reply
+    }
+
+    /// A proposer may have heard of any life that runs before it begins a round, and to know less only makes it count fewer.
+    fn introduce_voters(&self, proposer: &mut Proposer, own: Incarnation) {
+        for voter in &self.voters {
+            let (tag, from) = (Tag { asker: own, step: 0 }, voter.1.seat().clone());
+            proposer.handle(Moment(0), Reply { tag, chain: CHAIN, from, clock: clock(), answer: Answer::Lacks });
+        }
+    }
+
+    /// Takes what a proposer has to say after a step of its own.
+    fn settle(&mut self, caller: usize, mut proposer: Proposer, floor: usize) {
+        if let Some(record) = proposer.latest() {
+            match self.chosen.get(record.rank.version as usize) {
+                Some(earlier) if *earlier.1 != *record => self.broken = Some(ONE_RECORD),
+                Some(_) => {}
+                None => self.chosen.push(Shared::new(record.clone())),
+            }
+        }
+        // Any chosen record may be shown to any voter at any time, so no request needs to.
+        let sent = std::iter::from_fn(|| proposer.poll_request()).filter(|(_, it)| it.shown.is_none()).last();
+        if let Some(outcome) = proposer.poll_outcome() {
+            if matches!(outcome.found, Found::Current(it) if it.rank.version as usize + 1 < floor) {
+                self.broken = Some(FRESH);
+            }
+            self.callers[caller] = Caller::Done;
+            return;
+        }
+        let request = match (sent, &self.callers[caller]) {
+            (Some((_, request)), _) => Shared::new(request),
+            (None, Caller::Running { request, .. }) => request.clone(),
+            (None, _) => unreachable!("a call begins with a request"),
+        };
+        if let Ask::Accept(..) = request.1.ask {
+            let stray = Shared::new(Request { tag: NO_TAG, ..(*request.1).clone() });
+            if let Err(index) = self.accepts.binary_search_by_key(&stray.0, |it| it.0) {
+                self.accepts.insert(index, stray);
+            }
+        }
+        self.callers[caller] = Caller::Running { proposer: Shared::new(proposer), request, floor };
+    }
+}
+
+fn own(caller: usize) -> Incarnation {
+    Incarnation(u64::MAX - caller as u64)
+}
+
+impl Model for Bounds {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let voter = |voter| Shared::new(Voter::new(seat(voter, 0, DiskId(0)), self.first_disk(voter)));
+        vec![State {
+            voters: (0..self.voters + self.newcomers).map(voter).collect(),
+            behind: BTreeSet::new(),
+            callers: vec![Caller::Waiting; self.wishes.len()],
+            accepts: Vec::new(),
+            chosen: self.first_record().into_iter().map(Shared::new).collect(),
+            restarts: 0,
+            retries: 0,
+            broken: None,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let voters = 0..state.voters.len();
+        for (caller, it) in state.callers.iter().enumerate() {
+            match it {
+                Caller::Waiting => steps.push(Step::Call { caller }),
+                Caller::Running { .. } => {
+                    steps.extend(voters.clone().map(|voter| Step::Ask { caller, voter }));
+                    steps.extend((state.retries < self.retries).then_some(Step::Retry { caller }));
+                }
+                Caller::Done => {}
+            }
+        }
+        if steps.is_empty() {
+            return;
+        }
+        let disks = [Disk::Sound, Disk::Blank, Disk::First, Disk::Emptied];
+        let disks = &disks[..if self.has_old_disks { disks.len() } else { 2 }];
+        for voter in voters {
+            steps.extend((0..state.accepts.len()).map(|accept| Step::StrayAccept { accept, voter }));
+            steps.extend((0..state.chosen.len()).map(|version| Step::Show { version, voter }));
+            steps.extend(disks.iter().filter(|_| state.restarts < self.restarts).map(|&disk| Step::Restart { voter, disk }));
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        #[cfg(test)]
+        types::planted::plant(self.bug);
+        let mut next = state.clone();
+        match step {
+            Step::Call { caller } => {
+                let listed = if self.first_record().is_some() { state.voters.len() } else { self.voters };
+                let mut proposer = Proposer::new(CHAIN, own(caller), (0..listed).map(peer).collect(), Duration::MAX);
+                // It begins from the first record, however stale that is.
+                if let Some(first) = self.first_record() {
+                    let (tag, from) = (Tag { asker: own(caller), step: 0 }, first.seats[0].clone());
+                    proposer.handle(Moment(0), Reply { tag, chain: CHAIN, from, clock: clock(), answer: Answer::Later(first) });
+                }
+                state.introduce_voters(&mut proposer, own(caller));
+                proposer.start(Moment(0), self.call(state, caller));
+                next.settle(caller, proposer, state.chosen.len());
+            }
+            Step::Ask { caller, voter } => {
+                let Caller::Running { proposer, request, floor } = &state.callers[caller] else { return None };
+                let (reply, mut proposer) = (next.deliver(voter, &request.1), (*proposer.1).clone());
+                if reply.answer == Answer::Lacks {
+                    return None;
+                }
+                proposer.handle(Moment(0), reply);
+                next.settle(caller, proposer, *floor);
+            }
+            Step::Retry { caller } => {
+                let Caller::Running { proposer, floor, .. } = &state.callers[caller] else { return None };
+                let mut proposer = (*proposer.1).clone();
+                state.introduce_voters(&mut proposer, own(caller));
+                // Only a proposer that has met a rival or a restart has a deadline that early.
+                proposer.tick(proposer.deadline().filter(|&at| at < Moment(0) + RESEND)?);
+                next.retries += 1;
+                next.settle(caller, proposer, *floor);
+            }
+            Step::StrayAccept { accept, voter } => _ = next.deliver(voter, &state.accepts[accept].1),
+            Step::Show { version, voter } => {
+                let record = (*state.chosen[version].1).clone();
+                let base = Some(record.rank);
+                next.deliver(voter, &Request { tag: NO_TAG, chain: CHAIN, base, shown: Some(record), ask: Ask::Read });
+            }
+            Step::Restart { voter, disk } => self.restart(&mut next, voter, disk)?,
+        }
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_RECORD, |_, state: &State| state.broken != Some(ONE_RECORD)),
+            Property::always(FRESH, |_, state: &State| state.broken != Some(FRESH)),
+            Property::sometimes("two records chosen", |bounds: &Bounds, state: &State| {
+                state.chosen.len() >= 2 + usize::from(bounds.first_record().is_some())
+            }),
+            Property::sometimes("all calls end with a voter behind", |_, state: &State| {
+                !state.behind.is_empty() && state.callers.iter().all(|it| *it == Caller::Done)
+            }),
+        ]
+    }
+}
