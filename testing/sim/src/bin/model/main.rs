@@ -5,7 +5,7 @@
 //! may be believed at any moment, and a node that takes no more steps has crashed or is cut off.
 //!
 //! The decisions are the shipped code: [`protocol::plan::plan`], [`protocol::trim::trim`] and [`protocol::recover`].
-//! The arbiter is one register, which the voters have a model of their own for. What surrounds them is written again here, so **a change to what a node reports, whom it
+//! The arbiter is one register, and [`voters`] is its model. What surrounds them is written again here, so **a change to what a node reports, whom it
 //! fetches from or how it takes up a configuration must be made here too**.
 //!
 //! Within an epoch, Rules 1 and 2 are taken as given: all replicas of a shard merge the same entries. Every
@@ -28,6 +28,7 @@ mod steps;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod voters;
 mod walk;
 mod witnesses;
 mod world;
@@ -127,6 +128,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
     if !args.witnesses {
         let bounds = SUITE.map(|it| it.parse::<Bounds>().expect("the suite is well written"));
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
+        checks.extend(searches!(voters::SUITE, identity));
         checks.extend(searches!(bounds, Protocol::new));
         checks.extend(searches!(changes::suite::SEARCHED, Changes::new));
         checks.extend(walks!(changes::suite::walked(), Changes::new));

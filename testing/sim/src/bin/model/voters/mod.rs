@@ -21,11 +21,12 @@ use std::time::Duration;
 
 use register::timing::RESEND;
 use register::{
-    Answer, Ask, Call, Chain, ChainState, DiskId, Found, Life, Peer, Proposer, Record, Reply, Request, Seat, Tag,
-    Upkeep, Voter, VoterId,
+    Answer, Ask, Call, Chain, ChainState, DiskId, Found, Life, Peer, Proposer, Record, Reply, Request, Seat,
+    Tag, Upkeep, Voter, VoterId,
 };
 use stateright::{Model, Property};
-pub use suite::{Bounds, SUITE, Wish};
+pub use suite::SUITE;
+use suite::{Bounds, Wish};
 use types::{Incarnation, MachineTime, Moment, UnixTime};
 
 const CHAIN: Chain = Chain::Cluster;
@@ -134,9 +135,11 @@ impl Bounds {
             Wish::Read => Call::Read,
             Wish::Swap => Call::Swap { value, follows: |next, current| next > current },
             Wish::Begin => Call::Begin { value, f: self.f },
-            Wish::Name(voter) => {
-                Call::Tend(Upkeep { seat: state.voters[voter].1.seat().clone(), f: self.f, silent: Vec::new() })
-            }
+            Wish::Name(voter) => Call::Tend(Upkeep {
+                seat: state.voters[voter].1.seat().clone(),
+                f: self.f,
+                silent: Vec::new(),
+            }),
             Wish::Remove(voter) => Call::Remove(VoterId(voter as u8)),
         }
     }
@@ -174,7 +177,8 @@ impl State {
     fn introduce_voters(&self, proposer: &mut Proposer, own: Incarnation) {
         for voter in &self.voters {
             let (tag, from) = (Tag { asker: own, step: 0 }, voter.1.seat().clone());
-            proposer.handle(Moment(0), Reply { tag, chain: CHAIN, from, clock: clock(), answer: Answer::Lacks });
+            proposer
+                .handle(Moment(0), Reply { tag, chain: CHAIN, from, clock: clock(), answer: Answer::Lacks });
         }
     }
 
@@ -211,6 +215,11 @@ impl State {
     }
 }
 
+/// Only a proposer that has met a rival or a restart has a deadline that early.
+fn retry_at(proposer: &Proposer) -> Option<Moment> {
+    proposer.deadline().filter(|&at| at < Moment(0) + RESEND)
+}
+
 fn own(caller: usize) -> Incarnation {
     Incarnation(u64::MAX - caller as u64)
 }
@@ -235,7 +244,10 @@ impl Model for Bounds {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let voters = 0..state.voters.len();
-        for (caller, it) in state.callers.iter().enumerate() {
+        let alone = state.callers[..self.alone].iter().position(|it| *it != Caller::Done);
+        for (caller, it) in
+            state.callers.iter().enumerate().filter(|it| alone.is_none_or(|only| it.0 == only))
+        {
             match it {
                 Caller::Waiting => steps.push(Step::Call { caller }),
                 Caller::Running { .. } => {
@@ -245,15 +257,18 @@ impl Model for Bounds {
                 Caller::Done => {}
             }
         }
-        if steps.is_empty() {
+        if steps.is_empty() || alone.is_some() {
             return;
         }
-        let disks = [Disk::Sound, Disk::Blank, Disk::First, Disk::Emptied];
-        let disks = &disks[..if self.has_old_disks { disks.len() } else { 2 }];
+        // Voters that no wish tells apart may as well restart in the order of their numbers.
+        let are_alike = !self.wishes.iter().any(|it| matches!(it, Wish::Name(_) | Wish::Remove(_)));
+        let has_restarted = |voter: usize| *state.voters[voter].1.seat() != seat(voter, 0, DiskId(0));
         for voter in voters {
             steps.extend((0..state.accepts.len()).map(|accept| Step::StrayAccept { accept, voter }));
             steps.extend((0..state.chosen.len()).map(|version| Step::Show { version, voter }));
-            steps.extend(disks.iter().filter(|_| state.restarts < self.restarts).map(|&disk| Step::Restart { voter, disk }));
+            if state.restarts < self.restarts && (!are_alike || (0..voter).all(has_restarted)) {
+                steps.extend(self.disks.iter().map(|&disk| Step::Restart { voter, disk }));
+            }
         }
     }
 
@@ -264,31 +279,38 @@ impl Model for Bounds {
         match step {
             Step::Call { caller } => {
                 let listed = if self.first_record().is_some() { state.voters.len() } else { self.voters };
-                let mut proposer = Proposer::new(CHAIN, own(caller), (0..listed).map(peer).collect(), Duration::MAX);
+                let mut proposer =
+                    Proposer::new(CHAIN, own(caller), (0..listed).map(peer).collect(), Duration::MAX);
                 // It begins from the first record, however stale that is.
                 if let Some(first) = self.first_record() {
                     let (tag, from) = (Tag { asker: own(caller), step: 0 }, first.seats[0].clone());
-                    proposer.handle(Moment(0), Reply { tag, chain: CHAIN, from, clock: clock(), answer: Answer::Later(first) });
+                    proposer.handle(
+                        Moment(0),
+                        Reply { tag, chain: CHAIN, from, clock: clock(), answer: Answer::Later(first) },
+                    );
                 }
                 state.introduce_voters(&mut proposer, own(caller));
                 proposer.start(Moment(0), self.call(state, caller));
                 next.settle(caller, proposer, state.chosen.len());
             }
             Step::Ask { caller, voter } => {
-                let Caller::Running { proposer, request, floor } = &state.callers[caller] else { return None };
-                let (reply, mut proposer) = (next.deliver(voter, &request.1), (*proposer.1).clone());
-                if reply.answer == Answer::Lacks {
+                let Caller::Running { proposer: before, request, floor } = &state.callers[caller] else {
+                    return None;
+                };
+                let (reply, mut proposer) = (next.deliver(voter, &request.1), (*before.1).clone());
+                proposer.handle(Moment(0), reply.clone());
+                // A setback that no retry can follow is as good as a lost reply.
+                let was_set_back = retry_at(&proposer).is_some() && retry_at(&before.1).is_none();
+                if reply.answer == Answer::Lacks || (was_set_back && state.retries == self.retries) {
                     return None;
                 }
-                proposer.handle(Moment(0), reply);
                 next.settle(caller, proposer, *floor);
             }
             Step::Retry { caller } => {
                 let Caller::Running { proposer, floor, .. } = &state.callers[caller] else { return None };
                 let mut proposer = (*proposer.1).clone();
                 state.introduce_voters(&mut proposer, own(caller));
-                // Only a proposer that has met a rival or a restart has a deadline that early.
-                proposer.tick(proposer.deadline().filter(|&at| at < Moment(0) + RESEND)?);
+                proposer.tick(retry_at(&proposer)?);
                 next.retries += 1;
                 next.settle(caller, proposer, *floor);
             }
@@ -296,7 +318,10 @@ impl Model for Bounds {
             Step::Show { version, voter } => {
                 let record = (*state.chosen[version].1).clone();
                 let base = Some(record.rank);
-                next.deliver(voter, &Request { tag: NO_TAG, chain: CHAIN, base, shown: Some(record), ask: Ask::Read });
+                next.deliver(
+                    voter,
+                    &Request { tag: NO_TAG, chain: CHAIN, base, shown: Some(record), ask: Ask::Read },
+                );
             }
             Step::Restart { voter, disk } => self.restart(&mut next, voter, disk)?,
         }

@@ -4,6 +4,8 @@ use std::fmt;
 
 use Wish::{Begin, Name, Read, Remove, Swap};
 
+use super::Disk;
+
 /// The one call of a proposer.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Wish {
@@ -23,21 +25,29 @@ pub struct Bounds {
     pub newcomers: usize,
     pub f: u8,
     pub wishes: &'static [Wish],
+    /// So many of those calls come first, one after the other and with no fault.
+    pub alone: usize,
     /// How often proposers may begin again after a setback. They also do so for each later record that they learn of.
     pub retries: u8,
     pub restarts: u8,
     /// How many voters may be behind at once.
     pub behind: usize,
-    pub has_old_disks: bool,
+    /// What they may restart with.
+    pub disks: &'static [Disk],
     #[cfg(test)]
     pub bug: Option<types::planted::Bug>,
 }
 
 impl fmt::Display for Bounds {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { voters, wishes, retries, restarts, behind, .. } = self;
-        let disks = if self.has_old_disks { "old or blank" } else { "blank" };
-        write!(f, "{voters} voters with {wishes:?}, {retries} retries, {restarts} restarts, {behind} {disks} at once")
+        let Self { voters, wishes, alone, retries, restarts, behind, disks, .. } = self;
+        write!(
+            f,
+            "{voters} voters, {:?} then {:?}, {retries} retries, ",
+            &wishes[..*alone],
+            &wishes[*alone..]
+        )?;
+        write!(f, "{restarts} restarts with {disks:?}, {behind} behind")
     }
 }
 
@@ -46,27 +56,32 @@ pub const RIVALS: Bounds = Bounds {
     newcomers: 0,
     f: 1,
     wishes: &[Swap, Swap],
+    alone: 0,
     retries: 0,
     restarts: 1,
     behind: 1,
-    has_old_disks: true,
+    disks: &[Disk::Sound, Disk::Blank, Disk::First, Disk::Emptied],
     #[cfg(test)]
     bug: None,
 };
 pub const LEASE: Bounds = Bounds { wishes: &[Swap, Read], ..RIVALS };
-pub const BLANK_DISKS: Bounds = Bounds { restarts: 3, behind: 3, has_old_disks: false, ..LEASE };
 pub const BEGINNING: Bounds = Bounds { wishes: &[Begin, Begin], ..RIVALS };
+pub const BLANK_DISKS: Bounds = Bounds { alone: 1, restarts: 3, behind: 3, disks: &[Disk::Blank], ..LEASE };
+/// One voter after another goes back and recovers, while a read is under way.
+pub const RECOVERY: Bounds = Bounds { wishes: &[Swap, Read, Name(0)], alone: 1, restarts: 2, ..OLD_DISKS };
+pub const OLD_DISKS: Bounds = Bounds { disks: &[Disk::First], ..RIVALS };
 
-pub const SUITE: [Bounds; 11] = [
+pub const SUITE: [Bounds; 12] = [
     Bounds { retries: 1, ..RIVALS },
     Bounds { restarts: 2, ..RIVALS },
-    Bounds { retries: 1, restarts: 3, ..LEASE },
-    BLANK_DISKS,
+    Bounds { retries: 1, restarts: 2, ..LEASE },
+    Bounds { alone: 0, ..BLANK_DISKS },
     Bounds { retries: 1, restarts: 2, ..BEGINNING },
-    Bounds { wishes: &[Begin, Swap], restarts: 2, ..RIVALS },
-    Bounds { wishes: &[Remove(2), Swap], restarts: 2, ..RIVALS },
-    Bounds { wishes: &[Name(3), Swap], newcomers: 1, ..RIVALS },
-    Bounds { wishes: &[Name(0), Name(1), Read], restarts: 2, ..RIVALS },
-    Bounds { voters: 4, restarts: 2, ..LEASE },
-    Bounds { voters: 5, f: 2, restarts: 2, behind: 2, ..LEASE },
+    Bounds { wishes: &[Begin, Begin, Swap], alone: 1, restarts: 2, ..RIVALS },
+    Bounds { wishes: &[Remove(2), Swap], ..RIVALS },
+    Bounds { wishes: &[Remove(2), Name(2), Swap], alone: 1, ..RIVALS },
+    Bounds { wishes: &[Name(3), Read], newcomers: 1, ..RIVALS },
+    Bounds { retries: 1, ..RECOVERY },
+    Bounds { voters: 4, ..LEASE },
+    Bounds { voters: 5, f: 2, wishes: &[Swap, Read], alone: 1, restarts: 3, behind: 2, ..OLD_DISKS },
 ];

@@ -2,8 +2,8 @@
 
 use types::planted::Bug;
 
-use super::suite::{BEGINNING, BLANK_DISKS, LEASE, RIVALS};
-use super::{Bounds, FRESH, ONE_RECORD, Wish};
+use super::suite::{BEGINNING, BLANK_DISKS, LEASE, OLD_DISKS, RECOVERY, RIVALS};
+use super::{Bounds, FRESH, ONE_RECORD};
 use crate::search::search;
 use crate::tests::{assert_kept, broken_promise};
 
@@ -20,12 +20,12 @@ fn broken_by(bug: Bug, bounds: Bounds) -> &'static str {
 
 #[test]
 fn rival_swaps_agree_although_a_disk_goes_back() {
-    assert_holds(RIVALS, &[TWO_RECORDS, BEHIND]);
+    assert_holds(OLD_DISKS, &[TWO_RECORDS, BEHIND]);
 }
 
 #[test]
 fn a_read_is_fresh_although_a_disk_goes_back() {
-    assert_holds(Bounds { retries: 1, ..LEASE }, &[BEHIND]);
+    assert_holds(LEASE, &[BEHIND]);
 }
 
 #[test]
@@ -34,14 +34,18 @@ fn rival_beginnings_agree_although_a_disk_goes_back() {
 }
 
 #[test]
+fn any_number_of_blank_disks_confirm_nothing() {
+    assert_holds(BLANK_DISKS, &[BEHIND]);
+}
+
+#[test]
 fn plain_majorities_fork_the_chain() {
-    assert_eq!(broken_by(Bug::TrustRestartedVoters, RIVALS), ONE_RECORD);
+    assert_eq!(broken_by(Bug::TrustRestartedVoters, OLD_DISKS), ONE_RECORD);
 }
 
 #[test]
 fn a_round_that_counts_later_lives_reads_a_stale_record() {
-    let bounds = Bounds { wishes: &[Wish::Name(0), Wish::Read], restarts: 3, ..LEASE };
-    assert_eq!(broken_by(Bug::RoundOutlivesRestart, bounds), FRESH);
+    assert_eq!(broken_by(Bug::RoundOutlivesRestart, RECOVERY), FRESH);
 }
 
 #[test]
@@ -61,10 +65,10 @@ fn a_read_that_overlooks_an_accepted_record_is_stale() {
 
 #[test]
 fn a_majority_can_begin_a_chain_twice() {
-    assert_eq!(broken_by(Bug::BeginWithMostVoters, BEGINNING), ONE_RECORD);
+    assert_eq!(broken_by(Bug::BeginWithMostVoters, Bounds { alone: 1, retries: 1, ..BEGINNING }), ONE_RECORD);
 }
 
 #[test]
 fn more_than_f_old_disks_read_a_stale_record() {
-    assert_eq!(broken_promise(search(Bounds { restarts: 2, behind: 2, ..LEASE }, 1)), FRESH);
+    assert_eq!(broken_promise(search(Bounds { alone: 1, restarts: 2, behind: 2, ..LEASE }, 1)), FRESH);
 }
