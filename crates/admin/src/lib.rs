@@ -1,4 +1,4 @@
-//! An operator's tools: backup and restore, the import of accounts and cards, clearing, and the doctor.
+//! An operator's tools: backup, restore and migration, the import of accounts and cards, clearing, and the doctor.
 
 pub mod backup;
 pub mod bulk;
@@ -7,3 +7,4 @@ pub mod doctor;
 pub mod exceptions;
 pub mod import;
 pub mod link;
+pub mod migrate;

@@ -24,7 +24,7 @@ const GROUPS: &[(&str, &[&str])] = &[
         ],
     ),
     ("For the back office", &["import", "clear", "exceptions", "resolve", "feed", "archive", "lookup"]),
-    ("For operators: setting up", &["init", "doctor", "certificate", "completions"]),
+    ("For operators: setting up", &["init", "doctor", "certificate", "migrate", "completions"]),
     ("For operators: the processes of a cluster", &["node", "spare", "router", "arbiter", "edge"]),
     (
         "For operators: day to day",

@@ -21,7 +21,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use commands::{
     arbiter, archive, backup, certificate, change, clear, completions, dev, doctor, edge, exceptions, feed,
-    import, init, inspect, lookup, node, recover, request, resolve, restore, status,
+    import, init, inspect, lookup, migrate, node, recover, request, resolve, restore, status,
 };
 #[cfg(feature = "rigs")]
 use commands::{bench, bench_edge, demo, fault};
@@ -100,6 +100,8 @@ enum Command {
     Backup(backup::Args),
     /// Make a new cluster out of a backup
     Restore(restore::Args),
+    /// Convert a stopped cluster of the previous release, in place
+    Migrate(migrate::Args),
     /// Read a data folder offline
     Inspect(inspect::Args),
     /// Go on after more has been lost than the cluster can repair by itself
@@ -187,6 +189,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::BenchEdge(args) => bench_edge::run(&args),
         Command::Backup(args) => backup::run(&args),
         Command::Restore(args) => restore::run(&args),
+        Command::Migrate(args) => migrate::run(&args),
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(command) => recover::run(&command),
         Command::Completions(args) => completions::run(&args, Command::command()),

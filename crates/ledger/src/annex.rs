@@ -108,7 +108,7 @@ pub struct Hold {
 
 /// Stands for the name in the certificate that has placed a hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Author(u32);
+pub struct Author(pub u32);
 
 impl Author {
     /// That of a hold from before the third rules.

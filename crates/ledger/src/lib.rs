@@ -13,6 +13,7 @@
 
 mod accounts;
 mod annex;
+mod builder;
 mod cards;
 mod earlier;
 mod fence;
@@ -36,6 +37,7 @@ mod undo;
 
 pub use accounts::ACCOUNT_BYTES;
 pub use annex::{CONTROLS_BYTES, HOLD_BYTES, HOLDS_PART_OF_MEMORY};
+pub use builder::{AccountRecord, AnswerRecord, Builder, ControlsRecord, HoldRecord, Start};
 pub use idempotency::Streams;
 pub use image::{Image, Part, PartKey, SnapshotStep};
 pub use ledger::{Ledger, Stats};

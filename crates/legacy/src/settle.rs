@@ -180,6 +180,18 @@ impl Cluster {
         Ok(Ok(Folder { path: path.into(), replica, born_in, configuration, start, log }))
     }
 
+    /// One of these `folders` of `shard` that has the configuration of `epoch` or a later one, if any has.
+    pub fn reaching(&self, shard: u16, epoch: u64, folders: &[PathBuf]) -> Result<Option<PathBuf>, Refusal> {
+        for (replica, path) in self.candidates(shard) {
+            if let Some(path) = path.filter(|path| folders.contains(path))
+                && self.read(shard, replica, &path)?.is_ok_and(|it| it.configuration.epoch.0 >= epoch)
+            {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+
     /// Reads all the folders of `shard`, and settles its cut.
     pub fn settle(&self, shard: u16) -> Result<Settled, Refusal> {
         let mut found = BTreeMap::new();

@@ -36,7 +36,6 @@ pub fn read(file: File) {
                 time: START,
                 shards,
                 hash_key: crate::cluster::HASH_KEY,
-                format: Manifest::FORMAT,
             };
             let file = edited_message(&honest, &inner).map(|manifest| edited(&manifest.encode(), &outer));
             if let Some(Ok(manifest)) = file.map(|file| Manifest::decode(&file)) {
@@ -57,6 +56,7 @@ fn believe(manifest: &Manifest) {
     let cluster = Cluster::parse(CLUSTER_FILE, Path::new("/ledger/cluster.toml")).expect("it is valid");
     assert!(
         manifest
+            .summary()
             .configurations_for(&cluster)
             .iter()
             .flatten()

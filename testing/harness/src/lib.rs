@@ -25,6 +25,7 @@ use std::time::Duration;
 pub use cluster::{LocalCluster, Process};
 pub use edge::LocalEdge;
 pub use layout::Layout;
+pub use ports::free_voter_addresses;
 
 /// Why a local cluster could not be laid out or run.
 #[derive(Debug, thiserror::Error)]

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::{fs, io};
 
-use config::{Address, Cluster, Draft, NodeConfig, Override};
+use config::{Address, Cluster, Draft, NodeConfig, Override, VoterConfig};
 use rand::seq::SliceRandom;
 use socket2::{Domain, Socket, Type};
 use types::{Grid, NodeId};
@@ -105,6 +105,16 @@ impl Ports {
     fn of_voters(&self, grid: Grid) -> &[Block] {
         &self.0[grid.processes().len()..]
     }
+}
+
+/// Addresses for so many voters that are added to a stopped `cluster`. Nothing keeps them, so it may have to move as it resumes.
+pub fn free_voter_addresses(
+    cluster: &Cluster,
+    count: usize,
+) -> Result<Vec<[Address; VoterConfig::PORTS]>, LocalError> {
+    let _its_own = Ports::reclaim(cluster);
+    let Ports(blocks) = Ports::reserve_blocks(count)?;
+    Ok(blocks.iter().map(|block| std::array::from_fn(|index| block.address(index))).collect())
 }
 
 impl Block {

@@ -7,7 +7,7 @@ use ledger::{Misfit, OutOfMemory};
 use place::PlaceError;
 use storage::StoreError;
 use tls::{Identity, TrustError};
-use types::{ClusterId, ShardId, Slot};
+use types::{ClusterId, RulesVersion, ShardId, Slot};
 
 /// Why a backup could not be taken, verified or restored.
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +47,11 @@ pub enum BackupError {
     /// The manifest is of another release.
     #[error("the backup has format {0}, which this release cannot read; use the release that took it")]
     OtherFormat(u32),
+    /// Its log is of a later release.
+    #[error(
+        "the backup has a log under version {0} of the ledger's rules, which this release does not know; use the release that took it"
+    )]
+    OtherRules(RulesVersion),
     /// Something is missing, or is not what it was.
     #[error("the backup is damaged: {0}; use another")]
     Damaged(String),
@@ -76,4 +81,10 @@ pub enum BackupError {
     /// What was written to a data folder did not load again.
     #[error("{0} does not read back as it was written; check that disk, empty the folder and try again")]
     NotReadBack(PathBuf),
+}
+
+impl From<legacy::Damage> for BackupError {
+    fn from(legacy::Damage(what): legacy::Damage) -> Self {
+        Self::Damaged(what)
+    }
 }

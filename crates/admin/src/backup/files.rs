@@ -35,9 +35,20 @@ pub(crate) fn read_all(
     shard: ShardId,
     ids: &[PartId],
 ) -> impl Iterator<Item = Result<Bytes, BackupError>> {
-    let mut started = ids.iter().map(move |&id| {
+    let files = ids.iter().map(|&id| (file_name(shard, id), id.bytes())).collect();
+    read_unchecked(place, files).zip(ids).map(move |(bytes, &id)| {
+        Some(bytes?).filter(|bytes| PartId::of(bytes) == id).ok_or_else(|| altered(&file_name(shard, id)))
+    })
+}
+
+/// The contents of the files with these names and lengths, in order.
+pub(crate) fn read_unchecked(
+    place: &Place,
+    files: Vec<(String, u64)>,
+) -> impl Iterator<Item = Result<Bytes, BackupError>> {
+    let mut started = files.into_iter().map(move |(name, bytes)| {
         let place = place.clone();
-        thread::spawn(move || read(&place, &file_name(shard, id), id))
+        thread::spawn(move || read(&place, &name, bytes))
     });
     let mut in_flight = VecDeque::new();
     std::iter::from_fn(move || {
@@ -46,15 +57,17 @@ pub(crate) fn read_all(
     })
 }
 
-fn read(place: &Place, name: &str, id: PartId) -> Result<Bytes, BackupError> {
-    if id.bytes() > MOST_FILE_BYTES {
+fn read(place: &Place, name: &str, bytes: u64) -> Result<Bytes, BackupError> {
+    if bytes > MOST_FILE_BYTES {
         return Err(BackupError::Damaged(format!("{name} is larger than any file of a backup")));
     }
-    match place.read_within(name, id.bytes())? {
-        Some(Ok(bytes)) if PartId::of(&bytes) == id => Ok(bytes),
-        Some(_) => Err(BackupError::Damaged(format!("{name} has been altered"))),
-        None => Err(BackupError::Damaged(format!("{name} is missing"))),
-    }
+    let file =
+        place.read_within(name, bytes)?.ok_or_else(|| BackupError::Damaged(format!("{name} is missing")))?;
+    file.map_err(|_| altered(name))
+}
+
+fn altered(name: &str) -> BackupError {
+    BackupError::Damaged(format!("{name} has been altered"))
 }
 
 /// The entries in one file of a shard's log.

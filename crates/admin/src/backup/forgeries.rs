@@ -21,7 +21,7 @@ struct Forgery {
 impl Forgery {
     fn new() -> Self {
         let sample =
-            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("samples/format-{}", Manifest::FORMAT));
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("samples/format-{}", super::manifest::FORMAT));
         let folder = TempDir::new().unwrap();
         for file in fs::read_dir(&sample).unwrap().map(Result::unwrap) {
             fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();

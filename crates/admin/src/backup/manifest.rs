@@ -1,36 +1,22 @@
-//! The one file that says what a backup contains: `checksum u64 | magic | format u32 | contents (postcard)`.
+//! The one file that says what a backup contains: `checksum u64 | magic | format u32 | contents (tagged)`.
 
 use std::ops::RangeInclusive;
 
 use config::Size;
-use ledger::{PartKey, Places, Rules};
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, PartId};
-use types::{ClusterId, Digest, Epoch, Grid, HashKey, Lineage, Point, Reader, Settings, Slot, UnixTime};
+use types::{ClusterId, Digest, Grid, HashKey, Point, Reader, Settings, ShardId, Slot, UnixTime, tagged};
 
 use crate::backup::{BackupError, Place};
+use crate::migrate::records;
 
 const FILE_NAME: &str = "manifest";
 const MAGIC: [u8; 8] = *b"CLKWBKUP";
 /// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
-pub(crate) const FORMAT: u32 = 8;
-/// The format whose logs go by [`Rules::Fifth`].
-const FORMAT_FIFTH_RULES: u32 = 7;
-/// The format whose logs go by [`Rules::Fourth`].
-const FORMAT_FOURTH_RULES: u32 = 6;
-/// The format whose logs go by [`Rules::Third`].
-const FORMAT_THIRD_RULES: u32 = 5;
-/// The format whose logs go by [`Rules::Second`].
-const FORMAT_SECOND_RULES: u32 = 4;
-/// The last format whose logs go by [`Rules::First`].
-const FORMAT_FIRST_RULES: u32 = 3;
-/// The format of release 0.1. It differs from that only in what a position means: see [`Manifest::places`].
-const FORMAT_NODE_FIRST: u32 = 2;
-/// The format before clusters had a hash key. It differs from that only in lacking the manifest's last field.
-const FORMAT_WITHOUT_KEY: u32 = 1;
+pub(crate) const FORMAT: u32 = 9;
 /// What a cluster file allows.
 const BUDGETS: RangeInclusive<u64> = 1 << 20..=1 << 40;
-/// A manifest may be this part of the machine's memory. An honest one has 30 bytes for each part, and a forged one may grow
+/// A manifest may be this part of the machine's memory. An honest one has some tens of bytes for each part, and a forged one may grow
 /// thirtyfold as it is decoded.
 const PART_OF_MEMORY: u64 = 128;
 
@@ -49,9 +35,6 @@ pub struct Manifest {
     pub shards: Vec<ShardFiles>,
     /// That cluster's secret, on which the effect of its log depends too.
     pub hash_key: HashKey,
-    /// The format of the file, which is written before the rest. The first counts as the second, once it has been read.
-    #[serde(skip)]
-    pub format: u32,
 }
 
 /// One shard of a backup.
@@ -74,39 +57,9 @@ impl ShardFiles {
 }
 
 impl Manifest {
-    /// The format of the backups that are taken now.
-    pub const FORMAT: u32 = FORMAT;
-
     /// The size of all the files that it lists.
     pub fn bytes(&self) -> u64 {
         self.shards.iter().flat_map(ShardFiles::ids).fold(0, |sum, id| sum.saturating_add(id.bytes()))
-    }
-
-    /// How the old cluster numbered the places of a slot.
-    pub(crate) fn places(&self) -> Places {
-        if self.format <= FORMAT_NODE_FIRST { Places::NodeFirst } else { Places::ShardFirst }
-    }
-
-    /// The rules by which its logs were decided.
-    pub(crate) fn rules(&self) -> Rules {
-        match self.format {
-            ..=FORMAT_FIRST_RULES => Rules::First,
-            FORMAT_SECOND_RULES => Rules::Second,
-            FORMAT_THIRD_RULES => Rules::Third,
-            FORMAT_FOURTH_RULES => Rules::Fourth,
-            FORMAT_FIFTH_RULES => Rules::Fifth,
-            _ => Rules::Sixth,
-        }
-    }
-
-    /// Whether its checkpoints say which history they have.
-    pub(crate) fn has_lineages(&self) -> bool {
-        self.format >= FORMAT_THIRD_RULES
-    }
-
-    /// One replica set of the old cluster.
-    pub(crate) fn grid(&self) -> Grid {
-        Grid::new(1, self.settings.shards)
     }
 
     /// Finishes the backup in `place`, whose other files have all been written.
@@ -114,37 +67,27 @@ impl Manifest {
         Ok(place.create_alone(FILE_NAME, &self.encode().into())?)
     }
 
-    pub(crate) fn read_from(place: &Place) -> Result<Self, BackupError> {
-        let most = net::host::usable_memory() / PART_OF_MEMORY;
-        let file = place.read_within(FILE_NAME, most)?;
-        let file = file.ok_or_else(|| BackupError::Unfinished(place.to_string()))?;
-        Self::decode(&file.or(Err(BackupError::LongManifest(Size(most >> 20 << 20))))?)
-    }
-
     /// The file's contents.
     pub fn encode(&self) -> Vec<u8> {
-        let head = [&MAGIC[..], &self.format.to_le_bytes()].concat();
-        let rest = postcard::to_extend(self, head).expect("a manifest can be encoded");
+        let rest = [&MAGIC[..], &FORMAT.to_le_bytes(), &tagged::encode(self)].concat();
         [&Digest::default().then(&rest).0.to_le_bytes(), &rest[..]].concat()
     }
 
-    /// Reads a file that nobody has vouched for.
+    /// Reads a file of this release's format that nobody has vouched for.
     pub fn decode(file: &[u8]) -> Result<Self, BackupError> {
-        let garbled = || BackupError::Damaged(format!("its {FILE_NAME} is garbled"));
         let mut reader = Reader::new(file);
         let is_intact =
             reader.u64() == Ok(Digest::default().then(reader.rest()).0) && reader.array() == Ok(MAGIC);
-        let format = reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)?;
-        let mut contents = match format {
-            FORMAT_WITHOUT_KEY..=FORMAT_SECOND_RULES => with_lineages(reader.rest()).ok_or_else(garbled)?,
-            FORMAT_THIRD_RULES..=FORMAT => reader.rest().to_vec(),
-            other => return Err(BackupError::OtherFormat(other)),
-        };
-        if format == FORMAT_WITHOUT_KEY {
-            contents = postcard::to_extend(&HashKey::NONE, contents).expect("a key can be encoded");
+        match reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)? {
+            FORMAT => tagged::decode(reader.rest()).ok().filter(Self::is_plausible).ok_or_else(garbled),
+            other => Err(BackupError::OtherFormat(other)),
         }
-        let manifest = postcard::from_bytes(&contents).ok().filter(Self::is_plausible).ok_or_else(garbled)?;
-        Ok(Self { format: format.max(FORMAT_NODE_FIRST), ..manifest })
+    }
+
+    /// What every format says of itself.
+    pub fn summary(&self) -> Summary {
+        let &Self { cluster, settings, slot, time, hash_key, .. } = self;
+        Summary::new((cluster, settings, slot, time), hash_key, self.bytes(), &self.encode())
     }
 
     fn is_plausible(&self) -> bool {
@@ -157,15 +100,86 @@ impl Manifest {
     }
 }
 
-/// The contents of a manifest up to format 4, with an empty lineage added to each checkpoint's image.
-fn with_lineages(contents: &[u8]) -> Option<Vec<u8>> {
-    type Head = (ClusterId, Settings, Slot, UnixTime);
-    type Image = (Point, Epoch, Digest, Vec<PartKey>, [u64; 5]);
-    type RestOfShard = (Vec<PartId>, Vec<PartId>, Point, Option<Point>);
-    let ((head, shards), rest) =
-        postcard::take_from_bytes::<(Head, Vec<(Image, RestOfShard)>)>(contents).ok()?;
-    let shards: Vec<_> = shards.into_iter().map(|(image, rest)| (image, Lineage::default(), rest)).collect();
-    Some([&postcard::to_stdvec(&(head, shards)).ok()?, rest].concat())
+/// The manifest of a backup of any format.
+#[derive(Debug)]
+pub(crate) enum Contents {
+    Current(Manifest),
+    Old(legacy::Backup),
+}
+
+impl Contents {
+    pub fn read_from(place: &Place) -> Result<(Self, Summary), BackupError> {
+        let most = net::host::usable_memory() / PART_OF_MEMORY;
+        let file = place.read_within(FILE_NAME, most)?;
+        let file = file.ok_or_else(|| BackupError::Unfinished(place.to_string()))?;
+        let file = file.or(Err(BackupError::LongManifest(Size(most >> 20 << 20))))?;
+        match Manifest::decode(&file) {
+            Err(BackupError::OtherFormat(format)) if legacy::Backup::FORMATS.contains(&format) => {
+                let old = legacy::Backup::decode(&file).ok_or_else(garbled)?;
+                let head = (
+                    ClusterId(old.cluster),
+                    records::settings(old.settings),
+                    Slot(old.slot),
+                    UnixTime(old.time),
+                );
+                let summary = Summary::new(head, HashKey::new(old.hash_key), old.bytes(), &file);
+                Ok((Self::Old(old), summary))
+            }
+            other => other.map(|manifest| (Self::Current(manifest.clone()), manifest.summary())),
+        }
+    }
+}
+
+/// What a backup of any format says of itself.
+#[derive(Clone, Debug)]
+pub struct Summary {
+    /// The cluster that it was taken of.
+    pub cluster: ClusterId,
+    /// That cluster's settings.
+    pub settings: Settings,
+    /// It contains every command up to and including this slot, and none after.
+    pub slot: Slot,
+    /// That slot's ledger time.
+    pub time: UnixTime,
+    /// The size of all its files.
+    pub bytes: u64,
+    /// The key by which its accounts were given their shards.
+    pub(crate) hash_key: HashKey,
+    /// That of a cluster which is restored from it.
+    pub(crate) next_hash_key: HashKey,
+    /// Tells it from every other backup.
+    pub(crate) digest: Digest,
+}
+
+impl Summary {
+    /// A new cluster keeps the key, so accounts keep their buckets. If the old one had none, every machine must still come to the
+    /// same, and only those who have the backup know its manifest's `file`.
+    fn new(
+        (cluster, settings, slot, time): (ClusterId, Settings, Slot, UnixTime),
+        hash_key: HashKey,
+        bytes: u64,
+        file: &[u8],
+    ) -> Self {
+        let next_hash_key = if hash_key == HashKey::NONE { HashKey::derived_from(file) } else { hash_key };
+        Self {
+            cluster,
+            settings,
+            slot,
+            time,
+            bytes,
+            hash_key,
+            next_hash_key,
+            digest: Digest::default().then(file),
+        }
+    }
+
+    pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.settings.shards).map(ShardId)
+    }
+}
+
+fn garbled() -> BackupError {
+    BackupError::Damaged(format!("its {FILE_NAME} is garbled"))
 }
 
 #[cfg(test)]
@@ -188,7 +202,6 @@ mod tests {
             time: UnixTime(11),
             shards: vec![shard],
             hash_key: HashKey::new([5; 16]),
-            format: FORMAT,
         };
         let file = manifest.encode();
         assert_eq!(Manifest::decode(&file).unwrap(), manifest);

@@ -20,7 +20,7 @@ mod take;
 
 pub use error::BackupError;
 pub use files::decode_segment;
-pub use manifest::{Manifest, ShardFiles};
+pub use manifest::{Manifest, ShardFiles, Summary};
 use place::Place;
 pub use replay::{Backup, Rebuilt};
 pub use take::{Limits, take};

@@ -2,14 +2,16 @@
 
 use std::thread;
 
+use bytes::Bytes;
 use config::Size;
 use ledger::{Ledger, LoadError, Loader, Memory, Stats, Trail};
 use serde::Serialize;
-use storage::Checkpoint;
 use types::{Digest, Entry, Lineage, Malformed, ShardId, Slot};
 
-use crate::backup::files::{decode_segment, read_all};
-use crate::backup::{BackupError, Manifest, Place, ShardFiles};
+use crate::backup::files::{decode_segment, read_all, read_unchecked};
+use crate::backup::manifest::Contents;
+use crate::backup::{BackupError, Manifest, Place, ShardFiles, Summary};
+use crate::migrate::records::{self, Terms};
 
 /// This part of the machine's memory is left for the files on their way, and for whatever else runs there.
 const SPARED_PART: u64 = 16;
@@ -18,7 +20,8 @@ const SPARED_PART: u64 = 16;
 #[derive(Debug)]
 pub struct Backup {
     place: Place,
-    manifest: Manifest,
+    contents: Contents,
+    summary: Summary,
     pub(crate) memory: Memory,
     /// How many bytes the process may take.
     pub(crate) most_memory: u64,
@@ -37,57 +40,54 @@ pub struct Rebuilt {
 impl Backup {
     /// Reads the manifest.
     pub fn open(place: Place) -> Result<Self, BackupError> {
-        let manifest = Manifest::read_from(&place)?;
+        let (contents, summary) = Contents::read_from(&place)?;
         let (memory, warmer) = Memory::warmed();
         thread::spawn(|| warmer.run());
         let usable = net::host::usable_memory();
-        Ok(Self { place, manifest, memory, most_memory: usable - usable / SPARED_PART })
+        Ok(Self { place, contents, summary, memory, most_memory: usable - usable / SPARED_PART })
     }
 
-    /// What it contains.
-    pub fn manifest(&self) -> &Manifest {
-        &self.manifest
+    /// Which backup it is.
+    pub fn summary(&self) -> &Summary {
+        &self.summary
     }
 
     /// Rebuilds every shard in memory, one at a time, as a restore would.
     pub fn verify(&self) -> Result<Vec<Rebuilt>, BackupError> {
-        let rebuilt = |shard| Ok(Rebuilt { shard, stats: self.replay(shard)?.stats() });
-        self.manifest.grid().shard_ids().map(rebuilt).collect()
+        self.summary.shards().map(|shard| Ok(Rebuilt { shard, stats: self.replay(shard)?.stats() })).collect()
     }
 
     /// By shard, which history it has, unless its format does not say. This reads only the logs.
     pub fn lineages(&self) -> Result<Option<Vec<Lineage>>, BackupError> {
         let of_shard = |shard: ShardId| {
-            let image = &self.manifest.shards[shard.index()].checkpoint.image;
-            let (mut lineage, mut epoch) = (*image.lineage, image.applied_epoch);
-            self.for_each_entry(shard, |entry| {
-                lineage.append(entry.point, entry.epoch != std::mem::replace(&mut epoch, entry.epoch));
-                Ok(())
-            })?;
-            Ok(lineage)
+            let files = ShardReader { backup: self, shard };
+            match &self.contents {
+                Contents::Current(manifest) => files.lineage(&manifest.shards[shard.index()]).map(Some),
+                Contents::Old(old) => Ok(old.lineage(shard.0, &files)?.map(records::lineage)),
+            }
         };
-        self.manifest
-            .has_lineages()
-            .then(|| self.manifest.grid().shard_ids().map(of_shard).collect())
-            .transpose()
+        self.summary.shards().map(of_shard).collect()
     }
 
     /// Whether it is known that the feed has no change after `slot`, up to the backup's own. A checkpoint does not say what led to it.
     ///
     /// The log alone cannot tell either, since a retry changes nothing, and a read may make a hold expire. So this rebuilds each shard.
     pub fn is_unchanged_after(&self, slot: Slot) -> Result<bool, BackupError> {
-        if self.manifest.shards.iter().any(|files| files.checkpoint.image.applied.slot > slot) {
+        let has_later_checkpoint = match &self.contents {
+            Contents::Current(manifest) => {
+                manifest.shards.iter().any(|it| it.checkpoint.image.applied.slot > slot)
+            }
+            Contents::Old(old) => old.latest_checkpoint() > slot.0,
+        };
+        if has_later_checkpoint {
             return Ok(false);
         }
-        for shard in self.manifest.grid().shard_ids() {
-            let mut has_changed = false;
-            self.replay_with(shard, |ledger, entry| {
-                if entry.point.slot > slot {
-                    ledger.leave_trails();
-                }
-                ledger.apply(entry, |_, _| {});
-                has_changed |= ledger.take_trails(usize::MAX).iter().any(Trail::has_changes);
-            })?;
+        for shard in self.summary.shards() {
+            let files = ShardReader { backup: self, shard };
+            let has_changed = match &self.contents {
+                Contents::Current(manifest) => files.replay(manifest, slot)?.1,
+                Contents::Old(old) => old.replay(shard.0, &files, slot.0)?.1,
+            };
             if has_changed {
                 return Ok(false);
             }
@@ -95,80 +95,136 @@ impl Backup {
         Ok(true)
     }
 
-    fn for_each_entry(
-        &self,
-        shard: ShardId,
-        mut take: impl FnMut(&Entry) -> Result<(), BackupError>,
-    ) -> Result<(), BackupError> {
-        read_all(&self.place, shard, &self.manifest.shards[shard.index()].segments).try_for_each(|segment| {
-            let entries = decode_segment(&segment?).map_err(|Malformed(what)| damaged(shard, what))?;
-            entries.iter().try_for_each(&mut take)?;
-            self.check_memory(shard, net::host::resident_memory())
-        })
+    /// The shard as it was at the backup's slot.
+    pub(crate) fn replay(&self, shard: ShardId) -> Result<Ledger, BackupError> {
+        tracing::info!("rebuilding shard {} of the backup", shard.0);
+        let files = ShardReader { backup: self, shard };
+        let (old, _) = match &self.contents {
+            Contents::Current(manifest) => return Ok(files.replay(manifest, Slot::NEVER)?.0),
+            Contents::Old(old) => old.replay(shard.0, &files, Slot::NEVER.0)?,
+        };
+        // Its own budgets are not to decide whether it fits, as today's records may be larger. Those of the new cluster will.
+        let (mut settings, Summary { next_hash_key: hash_key, time, .. }) =
+            (self.summary.settings, &self.summary);
+        if let Some(raised) = old.raised_budgets() {
+            (settings.account_memory, settings.id_memory) = (raised.account_memory, raised.id_memory);
+        }
+        (settings.account_memory, settings.id_memory) = (2 * settings.account_memory, 2 * settings.id_memory);
+        // Both ledgers are in memory for a moment.
+        files.check_memory(2 * net::host::resident_memory())?;
+        let terms = Terms { shard, settings: &settings, hash_key: *hash_key, memory: &Memory::default() };
+        records::ledger(&old, &terms, *time)?.map_err(|misfit| BackupError::Misfit(shard, misfit))
     }
+}
 
+/// Reads the files of one shard.
+struct ShardReader<'a> {
+    backup: &'a Backup,
+    shard: ShardId,
+}
+
+impl legacy::Files for ShardReader<'_> {
+    type Error = BackupError;
+
+    fn read(&self, files: Vec<(String, u64)>) -> impl Iterator<Item = Result<Bytes, BackupError>> {
+        read_unchecked(&self.backup.place, files)
+            .map(|file| self.check_memory(net::host::resident_memory()).and(file))
+    }
+}
+
+impl ShardReader<'_> {
     /// A small file can stand for much memory, and the budgets are only the backup's own word. So what the process has taken is
     /// checked after each file, or else the kernel would end it, or a node on the same machine.
-    fn check_memory(&self, shard: ShardId, bytes: u64) -> Result<(), BackupError> {
-        if bytes > self.most_memory {
-            return Err(BackupError::TooLittleMemory(shard, Size(bytes >> 20 << 20)));
+    fn check_memory(&self, bytes: u64) -> Result<(), BackupError> {
+        if bytes > self.backup.most_memory {
+            return Err(BackupError::TooLittleMemory(self.shard, Size(bytes >> 20 << 20)));
         }
         Ok(())
     }
 
-    /// The shard as it was at the backup's slot.
-    pub(crate) fn replay(&self, shard: ShardId) -> Result<Ledger, BackupError> {
-        self.replay_with(shard, |ledger, entry| ledger.apply(entry, |_, _| {}))
+    fn damaged(&self, what: &str) -> BackupError {
+        BackupError::Damaged(format!("in shard {}, {what}", self.shard.0))
     }
 
-    fn replay_with(
+    fn for_each_entry(
         &self,
-        shard: ShardId,
-        mut apply: impl FnMut(&mut Ledger, &Entry),
-    ) -> Result<Ledger, BackupError> {
-        let ShardFiles { checkpoint, end, witness, .. } = &self.manifest.shards[shard.index()];
-        let mut ledger = self.load(shard, checkpoint)?;
-        ledger.follow(self.manifest.rules());
-        let mut witnessed: Option<Digest> = None;
-        self.for_each_entry(shard, |entry| {
-            if !entry.follows(ledger.applied()) {
-                return Err(damaged(shard, "the log has a gap"));
+        files: &ShardFiles,
+        mut take: impl FnMut(&Entry) -> Result<(), BackupError>,
+    ) -> Result<(), BackupError> {
+        read_all(&self.backup.place, self.shard, &files.segments).try_for_each(|segment| {
+            for entry in decode_segment(&segment?).map_err(|Malformed(what)| self.damaged(what))? {
+                if !entry.rules.is_known() {
+                    return Err(BackupError::OtherRules(entry.rules));
+                }
+                take(&entry)?;
             }
-            apply(&mut ledger, entry);
+            self.check_memory(net::host::resident_memory())
+        })
+    }
+
+    fn lineage(&self, files: &ShardFiles) -> Result<Lineage, BackupError> {
+        let image = &files.checkpoint.image;
+        let (mut lineage, mut epoch) = (*image.lineage, image.applied_epoch);
+        self.for_each_entry(files, |entry| {
+            lineage.append(entry.point, entry.epoch != std::mem::replace(&mut epoch, entry.epoch));
+            Ok(())
+        })?;
+        Ok(lineage)
+    }
+
+    /// The shard's ledger, and whether the feed has any change of the entries after slot `watched`.
+    fn replay(&self, manifest: &Manifest, watched: Slot) -> Result<(Ledger, bool), BackupError> {
+        let files @ ShardFiles { end, witness, .. } = &manifest.shards[self.shard.index()];
+        let (mut ledger, mut has_changed) = (self.load(manifest, files)?, false);
+        let mut witnessed: Option<Digest> = None;
+        self.for_each_entry(files, |entry| {
+            if !entry.follows(ledger.applied()) {
+                return Err(self.damaged("the log has a gap"));
+            }
+            if entry.point.slot > watched {
+                ledger.leave_trails();
+            }
+            ledger.apply(entry, |_, _| {});
+            has_changed |= ledger.take_trails(usize::MAX).iter().any(Trail::has_changes);
             if witness.is_some_and(|witness| witness.slot == entry.point.slot) {
                 witnessed = Some(ledger.state_digest());
             }
             Ok(())
         })?;
         if ledger.applied() != *end {
-            Err(damaged(shard, "the log does not end where it did"))
+            Err(self.damaged("the log does not end where it did"))
         } else if witnessed != witness.map(|witness| witness.digest) {
-            Err(damaged(shard, "the log does not lead to the state that the cluster had"))
+            Err(self.damaged("the log does not lead to the state that the cluster had"))
         } else {
-            Ok(ledger)
+            Ok((ledger, has_changed))
         }
     }
 
-    fn load(&self, shard: ShardId, checkpoint: &Checkpoint) -> Result<Ledger, BackupError> {
-        self.check_memory(shard, checkpoint.bytes())?;
-        tracing::info!("rebuilding shard {} of the backup", shard.0);
+    fn load(
+        &self,
+        manifest: &Manifest,
+        ShardFiles { checkpoint, .. }: &ShardFiles,
+    ) -> Result<Ledger, BackupError> {
+        let Self { backup, shard } = *self;
+        self.check_memory(checkpoint.bytes())?;
         let failed = |error| match error {
             LoadError::OutOfMemory(error) => error.into(),
-            LoadError::Malformed(Malformed(what)) => damaged(shard, what),
+            LoadError::Malformed(Malformed(what)) => self.damaged(what),
         };
-        let settings = &self.manifest.settings;
-        let mut loader =
-            Loader::untrusting(shard, settings, self.manifest.hash_key, &self.memory, &checkpoint.image)
-                .map_err(failed)?;
-        let parts = read_all(&self.place, shard, &checkpoint.parts);
-        for (&key, part) in checkpoint.image.parts.iter().zip(parts) {
+        let mut loader = Loader::untrusting(
+            shard,
+            &manifest.settings,
+            manifest.hash_key,
+            &backup.memory,
+            &checkpoint.image,
+        )
+        .map_err(failed)?;
+        for (&key, part) in
+            checkpoint.image.parts.iter().zip(read_all(&backup.place, shard, &checkpoint.parts))
+        {
             loader.add(key, &part?).map_err(failed)?;
-            self.check_memory(shard, net::host::resident_memory())?;
+            self.check_memory(net::host::resident_memory())?;
         }
         loader.finish().map_err(failed)
     }
-}
-
-fn damaged(shard: ShardId, what: &str) -> BackupError {
-    BackupError::Damaged(format!("in shard {}, {what}", shard.0))
 }

@@ -12,22 +12,18 @@
 //! The configurations and the folders are functions of the backup and the cluster file alone. So each machine can
 //! restore its own node, in any order.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use config::Cluster;
-use ledger::{Ledger, Resharder, SnapshotStep};
-use storage::{Checkpoint, Done, FileDisk, Identity, Job, PartId, Recovery, Store};
-use types::{
-    Configuration, Digest, Ended, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId,
-    ShardMap,
-};
+use ledger::{Ledger, Resharder};
+use storage::{Checkpoint, Done, FileDisk, Identity, Job, Recovery, Store};
+use types::{Configuration, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId, ShardMap};
 
-use crate::backup::{Backup, BackupError, Manifest, Rebuilt};
+use crate::backup::{Backup, BackupError, Rebuilt, Summary};
 
 const FOLDERS_EPOCH: Epoch = Epoch(1);
 
-impl Manifest {
+impl Summary {
     /// The first configuration of each shard of `cluster`, if that is restored from this backup.
     pub fn configurations_for(&self, cluster: &Cluster) -> Result<Vec<Configuration>, BackupError> {
         cluster
@@ -46,7 +42,7 @@ impl Manifest {
         if cluster.id == self.cluster {
             return Err(BackupError::SameCluster(cluster.id));
         }
-        let origin = Digest(cluster.id.0).then(&self.encode());
+        let origin = self.digest.then(&cluster.id.0.to_le_bytes());
         let cut = Point { slot: self.slot, digest: origin.then(&shard.0.to_le_bytes()) };
         let ended = |epoch| Ended { epoch: Epoch(epoch), cut, loss: None };
         // Every shard gets the same mapping, in which the first slot is the first to begin after the backup's time.
@@ -65,14 +61,8 @@ impl Manifest {
             ended: (0..epoch.0).map(ended).collect(),
             awaits_replicas: true,
             reason: format!("restored from cluster {} at slot {}", self.cluster, self.slot),
-            ..Configuration::genesis(cluster.id, shard, cluster.settings, self.next_hash_key())
+            ..Configuration::genesis(cluster.id, shard, cluster.settings, self.next_hash_key)
         })
-    }
-
-    /// The new cluster keeps the key, so accounts keep their buckets. If the old one had none, every machine must
-    /// still come to the same, and only those who have the backup know its manifest.
-    fn next_hash_key(&self) -> HashKey {
-        if self.hash_key == HashKey::NONE { HashKey::derived_from(&self.encode()) } else { self.hash_key }
     }
 }
 
@@ -85,13 +75,20 @@ impl Backup {
             if replicas.is_empty() {
                 continue;
             }
-            let configuration = self.manifest().configuration_of(FOLDERS_EPOCH, cluster, shard)?;
+            let configuration = self.summary().configuration_of(FOLDERS_EPOCH, cluster, shard)?;
             let folders = replicas.iter().map(|node| self.blank_folder(cluster, node));
             let folders = folders.collect::<Result<Vec<_>, _>>()?;
-            let ledger = self.reshard(&configuration, shard)?;
+            let mut ledger = self.reshard(&configuration, shard)?;
             restored.push(Rebuilt { shard, stats: ledger.stats() });
             tracing::info!("writing the new shard {}", shard.0);
-            let checkpoint = Arc::new(write_parts(ledger, cluster.tuning.part_bytes as usize, &folders)?);
+            let checkpoint = Arc::new(Checkpoint::first_of(
+                &mut ledger,
+                cluster.tuning.part_bytes as usize,
+                |_, part| {
+                    folders.iter().try_for_each(|folder| folder.run(Job::WritePart(part.clone())).map(drop))
+                },
+            )?);
+            drop(ledger);
             for (node, folder) in replicas.iter().zip(folders) {
                 // This loads the folder again, as its node will.
                 let install =
@@ -125,39 +122,22 @@ impl Backup {
         configuration: &Configuration,
         shard: ShardId,
     ) -> Result<Ledger, BackupError> {
-        let (map, cut, manifest) = (configuration.shard_map(), configuration.last_cut(), self.manifest());
+        let (map, cut, summary) = (configuration.shard_map(), configuration.last_cut(), self.summary());
         let mut resharder = Resharder::new(
             shard,
             &configuration.settings,
             configuration.hash_key,
             &self.memory,
             cut,
-            manifest.time,
+            summary.time,
         )?;
-        for old in map.overlap(shard, &ShardMap::new(manifest.hash_key, manifest.settings.shards)).iter() {
+        for old in map.overlap(shard, &ShardMap::new(summary.hash_key, summary.settings.shards)).iter() {
             resharder
-                .take_from(self.replay(old)?, manifest.places(), |account| map.shard_for(account) == shard)
+                .take_from(self.replay(old)?, ledger::Places::ShardFirst, |account| {
+                    map.shard_for(account) == shard
+                })
                 .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
         }
-        Ok(resharder.with_origin(manifest.cluster).finish())
-    }
-}
-
-fn write_parts(
-    mut ledger: Ledger,
-    part_bytes: usize,
-    folders: &[Store<FileDisk>],
-) -> Result<Checkpoint, BackupError> {
-    let mut written = BTreeMap::new();
-    ledger.begin_snapshot(part_bytes);
-    loop {
-        match ledger.poll_snapshot() {
-            SnapshotStep::Working => {}
-            SnapshotStep::Part(part) => {
-                written.insert(part.key, PartId::of(&part.bytes));
-                folders.iter().try_for_each(|folder| folder.run(Job::WritePart(part.clone())).map(drop))?;
-            }
-            SnapshotStep::Done(image) => return Ok(Checkpoint::empty().followed_by(image, &written).0),
-        }
+        Ok(resharder.with_origin(summary.cluster).finish())
     }
 }

@@ -5,17 +5,17 @@
 //! shard changes. Then either undo that change, or raise [`FORMAT`], go on reading the old ones, and run
 //! `cargo test -p clockwork-admin -- --ignored`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use config::{Address, Cluster, Draft, Override};
-use ledger::{Ledger, Memory, Places, Rules, SnapshotStep};
+use ledger::{Ledger, Memory};
 use storage::Checkpoint;
 use types::{
-    AccountId, Advice, Alias, Annotations, CardId, CardRequest, ClusterId, Currency, Entry, Epoch, FollowUp,
-    Grid, HashKey, Instruction, Kind, Paid, Point, Position, Pricing, ReplicaId, Request, RequestId, Results,
-    Settings, ShardId, ShardMap, Slot, UnixTime,
+    AccountId, Annotations, CardId, CardRequest, ClusterId, Currency, Entry, Epoch, Grid, HashKey,
+    Instruction, Kind, Point, Position, ReplicaId, Request, RequestId, Results, Settings, ShardId, ShardMap,
+    Slot, UnixTime,
 };
 
 use crate::backup::files::Writer;
@@ -28,18 +28,22 @@ const ACCOUNTS: u64 = 12;
 const START: UnixTime = UnixTime(1_800_000_000_000_000_000);
 const HASH_KEY: HashKey = HashKey::new(*b"a sample's key..");
 
+fn formats() -> impl Iterator<Item = u32> {
+    legacy::Backup::FORMATS.into_iter().chain([FORMAT])
+}
+
 fn place(format: u32) -> Place {
     Place::at(&format!("{}/samples/format-{format}", env!("CARGO_MANIFEST_DIR"))).unwrap()
 }
 
 #[test]
 fn backups_that_earlier_releases_took_still_restore() {
-    (1..=FORMAT).for_each(|format| restores(&Backup::open(place(format)).unwrap()));
+    formats().for_each(restores);
 }
 
 #[test]
 fn a_backup_of_any_format_is_unchanged_only_after_its_last_change() {
-    for backup in (1..=FORMAT).map(|format| Backup::open(place(format)).unwrap()) {
+    for backup in formats().map(|format| Backup::open(place(format)).unwrap()) {
         let slots = [0, ACCOUNTS / 2, ACCOUNTS - 1, ACCOUNTS];
         assert_eq!(
             slots.map(|slot| backup.is_unchanged_after(Slot(slot)).unwrap()),
@@ -52,11 +56,11 @@ fn a_backup_of_any_format_is_unchanged_only_after_its_last_change() {
 fn reads_and_retries_leave_a_backup_unchanged_unless_a_hold_expires_or_a_checkpoint_hides_them() {
     let folder = tempfile::tempdir().unwrap();
     let place = Place::at(folder.path().to_str().unwrap()).unwrap();
-    let sample = Backup::open(self::place(FORMAT)).unwrap().manifest().clone();
+    let sample = manifest_of(Vec::new());
     let (settings, account) = (Settings { shards: 1, ..sample.settings }, AccountId(1));
     let mut ledger = Ledger::new(ShardId(0), &settings, HASH_KEY, &Memory::default()).unwrap();
     let mut writer = Writer::new(place.clone(), ShardId(0));
-    let (life, mut read) = (life_of(account, time_of(1), Rules::LATEST), Vec::new());
+    let (life, mut read) = (life_of(account, time_of(1), FORMAT), Vec::new());
     Request { kind: Kind::READ, id: RequestId(0), account, amount: 0, payload: &[] }.encode(&mut read);
     let apply = |ledger: &mut Ledger, slot, second, commands: &[u8]| {
         let mut body = Vec::new();
@@ -88,24 +92,21 @@ fn new_cluster(folder: &Path) -> Cluster {
     draft.with(&sizes).check(&folder.join(config::FILE_NAME)).unwrap()
 }
 
-fn restores(backup: &Backup) {
+fn restores(format: u32) {
+    let backup = &Backup::open(place(format)).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let cluster = new_cluster(folder.path());
     let shards = backup.restore(&cluster, GRID.nodes()).unwrap();
     assert_eq!(shards.iter().map(|shard| shard.stats.accounts).sum::<u64>(), ACCOUNTS);
     assert!(shards.iter().all(|shard| shard.stats.holds > 0 && shard.stats.idempotency_entries > 0));
 
-    let configurations = backup.manifest().configurations_for(&cluster).unwrap();
+    let configurations = backup.summary().configurations_for(&cluster).unwrap();
     assert!(configurations.iter().all(|configuration| configuration.is_plausible()));
     for account in (1..=ACCOUNTS).map(AccountId) {
         let configuration = &configurations[configurations[0].shard_map().shard_for(account).index()];
         let mut ledger = backup.reshard(configuration, configuration.shard).unwrap();
         let mut body = Vec::new();
-        Entry::push_frame(
-            &mut body,
-            ReplicaId(0),
-            &life_of(account, time_of(account.0), backup.manifest().rules()),
-        );
+        Entry::push_frame(&mut body, ReplicaId(0), &life_of(account, time_of(account.0), format));
         let retries = Entry::new(
             ledger.applied().digest,
             configuration.epoch,
@@ -113,7 +114,7 @@ fn restores(backup: &Backup) {
             configuration.schedule().time_of(configuration.first_slot),
             body.into(),
         );
-        let first = first_position(backup, account);
+        let first = first_position(backup, format, account);
         ledger.apply(&retries, |_, results| {
             let (mut results, mut place) = (Results::new(Position::default(), results), first.place);
             while !results.rest().is_empty() {
@@ -126,20 +127,17 @@ fn restores(backup: &Backup) {
 }
 
 /// The position that the old cluster gave the account's first request, which sequencer 1 framed.
-fn first_position(backup: &Backup, account: AccountId) -> Position {
+fn first_position(backup: &Backup, format: u32, account: AccountId) -> Position {
     let has_it = |&shard: &ShardId| backup.replay(shard).unwrap().list_accounts().any(|it| it.0 == account);
     let shard = u64::from(GRID.shard_ids().find(has_it).unwrap().0);
-    let place = match backup.manifest().places() {
-        Places::NodeFirst => 1 << 32 | shard << 24,
-        Places::ShardFirst => shard << 32 | 1 << 24,
-    };
+    let place = if format == 1 { 1 << 32 | shard << 24 } else { shard << 32 | 1 << 24 };
     Position { slot: Slot(account.0), place }
 }
 
 #[test]
 fn every_restore_has_one_schedule_that_goes_on_from_the_backup_in_slots_of_its_own() {
     let (folder, mut offsets) = (tempfile::tempdir().unwrap(), BTreeSet::new());
-    let manifest = Backup::open(place(1)).unwrap().manifest().clone();
+    let manifest = Backup::open(place(1)).unwrap().summary().clone();
     for (id, slot_micros) in (2..1_000).zip([100, 1_000, 20_000].into_iter().cycle()) {
         let mut cluster = new_cluster(folder.path());
         (cluster.id, cluster.settings.slot_micros) = (ClusterId(id), slot_micros);
@@ -158,19 +156,23 @@ fn every_restore_has_one_schedule_that_goes_on_from_the_backup_in_slots_of_its_o
 fn write_the_sample() {
     let place = place(FORMAT);
     assert!(place.is_empty().unwrap());
+    let settings = manifest_of(Vec::new()).settings;
+    manifest_of(GRID.shard_ids().map(|shard| write_shard(&place, shard, &settings)).collect())
+        .write_to(&place)
+        .unwrap();
+}
+
+fn manifest_of(shards: Vec<ShardFiles>) -> Manifest {
     let settings =
         Settings { shards: GRID.shards, id_memory: 1 << 20, account_memory: 1 << 20, ..Settings::default() };
-    let shards = GRID.shard_ids().map(|shard| write_shard(&place, shard, &settings)).collect();
-    let manifest = Manifest {
+    Manifest {
         cluster: ClusterId(1),
         settings,
         slot: Slot(ACCOUNTS),
         time: time_of(ACCOUNTS),
         shards,
         hash_key: HASH_KEY,
-        format: FORMAT,
-    };
-    manifest.write_to(&place).unwrap();
+    }
 }
 
 /// Account N has its whole life in slot N. The slots are a second apart.
@@ -195,29 +197,19 @@ fn write_shard(place: &Place, shard: ShardId, settings: &Settings) -> ShardFiles
 }
 
 fn write_checkpoint(ledger: &mut Ledger, writer: &mut Writer) -> Checkpoint {
-    let mut written = BTreeMap::new();
-    ledger.begin_snapshot(4 << 10);
-    loop {
-        match ledger.poll_snapshot() {
-            SnapshotStep::Working => {}
-            SnapshotStep::Part(part) => {
-                _ = written.insert(part.key, writer.write(part.bytes.into()).unwrap())
-            }
-            SnapshotStep::Done(image) => break Checkpoint::empty().followed_by(image, &written).0,
-        }
-    }
+    Checkpoint::first_of(ledger, 4 << 10, |_, part| writer.write(part.bytes.into()).map(drop)).unwrap()
 }
 
 fn apply_life_of(account: u64, ledger: &mut Ledger) -> Entry {
     let (time, mut body) = (time_of(account), Vec::new());
-    Entry::push_frame(&mut body, ReplicaId(1), &life_of(AccountId(account), time, Rules::LATEST));
+    Entry::push_frame(&mut body, ReplicaId(1), &life_of(AccountId(account), time, FORMAT));
     let entry = Entry::new(ledger.applied().digest, Epoch(1), Slot(account), time, body.into());
     ledger.apply(&entry, |_, _| {});
     entry
 }
 
 /// A command of every kind that changes something. Some are declined, and one hold expires during the log.
-fn life_of(account: AccountId, time: UnixTime, rules: Rules) -> Vec<u8> {
+fn life_of(account: AccountId, time: UnixTime, format: u32) -> Vec<u8> {
     let id = |number| RequestId::new(time.millis(), number);
     let hold = |lifetime_millis, up_to| Instruction::PlaceHold { amount: 100, lifetime_millis, up_to };
     let instructions = [
@@ -252,82 +244,13 @@ fn life_of(account: AccountId, time: UnixTime, rules: Rules) -> Vec<u8> {
     for (instruction, number) in instructions.into_iter().zip(10..) {
         instruction.request(account, id(number), &mut [0; 16]).encode(&mut commands);
     }
-    if rules > Rules::First {
+    if format > 1 {
         add_clearing(account, time, &mut commands);
-    }
-    if rules > Rules::Second {
-        add_follow_ups(account, time, &mut commands);
-    }
-    if rules > Rules::Third {
-        add_increments(account, time, &mut commands);
-    }
-    if rules > Rules::Fourth {
-        add_paid_holds(account, time, &mut commands);
     }
     commands
 }
 
-/// What came with the fifth rules: the end of a purchase that says what its completion has paid.
-fn add_paid_holds(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
-    let annotations = Annotations { retrieval_number: "1", is_preauthorized: true, ..Annotations::default() };
-    let paid = Some(Paid { amount: 5, has_quote: false, is_marked: false, approval_code: Some(7) });
-    FollowUp::EndPurchase { only_forced: false, paid }
-        .request(account, RequestId::new(time.millis(), 80), &mut Vec::new())
-        .annotate(&annotations, &mut Vec::new())
-        .encode(commands);
-}
-
-/// What came with the fourth rules: a hold with a fee and a reference, and what overtakes its increments.
-fn add_increments(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
-    let id = |number| RequestId::new(time.millis(), number);
-    let annotated = |retrieval_number, fee, replaced| Annotations {
-        retrieval_number,
-        pricing: Some(Pricing { fee, replaced }),
-        ..Annotations::default()
-    };
-    let hold = Instruction::ForceHold { amount: 32, lifetime_millis: 3_600_000 };
-    for (number, instruction, annotations) in [
-        (70, hold, annotated("1", 2, 0)),
-        (71, Instruction::ReduceHold(id(70), 25), annotated("1", 0, 50)),
-        (72, hold, annotated("2", 0, 0)),
-    ] {
-        instruction
-            .request(account, id(number), &mut [0; 16])
-            .annotate(&annotations, &mut Vec::new())
-            .encode(commands);
-    }
-    for (number, follow_up) in [
-        (73, FollowUp::NameIncrease(id(15))),
-        (74, FollowUp::EndHold),
-        (74, FollowUp::FindCompletion),
-        (75, FollowUp::EndPurchase { only_forced: true, paid: None }),
-    ] {
-        follow_up
-            .request(account, id(number), &mut Vec::new())
-            .annotate(&annotated("2", 0, 0), &mut Vec::new())
-            .encode(commands);
-    }
-}
-
-/// The kinds that came with the third rules. Some follow an earlier command, and some come before their request.
-fn add_follow_ups(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
-    let id = |number| RequestId::new(time.millis(), number);
-    let follow_ups = [
-        (id(3), FollowUp::ReversePart { leaving: 60, replaced: 80 }),
-        (id(3), FollowUp::OverruleDebit { amount: 90, hold: None }),
-        (id(4), FollowUp::ReverseRefund),
-        (id(60), FollowUp::CapHold(70)),
-        (id(60), FollowUp::DeductHold { amount: 5, posting: 1 }),
-        (id(60), FollowUp::DeclineHold(1)),
-        (id(60), FollowUp::StandIn { amount: 80, lifetime_millis: 3_600_000, alias: Alias::of(id(61)) }),
-        (id(61), FollowUp::OverruleHold { amount: 80, quoted: Some(id(60)), advice: Advice::Whole }),
-    ];
-    for (id, follow_up) in follow_ups {
-        follow_up.request(account, id, &mut Vec::new()).encode(commands);
-    }
-}
-
-/// The kinds that came after the first rules. They leave the account closed and in arrears, with a refund pending.
+/// The kinds that came after format 1. They leave the account closed and in arrears, with a refund pending.
 fn add_clearing(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
     let id = |number| RequestId::new(time.millis(), number);
     let (currency, lifetime_millis) = (Currency::new(978), 3_600_000);

@@ -97,7 +97,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 /// The backup at `name`, if the cluster was restored from it. Another would be passed over, and nothing be taken out.
 fn open_origin(name: &str, sources: &Sources) -> anyhow::Result<Backup> {
     let backup = Backup::open(Place::at(name)?)?;
-    let (origin, manifest) = (sources.lineage(ShardId(0))?.origin, backup.manifest());
+    let (origin, manifest) = (sources.lineage(ShardId(0))?.origin, backup.summary());
     ensure!(
         origin.is_some_and(|it| (it.cluster, it.slot) == (manifest.cluster, manifest.slot)),
         "this cluster was not restored from {name}; give --backup the place of the backup that it was restored from"

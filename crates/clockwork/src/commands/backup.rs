@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use admin::backup::{Backup, Limits, Manifest, Rebuilt};
+use admin::backup::{Backup, Limits, Rebuilt, Summary};
 use bytesize::ByteSize;
 use place::Place;
 use serde_json::json;
@@ -44,20 +44,20 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let limits = Limits { bytes_per_s: args.rate.0, longest_outage };
         let manifest = admin::backup::take(&args.cluster.load()?, &Place::at(place)?, limits)?;
         let advice = format!("To prove that it can be restored, run `clockwork backup --verify {place}`.");
-        report(&manifest, &[], &advice, args.json);
+        report(&manifest.summary(), &[], &advice, args.json);
     }
     if let Some(place) = &args.verify {
         let backup = Backup::open(Place::at(place)?)?;
-        report(backup.manifest(), &backup.verify()?, "It is whole, and can be restored.", args.json);
+        report(backup.summary(), &backup.verify()?, "It is whole, and can be restored.", args.json);
     }
     Ok(ExitCode::SUCCESS)
 }
 
 /// Says which backup it is, what was `rebuilt` from it, and the `conclusion`.
-pub fn report(manifest: &Manifest, rebuilt: &[Rebuilt], conclusion: &str, as_json: bool) {
-    let (Manifest { cluster, slot, time, .. }, bytes) = (manifest, manifest.bytes());
+pub fn report(summary: &Summary, rebuilt: &[Rebuilt], conclusion: &str, as_json: bool) {
+    let &Summary { cluster, slot, time, bytes, settings, .. } = summary;
     if as_json {
-        let (cluster, shards) = (cluster.to_string(), manifest.shards.len());
+        let (cluster, shards) = (cluster.to_string(), settings.shards);
         return say!(
             "{}",
             json!({
@@ -66,7 +66,7 @@ pub fn report(manifest: &Manifest, rebuilt: &[Rebuilt], conclusion: &str, as_jso
             })
         );
     }
-    let time = date(*time);
+    let time = date(time);
     say!("The backup has cluster {cluster} up to slot {slot}, at {time}, in {}.", size(bytes));
     if !rebuilt.is_empty() {
         let row = |Rebuilt { shard, stats }: &Rebuilt| {

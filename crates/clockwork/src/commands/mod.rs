@@ -24,6 +24,7 @@ pub mod import;
 pub mod init;
 pub mod inspect;
 pub mod lookup;
+pub mod migrate;
 pub mod node;
 pub mod recover;
 pub mod request;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{env, fs};
 
-use admin::backup::{Backup, Manifest, Rebuilt};
+use admin::backup::{Backup, Rebuilt, Summary};
 use anyhow::{Context, ensure};
 use archive::{BackupHistory, Notice};
 use config::{Cluster, Override};
@@ -87,7 +87,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             format!("Restored {}, which can now start.", names(&cluster, nodes)),
         )
     };
-    report(backup.manifest(), &rebuilt, &conclusion, args.json);
+    report(backup.summary(), &rebuilt, &conclusion, args.json);
     Ok(ExitCode::SUCCESS)
 }
 
@@ -100,7 +100,7 @@ fn in_new_folder<T>(folder: &Path, fill: impl FnOnce() -> anyhow::Result<T>) -> 
 
 impl Args {
     fn restore_whole(&self, backup: &Backup, folder: &Path) -> anyhow::Result<Vec<Rebuilt>> {
-        let old = backup.manifest().settings;
+        let old = backup.summary().settings;
         let spares = self.spares.unwrap_or(self.replicas.saturating_sub(1).into());
         let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards), 0, spares.into())?;
         let window = Override::new("retry_window_millis", old.retry_window_millis);
@@ -110,13 +110,13 @@ impl Args {
         let cluster = local.cluster();
         let rebuilt = backup.restore(cluster, grid.nodes())?;
         self.notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
-        arbiter::initialize_with(cluster, &backup.manifest().configurations_for(cluster)?)?;
+        arbiter::initialize_with(cluster, &backup.summary().configurations_for(cluster)?)?;
         Ok(rebuilt)
     }
 }
 
 pub fn notice_of(backup: &Backup, restored: &Cluster, archive: &Place) -> anyhow::Result<Notice> {
-    let &Manifest { cluster, slot, .. } = backup.manifest();
+    let &Summary { cluster, slot, .. } = backup.summary();
     let lineages = backup.lineages()?.unwrap_or_default();
     // If the archive cannot be read, posting the notice fails too, and says what to do.
     let end = archive::end_of(archive, cluster).ok().flatten();
@@ -145,7 +145,7 @@ fn has_all_changes(backup: &Backup, end: Slot) -> bool {
 ///
 /// The shards' configurations are created one by one, and each shard starts at once. So a run that was interrupted can be repeated.
 fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNotice) -> anyhow::Result<()> {
-    let (grid, mut configurations) = (cluster.grid, backup.manifest().configurations_for(cluster)?);
+    let (grid, mut configurations) = (cluster.grid, backup.summary().configurations_for(cluster)?);
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     let existing: Vec<_> = arbiter.report_all(grid)?.into_iter().map(|report| report.configuration).collect();
     let Configuration { epoch, slot_offset, .. } = configurations[0];

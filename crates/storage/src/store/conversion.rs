@@ -16,7 +16,9 @@ use super::Store;
 use crate::error::survive;
 use crate::folder::{FEED, Folder, IDENTITY, LOG, MANIFEST, PARTS, ROOT, SCRATCH};
 use crate::manifest::Manifest;
-use crate::{Access, Checkpoint, Disk, FileDisk, Identity, PartId, Recovery, Saved, StoreError, checked};
+use crate::{
+    Access, Checkpoint, Disk, FileDisk, Identity, PartId, Recovery, Saved, StoreError, checked, recovery,
+};
 
 /// The name of the record.
 const RECORD: &str = "migration";
@@ -72,7 +74,7 @@ impl<D: Disk> Conversion<D> {
     /// Begins to prepare it, perhaps anew. Blocks of its feed that lie past the cuts of the epochs that have `ended` are set aside.
     pub fn begin(&self, ended: &[Ended]) -> Result<(), StoreError> {
         let Store { folder, feed, .. } = &self.0;
-        remove_record(folder)?;
+        self.finish()?;
         feed.iter().try_for_each(|feed| feed.list(folder, ended).map(drop))
     }
 
@@ -92,6 +94,15 @@ impl<D: Disk> Conversion<D> {
         self.0.parts.write(&self.0.folder, id, bytes)
     }
 
+    /// Loads the new checkpoint, as a node will. The inner error says why it did not load.
+    pub fn check(
+        &self,
+        Record { checkpoint, configuration }: &Record,
+    ) -> Result<Result<(), String>, StoreError> {
+        let Store { folder, parts, terms, .. } = &self.0;
+        survive(recovery::load(folder, parts, terms, configuration.hash_key, checkpoint).map(drop))
+    }
+
     /// Ends the preparation, once the feed is whole and every part is stored.
     pub fn prepare(&self, record: &Record) -> Result<(), StoreError> {
         let Store { folder, feed, .. } = &self.0;
@@ -100,10 +111,22 @@ impl<D: Disk> Conversion<D> {
         folder.replace(RECORD, &checked::encode(record), Access::Buffered)
     }
 
-    /// Says what is wrong with the parts that it was prepared with, if anything. The old program removes them if it is started.
-    pub fn check(&self, record: &Record) -> Result<Result<(), String>, StoreError> {
+    /// Prepares it again from the `others` that were, if it has lost some of that. The inner error says what none of them has.
+    pub fn mend<'a>(
+        &self,
+        record: &Record,
+        others: impl Iterator<Item = &'a Path> + Clone,
+    ) -> Result<Result<(), String>, StoreError> {
         let Store { folder, parts, .. } = &self.0;
-        survive(record.checkpoint.parts.iter().try_for_each(|&id| parts.read(folder, id).map(drop)))
+        others.clone().try_for_each(|other| self.add_feed_of(other))?;
+        for &id in &record.checkpoint.parts {
+            let Err(damage) = survive(parts.read(folder, id))? else { continue };
+            let mut copies =
+                others.clone().map(|other| parts.read(&Folder::new(FileDisk::read_only(other)), id));
+            let Some(copy) = copies.find_map(Result::ok) else { return Ok(Err(damage)) };
+            self.write_part(id, copy.bytes())?;
+        }
+        self.prepare(record).map(Ok)
     }
 
     /// Gives up the old state for the prepared one, and loads that as a node will. The inner error says why it did not load.
@@ -118,16 +141,12 @@ impl<D: Disk> Conversion<D> {
             _ => store.identity.write(&store.folder).map(Ok),
         }
     }
-}
 
-/// Removes the record, once nothing is left to convert.
-pub fn finish(disk: impl Disk) -> Result<(), StoreError> {
-    remove_record(&Folder::new(disk))
-}
-
-fn remove_record<D: Disk>(folder: &Folder<D>) -> Result<(), StoreError> {
-    folder.remove(RECORD)?;
-    folder.sync_directory(ROOT)
+    /// Removes the record, once nothing is left to convert.
+    pub fn finish(&self) -> Result<(), StoreError> {
+        self.0.folder.remove(RECORD)?;
+        self.0.folder.sync_directory(ROOT)
+    }
 }
 
 /// Empties an old folder that the shard no longer needs. What was set aside for an operator after an accepted loss stays.

@@ -75,8 +75,7 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
     };
     let time = copiers.iter().filter_map(Copier::time).max().expect("some shard has an entry in that slot");
     let shards = copiers.into_iter().map(Copier::finish).collect::<Result<_, _>>()?;
-    let format = Manifest::FORMAT;
-    let manifest = Manifest { cluster: cluster.id, settings, slot, time, shards, hash_key, format };
+    let manifest = Manifest { cluster: cluster.id, settings, slot, time, shards, hash_key };
     manifest.write_to(place)?;
     Ok(manifest)
 }
