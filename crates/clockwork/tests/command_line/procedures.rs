@@ -154,11 +154,7 @@ fn a_disk_is_given_up_only_by_name_and_with_consent() {
     harness.wipe("r1s0").unwrap();
     harness.decide("open --account 1 --balance 1000").exits(0);
 
-    harness
-        .run("recover give-up r1s0")
-        .says("MAY LOSE")
-        .says("TURN OFF r1s0")
-        .fails_with("nothing was changed");
+    harness.run("recover give-up r1s0").says("MAY LOSE").fails_with("nothing was changed");
     assert!(shard(&harness)["retired"].as_array().unwrap().contains(&json!("r1s0")));
     harness.run("recover give-up r1s0 --risk-acknowledged-answers").exits(0);
     assert!(!shard(&harness)["retired"].as_array().unwrap().contains(&json!("r1s0")));

@@ -10,7 +10,7 @@ use types::{Grid, NodeId};
 use crate::support::{CommandLine, clockwork, eventually, wait_until_stopped};
 
 const PEAK: &str =
-    "init --accounts 80000000 --rate 3000000 --gateways 2000 --cores 8 --memory 32GiB --disk 128GiB";
+    "init --accounts 80000000 --rate 3000000 --gateways 2000 --cores 8 --memory 32GiB --disk 160GiB";
 
 #[test]
 fn init_advises_routers_for_a_large_load_and_gives_each_a_table_and_a_certificate() {

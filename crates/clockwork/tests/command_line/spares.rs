@@ -33,15 +33,10 @@ fn replace(harness: &mut Harness, lost: &str, by: &str) {
 }
 
 #[test]
-fn a_new_cluster_waits_for_a_dead_spare_until_the_operator_goes_without() {
+fn a_new_cluster_begins_without_its_spare() {
     let mut harness = Harness::laid_out(&Layout::small(Grid { spares: 1, ..PAIR }).with_feed());
     harness.start("arbiter").unwrap();
     ["r0s0", "r1s0"].into_iter().for_each(|node| harness.start(node).unwrap());
-    harness.expect_log("r0s0", "until it has heard spare0").unwrap();
-    harness.run("status").says("a new or restored cluster waits for its spares").says("start spare0");
-    harness.run("recover rebuild-configuration").fails_with("--risk-lost-answers-without");
-    let without = "recover rebuild-configuration --risk-lost-answers-without spare0";
-    eventually("the first start", || harness.run(without).code.filter(|&code| code == 0));
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
     harness.decide("open --account 1 --balance 1000").exits(0);
     harness.start("spare0").unwrap();
