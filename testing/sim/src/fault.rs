@@ -64,14 +64,23 @@ pub enum Fault {
     Corruption,
     LostFile,
 
+    /// Every voter stops, and later starts again.
     ArbiterDown,
+    /// Every way to a voter and back takes long.
     ArbiterSlow,
-    /// Requests and replies go missing.
+    /// Messages to and from the voters go missing, come twice, or overtake each other.
     ArbiterLossy,
-    /// Swaps are applied after their senders have given up.
+    /// Voters get proposals after their senders have given up.
     ArbiterLate,
-    /// It restarts with an old disk or an empty one.
-    ArbiterForgets,
+    /// One voter stops, and loses some of its unsynced writes.
+    VoterCrash,
+    VoterPause,
+    /// It is cut off from some processes and voters, or from all.
+    VoterCut,
+    /// It comes back with an old disk.
+    VoterRollback,
+    /// It comes back with an empty one.
+    VoterWipe,
 
     /// A gateway's connections stall, and some are reset.
     GatewayStall,
@@ -85,6 +94,10 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Those that strike one of the arbiter's voters.
+    pub const OF_ONE_VOTER: [Self; 5] =
+        [Self::VoterCrash, Self::VoterPause, Self::VoterCut, Self::VoterRollback, Self::VoterWipe];
+
     /// Whether it destroys data that was synced.
     pub fn destroys_data(self) -> bool {
         matches!(self, Self::Wipe | Self::Rollback | Self::Corruption | Self::LostFile)
@@ -103,7 +116,9 @@ impl Fault {
     pub fn is_cluster_wide(self) -> bool {
         let is_the_arbiters =
             matches!(self, Self::ArbiterDown | Self::ArbiterSlow | Self::ArbiterLossy | Self::ArbiterLate);
-        is_the_arbiters || matches!(self, Self::ArbiterForgets | Self::Surge | Self::GatewayStall)
+        is_the_arbiters
+            || Self::OF_ONE_VOTER.contains(&self)
+            || matches!(self, Self::Surge | Self::GatewayStall)
     }
 
     /// How often it strikes, compared with the other faults of a run.
@@ -112,6 +127,7 @@ impl Fault {
             Self::Kill | Self::PowerCut | Self::Pause => 4,
             Self::Rollback | Self::Corruption | Self::Drain | Self::FewerReplicas => 2,
             Self::Isolation | Self::OneWay | Self::PartialCut | Self::CrashInJob | Self::Blackout => 2,
+            Self::VoterCut | Self::VoterRollback | Self::VoterWipe => 2,
             _ => 1,
         }
     }

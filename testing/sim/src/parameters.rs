@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use router::SendWindows;
 use strum::VariantArray;
-use types::{Entry, Grid, Request, Settings, Tuning};
+use types::{Entry, Grid, NodeId, Request, Settings, Tuning};
 
 use crate::fault::Fault;
 use crate::probe::Probe;
@@ -46,7 +46,7 @@ pub enum Profile {
     BadSpare,
     /// Up to f machines fail in any way and stay so, amid false alarms, and the rest must serve. It runs only when it is named.
     LastingFaults,
-    /// Partitions come and go, and the arbiter's machine goes back to an old disk behind one. It runs only when it is named.
+    /// Partitions come and go, and f voters come back with old or empty disks behind one. It runs only when it is named.
     OldArbiter,
     /// Amid false alarms and power cuts, f machines lose their feeds again and again. It runs only when it is named.
     LostFeed,
@@ -74,6 +74,8 @@ pub struct Parameters {
     pub profile: Profile,
     pub grid: Grid,
     pub spares: Spares,
+    /// For each of the arbiter's voters, the process whose machine it shares, if any.
+    pub voters: Vec<Option<NodeId>>,
     pub settings: Settings,
     pub tuning: Tuning,
     pub machines: Machines,
@@ -98,8 +100,6 @@ pub struct Machines {
     /// The longest that a disk job usually takes.
     pub disk_job: Duration,
     pub arbiter_timeout: Duration,
-    /// The arbiter rounds its clock down to a multiple of this. etcd tells only whole seconds.
-    pub arbiter_clock_step: Duration,
 }
 
 /// What gateways send.
@@ -201,6 +201,7 @@ impl Parameters {
             profile,
             grid,
             spares: Spares::default(),
+            voters: Vec::new(),
             settings,
             tuning,
             machines,
@@ -212,6 +213,7 @@ impl Parameters {
         if has_spares {
             parameters.add_spares(rng);
         }
+        parameters.add_voters(rng);
         parameters
     }
 
@@ -405,7 +407,6 @@ fn machines(rng: &mut RandomSource, profile: Profile, slot: Duration) -> Machine
         most_steps: Some(255),
         disk_job: rng.span(slot / 8, slot * 3),
         arbiter_timeout: rng.pick(&[slot * 20, slot * 60, arbiter::CALL_TIMEOUT]),
-        arbiter_clock_step: if rng.one_in(4) { Duration::from_secs(1) } else { Duration::from_nanos(1) },
     }
 }
 

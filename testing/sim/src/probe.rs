@@ -132,6 +132,8 @@ pub enum Probe {
     StuckWithTooFewCopies,
     StuckWithNoReplica,
     RetiredReplicaCopied,
+    /// Only a run with spares has a `replace_after` that is short enough.
+    VoterDropped,
 }
 
 impl Probe {

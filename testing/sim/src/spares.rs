@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use types::{Grid, NodeId, NodeSet, Place, Settings};
 
 use crate::parameters::{Parameters, Profile};
@@ -12,7 +13,7 @@ use crate::random_source::RandomSource;
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
-/// Each process has a machine of its own, each replica set a zone, and the spares the arbiter's zone, unless this says otherwise.
+/// Each process has a machine of its own, each replica set a zone, and the spares one more, unless this says otherwise.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Spares {
     /// A process, as a rule a spare, and the one whose machine it shares.
@@ -21,8 +22,6 @@ pub struct Spares {
     pub are_in_every_zone: bool,
     /// A spare that can be a witness, but is too small to become a replica.
     pub without_room: Option<NodeId>,
-    /// The process whose machine the arbiter shares.
-    pub arbiters_host: Option<NodeId>,
 }
 
 impl Spares {
@@ -31,21 +30,16 @@ impl Spares {
         self.lodger.filter(|&(spare, _)| spare == process).map_or(process, |(_, host)| host)
     }
 
-    /// The arbiter's, as [`Place`] numbers machines.
-    pub fn arbiters_machine(self) -> u32 {
-        self.arbiters_host.map_or(u32::MAX, |host| self.machine_of(host).0.into())
-    }
-
     /// All that run on the same machine as `process`.
     pub fn on_machine_of(self, grid: Grid, process: NodeId) -> NodeSet {
         grid.processes().filter(|other| self.machine_of(other) == self.machine_of(process))
     }
 
     pub fn place_of(self, grid: Grid, process: NodeId) -> Place {
-        let (machine, arbiters_zone) = (self.machine_of(process), u16::from(grid.replicas));
+        let (machine, last_zone) = (self.machine_of(process), u16::from(grid.replicas));
         let zone = match machine.spare_number() {
-            Some(number) if self.are_in_every_zone => (arbiters_zone + number) % (arbiters_zone + 1),
-            Some(_) => arbiters_zone,
+            Some(number) if self.are_in_every_zone => (last_zone + number) % (last_zone + 1),
+            Some(_) => last_zone,
             None => grid.home_of(machine).0.into(),
         };
         Place { machine: machine.0.into(), host: machine.0.into(), zone }
@@ -149,9 +143,21 @@ impl Parameters {
             self.spares.lodger = rng.one_in(3).then_some((extra, host));
             self.spares.without_room = rng.one_in(4).then_some(extra);
         }
-        if self.profile == Profile::OldArbiter && rng.one_in(2) {
-            self.spares.arbiters_host = Some(NodeId::spare(0));
-        }
+    }
+
+    /// Gives the cluster one voter, whose disk is trusted, or 2f+1 or 4f+1. In half of the runs they share other processes' machines.
+    pub(crate) fn add_voters(&mut self, rng: &mut RandomSource) {
+        let f = usize::from(self.settings.min_copies - 1).max(1);
+        let count = rng.weighted(&[
+            (u32::from(self.profile != Profile::OldArbiter), 1),
+            (6, 2 * f + 1),
+            (3, 4 * f + 1),
+        ]);
+        // That scenario is about a clock which only the voters have.
+        let shares = count > 1 && self.profile != Profile::SecondClock && rng.one_in(2);
+        let machines = self.grid.with_disks().filter(|it| shares && self.spares.machine_of(it) == it);
+        self.voters = machines.iter().choose_multiple(rng, count).into_iter().map(Some).collect();
+        self.voters.resize(count, None);
     }
 
     /// Whether a run lasts long enough for a replica to be replaced.

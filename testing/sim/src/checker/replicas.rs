@@ -57,12 +57,6 @@ impl Replicas {
         Ok(())
     }
 
-    /// The arbiter has forgotten where `epoch` ended, and nothing has been answered after the slot `answered`.
-    pub fn forget_cut(&mut self, epoch: Epoch, answered: Slot) {
-        self.cuts.retain(|&ended, _| ended < epoch);
-        self.applied.retain(|&slot, _| slot <= answered);
-    }
-
     /// A replica has a checkpoint of the whole state at `slot`.
     pub fn note_state(&mut self, who: MemberId, slot: Slot, digest: Digest) -> Step {
         let first = *self.states.entry(slot).or_insert(digest);

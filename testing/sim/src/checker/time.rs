@@ -23,7 +23,7 @@ const SLACK_NANOS: i64 = 250_000_000;
 /// A sequencer that was paused puts new requests into as many of the slots that it missed.
 const SLOTS_FILLED_LATE: u32 = 8;
 
-/// The machine of a wall clock, and the process that read it: a replica's, or else the arbiter.
+/// The machine of a wall clock, and the process that read it: a replica's, or else a voter.
 pub type Source = (u32, Option<(NodeId, Incarnation)>);
 
 #[derive(Clone, Copy, Debug)]

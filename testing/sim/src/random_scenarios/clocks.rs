@@ -57,9 +57,8 @@ pub fn bad_clock(world: &mut World) -> Step {
         demand_every_shard_decides(world)?;
         let (waited, lead) = (world.now() - began, world.checker.time.lead());
         demand!(waited < Duration::from_secs(1), Progress, "a request waited {waited:?} for the bad clock");
-        // A lone survivor has only the arbiter's clock, which may be rounded, and is pulled back to it gently.
-        let alone = Duration::from_millis(750) + world.parameters.machines.arbiter_clock_step;
-        let most = if company == Company::Alone { alone } else { Duration::from_millis(250) };
+        // A lone survivor has only a voter's clock, and is pulled back to it gently.
+        let most = Duration::from_millis(if company == Company::Alone { 750 } else { 250 });
         demand!(lead < most, LedgerTime, "ledger time is {lead:?} ahead");
         world.run_for(Duration::from_secs(1))?;
     }

@@ -42,6 +42,7 @@ const RECURRING: [Fault; 5] =
 /// Many faults stop nothing until the next change of epoch, so sound machines keep looking dead for a moment.
 pub fn faults(world: &mut World) -> Step {
     warm_up(world)?;
+    world.fail_some_voters();
     let (shard, mut failed) = (any_shard(world), NodeSet::EMPTY);
     for _ in 1..world.parameters.settings.min_copies {
         raise_false_alarms(world, shard, failed)?;

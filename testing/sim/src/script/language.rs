@@ -1,11 +1,12 @@
 //! What a line of a script can say. Nodes are named as in `status`, such as `r0s0`, and so are routers and spares: `router0`, `spare0`.
+//! So are the arbiter's voters, such as `arbiter0`, which run from the start. `arbiter` stands for all of them.
 
 use bytesize::ByteSize;
 use clap::{Parser, Subcommand, ValueEnum};
 use humantime::Duration;
 
 use super::setup::Setup;
-use crate::world::ArbiterDisk;
+use crate::world::VoterDisk;
 
 #[derive(Clone, Debug, Parser)]
 #[command(no_binary_name = true)]
@@ -28,6 +29,8 @@ pub enum Command {
     Network(NetworkEvent),
     #[command(flatten)]
     Disk(DiskEvent),
+    #[command(flatten)]
+    Voter(VoterEvent),
     /// Starts every node, waits until all serve, and turns traffic on for 100 ms and beyond.
     Boot,
     /// Turns the stream of new requests on, or turns it off and waits for the last answer.
@@ -54,18 +57,12 @@ pub enum Command {
     },
     /// The operator gives up the disk of this replica.
     GiveUp { node: String },
-    /// The arbiter answers reads, but can write nothing, until the next `heal`.
-    FillArbiter,
     /// Changes `witness_bytes` for the processes that start from now on.
     SetWitnessBytes { size: ByteSize },
     /// The same for `log_bytes`, which only a folder that is filled afresh takes up.
     SetLogBytes { size: ByteSize },
     /// The same for what a disk's budget has for checkpoints.
     SetCheckpointRoom { size: ByteSize },
-    /// Remembers the arbiter's disk as it is.
-    SaveArbiter,
-    /// The arbiter restarts, and finds this disk.
-    RestartArbiter { disk: ArbiterDisk },
     /// Lets time pass.
     Run { span: Duration },
     /// Runs until the condition holds, and fails if it does not in time.
@@ -147,7 +144,7 @@ pub enum ProcessEvent {
         millis: i64,
         nodes: Vec<String>,
     },
-    /// The same for the arbiter's machine.
+    /// The same for every voter that has a machine of its own.
     StepArbitersClock {
         #[arg(allow_negative_numbers = true)]
         millis: i64,
@@ -198,7 +195,7 @@ pub enum NetworkEvent {
     CutArbiter { nodes: Vec<String> },
     /// They can again.
     RepairArbiter { nodes: Vec<String> },
-    /// These nodes reach each other, but neither any other process nor the arbiter.
+    /// These nodes reach each other, but no other process or voter. Voters may be named too.
     Partition { nodes: Vec<String> },
     /// The same, in place of all earlier cuts.
     Isolate { nodes: Vec<String> },
@@ -232,6 +229,23 @@ pub enum DiskEvent {
     TakeBackLastEntries { nodes: Vec<String> },
     /// Removes every file of their feeds.
     DeleteFeed { nodes: Vec<String> },
+}
+
+#[derive(Clone, Debug, Subcommand)]
+#[expect(clippy::enum_variant_names, reason = "each name is a command")]
+pub enum VoterEvent {
+    /// Remembers every voter's disk as it is.
+    SaveVoters,
+    /// These voters stop, and stay down until `mend-voters`. They will find this disk.
+    StopVoters { disk: VoterDisk, voters: Vec<String> },
+    /// They stop, and start again at once with this disk.
+    RestartVoters { disk: VoterDisk, voters: Vec<String> },
+    /// They stand still.
+    PauseVoters { voters: Vec<String> },
+    /// They reach nobody.
+    CutVoters { voters: Vec<String> },
+    /// Ends all of those but the harm to their disks.
+    MendVoters { voters: Vec<String> },
 }
 
 /// Something that can be seen from outside a node.

@@ -73,9 +73,6 @@ impl Script {
     /// Runs it on this thread, under all the checks of any other run.
     pub fn run(&self, seed: u64, trace: Trace) -> Performance {
         let mut world = World::new(self.setup.parameters(), RandomSource::new(seed), trace);
-        if self.setup.known_to_be_new {
-            world.end_first_doubt();
-        }
         let (mut transcript, mut current) = (Vec::new(), 0);
         let ending = world.run_and_check(|world| {
             let mut player = Player::new(world);

@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use clap::Parser;
 use protocol::{Event, Stage, State};
+use register::VoterId;
 use storage::FileKind;
 use types::{MemberId, NodeId, NodeSet, Outcome, ShardId, Slot};
 
-use super::language::{Command, Condition, DiskEvent, Forbidden, Line, NetworkEvent, ProcessEvent, Switch};
+use super::language::{
+    Command, Condition, DiskEvent, Forbidden, Line, NetworkEvent, ProcessEvent, Switch, VoterEvent,
+};
 use super::transcript::{names, summarize};
 use crate::Trace;
 use crate::checker::Attempt;
 use crate::failure::{Step, demand, fail};
 use crate::random_scenarios::recover;
-use crate::world::{Bottleneck, Death, LinkFaults, Observation, Purpose, Roles, Snapshot, World};
+use crate::world::{Bottleneck, Death, LinkFaults, Observation, Party, Purpose, Roles, Snapshot, World};
 
 /// Shorter than a reply's way from the arbiter, so that a script can strike between a swap and its reply.
 const POLL: Duration = Duration::from_micros(50);
@@ -69,6 +72,7 @@ impl<'a> Player<'a> {
             Command::Process(event) => self.act_on_processes(event)?,
             Command::Network(event) => self.act_on_network(event),
             Command::Disk(event) => self.act_on_disks(event),
+            Command::Voter(event) => self.act_on_voters(event),
             Command::Boot => self.boot()?,
             Command::Traffic { switch: Switch::On } => self.world.set_traffic(true),
             Command::Traffic { switch: Switch::Off } => {
@@ -96,9 +100,6 @@ impl<'a> Player<'a> {
             Command::OfferLoss { without } => {
                 _ = self.world.accept_loss_without(ShardId(0), self.nodes(without))
             }
-            Command::SaveArbiter => self.world.save_arbiter(),
-            Command::RestartArbiter { disk } => self.world.restart_arbiter(*disk),
-            Command::FillArbiter => self.world.fill_arbiter(),
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,
@@ -223,18 +224,22 @@ impl<'a> Player<'a> {
             RepairArbiter { nodes } => {
                 self.nodes(nodes).iter().for_each(|node| self.world.set_reaches_arbiter(node, true))
             }
-            Partition { nodes } => self.partition(self.nodes(nodes)),
+            Partition { nodes } => self.partition(nodes),
             Isolate { nodes } => {
                 self.change_links("*", "*", |link| link.is_cut = false);
-                self.named("*").iter().for_each(|node| self.world.set_reaches_arbiter(node, true));
-                self.partition(self.nodes(nodes))
+                self.world.parties().for_each(|party| self.world.repair_voters_links(party));
+                self.partition(nodes)
             }
         }
     }
 
-    fn partition(&mut self, side: NodeSet) {
+    fn partition(&mut self, names: &[String]) {
+        let (voters, nodes): (Vec<_>, Vec<_>) =
+            names.iter().cloned().partition(|it| it.starts_with("arbiter"));
+        let side = self.nodes(&nodes);
+        let voters = self.voters(&voters).into_iter().map(Party::Voter);
+        self.world.partition_voters(&side.iter().map(Party::Process).chain(voters).collect::<Vec<_>>());
         for inside in side.iter() {
-            self.world.set_reaches_arbiter(inside, false);
             for outside in (self.world.grid().processes() - side).iter() {
                 self.world.link_faults(inside, outside).is_cut = true;
                 self.world.link_faults(outside, inside).is_cut = true;
@@ -245,6 +250,28 @@ impl<'a> Player<'a> {
     fn change_links(&mut self, from: &str, to: &str, change: impl Fn(&mut LinkFaults)) {
         for from in self.named(from).iter() {
             self.named(to).iter().for_each(|to| change(self.world.link_faults(from, to)));
+        }
+    }
+
+    fn act_on_voters(&mut self, event: &VoterEvent) {
+        use VoterEvent::*;
+        let voters = match event {
+            SaveVoters => return self.world.save_voters(),
+            StopVoters { voters, .. } | RestartVoters { voters, .. } => self.voters(voters),
+            PauseVoters { voters } | CutVoters { voters } | MendVoters { voters } => self.voters(voters),
+        };
+        for voter in voters {
+            match event {
+                SaveVoters => {}
+                StopVoters { disk, .. } => self.world.replace_voters_disk(voter, *disk),
+                RestartVoters { disk, .. } => {
+                    self.world.replace_voters_disk(voter, *disk);
+                    self.world.start_voter(voter);
+                }
+                PauseVoters { .. } => self.world.pause_voter(voter),
+                CutVoters { .. } => self.world.unplug_voter(voter),
+                MendVoters { .. } => self.world.revive_voter(voter),
+            }
         }
     }
 
@@ -502,6 +529,16 @@ impl<'a> Player<'a> {
 
     fn nodes(&self, names: &[String]) -> NodeSet {
         names.iter().fold(NodeSet::EMPTY, |nodes, name| nodes | self.named(name))
+    }
+
+    fn voters(&self, names: &[String]) -> Vec<VoterId> {
+        let named = |name: &String| {
+            let all = self.world.parameters.voter_ids();
+            let found: Vec<_> = all.filter(|it| name == "arbiter" || *name == it.to_string()).collect();
+            assert!(!found.is_empty(), "the script's cluster has no voter {name}");
+            found
+        };
+        names.iter().flat_map(named).collect()
     }
 
     fn named(&self, name: &str) -> NodeSet {

@@ -28,18 +28,18 @@ pub struct Setup {
     /// The process whose machine `spare0` shares.
     #[arg(long)]
     spare_beside: Option<String>,
-    /// The process whose machine the arbiter shares, and with it the wall clock.
+    /// How many voters the arbiter has. By default 2f+1, and three at least.
     #[arg(long)]
-    arbiter_beside: Option<String>,
+    voters: Option<u8>,
+    /// The processes whose machines the first voters share, and with them the wall clocks.
+    #[arg(long, value_delimiter = ',')]
+    voters_beside: Vec<String>,
     /// The process whose machine the last replica set's first node shares.
     #[arg(long, conflicts_with = "spare_beside")]
     last_replica_beside: Option<String>,
     /// A spare that is too small to become a replica.
     #[arg(long)]
     without_room: Option<String>,
-    /// The operator has told the arbiter that the cluster is new, so that it begins without waiting for the spares (Rule 21).
-    #[arg(long)]
-    pub known_to_be_new: bool,
     #[arg(long, default_value = "32MiB")]
     witness_bytes: ByteSize,
     /// What a disk has for checkpoints. By default there is no limit.
@@ -139,14 +139,17 @@ impl Setup {
         let last_replica = grid.node(ReplicaId(self.replicas - 1), ShardId(0));
         let find =
             |name: &Option<String>| name.as_ref().map(|name| grid.find(name).expect("the cluster has it"));
+        let count = self.voters.unwrap_or((2 * settings.min_copies - 1).max(3));
         Parameters {
+            voters: (0..count.into())
+                .map(|voter: usize| find(&self.voters_beside.get(voter).cloned()))
+                .collect(),
             profile: Profile::Calm,
             grid,
             spares: Spares {
                 lodger: (find(&self.spare_beside).map(|host| (NodeId::spare(0), host)))
                     .or(find(&self.last_replica_beside).map(|host| (last_replica, host))),
                 without_room: find(&self.without_room),
-                arbiters_host: find(&self.arbiter_beside),
                 ..Spares::default()
             },
             settings,
@@ -174,7 +177,6 @@ impl Setup {
             most_steps: (!self.command_takes.is_zero()).then_some(2),
             disk_job: Duration::from_micros(400),
             arbiter_timeout: arbiter::CALL_TIMEOUT,
-            arbiter_clock_step: Duration::from_nanos(1),
         }
     }
 

@@ -89,7 +89,7 @@ impl World {
             None => host.lives > 0,
         };
         let mut hosts = self.machines().iter().map(|node| &self.hosts[node]);
-        if self.arbiter.clock.is_wall_wrong()
+        if self.arbiter.voters.iter().any(|voter| voter.clock.is_wall_wrong())
             || hosts.any(|host| host.has_bad_clock() || host.has_bad_network() || is_stopped(host))
         {
             self.checker.slot_clocks.note_fault(self.now, Duration::ZERO);

@@ -7,7 +7,7 @@ use types::{MemberId, NodeId};
 
 use super::disk::DiskTrouble;
 use super::folders::Folders;
-use super::{Roles, World};
+use super::{Party, Roles, World};
 use crate::failure::Step;
 
 /// Something that an operator could see.
@@ -90,7 +90,10 @@ impl World {
 
     /// Unlike the network layer's cut, this leaves the node's other calls as quick as ever.
     pub fn set_reaches_arbiter(&mut self, node: NodeId, reaches: bool) {
-        self.hosts[node].reaches_arbiter = reaches;
+        self.repair_voters_links(Party::Process(node));
+        for voter in self.parameters.voter_ids().filter(|_| !reaches) {
+            self.cut_voter(voter, Party::Process(node));
+        }
     }
 
     /// Changes `min_copies` in the machine's cluster file, which a running process follows.
@@ -115,11 +118,6 @@ impl World {
             let process = self.hosts[holder].process.as_mut();
             process.and_then(|it| it.core.replica_mut()).map(|it| it.give_up(replica, epoch));
         }
-    }
-
-    /// This lasts until the world is healed.
-    pub fn fill_arbiter(&mut self) {
-        self.arbiter.is_full = true;
     }
 
     pub fn disk_trouble(&mut self, node: NodeId) -> &mut DiskTrouble {

@@ -7,7 +7,7 @@ use types::fault_injection::{ClockFaults, Faults, NetworkFaults};
 use types::{NodeId, NodeSet};
 
 use super::nemesis::Move;
-use super::{ArbiterDisk, Death, World};
+use super::{Death, World};
 use crate::Trace;
 use crate::failure::Step;
 use crate::fault::Fault;
@@ -66,7 +66,16 @@ impl World {
                 ]);
                 nodes.iter().for_each(|node| self.drain(node));
             }
-            Fault::ArbiterForgets => self.harm_arbiter(),
+            Fault::ArbiterDown => {
+                let span = span * self.rng.pick(&[1, 4, 16]);
+                self.parameters
+                    .voter_ids()
+                    .for_each(|voter| self.strike_voter(Fault::VoterCrash, voter, span));
+            }
+            _ if Fault::OF_ONE_VOTER.contains(&fault) => {
+                let (voter, span) = (self.any_voter(), span * self.rng.pick(&[0, 1, 4, 16]));
+                self.strike_voter(fault, voter, span);
+            }
             Fault::GatewayStall => self.stall_gateway(span),
             Fault::Surge => {
                 let count = self.rng.spread(20..=2_000);
@@ -92,12 +101,7 @@ impl World {
             Fault::SlowDisk => host.trouble.slowness = self.rng.span(slot, slot * 100),
             Fault::HungDisk => host.trouble.is_hung = true,
             Fault::FullDisk => self.trap_disk(fault, node),
-            Fault::ArbiterDown | Fault::ArbiterSlow | Fault::ArbiterLossy | Fault::ArbiterLate => {
-                self.arbiter.fault = Some(fault);
-                if fault == Fault::ArbiterDown {
-                    self.restart_arbiter(ArbiterDisk::Intact);
-                }
-            }
+            Fault::ArbiterSlow | Fault::ArbiterLossy | Fault::ArbiterLate => self.arbiter.fault = Some(fault),
             Fault::Skew | Fault::Drift | Fault::Jitter | Fault::MonotonicJump | Fault::MonotonicDrift => {
                 let clock = self.draw_clock_fault(fault);
                 self.change_layers(node, |faults| faults.clock = clock);
@@ -182,7 +186,7 @@ impl World {
         }
     }
 
-    /// Steps the node's wall clock, the arbiter's, or those of all nodes, as a time server would.
+    /// Steps the node's wall clock, those of one voter or all, or those of all nodes, as a time server would.
     fn step_wall_clock(&mut self, node: NodeId) {
         let least = self.rng.pick(&[1_000_000, HOUR_NANOS / 1_000]);
         let step = self.rng.signed(least..=10 * HOUR_NANOS);
@@ -192,18 +196,24 @@ impl World {
             (arbiters_odds, NodeSet::EMPTY),
             (2, self.targets()),
         ]);
-        self.step_wall_clocks(nodes, step);
+        if nodes.is_empty() && self.rng.one_in(2) {
+            let voter = self.any_voter();
+            self.say(Trace::Events, format_args!("the wall clock of {voter} leads by {step} ns"));
+            self.voter(voter).clock.wall_step = step;
+        } else {
+            self.step_wall_clocks(nodes, step);
+        }
     }
 
-    /// Makes the wall clocks of `nodes`, or the arbiter's if there are none, lead by `step` nanoseconds.
+    /// Makes the wall clocks of `nodes`, or if there are none those of all voters with machines of their own, lead by `step` nanoseconds.
     pub fn step_wall_clocks(&mut self, nodes: NodeSet, step: i64) {
         nodes.iter().for_each(|node| self.hosts[node].clock.wall_step = step);
         if nodes.is_empty() {
-            self.arbiter.clock.wall_step = step;
+            self.arbiter.voters.iter_mut().for_each(|voter| voter.clock.wall_step = step);
         }
         self.say(
             Trace::Events,
-            format_args!("the wall clocks of {nodes:?}, or else the arbiter's, lead by {step} ns"),
+            format_args!("the wall clocks of {nodes:?}, or else the voters', lead by {step} ns"),
         );
     }
 

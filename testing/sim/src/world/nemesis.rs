@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use register::VoterId;
 use types::fault_injection::{ClockFaults, Faults};
 use types::{NodeId, NodeSet};
 
@@ -41,6 +42,7 @@ pub enum Move {
     InjectForGood(Fault, NodeId),
     EndFault(Fault, NodeId),
     Restart(NodeId),
+    MendVoter(VoterId),
     /// Start the node if it is down, strike it again, and do the same after the period.
     Relapse {
         fault: Fault,
@@ -123,7 +125,7 @@ impl World {
         self.nemesis = Nemesis { storm: self.nemesis.storm + 1, ..Nemesis::default() };
         self.arbiter.fault = None;
         self.set_wall_clocks_right();
-        self.arbiter.is_full = false;
+        self.parameters.voter_ids().for_each(|voter| self.mend_voter(voter));
         for node in self.grid().processes().iter() {
             self.set_layers(node, |faults| *faults = Faults::default());
             self.set_grid(node, self.grid());
@@ -131,7 +133,7 @@ impl World {
             self.pause(node, Duration::ZERO);
             let host = &mut self.hosts[node];
             (host.trouble, host.sends_stragglers, host.black_hole) = (DiskTrouble::default(), false, None);
-            (host.starvation, host.stall_at_epochs, host.reaches_arbiter) = (None, None, true);
+            (host.starvation, host.stall_at_epochs) = (None, None);
             host.slow_command = None;
             host.links.iter_mut().for_each(|link| *link = LinkFaults::default());
             host.process.iter_mut().for_each(|process| process.fault_trigger = None);
@@ -178,6 +180,7 @@ impl World {
             Move::Inject(fault, node) => self.inject(node, fault)?,
             Move::EndFault(fault, node) => self.end_fault(fault, node),
             Move::Restart(node) => self.start(node),
+            Move::MendVoter(voter) => self.mend_voter(voter),
             Move::Relapse { fault, node, period } => {
                 self.start(node);
                 let life =
@@ -229,6 +232,10 @@ impl World {
 
     pub(super) fn inject(&mut self, node: NodeId, fault: Fault) -> Step {
         let span = self.draw_span();
+        // Faults that are confined to one shard must spare the voters, which all shards have.
+        if self.nemesis.confined_to.is_none() {
+            self.strike_voters_beside(fault, node, span);
+        }
         self.inflict(fault, node, span)
     }
 
@@ -267,7 +274,8 @@ impl World {
     /// they are all set to it, as an operator who cannot wait would do.
     fn set_wall_clocks_right(&mut self) {
         let step = self.checker.time.lead_beyond_limit();
-        let clocks = self.hosts.iter_mut().map(|host| &mut host.clock).chain([&mut self.arbiter.clock]);
+        let of_voters = self.arbiter.voters.iter_mut().map(|voter| &mut voter.clock);
+        let clocks = self.hosts.iter_mut().map(|host| &mut host.clock).chain(of_voters);
         clocks.for_each(|clock| clock.wall_step = step);
     }
 
@@ -281,7 +289,7 @@ impl World {
             Fault::HungDisk => host.trouble.is_hung = false,
             Fault::FullDisk => host.disk.all().for_each(|folder| folder.set_capacity(None)),
             Fault::FewerReplicas => self.set_replicas(node, self.grid().replicas),
-            Fault::ArbiterDown | Fault::ArbiterSlow | Fault::ArbiterLossy | Fault::ArbiterLate => {
+            Fault::ArbiterSlow | Fault::ArbiterLossy | Fault::ArbiterLate => {
                 self.arbiter.fault.take_if(|current| *current == fault);
             }
             _ => self.set_layers(node, |Faults { clock, network }| match fault {

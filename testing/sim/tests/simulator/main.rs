@@ -49,7 +49,7 @@ fn every_shard_decides_while_f_faults_last() {
 }
 
 #[test]
-fn an_arbiter_that_goes_back_behind_a_partition_forgets_no_answer() {
+fn voters_that_go_back_behind_a_partition_forget_no_answer() {
     demand_scenario_passes(Profile::OldArbiter, 0..20);
 }
 

@@ -104,6 +104,11 @@ fn rule_11_truncating_corruption_is_caught() {
 }
 
 #[test]
+fn rule_v1_trusting_a_voter_that_has_restarted_is_caught() {
+    demand_caught(Bug::TrustRestartedVoters, Profile::OldArbiter, &[Check::Membership]);
+}
+
+#[test]
 fn rule_12_forgetting_without_a_horizon_is_caught() {
     demand_caught(Bug::ForgetWithoutHorizon, Profile::Storm, &[Check::History]);
 }
