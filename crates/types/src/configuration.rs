@@ -72,10 +72,6 @@ pub struct Configuration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fingerprint(pub [u8; 4]);
 
-/// Names one spell in which the arbiter may have forgotten a swap, such as the time after one of its starts (Rule 21).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Doubt(pub [u8; 8]);
-
 /// How an epoch ended.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ended {
@@ -310,11 +306,8 @@ impl Configuration {
 pub enum ArbiterRequest {
     /// Return this shard's configuration.
     Read(ShardId),
-    /// Store this configuration if it [succeeds](Configuration::succeeds) its shard's stored one, and that is not in doubt.
-    /// Either way, return what is stored.
+    /// Store this configuration if it [succeeds](Configuration::succeeds) its shard's stored one. Either way, return what is stored.
     Swap(Configuration),
-    /// If the shard is in this doubt, end it: this configuration is the newest that can have been acted on (Rule 21).
-    CatchUp(Doubt, Configuration),
 }
 
 impl ArbiterRequest {
@@ -322,7 +315,7 @@ impl ArbiterRequest {
     pub fn shard(&self) -> ShardId {
         match self {
             Self::Read(shard) => *shard,
-            Self::Swap(configuration) | Self::CatchUp(_, configuration) => configuration.shard,
+            Self::Swap(configuration) => configuration.shard,
         }
     }
 }
@@ -330,22 +323,11 @@ impl ArbiterRequest {
 /// How a request to the arbiter ended.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ArbiterReply {
-    /// What the arbiter had durably stored at some instant during the call.
+    /// What a quorum of the voters had stored at some instant during the call.
     Current {
         /// The configuration.
         configuration: Configuration,
-        /// The wall clock of the machine that replied, and then those of etcd's other members that were heard of late.
-        clocks: Vec<MachineTime>,
-        /// Whether it has found that it could not write a swap.
-        is_full: bool,
-    },
-    /// The arbiter may have forgotten a swap, so nobody may act on what it has.
-    InDoubt {
-        /// Which doubt that is.
-        doubt: Doubt,
-        /// What it has. With none, `init` was never run, or the configuration was lost.
-        stored: Option<Configuration>,
-        /// As above. A lone survivor needs it to go on (Rule 5).
+        /// The wall clocks of the voters that replied.
         clocks: Vec<MachineTime>,
     },
     /// The voters have no record of the shard. Only an operator's command gives them one.
@@ -358,7 +340,7 @@ impl ArbiterReply {
     /// The wall clocks that came with it.
     pub fn clocks(&self) -> &[MachineTime] {
         match self {
-            Self::Current { clocks, .. } | Self::InDoubt { clocks, .. } => clocks,
+            Self::Current { clocks, .. } => clocks,
             Self::NotBegun | Self::Unreachable => &[],
         }
     }

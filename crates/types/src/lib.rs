@@ -49,7 +49,7 @@ pub use budgets::Budgets;
 pub use card::{CardId, CardRequest, LinkedCard};
 pub use checked::{Checked, CheckedRow};
 pub use codec::{Malformed, Reader};
-pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Doubt, Ended, Fingerprint, Loss};
+pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Ended, Fingerprint, Loss};
 pub use entry::{Digest, Entry, Point, RulesVersion};
 pub use event::{Applied, Event, EventClass, Step};
 pub use exception::{Choice, Exception, ExceptionKey, Resolution};

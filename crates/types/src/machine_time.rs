@@ -1,6 +1,4 @@
-//! What the arbiter says of the time.
-
-use std::time::Duration;
+//! What a voter says of the time.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,18 +9,6 @@ use crate::UnixTime;
 pub struct MachineTime {
     /// The machine, as in [`Place`](crate::Place).
     pub machine: u32,
-    /// A time that its clock had reached. It may be rounded down to a whole second.
+    /// A time that its clock had reached.
     pub time: UnixTime,
-    /// How long before the call it was read, at most.
-    pub age: Duration,
-}
-
-impl MachineTime {
-    /// No older reading is passed on.
-    pub const MAX_AGE: Duration = Duration::from_secs(3);
-
-    /// A reading that was made during the call.
-    pub fn fresh(machine: u32, time: UnixTime) -> Self {
-        Self { machine, time, age: Duration::ZERO }
-    }
 }

@@ -236,9 +236,8 @@ impl Cluster {
             *stored = next.clone();
         }
         let reply = ArbiterReply::Current {
-            is_full: false,
             configuration: stored.clone(),
-            clocks: vec![types::MachineTime::fresh(u32::MAX, self.now.wall)],
+            clocks: vec![types::MachineTime { machine: u32::MAX, time: self.now.wall }],
         };
         match self.edits_for(Channel::Arbiter) {
             Some(edits) => edited_message(&reply, &edits).unwrap_or(ArbiterReply::Unreachable),

@@ -39,7 +39,7 @@ impl Arbiter {
     pub fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError> {
         let call = match request {
             ArbiterRequest::Swap(next) => Call::swap(next),
-            _ => Call::Read,
+            ArbiterRequest::Read(_) => Call::Read,
         };
         Report::of(self.proposers.call(Chain::Shard(request.shard()), call, CALL_TIMEOUT)?)
     }
@@ -65,6 +65,11 @@ impl Arbiter {
     /// Reads every shard's configuration, all at once.
     pub fn report_all(&mut self, grid: Grid) -> Result<Vec<Report>, ArbiterError> {
         self.report_each(grid.shard_ids()).into_iter().collect()
+    }
+
+    /// The latest configuration of `shard` that any voter has shown in earlier calls. It was stored once, but may not be current.
+    pub fn last_shown(&self, shard: ShardId) -> Option<Configuration> {
+        self.proposers.latest(Chain::Shard(shard))?.configuration().ok()
     }
 
     /// Reads the cluster's record. There is none until the cluster has begun.
@@ -124,10 +129,6 @@ impl Report {
 
 impl From<Report> for ArbiterReply {
     fn from(Report { configuration, clocks }: Report) -> Self {
-        configuration.map_or(Self::NotBegun, |configuration| Self::Current {
-            configuration,
-            clocks,
-            is_full: false,
-        })
+        configuration.map_or(Self::NotBegun, |configuration| Self::Current { configuration, clocks })
     }
 }

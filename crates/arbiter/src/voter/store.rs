@@ -80,7 +80,8 @@ impl Store {
             }
             let mut state = self.state();
             let before = state.voter.record(request.chain).cloned();
-            replies.push(state.voter.handle(request, MachineTime::fresh(self.machine, wall_clock())));
+            replies
+                .push(state.voter.handle(request, MachineTime { machine: self.machine, time: wall_clock() }));
             for change in state.voter.take_changes() {
                 learned.extend(
                     change

@@ -37,7 +37,6 @@ pub struct ArbiterClient {
     discards_reply: bool,
     replied_at: Option<Moment>,
     health: Health,
-    ends_doubt: Option<ArbiterRequest>,
     clock: Option<ArbiterClock>,
     /// When the last request was made that ended in a configuration which can be believed.
     believed_at: Option<Stamp>,
@@ -79,8 +78,7 @@ impl ArbiterClient {
     pub fn read(&mut self, cx: &mut Context, gap: Duration) {
         let gap = if self.is_in_touch() { gap } else { gap.max(cx.timing.arbiter_retry) };
         if self.is_free() && self.replied_at.is_none_or(|at| cx.since(at) >= gap) {
-            let request = self.ends_doubt.take().unwrap_or(ArbiterRequest::Read(cx.shard()));
-            self.ask(cx, request);
+            self.ask(cx, ArbiterRequest::Read(cx.shard()));
         }
     }
 
@@ -134,14 +132,7 @@ impl ArbiterClient {
             (ArbiterReply::Current { configuration, .. }, _) if configuration.epoch >= seen => {
                 (Health::Good, Some(configuration))
             }
-            (ArbiterReply::InDoubt { doubt, stored: Some(stored), .. }, _) => {
-                self.ends_doubt = Some(ArbiterRequest::CatchUp(doubt, stored));
-                self.health = Health::Unreachable;
-                return None;
-            }
-            (ArbiterReply::Current { .. } | ArbiterReply::NotBegun | ArbiterReply::InDoubt { .. }, _) => {
-                (Health::Amnesic, None)
-            }
+            (ArbiterReply::Current { .. } | ArbiterReply::NotBegun, _) => (Health::Amnesic, None),
             (ArbiterReply::Unreachable, ArbiterRequest::Swap(proposal))
                 if Bug::AssumeSwapWon.is_planted() =>
             {
@@ -185,7 +176,7 @@ mod tests {
     fn one_wrong_machine_never_comes_first_however_many_voters_it_has() {
         let machines = |clocks: &[(u32, u64)], own| {
             let clocks: Vec<_> =
-                clocks.iter().map(|&(machine, time)| MachineTime::fresh(machine, UnixTime(time))).collect();
+                clocks.iter().map(|&(machine, time)| MachineTime { machine, time: UnixTime(time) }).collect();
             likeliest_first(&clocks, UnixTime(own)).iter().map(|it| it.machine).collect::<Vec<_>>()
         };
         assert_eq!(machines(&[(1, 900), (2, 100)], 101), [2, 1]);

@@ -83,13 +83,13 @@ pub enum RebuildRefusal {
     },
 }
 
-/// The configuration to give an arbiter that has none. `nodes` are all that share the configuration, and the operator
+/// The configuration with which to begin a new chain at the voters. `nodes` are all that share the configuration, and the operator
 /// takes the risk of going on without those that are `excused`.
 ///
 /// An epoch has one configuration. If the arbiter were given an older one than some node has acted on, a second one
 /// could be stored for that node's epoch, and two sets of members could each answer. So every node must vouch. A
 /// configuration that the old arbiter stored but no node has is safely forgotten, as it can reach none any more: the
-/// testimonies must be taken after the arbiter was seen to have no configuration, and a node that testifies discards
+/// testimonies must be taken after the voters were seen to have no quorum, and a node that testifies discards
 /// the reply that it is waiting for.
 pub fn rebuild_configuration(
     nodes: ReplicaSet,
@@ -114,14 +114,6 @@ pub fn rebuild_configuration(
         return Err(RebuildRefusal::Unheard { nodes: unheard, newest: newest.epoch });
     }
     Ok(newest)
-}
-
-/// Those of `nodes` that may have served a shard which the arbiter shows as new, or `None` if one is known to have. An arbiter that has gone
-/// back to its start shows the same, so the shard may begin only if the operator takes the risk for all of them (Rule 21).
-pub fn may_have_served(nodes: ReplicaSet, testimonies: &Testimonies) -> Option<ReplicaSet> {
-    let has_read_disk = |node| testimonies.get(&node).is_some_and(|it| it.standing != Standing::Recovering);
-    let is_new = testimonies.values().flat_map(|it| &it.configuration).all(|it| it.epoch == Epoch(0));
-    is_new.then(|| nodes.filter(|node| !has_read_disk(node)))
 }
 
 /// The operator's leave for one shard to go on without its missing replicas (Rule 10).

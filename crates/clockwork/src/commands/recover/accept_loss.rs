@@ -25,13 +25,13 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// Only these shards. By default, every shard that waits for a lost replica
+    /// The shards that are to go on. Without them, the command lists every shard that waits for a lost replica
     #[arg(long, value_delimiter = ',')]
     shard: Vec<u16>,
     // This ends a stall that nothing else can end. It is off because acknowledged answers may be lost. Nothing was
     // measured. Turn it on only if the awaited disk is gone for good and its machine stays off. See journal/recover.md.
     /// Go ahead. Without this, the command only says what may be lost
-    #[arg(long)]
+    #[arg(long, requires = "shard")]
     lose_acknowledged_answers: bool,
     #[command(flatten)]
     notice: ArchiveNotice,
@@ -54,7 +54,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let numbers: Vec<_> = shards.iter().map(|shard| shard.0.to_string()).collect();
     let outcome = each_shard(&shards, |shard| {
         let (consent, running) = examine(cluster, shard)?;
-        expect_arbiter_sure(cluster, shard)?;
+        expect_quorum(cluster, shard)?;
         if !args.lose_acknowledged_answers {
             return Ok(());
         }
@@ -75,7 +75,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 /// Without a quorum of voters there is no swap, and a later epoch than the nodes know may have answered.
-fn expect_arbiter_sure(cluster: &Cluster, shard: ShardId) -> anyhow::Result<()> {
+fn expect_quorum(cluster: &Cluster, shard: ShardId) -> anyhow::Result<()> {
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     let report = arbiter.report(shard).context("no shard can go on without the arbiter")?;
     ensure!(

@@ -20,7 +20,7 @@ pub enum Command {
     AcceptLoss(accept_loss::Args),
     /// Stop counting on a disk that is gone for good, before another copy exists. Shows first what is risked
     GiveUp(give_up::Args),
-    /// Catch up an arbiter that has restarted or lost its disk, when too few processes are left to do that by themselves
+    /// Give the voters the newest configurations that the nodes have, after a quorum of voters is gone for good
     RebuildConfiguration(rebuild_configuration::Args),
 }
 

@@ -1,18 +1,20 @@
-//! `clockwork recover rebuild-configuration`. [`protocol::recover::rebuild_configuration`] decides, and says why that
+//! `clockwork recover rebuild-configuration`, which begins new chains at the voters. [`protocol::recover::rebuild_configuration`] decides, and says why that
 //! is safe.
 
 use anyhow::anyhow;
+use arbiter::Arbiter;
 use archive::Notice;
 use config::Cluster;
-use protocol::recover::{RebuildRefusal, Testimonies, may_have_served, rebuild_configuration};
-use server::admin::AdminError;
+use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration};
+use server::admin::{self, AdminError};
 use tls::Role;
-use types::{Configuration, Epoch, NodeId, ReplicaSet, ShardId};
+use types::{Configuration, NodeId, NodeSet, ReplicaSet, ShardId};
 
 use super::{each_shard, gather_testimonies, involved};
 use crate::archive_notice::ArchiveNotice;
 use crate::cluster_file::{ClusterFile, names, select};
 use crate::output::say;
+use crate::survey::survey;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -29,58 +31,63 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let excused = select(cluster, args.risk_lost_answers_without.iter().map(String::as_str))?;
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    let reports = arbiter.report_each(cluster.grid.shard_ids());
-    let in_doubt = cluster
-        .grid
-        .shards_where(|shard| !reports[shard.index()].as_ref().is_ok_and(|it| it.configuration.is_some()));
-    if in_doubt.is_empty() {
+    let lost = lost_shards(cluster, &mut arbiter);
+    if lost.is_empty() {
         say!(
-            "The arbiter has a configuration for every shard and is sure of it, so there is nothing to rebuild."
+            "A quorum of the voters has the newest configuration of every shard, so there is nothing to rebuild."
         );
     }
-
-    // Only now that the arbiter is known to give out nothing can no node come by a later configuration than it testifies to.
-    each_shard(&in_doubt.iter().collect::<Vec<_>>(), |shard| {
-        let stored = reports[shard.index()].as_ref().ok().and_then(|it| it.configuration.clone());
-        let (grid, (testimonies, silent)) = (cluster.grid, gather_testimonies(cluster, shard));
-        let mut catch_up = |configuration| arbiter.rebuild(&[configuration]);
-        let is_excused = |member| excused.contains(grid.node(member, shard));
-        let unanswered = silent.iter().filter_map(|&(process, _)| grid.replica_id(process, shard));
-        let everybody: ReplicaSet = unanswered.chain(testimonies.keys().copied()).collect();
-        if let Some(first) = stored.as_ref().filter(|it| it.epoch == Epoch(0))
-            && let Some(unheard) = may_have_served(everybody, &testimonies)
-        {
-            let nodes = unheard.filter(|it| !is_excused(it));
-            if !nodes.is_empty() {
-                return Err(explain(cluster, shard, RebuildRefusal::Unheard { nodes, newest: first.epoch }));
-            }
-            catch_up(first.clone())?;
-            say!("Shard {} begins as a new one.", shard.0);
-            return Ok(());
-        }
-        // A spare that is not involved need not answer, but one that does may have seen the newest epoch.
-        let vouching = testimonies.iter().filter(|(_, it)| it.vouched_configuration().is_ok());
-        let vouching: ReplicaSet = vouching.map(|(&member, _)| member).collect();
-        let mut asked = involved(cluster, &testimonies) | vouching;
-        // Without the word of one that is involved, a later epoch may have had any other process as a member.
-        if !(asked - vouching).is_empty() {
-            asked = asked | everybody;
-        }
-        tell_testimonies(cluster, shard, asked, &testimonies, &silent);
-        let excused = asked.filter(is_excused);
-        let newest = rebuild_configuration(asked, excused, &testimonies)
-            .map_err(|why| explain(cluster, shard, why))?;
-        let newest = stored.as_ref().filter(|it| it.epoch > newest.epoch).unwrap_or(newest);
-        // One that comes back with an empty folder is not waited for, so no `accept-loss` need follow.
-        let is_risk = !(excused - vouching).is_empty();
+    // Only now that the voters are known to give out nothing new can no node come by a later configuration than it testifies to.
+    each_shard(&lost, |shard| {
+        let (newest, is_risk) = newest_at_nodes(cluster, shard, excused)?;
+        // One voter is no quorum, but what it has was stored once.
+        let shown =
+            arbiter.last_shown(shard).filter(|it| it.epoch >= newest.epoch && !it.is_at_odds_with(&newest));
+        let newest = shown.unwrap_or(newest);
         if is_risk {
             args.notice.post(cluster, Notice::Risk)?;
         }
-        let was_risk = stored.as_ref().is_some_and(|it| it.epoch == newest.epoch && it.is_rebuilt_at_risk);
-        catch_up(Configuration { is_rebuilt_at_risk: is_risk || was_risk, ..newest.clone() })?;
-        say!("The arbiter has the configuration of epoch {} again, for shard {}.", newest.epoch, shard.0);
+        let (epoch, is_rebuilt_at_risk) = (newest.epoch, is_risk || newest.is_rebuilt_at_risk);
+        arbiter.rebuild(&[Configuration { is_rebuilt_at_risk, ..newest }])?;
+        say!("The arbiter has the configuration of epoch {epoch} again, for shard {}.", shard.0);
         Ok(())
     })
+}
+
+/// The shards for which the voters have no quorum, no configuration, or an older one than some node had before they were asked.
+fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> Vec<ShardId> {
+    let reports = survey(cluster.grid.with_disks(), |process| admin::process_status(cluster, process));
+    let statuses: Vec<_> =
+        reports.iter().flat_map(|(_, report)| report).flat_map(|it| it.statuses()).collect();
+    let is_current = |stored: &Configuration| {
+        statuses.iter().all(|it| it.shard != stored.shard || it.epoch <= stored.epoch)
+    };
+    let stored = arbiter.report_each(cluster.grid.shard_ids()).into_iter().map(|it| it.ok()?.configuration);
+    let shards = cluster.grid.shard_ids().zip(stored);
+    shards.filter(|(_, stored)| !stored.as_ref().is_some_and(is_current)).map(|(shard, _)| shard).collect()
+}
+
+/// The newest configuration that the shard's processes have, and whether one that is `excused` may have seen a later one.
+fn newest_at_nodes(
+    cluster: &Cluster,
+    shard: ShardId,
+    excused: NodeSet,
+) -> anyhow::Result<(Configuration, bool)> {
+    let (grid, (testimonies, silent)) = (cluster.grid, gather_testimonies(cluster, shard));
+    // A spare that is not involved need not answer, but one that does may have seen the newest epoch.
+    let sure = testimonies.iter().filter(|(_, it)| it.vouched_configuration().is_ok());
+    let sure: ReplicaSet = sure.map(|(&member, _)| member).collect();
+    let mut asked = involved(cluster, &testimonies) | sure;
+    // Without the word of one that is involved, a later epoch may have had any other process as a member.
+    if asked != sure {
+        let unanswered = silent.iter().filter_map(|&(process, _)| grid.replica_id(process, shard));
+        asked = asked | unanswered.chain(testimonies.keys().copied()).collect();
+    }
+    tell_testimonies(cluster, shard, asked, &testimonies, &silent);
+    let excused = asked.filter(|member| excused.contains(grid.node(member, shard)));
+    let newest =
+        rebuild_configuration(asked, excused, &testimonies).map_err(|why| explain(cluster, shard, why))?;
+    Ok((newest.clone(), !(excused - sure).is_empty()))
 }
 
 /// Says what each of those that were `asked` has seen, or why it cannot tell.

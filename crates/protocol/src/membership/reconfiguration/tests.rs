@@ -59,7 +59,7 @@ impl Scene {
 
     fn call_arbiter(&mut self, has_replied: bool) {
         let (now, configuration) = (self.cx.now, self.configuration.clone());
-        let current = ArbiterReply::Current { is_full: false, configuration, clocks: vec![] };
+        let current = ArbiterReply::Current { configuration, clocks: vec![] };
         let reply = if has_replied { current } else { ArbiterReply::Unreachable };
         self.arbiter.ask(&mut self.cx, ArbiterRequest::Read(self.configuration.shard));
         self.arbiter.handle_reply(&mut self.cx, now, Some(&self.configuration), reply);
