@@ -7,10 +7,10 @@ use types::planted::Bug;
 
 use crate::{Record, Seat};
 
-/// The f of a cluster with so many `voters`: the failures that its shards survive, as far as there are voters for that. A lone
+/// The f of a cluster with so many `voters`: one fewer than its `replicas`, as far as there are voters for that. A lone
 /// voter's disk is trusted.
-pub fn tolerance(voters: usize, min_copies: u8) -> u8 {
-    min_copies.saturating_sub(1).max(1).min(most_tolerance(voters))
+pub fn tolerance(voters: usize, replicas: u8) -> u8 {
+    replicas.saturating_sub(1).max(1).min(most_tolerance(voters))
 }
 
 /// The largest f for which so many `voters` are 2f+1.

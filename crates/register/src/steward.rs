@@ -58,6 +58,11 @@ impl Steward {
         self.directory = directory;
     }
 
+    /// Takes the f of a cluster file that has changed.
+    pub fn set_f(&mut self, f: u8) {
+        self.upkeep.f = f;
+    }
+
     /// When [`tick`](Self::tick) next has something to do. There always is such a time.
     pub fn deadline(&self) -> Option<Moment> {
         self.proposers.values().filter_map(Proposer::deadline).chain([self.survey_at]).min()

@@ -12,6 +12,7 @@ use crate::script::{self, Script};
 #[derive(Arbitrary, Debug)]
 pub enum Call<'a> {
     Greeting(Vec<Edit>),
+    ToArbiter(&'a [u8]),
     FromArbiter(Script),
     Faults(&'a [u8]),
     Status(&'a [u8]),
@@ -27,6 +28,7 @@ pub fn receive(call: Call<'_>) {
                 assert_eq!(honest, bytes, "no part of a greeting is ignored");
             }
         }
+        Call::ToArbiter(bytes) => _ = types::tagged::decode::<arbiter::message::ToVoter>(bytes),
         Call::FromArbiter(script) => script::play(script, Channel::Arbiter),
         Call::Faults(bytes) => _ = postcard::from_bytes::<Faults>(bytes).map(|faults| faults.validate()),
         Call::Status(bytes) => _ = postcard::from_bytes::<ProcessReport>(bytes),

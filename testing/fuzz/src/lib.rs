@@ -26,6 +26,7 @@ mod readers;
 mod runs;
 mod script;
 mod tools;
+mod voters;
 
 use arbitrary::{Arbitrary, Unstructured};
 
@@ -44,6 +45,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("transfer", |input| run(input, |script| script::play(script, Channel::Transfer))),
     ("folder", |input| run(input, |script| script::play(script, Channel::Folder))),
     ("calls", |input| run(input, calls::receive)),
+    ("voters", |input| run(input, voters::run)),
     ("entries", |input| run(input, ledgers::entries)),
     ("checkpoint", |input| run(input, ledgers::checkpoint)),
     ("clearing", |input| run(input, clearing::purchases)),

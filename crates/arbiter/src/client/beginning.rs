@@ -60,7 +60,7 @@ impl Arbiter {
 
 impl Proposers {
     fn f(&self) -> u8 {
-        tolerance(self.cluster().voters.len(), self.cluster().settings.min_copies)
+        tolerance(self.cluster().voters.len(), self.cluster().grid.replicas)
     }
 
     fn first_value(&self) -> Bytes {

@@ -68,3 +68,64 @@ impl Guard {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use register::{Ballot, DiskId, Life, Peer, Rank, Seat, Tag, VoterId, value_of};
+    use types::{Configuration, Epoch, HashKey, Incarnation, Settings, ShardId};
+
+    use super::*;
+
+    const GUARD: Guard =
+        Guard { cluster: ClusterId(7), grid: Grid { replicas: 2, shards: 2, routers: 0, spares: 0 } };
+
+    fn record(cluster: ClusterId, generation: u64, version: u64, epoch: u64) -> Record {
+        let genesis = Configuration::genesis(cluster, ShardId(0), Settings::default(), HashKey::new([1; 16]));
+        let peer = Peer { id: VoterId(0), address: String::new() };
+        let seats = vec![Seat { peer, life: Life { incarnation: Incarnation(1), disk: DiskId(1) } }];
+        let value = value_of(&Configuration { epoch: Epoch(epoch), ..genesis });
+        Record {
+            chain: Chain::Shard(ShardId(0)),
+            rank: Rank { generation, version, name: 0 },
+            value,
+            f: 0,
+            seats,
+        }
+    }
+
+    /// Of a node of the shard, one of another, an operator and a voter, those who may.
+    fn who_may(base: Option<Rank>, shown: Option<Record>, ask: Ask) -> Vec<&'static str> {
+        let (own, tag) = (record(GUARD.cluster, 0, 0, 0), Tag { asker: Incarnation(1), step: 1 });
+        let request = Request { tag, chain: own.chain, base, shown, ask };
+        let callers = [
+            ("r0s0", Role::Node),
+            ("r0s1", Role::Node),
+            ("operator", Role::Operator),
+            ("arbiter", Role::Arbiter),
+        ];
+        let may = |&(name, role): &_| {
+            GUARD.allows(&Identity::new(GUARD.cluster, role, name).unwrap(), &request, Some(&own))
+        };
+        callers.into_iter().filter(may).map(|it| it.0).collect()
+    }
+
+    #[test]
+    fn only_an_operator_begins_a_chain_and_only_a_shards_own_nodes_swap() {
+        let (base, ballot) = (Some(Rank::default()), Ballot::default());
+        let accept = |generation, epoch| {
+            who_may(base, None, Ask::Accept(ballot, record(GUARD.cluster, generation, 1, epoch)))
+        };
+        assert_eq!(who_may(None, None, Ask::Read).len(), 4);
+        assert_eq!(who_may(None, None, Ask::Prepare(ballot)), ["operator"]);
+        assert_eq!(accept(0, 1), ["r0s0", "arbiter"]);
+        assert_eq!(accept(0, 0), ["r0s0", "operator", "arbiter"]);
+        assert_eq!(accept(1, 1), ["operator", "arbiter"]);
+    }
+
+    #[test]
+    fn a_mere_reader_shows_no_record_and_nobody_shows_another_clusters() {
+        let show = |record: Record| who_may(Some(record.rank), Some(record), Ask::Read);
+        assert_eq!(show(record(GUARD.cluster, 0, 5, 5)), ["r0s0", "operator", "arbiter"]);
+        assert!(show(record(ClusterId(8), 0, 5, 5)).is_empty());
+    }
+}

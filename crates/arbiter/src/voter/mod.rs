@@ -114,13 +114,15 @@ impl Port {
 
 fn run_steward(cluster: &Cluster, seat: Seat, credentials: Credentials) -> ! {
     let (mut links, mut follower) = (Links::new(cluster, credentials), cluster.follow());
-    let f = tolerance(cluster.voters.len(), cluster.settings.min_copies);
+    let f_of = |cluster: &Cluster| tolerance(cluster.voters.len(), cluster.grid.replicas);
     let replace_after = Duration::from_millis(cluster.tuning.replace_after_millis.into());
-    let mut steward = Steward::new(seat, directory_of(cluster), f, replace_after);
+    let mut steward = Steward::new(seat, directory_of(cluster), f_of(cluster), replace_after);
     let mut follow_at = now() + FOLLOW_EVERY;
     loop {
         if now() >= follow_at {
-            steward.set_directory(directory_of(follower.look()));
+            let cluster = follower.look();
+            steward.set_directory(directory_of(cluster));
+            steward.set_f(f_of(cluster));
             follow_at = now() + FOLLOW_EVERY;
         }
         steward.tick(now());

@@ -129,8 +129,11 @@ impl Store {
     }
 }
 
-/// All chains change their voters alike, so the cluster's speaks for them.
+/// All chains name their voters alike, so the cluster's speaks for them. That one is dropped is rare, and always said.
 fn announce(before: Option<&Record>, record: &Record) {
+    for dropped in before.iter().flat_map(|it| &it.seats).filter(|it| record.seat(it.peer.id).is_none()) {
+        tracing::info!("the record of {} no longer lists {}", record.chain, dropped.peer.id);
+    }
     if record.chain == Chain::Cluster {
         let voters: Vec<_> = record.seats.iter().map(|seat| seat.peer.id.to_string()).collect();
         tracing::info!(
@@ -144,5 +147,58 @@ fn announce(before: Option<&Record>, record: &Record) {
         let name = |id: &ReplicaId| id.process_name(shard) + if id.is_witness() { " (witness)" } else { "" };
         let members: Vec<_> = members.keys().map(name).collect();
         tracing::info!("epoch {epoch} of shard {} has the members [{}]", shard.0, members.join(", "));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use config::{Address, Draft};
+    use register::{Ask, Ballot, Tag};
+    use tempfile::TempDir;
+    use types::{Grid, ShardId};
+
+    use super::*;
+
+    fn open() -> (TempDir, Store) {
+        let (folder, at) = (tempfile::tempdir().unwrap(), |port| Address::new("127.0.0.1", port).unwrap());
+        let draft = Draft::new(Grid::new(1, 1), &[[at(6), at(7)]], |_| [1, 2, 3, 4, 5].map(at));
+        let cluster = draft.check(&folder.path().join("cluster.toml")).unwrap();
+        (folder, Store::open(&cluster, &cluster.voters[0]).unwrap())
+    }
+
+    fn ask(store: &Store, shard: u16, ask: Ask) -> Result<Vec<Reply>, ArbiterError> {
+        let (tag, chain) = (Tag { asker: Incarnation(1), step: 1 }, Chain::Shard(ShardId(shard)));
+        store.handle(&[Request { tag, chain, base: None, shown: None, ask }], |_, _| true)
+    }
+
+    const PREPARE: Ask = Ask::Prepare(Ballot { counter: 1, proposer: Incarnation(1) });
+
+    #[test]
+    fn requests_that_come_during_a_write_wait_and_share_the_next_sync() {
+        let (_folder, store) = &open();
+        let busy = store.state().log.take();
+        thread::scope(|scope| {
+            let calls: Vec<_> =
+                (0..50).map(|shard| scope.spawn(move || ask(store, shard, PREPARE).unwrap())).collect();
+            while store.state().unwritten.len() < calls.len() {
+                thread::yield_now();
+            }
+            assert!(calls.iter().all(|call| !call.is_finished()));
+            store.state().log = busy;
+            store.synced.notify_all();
+        });
+        assert_eq!((store.syncs(), store.state().log.as_ref().unwrap().states().count()), (1, 50));
+    }
+
+    #[test]
+    fn after_a_failed_write_nothing_is_answered() {
+        let (_folder, store) = &open();
+        store.state().log.as_mut().unwrap().break_disk();
+        assert!(ask(store, 0, Ask::Read).is_ok());
+        for request in [PREPARE, PREPARE, Ask::Read] {
+            assert!(matches!(ask(store, 0, request), Err(ArbiterError::Disk(..))));
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use arbiter::{Arbiter, ArbiterError};
+use arbiter::{Arbiter, ArbiterError, Ending};
 use config::Cluster;
 use harness::Layout;
 use harness::rig::Harness;
@@ -166,6 +166,47 @@ with_an_arbiter! {
         let winner = swap(cluster, configuration(cluster, 1, 2));
         assert!([1, 2].map(|mark| Some(configuration(cluster, 1, mark))).contains(&winner));
         assert_eq!(ask(&mut caller, &ArbiterRequest::Read(ShardId(0))), winner);
+    }
+
+    fn only_an_operator_begins_or_stops_and_only_a_replica_of_that_very_shard_swaps(_, cluster) {
+        let next = configuration(cluster, 1, 0);
+        assert!(connect(cluster, "r0s0").stop_voter(0, Ending::Exit).is_err());
+        for name in ["operator", "r0s1", "gateway"] {
+            assert!(connect(cluster, name).ask(&ArbiterRequest::Swap(next.clone())).is_err());
+        }
+        assert!(connect(cluster, "gateway").report(ShardId(0)).is_err(), "a configuration has the hash key");
+        assert!(connect(&Cluster { id: ClusterId(!cluster.id.0), ..cluster.clone() }, "r0s0").report(ShardId(0)).is_err());
+        assert_eq!(read(cluster), Some(configuration(cluster, 0, 0)));
+        assert_eq!(swap(cluster, next.clone()), Some(next));
+    }
+
+    fn any_one_voter_may_be_frozen_dead_or_damaged(harness, cluster) {
+        let mut operator = connect(cluster, "operator");
+        for (epoch, name) in (1..).zip(["arbiter0", "arbiter1", "arbiter2"]) {
+            operator.wait_until_named(&[0, 1, 2], Duration::from_secs(60)).unwrap();
+            if epoch == 1 { harness.freeze(name) } else { harness.kill(name) }
+            assert_eq!(swap(cluster, configuration(cluster, epoch, 0)), Some(configuration(cluster, epoch, 0)));
+            harness.kill(name);
+            std::fs::write(cluster.find_voter(Some(name)).unwrap().data_dir.join("log-0"), "").unwrap();
+            harness.start(name).unwrap();
+            harness.expect_log(name, "is damaged").unwrap();
+        }
+        assert_eq!(read(cluster), Some(configuration(cluster, 3, 0)));
+    }
+
+    fn two_wiped_voters_need_a_rebuild_which_keeps_the_clusters_record(harness, cluster) {
+        let mut operator = connect(cluster, "operator");
+        let record = eventually("the cluster's record", || operator.cluster_record().ok()).unwrap();
+        assert_eq!((record.first_shards, record.shards.len()), (3, 3));
+        harness.kill_everything();
+        ["arbiter0", "arbiter1"].into_iter().for_each(|name| harness.wipe(name).unwrap());
+        start_again(harness);
+        let says_why = |error: ArbiterError| (error.to_string().matches("it has lost its disk").count() == 2).then_some(());
+        eventually("the reason", || says_why(operator.report(ShardId(0)).unwrap_err()));
+        eventually("the rebuild", || operator.rebuild(&[configuration(cluster, 5, 0)]).ok());
+        assert_eq!(read(cluster), Some(configuration(cluster, 5, 0)));
+        assert!(matches!(operator.rebuild(&[configuration(cluster, 2, 0)]), Err(ArbiterError::Exists(Epoch(5)))));
+        assert_eq!(eventually("the cluster's record", || operator.cluster_record().ok()), Some(record));
     }
 
     fn its_clock_is_never_ahead_and_at_most_a_second_behind(_, cluster) {

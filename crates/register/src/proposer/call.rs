@@ -87,7 +87,7 @@ fn compare(next: &[u8], current: &[u8], test: fn(&Configuration, &Configuration)
 pub struct Upkeep {
     /// That it is named in this life. So recovery, replacement and growth are one act.
     pub seat: Seat,
-    /// The f of its cluster file. It counts only when the voter names itself, so that two files cannot take turns.
+    /// The f of its cluster file. It lowers a record's only when the voter names itself, so that two files cannot take turns.
     pub f: u8,
     /// That these voters are dropped.
     pub silent: Vec<VoterId>,
@@ -104,8 +104,9 @@ impl Upkeep {
     fn apply(&self, record: &mut Record) {
         if !record.names(&self.seat) {
             record.put(self.seat.clone());
-            record.f = self.f.min(record.f.max(most_tolerance(record.seats.len())));
+            record.f = record.f.min(self.f);
         }
+        record.f = record.f.max(self.f.min(most_tolerance(record.seats.len())));
         for &voter in self.silent.iter().filter(|&&it| it != self.seat.peer.id) {
             drop_seat(record, voter);
         }

@@ -14,7 +14,7 @@ use world::{REPLACE_AFTER, TIMEOUT, World, count_in, count_on};
 /// A few surveys, which is what stewards need.
 const SETTLE: Duration = Duration::from_secs(3);
 
-/// With the voters, and the copies that make their f.
+/// With the voters, and the replicas that make their f.
 const SIZES: [(usize, u8); 5] = [(3, 2), (4, 2), (5, 2), (5, 3), (9, 3)];
 
 fn each_seed(run: impl Fn(u64)) {
@@ -36,8 +36,8 @@ fn swap_works(world: &mut World) -> bool {
 #[test]
 fn after_any_faults_within_f_every_voter_is_named_and_swaps_work() {
     each_seed(|seed| {
-        let (voters, min_copies) = SIZES[seed as usize % SIZES.len()];
-        let world = &mut World::begun(seed, voters, min_copies);
+        let (voters, replicas) = SIZES[seed as usize % SIZES.len()];
+        let world = &mut World::begun(seed, voters, replicas);
         let callers: Vec<_> = (0..4).map(|_| world.add_caller()).collect();
         let mut images: Vec<_> = world.machines.iter().map(|it| vec![it.disk.clone()]).collect();
         world.trouble = *[0.0, 0.05, 0.3].choose(&mut world.random).unwrap();
@@ -185,6 +185,20 @@ fn silent_voters_are_dropped_down_to_2f_and_add_themselves_again() {
     (2..5).for_each(|voter| world.start(voter));
     world.run_for(SETTLE);
     assert!(world.names_exactly(&world.directory));
+}
+
+#[test]
+fn f_grows_with_the_cluster_file_as_far_as_the_voters_allow() {
+    let world = &mut World::begun(0, 3, 2);
+    (world.directory, world.f) = ((0..5).collect(), 2);
+    for (newcomer, f) in [(3, 1), (4, 2)] {
+        world.start(newcomer);
+        world.run_for(SETTLE);
+        assert_eq!((world.latest().seats.len(), world.latest().f), (newcomer + 1, f));
+    }
+    let settled = world.latest().clone();
+    world.run_for(SETTLE);
+    assert_eq!(*world.latest(), settled, "the voters with the old file take turns with the others");
 }
 
 #[test]

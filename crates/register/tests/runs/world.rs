@@ -72,7 +72,7 @@ pub fn count_in(value: &[u8]) -> u64 {
 
 impl World {
     /// Running voters with empty disks. Two more machines stand by.
-    pub fn empty(seed: u64, voters: usize, min_copies: u8) -> Self {
+    pub fn empty(seed: u64, voters: usize, replicas: u8) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let machine =
             |_| Machine { disk: (DiskId(random.random()), Vec::new()), running: None, is_behind: false };
@@ -81,7 +81,7 @@ impl World {
             random,
             now: Moment(0),
             directory: (0..voters).collect(),
-            f: tolerance(voters, min_copies),
+            f: tolerance(voters, replicas),
             delay: Duration::from_millis(1),
             trouble: 0.0,
             callers: Vec::new(),
@@ -94,8 +94,8 @@ impl World {
     }
 
     /// The same, once the chain has begun with a count of zero.
-    pub fn begun(seed: u64, voters: usize, min_copies: u8) -> Self {
-        let mut world = Self::empty(seed, voters, min_copies);
+    pub fn begun(seed: u64, voters: usize, replicas: u8) -> Self {
+        let mut world = Self::empty(seed, voters, replicas);
         assert!(matches!(world.call(world.begin(0)), Found::Current(_)));
         world.run_for(TIMEOUT);
         world

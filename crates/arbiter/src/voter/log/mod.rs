@@ -4,6 +4,8 @@
 //! Both files are filled with zeros beforehand. So a sync writes no metadata, and a disk that fills up later does not matter.
 
 mod frames;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};

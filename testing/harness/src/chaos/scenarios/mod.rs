@@ -33,6 +33,7 @@ mod rejoining;
 mod routers;
 mod security;
 mod spares;
+mod voters;
 
 /// A script of faults, with the cluster that it runs on.
 #[derive(Clone, Copy, Debug)]
@@ -95,6 +96,7 @@ impl Scenario {
             routers::SCENARIOS,
             rejoining::SCENARIOS,
             spares::SCENARIOS,
+            voters::SCENARIOS,
             disks::SCENARIOS,
             operators::SCENARIOS,
             changes::SCENARIOS,

@@ -1,0 +1,94 @@
+use register::Ballot;
+use tempfile::TempDir;
+
+use super::frames::BLOCK_BYTES;
+use super::*;
+
+const CLUSTER: ClusterId = ClusterId(7);
+
+fn open(folder: &TempDir) -> Log {
+    Log::open(folder.path(), CLUSTER, VoterId(0), 1).unwrap()
+}
+
+fn promise(log: &mut Log, counter: u64) -> io::Result<()> {
+    let promised = Ballot { counter, ..Ballot::default() };
+    log.append(vec![ChainState { chain: Chain::Cluster, record: None, promised, accepted: None }])
+}
+
+/// Its disk, and the last promise on it.
+fn reopened(folder: &TempDir) -> (DiskId, Option<u64>) {
+    let log = open(folder);
+    (log.disk(), log.states().next().map(|it| it.promised.counter))
+}
+
+/// A log in its second turn, with a snapshot and three more frames of one block each. Also returns that file.
+fn written() -> (TempDir, DiskId, PathBuf) {
+    let folder = tempfile::tempdir().unwrap();
+    promise(&mut open(&folder), 1).unwrap();
+    let mut log = open(&folder);
+    (2..=4).for_each(|counter| promise(&mut log, counter).unwrap());
+    let file = folder.path().join(FILES[log.file]);
+    (folder, log.disk(), file)
+}
+
+fn spoil_block(file: &Path, block: usize) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[block * BLOCK_BYTES + 30] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn the_last_write_outlives_many_turns_and_the_files_do_not_grow() {
+    let (folder, disk, file) = written();
+    let (mut log, size) = (open(&folder), fs::metadata(&file).unwrap().len());
+    (5..=500).for_each(|counter| promise(&mut log, counter).unwrap());
+    assert!(log.turn > 5);
+    drop(log);
+    assert_eq!((reopened(&folder), fs::metadata(file).unwrap().len()), ((disk, Some(500)), size));
+}
+
+#[test]
+fn a_torn_write_loses_only_itself() {
+    let (folder, disk, file) = written();
+    spoil_block(&file, 3);
+    assert_eq!(reopened(&folder), (disk, Some(3)));
+    // That start began a turn in the other file, and its snapshot is torn too.
+    spoil_block(&folder.path().join(FILES[0]), 0);
+    assert_eq!(reopened(&folder), (disk, Some(3)));
+}
+
+#[test]
+fn damage_before_the_last_write_or_a_lost_file_makes_the_disk_blank() {
+    for block in [Some(0), Some(1), Some(2), None] {
+        let (folder, disk, file) = written();
+        block.map_or_else(|| fs::remove_file(&file).unwrap(), |block| spoil_block(&file, block));
+        let (other, promised) = reopened(&folder);
+        assert!(other != disk && promised.is_none(), "{block:?}");
+        assert!(folder.path().join("log-0.damaged").exists());
+        assert_eq!(reopened(&folder), (other, None));
+    }
+}
+
+#[test]
+fn a_folder_serves_one_cluster_one_voter_one_format_and_one_process() {
+    let (folder, _, file) = written();
+    let open_as = |cluster, voter| Log::open(folder.path(), cluster, VoterId(voter), 1);
+    assert!(matches!(open_as(ClusterId(8), 0), Err(ArbiterError::OtherCluster(_, CLUSTER))));
+    assert!(matches!(open_as(CLUSTER, 1), Err(ArbiterError::OtherVoter(_, VoterId(0)))));
+    let first = open(&folder);
+    assert!(matches!(open_as(CLUSTER, 0), Err(ArbiterError::InUse(_))));
+    let _as_after_a_fork = first._lock.0.try_clone().unwrap();
+    drop(first);
+
+    let later = encode(9, &BTreeMap::from([("format", 99)]));
+    fs::write(&file, &later).unwrap();
+    assert!(matches!(open_as(CLUSTER, 0), Err(ArbiterError::OtherFormat(_, 99))));
+    assert_eq!(fs::read(file).unwrap(), later);
+}
+
+impl Log {
+    /// Every later write fails, as on a disk that has broken.
+    pub(crate) fn break_disk(&mut self) {
+        self.files = [(); 2].map(|()| File::open("/dev/null").unwrap());
+    }
+}
