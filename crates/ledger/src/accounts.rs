@@ -7,12 +7,11 @@ use std::num::Wrapping;
 
 use types::cache::Address;
 use types::packed::{pack, unpack, unzigzag, zigzag};
-use types::{AccountId, Budgets, Currency, HashKey, Malformed, Reader, Slot};
+use types::{AccountId, Budgets, Currency, HashKey, Malformed, Reader, RequestId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::annex::Annexes;
-use crate::idempotency::ForgottenNames;
 use crate::image::Sum;
 use crate::index::{Index, KeyHash, Table, power_of_two_within};
 use crate::profiles::ProfileRow;
@@ -32,8 +31,8 @@ const HAS_ANNEX: u16 = 1 << 15;
 const HAS_STATUS: u16 = 1 << 14;
 /// Set in the widths of a record that goes on with `arrears u64`.
 const HAS_ARREARS: u16 = 1 << 13;
-/// Set in the widths of a record that goes on with `forgotten row's second u32 | completion's slot u32`.
-const HAS_POSTINGS: u16 = 1 << 12;
+/// Set in the widths of a record that goes on with `rows before u64`.
+const HAS_ROWS: u16 = 1 << 12;
 /// Widths, and three fields of up to eight bytes.
 const LONGEST_RECORD: usize = 2 + 3 * 8;
 
@@ -44,7 +43,7 @@ pub struct Status(u8);
 impl Status {
     pub const OPEN: Self = Self(0);
     pub const CLOSED: Self = Self(1);
-    /// No account at all: see [`crate::cards`].
+    /// No account at all: see [`crate::linked_cards`].
     pub const CARD: Self = Self(2);
     pub const BLOCKED_CARD: Self = Self(3);
 }
@@ -63,11 +62,9 @@ pub struct Account {
     profile: u32,
     /// What is left of all its open holds.
     pub held: u64,
-    /// The Unix second after the latest clearing row that its cleared holds do not tell of, or zero.
-    forgotten_row_second: u32,
-    /// The low bits of the slot of its latest completion, or zero if it has had none.
-    completion_slot: u32,
-    /// With its pending refunds and cleared holds.
+    /// Every purchase that has had a row has an ID from before this Unix millisecond.
+    rows_before_millis: u64,
+    /// With its pending refunds.
     pub open_holds: u8,
     pub status: Status,
     /// Its number in ISO 4217, or zero.
@@ -91,13 +88,12 @@ impl Account {
 
     /// The same without its profile, holds and controls, which belong to one ledger's tables.
     pub fn bare(&self) -> Self {
-        let &Self { status, currency, arrears, forgotten_row_second, completion_slot, .. } = self;
+        let &Self { status, currency, arrears, rows_before_millis, .. } = self;
         Self {
             status,
             currency,
             arrears,
-            forgotten_row_second,
-            completion_slot,
+            rows_before_millis,
             ..Self::new(self.number(), self.balance, self.limit)
         }
     }
@@ -144,33 +140,13 @@ impl Account {
         self.net().strict_add_unsigned(self.held)
     }
 
-    pub fn note_forgotten_row(&mut self, posted_millis: u64) {
-        let second = u32::try_from(posted_millis / 1_000 + 1).unwrap_or(u32::MAX);
-        self.forgotten_row_second = self.forgotten_row_second.max(second);
+    pub fn note_row_of(&mut self, purchase: RequestId) {
+        self.rows_before_millis = self.rows_before_millis.max(purchase.millis() + 1);
     }
 
-    pub fn forgotten_row_second(&self) -> u32 {
-        self.forgotten_row_second
-    }
-
-    pub fn has_forgotten_row_since(&self, millis: u64) -> bool {
-        u64::from(self.forgotten_row_second) * 1_000 > millis
-    }
-
-    pub fn note_completion(&mut self, slot: Slot) {
-        self.completion_slot = (slot.0 as u32).max(1);
-    }
-
-    /// Whether it may have had one from slot `first` until `now`. The low bits can make one seem later than it was, but
-    /// never earlier, once the slot that [`Self::note_completion`] may add is allowed for.
-    pub fn has_completion_since(&self, first: Slot, now: Slot) -> bool {
-        let age = (now.0 as u32).wrapping_add(1).wrapping_sub(self.completion_slot);
-        self.completion_slot != 0 && u64::from(age) <= now.0.saturating_add(1).saturating_sub(first.0)
-    }
-
-    #[inline]
-    fn postings(&self) -> u64 {
-        u64::from(self.completion_slot) << 32 | u64::from(self.forgotten_row_second)
+    /// If not, a plain posting that names this purchase needs no record of it.
+    pub fn may_have_row_of(&self, purchase: RequestId) -> bool {
+        purchase.millis() < self.rows_before_millis
     }
 
     /// Appends what few accounts have, and returns the flags that say so.
@@ -184,12 +160,12 @@ impl Account {
         if self.arrears > 0 {
             out.extend(self.arrears.to_le_bytes());
         }
-        if self.postings() != 0 {
-            out.extend(self.postings().to_le_bytes());
+        if self.rows_before_millis != 0 {
+            out.extend(self.rows_before_millis.to_le_bytes());
         }
         (HAS_STATUS * u16::from(has_status))
             | (HAS_ARREARS * u16::from(self.arrears > 0))
-            | (HAS_POSTINGS * u16::from(self.postings() != 0))
+            | (HAS_ROWS * u16::from(self.rows_before_millis != 0))
     }
 
     fn load_options(&mut self, flags: u16, reader: &mut Reader) -> Result<(), Malformed> {
@@ -199,8 +175,8 @@ impl Account {
         if flags & HAS_ARREARS != 0 {
             self.arrears = reader.u64()?;
         }
-        if flags & HAS_POSTINGS != 0 {
-            (self.forgotten_row_second, self.completion_slot) = (reader.u32()?, reader.u32()?);
+        if flags & HAS_ROWS != 0 {
+            self.rows_before_millis = reader.u64()?;
         }
         let can_owe = self.balance == self.limit
             && self.arrears.cast_signed() > 0
@@ -229,14 +205,20 @@ impl Account {
         self.profile.checked_sub(1).map(ProfileRow)
     }
 
-    /// One that has none of the options has the digest that it had in release 0.1, which backups record.
+    /// Most accounts have none of the options, and hash only three words.
     #[inline]
     fn digest(&self) -> Sum {
         let status = u64::from(self.status.0) << 16 | u64::from(self.currency);
-        let words =
-            [self.number, self.balance as u64, self.limit as u64, status, self.arrears, self.postings()];
+        let words = [
+            self.number,
+            self.balance as u64,
+            self.limit as u64,
+            status,
+            self.arrears,
+            self.rows_before_millis,
+        ];
         let bytes = words.map(u64::to_le_bytes);
-        Wrapping(match (status | self.arrears, self.postings()) {
+        Wrapping(match (status | self.arrears, self.rows_before_millis) {
             (0, 0) => xxh3_64(bytes[..3].as_flattened()),
             (_, 0) => xxh3_64(bytes[..5].as_flattened()),
             _ => xxh3_64(bytes.as_flattened()),
@@ -321,10 +303,6 @@ impl Accounts {
 
     pub fn annexes(&self) -> &Annexes {
         &self.annexes
-    }
-
-    pub fn forgotten_rows_mut(&mut self) -> &mut ForgottenNames {
-        &mut self.annexes.forgotten_rows
     }
 
     /// Where the search for an account starts.
@@ -451,7 +429,7 @@ impl Accounts {
                 let [step, balance, limit] = unpack(widths.into(), &mut reader)?.map(unzigzag);
                 number.0 = number.0.wrapping_add_signed(step);
                 let mut account = Account::new(number, balance, limit);
-                if widths & (HAS_STATUS | HAS_ARREARS | HAS_POSTINGS) != 0 {
+                if widths & (HAS_STATUS | HAS_ARREARS | HAS_ROWS) != 0 {
                     account.load_options(widths, &mut reader)?;
                 }
                 if widths & HAS_ANNEX != 0 {
@@ -474,7 +452,7 @@ impl Accounts {
 /// The accounts' side of the running snapshot, or of the last one.
 ///
 /// A part is a run of records:
-/// `widths u16 | number less the previous record's | balance | limit | [status, currency] | [arrears] | [postings] | [annex]`.
+/// `widths u16 | number less the previous record's | balance | limit | [status, currency] | [arrears] | [rows before] | [annex]`.
 #[derive(Default)]
 struct Snapshot {
     scan: Scan,

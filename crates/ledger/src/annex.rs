@@ -3,20 +3,23 @@
 //! An annex is part of its account. It changes only while the account's row is being edited, and a snapshot writes
 //! it right after the row. So it needs no cursor, part or digest of its own.
 
-use types::packed::{pack, unpack};
-use types::{AccountId, Alias, Budgets, Malformed, NO_CAP, Reader, RequestId, Statement};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use std::sync::Arc;
+
+use types::packed::{append, take, unpack};
+use types::{AccountId, Budgets, Facts, Malformed, NO_CAP, Plain, Reader, RequestId, Statement};
+use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::Account;
-use crate::idempotency::{ForgottenNames, Name};
+use crate::purchase::Purchase;
 use crate::region::Region;
-use crate::undo::{Array, Map, UndoStep};
+use crate::undo::{Array, Map, UndoStep, Value};
 use crate::{Memory, OutOfMemory};
 
-/// What an open hold is charged of `account_memory`. Its place in two trees whose nodes are half empty is about 420 bytes.
+/// What an open hold is charged of `account_memory`. Its place in two trees whose nodes are half empty is about that.
 pub const HOLD_BYTES: u64 = 240;
-const _: () = assert!(size_of::<Hold>() <= 128, "Budgets::most_bytes allows for no more");
+/// What a hold's copy of its record is charged besides its bytes: its place in a tree, and its allocation.
+const COPY_BYTES: u64 = 128;
 /// What an account is charged, for good, when it first gets a control.
 pub const CONTROLS_BYTES: u64 = size_of::<Controls>() as u64;
 /// Gateways place holds. They get only this part of `account_memory`, and cannot crowd out the issuer's accounts.
@@ -64,27 +67,7 @@ impl Controls {
 const IS_REFUND: u16 = 1 << 15;
 /// The flags with which an annex begins.
 const HAS_CONTROLS: u8 = 1;
-const HAS_PROVENANCE: u8 = 1 << 1;
-const HAS_AUTHORS: u8 = 1 << 7;
-/// Set in the last field of the provenance of a hold that is cleared.
-const IS_CLEARED: u64 = 1 << 8;
-/// Likewise, for [`Provenance::is_increased`].
-const IS_INCREASED: u64 = 1 << 7;
-/// Likewise, for [`Provenance::may_be_completed`].
-const MAY_BE_COMPLETED: u64 = 1 << 6;
-/// Likewise, for [`Provenance::has_no_forgotten_row`].
-const HAS_NO_FORGOTTEN_ROW: u64 = 1 << 5;
-/// Likewise, for [`Provenance::has_row`].
-const HAS_ROW: u64 = 1 << 4;
-
-/// Set there if the provenance goes on with what came with the fourth rules.
-const HAS_MORE: u64 = 1 << 2;
-/// Set there if an advice has placed the hold.
-const IS_FORCED: u64 = 1 << 1;
-/// The reference is there from this bit on.
-const REFERENCE_SHIFT: u32 = 16;
-/// Likewise, the approval code.
-const APPROVAL_CODE_SHIFT: u32 = 48;
+const NO_SPACE: Malformed = Malformed("the checkpoint's holds and controls do not fit in account_memory");
 
 /// An open hold, or a pending refund.
 #[derive(Clone, Copy, Debug, Default)]
@@ -97,13 +80,22 @@ pub struct Hold {
     pub counted: u64,
     /// A pending refund is named, reversed and expired as a hold is, but is in neither balance.
     pub is_refund: bool,
-    /// It only remembers that a clearing row has posted `remaining`. It holds nothing, and is not open.
-    pub is_cleared: bool,
-    /// The low bits of the code with which it was approved, if it has a reference. It is stored with the provenance.
-    /// It is 0 if its terminal may have another: after its advice, or if it is from before the fifth rules.
-    pub approval_code: u16,
-    pub provenance: Provenance,
+    pub history: History,
     pub author: Author,
+}
+
+/// What a hold's record can have, which says who needs that record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum History {
+    /// A plain request has placed it, and that is all its record.
+    #[default]
+    Placed,
+    /// It is plain, and may have had captures, but has had no row.
+    Captured,
+    /// It is plain, and has had a row.
+    Cleared,
+    /// Events have placed it, and its amount follows from its record.
+    Events,
 }
 
 /// Stands for the name in the certificate that has placed a hold.
@@ -111,7 +103,7 @@ pub struct Hold {
 pub struct Author(pub u32);
 
 impl Author {
-    /// That of a hold from before the third rules.
+    /// That of a hold which names none.
     pub const UNKNOWN: Self = Self(0);
 
     /// The authority chooses names, and no caller does, so the hash needs no key.
@@ -120,116 +112,10 @@ impl Author {
     }
 }
 
-/// What matches a card network's messages to a hold, long after the idempotency table has forgotten its request.
-/// A hold from before the third rules has none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Provenance {
-    /// What its first authorization asked for, and what that adds to it. The latter is zero while it has only increments.
-    pub asked: u64,
-    pub granted: u64,
-    /// The total that a partial reversal left, if that was more than the hold had. It has overtaken an advice.
-    /// A cleared hold has its [file](Hold::file) here instead.
-    pub ceiling: u64,
-    /// The name of its advice, if that has one of its own.
-    pub alias: Alias,
-    /// Whether its request may have come with more than one time.
-    pub is_repeated: bool,
-    /// The name of its latest increment, which a completion may quote. A cleared hold has one that came after its row.
-    pub increment: Alias,
-    /// Whether an increment has been asked for. A completion may quote one that was declined too.
-    pub is_increased: bool,
-    /// The part of `granted` that is a fee.
-    pub fee: u64,
-    pub overtaken: Overtaken,
-    pub reference: Reference,
-    /// Whether an advice has placed it, if it has a reference.
-    pub is_forced: bool,
-    /// Whether a later posting with its reference has left it open. Only history can tell its row whether that was this purchase.
-    /// It is set too if it was placed late, after some completion, and once a `partial` row has taken from it.
-    pub may_be_completed: bool,
-    /// Whether no row that was posted since its time, and is forgotten, can have named a later message of its purchase.
-    pub has_no_forgotten_row: bool,
-    /// Whether a final row has named a message that then quoted it, and was declined. It is paid for, although it is open.
-    pub has_row: bool,
-}
-
-/// Stands for the retrieval number and the merchant by which a card network knows a purchase.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Reference(u32);
-
-impl Reference {
-    pub const NONE: Self = Self(0);
-
-    /// Some terminals fill the retrieval number with zeros. A collision can only end a hold early, as any gateway may.
-    pub fn of(retrieval_number: &str, merchant: &str) -> Self {
-        if retrieval_number.bytes().all(|digit| digit == b'0') {
-            return Self::NONE;
-        }
-        Self((xxh3_64_with_seed(retrieval_number.as_bytes(), xxh3_64(merchant.as_bytes())) as u32).max(1))
-    }
-
-    /// Stands for those of its holds that have this amount.
-    pub fn with_amount(self, amount: u64) -> Self {
-        let hash = xxh3_64_with_seed(&amount.to_le_bytes(), self.0.into());
-        if self == Self::NONE { self } else { Self((hash as u32).max(1)) }
-    }
-
-    /// Stands for those of its holds that a completion may or may not have been for. No hold has an amount of 0.
-    pub fn in_doubt(self) -> Self {
-        self.with_amount(0)
-    }
-
-    /// The name that is kept of a forgotten row which has posted one of its holds.
-    pub fn name(self) -> Option<Name> {
-        (self != Self::NONE).then_some(self.0)
-    }
-
-    /// The ID under which a completion of this time is noted for its holds, which may be yet to come.
-    pub fn id_at(self, millis: u64) -> Option<RequestId> {
-        (self != Self::NONE).then(|| RequestId::new(millis, self.0.into()))
-    }
-}
-
-/// The increments that a partial reversal has counted, and that have not arrived.
-/// It is packed to keep a [`Hold`] within its size.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[repr(C, packed(4))]
-pub struct Overtaken {
-    pub amount: u64,
-    /// How much the reversal has given back of that, and of those that have come since and are held in full.
-    pub given_back: u64,
-    /// The Unix time in the reversal's ID.
-    pub second: u32,
-}
-
 impl Hold {
-    /// Notes a partial reversal that leaves `total`, unless that is zero. It moves no money.
-    pub fn reduced_to(mut self, total: u64) -> Self {
-        let is_early = total > self.remaining + self.captured && self.provenance.asked > 0;
-        if total > 0 {
-            self.provenance.ceiling = if is_early { total } else { 0 };
-        }
-        self
-    }
-
-    /// The clearing file of this cleared hold's row, or of all the refunds in its sum, if that is known.
-    pub fn file(&self) -> Option<u64> {
-        Some(self.provenance.ceiling).filter(|&file| file != 0)
-    }
-
-    /// Whether this cleared hold has taken the place of an open one. Only the sixth rules note that.
-    pub fn has_found_its_hold(&self) -> bool {
-        self.provenance.asked > 0
-    }
-
-    pub fn with_file(mut self, file: Option<u64>) -> Self {
-        self.provenance.ceiling = file.unwrap_or_default();
-        self
-    }
-
     /// What it keeps from the available balance.
     pub fn held(&self) -> u64 {
-        if self.is_refund || self.is_cleared { 0 } else { self.remaining }
+        if self.is_refund { 0 } else { self.remaining }
     }
 }
 
@@ -238,13 +124,13 @@ pub struct Annexes {
     controls: Array<Region<Controls>>,
     holds: Map<(AccountId, RequestId), Hold>,
     expiries: Map<(u64, AccountId, RequestId), ()>,
-    /// Those of the cleared holds, which give way to open ones in this order.
-    cleared: Map<(u64, AccountId, RequestId), ()>,
+    /// Some holds' copies of their records, which give way to anything else that needs the memory.
+    copies: Map<(AccountId, RequestId), Arc<[u8]>>,
+    /// What those are charged.
+    copy_bytes: Value<u64>,
     /// How many open holds each author has, if any.
     authors: Map<Author, u64>,
     most_holds: u64,
-    /// What is left of the latest cleared holds to be forgotten. It is no part of any account.
-    pub forgotten_rows: ForgottenNames,
 }
 
 impl Annexes {
@@ -256,10 +142,10 @@ impl Annexes {
             )?),
             holds: Map::new(),
             expiries: Map::new(),
-            cleared: Map::new(),
+            copies: Map::new(),
+            copy_bytes: Value::new(0),
             authors: Map::new(),
             most_holds: 0,
-            forgotten_rows: ForgottenNames::new(),
         })
     }
 
@@ -268,28 +154,28 @@ impl Annexes {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { controls, holds, expiries, cleared, authors, most_holds: _, forgotten_rows } = self;
-        forgotten_rows.undo_step(undo_step);
+        let Self { controls, holds, expiries, copies, copy_bytes, authors, most_holds: _ } = self;
         controls.undo_step(undo_step);
         holds.undo_step(undo_step);
         expiries.undo_step(undo_step);
-        cleared.undo_step(undo_step);
+        copies.undo_step(undo_step);
+        copy_bytes.undo_step(undo_step);
         authors.undo_step(undo_step);
     }
 
-    /// With those that are cleared.
     pub fn hold_count(&self) -> u64 {
         self.holds.len() as u64
     }
 
-    pub fn open_hold_count(&self) -> u64 {
-        self.expiries.len() as u64
-    }
-
     /// An author may use the reserve while it has fewer holds than there are places left.
     pub fn has_space_for_hold(&self, author: Author) -> bool {
-        self.hold_count() < self.most_holds
+        self.has_space_for(HOLD_BYTES)
             || (author != Author::UNKNOWN && self.holds_of(author) < self.places_left())
+    }
+
+    /// Within the part of the memory that is for holds and their copies.
+    pub fn has_space_for(&self, bytes: u64) -> bool {
+        self.hold_count() * HOLD_BYTES + *self.copy_bytes + bytes <= self.most_holds * HOLD_BYTES
     }
 
     /// With the reserve.
@@ -309,7 +195,7 @@ impl Annexes {
     }
 
     pub fn charged_bytes(&self) -> u64 {
-        self.hold_count() * HOLD_BYTES + self.controls.len() as u64 * CONTROLS_BYTES
+        self.hold_count() * HOLD_BYTES + *self.copy_bytes + self.controls.len() as u64 * CONTROLS_BYTES
     }
 
     pub fn controls(&self, account: &Account) -> Controls {
@@ -329,21 +215,16 @@ impl Annexes {
 
     /// The open hold with this ID.
     pub fn hold(&self, account: &Account, id: RequestId) -> Option<Hold> {
-        self.any_hold(account, id).filter(|hold| !hold.is_cleared)
+        self.hold_of(account.number(), id)
     }
 
-    /// The same, or the cleared one.
-    pub fn any_hold(&self, account: &Account, id: RequestId) -> Option<Hold> {
-        self.holds.get(&(account.number(), id)).copied()
+    /// The same for an account that may not have given back its expired holds yet.
+    pub fn hold_of(&self, account: AccountId, id: RequestId) -> Option<Hold> {
+        self.holds.get(&(account, id)).copied()
     }
 
     /// The open ones, by ID.
     pub fn holds(&self, account: &Account) -> impl Iterator<Item = (RequestId, Hold)> {
-        self.all_holds(account).filter(|(_, hold)| !hold.is_cleared)
-    }
-
-    /// The same, with the cleared ones.
-    pub fn all_holds(&self, account: &Account) -> impl Iterator<Item = (RequestId, Hold)> {
         let number = account.number();
         let all = (account.open_holds > 0).then(|| self.holds.range((number, RequestId(0))..));
         all.into_iter().flatten().take(account.open_holds.into()).map(|(&(_, id), &hold)| (id, hold))
@@ -351,51 +232,74 @@ impl Annexes {
 
     /// Opens, changes or closes a hold, and keeps the account's sums. A hold with nothing remaining is closed.
     pub fn set_hold(&mut self, account: &mut Account, id: RequestId, hold: Hold) {
-        let before = self.any_hold(account, id);
+        let before = self.hold(account, id);
         let (key, expiry) = ((account.number(), id), (hold.expires_millis, account.number(), id));
         account.held = account.held - before.map_or(0, |before| before.held()) + hold.held();
         // A hold stays its first author's, whoever changes it.
         let hold = Hold { author: before.map_or(hold.author, |before| before.author), ..hold };
         if hold.remaining == 0 {
+            self.drop_copy(account, id);
             self.count_holds(hold.author, -1);
             self.holds.remove(key);
-            self.expiries_like(&hold).remove(expiry);
+            self.expiries.remove(expiry);
             account.open_holds -= 1;
             return;
         }
         self.holds.insert(key, hold);
         if before.is_none() {
             self.count_holds(hold.author, 1);
-            self.expiries_like(&hold).insert(expiry, ());
+            self.expiries.insert(expiry, ());
             account.open_holds += 1;
         }
     }
 
-    fn expiries_like(&mut self, hold: &Hold) -> &mut Map<(u64, AccountId, RequestId), ()> {
-        if hold.is_cleared { &mut self.cleared } else { &mut self.expiries }
-    }
-
-    /// The account of the hold that expired first, if any has. Cleared holds come after the others.
+    /// The account of the hold that expired first, if any has.
     pub fn first_expired(&self, now_millis: u64) -> Option<AccountId> {
-        let firsts = [&self.expiries, &self.cleared].map(|expiries| expiries.keys().next());
-        firsts.into_iter().flatten().find(|expiry| expiry.0 <= now_millis).map(|expiry| expiry.1)
+        self.expiries.keys().next().filter(|expiry| expiry.0 <= now_millis).map(|expiry| expiry.1)
     }
 
-    /// The account of the oldest cleared hold.
-    pub fn first_cleared(&self) -> Option<AccountId> {
-        self.cleared.keys().next().map(|expiry| expiry.1)
+    /// The whole record of the purchase with this hold, if the hold has it.
+    pub fn copy(&self, account: AccountId, id: RequestId) -> Option<Purchase> {
+        let hold = self.hold_of(account, id)?;
+        if hold.history == History::Placed {
+            let mut facts = Facts::default();
+            facts.plain = Some(if hold.is_refund { Plain::PendingRefund } else { Plain::Hold });
+            return Some(Purchase::of(facts));
+        }
+        let bytes = self.copies.get(&(account, id))?;
+        Some(Purchase::from_bytes(id, bytes).expect("a copy is written here, or checked as it is loaded"))
     }
 
-    /// `flags u8 | holds u8 | [controls] | holds`. Controls are packed fields. A hold is its ID and packed fields, and
-    /// then those of its provenance if any hold has one, and likewise its author.
+    /// Replaces an open hold's copy, or drops it if the new one does not fit. `free_bytes` are left of `account_memory`.
+    pub fn keep_copy(&mut self, account: &mut Account, id: RequestId, bytes: &[u8], free_bytes: u64) {
+        let (freed, needed) = (self.drop_copy(account, id), COPY_BYTES + bytes.len() as u64);
+        if needed <= free_bytes + freed && self.has_space_for(needed) {
+            self.insert_copy(account, id, bytes);
+        }
+    }
+
+    fn insert_copy(&mut self, account: &Account, id: RequestId, bytes: &[u8]) {
+        *self.copy_bytes += COPY_BYTES + bytes.len() as u64;
+        self.copies.insert((account.number(), id), bytes.into());
+    }
+
+    /// Returns what it was charged. A copy is part of its account, which must be being edited.
+    pub fn drop_copy(&mut self, account: &mut Account, id: RequestId) -> u64 {
+        let Some(bytes) = self.copies.get(&(account.number(), id)) else { return 0 };
+        let freed = COPY_BYTES + bytes.len() as u64;
+        *self.copy_bytes -= freed;
+        self.copies.remove((account.number(), id));
+        freed
+    }
+
+    /// The hold whose copy is the next to give way.
+    pub fn first_copy(&self) -> Option<(AccountId, RequestId)> {
+        self.copies.keys().next().copied()
+    }
+
+    /// `flags u8 | holds u8 | [controls] | holds`. Controls are packed fields. A hold is its ID, packed fields, and its copy.
     pub fn encode(&self, account: &Account, out: &mut Vec<u8>) {
-        let has_provenance = self
-            .all_holds(account)
-            .any(|(_, hold)| hold.is_cleared || hold.provenance != Provenance::default());
-        let flags =
-            (HAS_CONTROLS * u8::from(account.controls != 0)) | (HAS_PROVENANCE * u8::from(has_provenance));
-        let has_authors = self.holds(account).any(|(_, hold)| hold.author != Author::UNKNOWN);
-        out.extend([flags | (HAS_AUTHORS * u8::from(has_authors)), account.open_holds]);
+        out.extend([HAS_CONTROLS * u8::from(account.controls != 0), account.open_holds]);
         if account.controls != 0 {
             let Controls { payment_cap, daily_cap, today, spent_today, day_ends_millis, day_starts, frozen } =
                 self.controls(account);
@@ -403,143 +307,75 @@ impl Annexes {
             append([payment_cap, daily_cap, day_ends_millis].map(|field| field.wrapping_add(1)), 0, out);
             append([today.0, spent_today, day_starts.into(), frozen.into()], 0, out);
         }
-        for (id, hold) in self.all_holds(account) {
-            let Hold {
-                remaining,
-                captured,
-                expires_millis,
-                day,
-                counted,
-                is_refund,
-                is_cleared,
-                approval_code,
-                provenance,
-                author,
-            } = hold;
+        for (id, hold) in self.holds(account) {
+            let Hold { remaining, captured, expires_millis, day, counted, is_refund, history, author } = hold;
+            let has_events = matches!(history, History::Cleared | History::Events);
+            let copy = has_events.then(|| self.copies.get(&(account.number(), id))).flatten();
+            let copy = copy.map_or(&[][..], |bytes| bytes);
             out.extend(id.0.to_le_bytes());
             append(
                 [remaining, captured, expires_millis, day.0, counted],
                 IS_REFUND * u16::from(is_refund),
                 out,
             );
-            if has_provenance {
-                let Provenance {
-                    asked,
-                    granted,
-                    ceiling,
-                    alias,
-                    is_repeated,
-                    increment,
-                    is_increased,
-                    fee,
-                    overtaken,
-                    reference,
-                    is_forced,
-                    may_be_completed,
-                    has_no_forgotten_row,
-                    has_row,
-                } = provenance;
-                let more =
-                    Some([increment.0, fee, overtaken.amount, overtaken.given_back, overtaken.second.into()])
-                        .filter(|more| *more != [0; 5]);
-                let marks = u64::from(is_repeated)
-                    | (IS_INCREASED * u64::from(is_increased))
-                    | (MAY_BE_COMPLETED * u64::from(may_be_completed))
-                    | (HAS_NO_FORGOTTEN_ROW * u64::from(has_no_forgotten_row))
-                    | (HAS_ROW * u64::from(has_row))
-                    | (IS_FORCED * u64::from(is_forced))
-                    | (u64::from(reference.0) << REFERENCE_SHIFT)
-                    | (u64::from(approval_code) << APPROVAL_CODE_SHIFT)
-                    | (IS_CLEARED * u64::from(is_cleared));
-                append([asked, granted, ceiling, alias.0, marks | more.map_or(0, |_| HAS_MORE)], 0, out);
-                more.into_iter().for_each(|more| append(more, 0, out));
-            }
-            if has_authors {
-                out.extend(author.0.to_le_bytes());
-            }
+            append([history as u64, author.0.into(), copy.len() as u64], 0, out);
+            out.extend(copy);
         }
     }
 
-    /// Gives an account that has no annex yet the one that `reader` is at.
+    /// Gives an account that has no annex yet the one that `reader` is at. The caller checks that the copies fit.
     pub fn load(&mut self, account: &mut Account, reader: &mut Reader) -> Result<(), Malformed> {
-        const NO_SPACE: Malformed =
-            Malformed("the checkpoint's holds and controls do not fit in account_memory");
         let (flags, holds) = (reader.u8()?, reader.u8()?);
         if flags & HAS_CONTROLS != 0 {
             let [payment_cap, daily_cap, day_ends_millis] = take(reader)?.map(|field| field.wrapping_sub(1));
             let [today, spent_today, day_starts, frozen] = take(reader)?;
-            if self.controls.len() == self.controls.capacity() {
-                return Err(NO_SPACE);
-            }
             let (today, day_starts, frozen) = (Day(today), day_starts as u32, frozen as u32);
             let controls =
                 Controls { payment_cap, daily_cap, today, spent_today, day_ends_millis, day_starts, frozen };
-            self.set_controls(account, controls);
+            self.load_controls(account, controls)?;
         }
         for _ in 0..holds {
-            let id = RequestId(reader.u128()?);
-            let widths = reader.u16()?;
+            let (id, widths) = (RequestId(reader.u128()?), reader.u16()?);
             let [remaining, captured, expires_millis, day, counted] = unpack(widths.into(), reader)?;
-            let (day, is_refund) = (Day(day), widths & IS_REFUND != 0);
-            let [asked, granted, ceiling, alias, marks] =
-                if flags & HAS_PROVENANCE == 0 { [0; 5] } else { take(reader)? };
-            let (is_repeated, is_cleared) = (marks & 1 != 0, marks & IS_CLEARED != 0);
-            let [increment, fee, amount, given_back, second] =
-                if marks & HAS_MORE == 0 { [0; 5] } else { take(reader)? };
-            let (alias, increment) = (Alias(alias), Alias(increment));
-            let provenance = Provenance {
-                asked,
-                granted,
-                ceiling,
-                alias,
-                is_repeated,
-                increment,
-                is_increased: marks & IS_INCREASED != 0,
-                fee,
-                overtaken: Overtaken { amount, given_back, second: second as u32 },
-                reference: Reference((marks >> REFERENCE_SHIFT) as u32),
-                is_forced: marks & IS_FORCED != 0,
-                may_be_completed: marks & MAY_BE_COMPLETED != 0,
-                has_no_forgotten_row: marks & HAS_NO_FORGOTTEN_ROW != 0,
-                has_row: marks & HAS_ROW != 0,
+            let [history, author, copy_bytes] = take(reader)?;
+            let history = match (history, copy_bytes) {
+                (0, 0) => History::Placed,
+                (1, 0) => History::Captured,
+                (2, _) => History::Cleared,
+                (3, _) => History::Events,
+                _ => return Err(Malformed("a hold's history is unknown")),
             };
-            let approval_code = (marks >> APPROVAL_CODE_SHIFT) as u16;
-            let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };
-            let hold = Hold {
-                remaining,
-                captured,
-                expires_millis,
-                day,
-                counted,
-                is_refund,
-                is_cleared,
-                approval_code,
-                provenance,
-                author,
-            };
-            let is_possible = remaining > 0
-                && holds <= Statement::MOST_HOLDS
-                && account.posted().checked_add_unsigned(hold.held()).is_some();
-            if !is_possible || self.any_hold(account, id).is_some() {
-                return Err(Malformed("an account has a hold that it cannot have"));
+            let (day, is_refund, author) = (Day(day), widths & IS_REFUND != 0, Author(author as u32));
+            let hold = Hold { remaining, captured, expires_millis, day, counted, is_refund, history, author };
+            self.load_hold(account, id, hold)?;
+            if copy_bytes > 0 {
+                let copy = reader.bytes(copy_bytes as usize)?;
+                Purchase::from_bytes(id, copy)?;
+                self.insert_copy(account, id, copy);
             }
-            if self.places_left() == 0 {
-                return Err(NO_SPACE);
-            }
-            self.set_hold(account, id, hold);
         }
         Ok(())
     }
-}
 
-/// `widths u16 | fields`, for up to five, which leaves a bit of the widths for `flag`.
-fn append<const N: usize>(fields: [u64; N], flag: u16, out: &mut Vec<u8>) {
-    let mut packed = [[0; 8]; N];
-    let (widths, length) = pack(fields, packed.as_flattened_mut());
-    out.extend((widths as u16 | flag).to_le_bytes());
-    out.extend(&packed.as_flattened()[..length]);
-}
+    pub fn load_controls(&mut self, account: &mut Account, controls: Controls) -> Result<(), Malformed> {
+        if self.controls.len() == self.controls.capacity() {
+            return Err(NO_SPACE);
+        }
+        self.set_controls(account, controls);
+        Ok(())
+    }
 
-fn take<const N: usize>(reader: &mut Reader) -> Result<[u64; N], Malformed> {
-    unpack(reader.u16()?.into(), reader)
+    pub fn load_hold(&mut self, account: &mut Account, id: RequestId, hold: Hold) -> Result<(), Malformed> {
+        let is_possible = hold.remaining > 0
+            && account.open_holds < Statement::MOST_HOLDS
+            && account.posted().checked_add_unsigned(hold.held()).is_some();
+        if !is_possible || self.hold(account, id).is_some() {
+            return Err(Malformed("an account has a hold that it cannot have"));
+        }
+        if self.places_left() == 0 {
+            return Err(NO_SPACE);
+        }
+        self.set_hold(account, id, hold);
+        Ok(())
+    }
 }

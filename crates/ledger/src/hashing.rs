@@ -1,22 +1,18 @@
 //! Every hash that a ledger takes of what callers choose. Holds and strays are in trees, and need none.
 //!
 //! The hashes decide when a table splits, and so when memory is full and the horizon moves. All replicas must
-//! therefore use one key, and the log in a backup of format 1 must be replayed with the unkeyed hashes of its time.
+//! therefore use one key.
 
 use types::{HashKey, HashUse, Request};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Where a key goes in a hash table.
 #[inline(always)]
 pub fn for_table<const N: usize>(hash_key: &HashKey, key: [u64; N]) -> u64 {
-    if *hash_key == HashKey::NONE {
-        xxh3_64(key.map(u64::to_le_bytes).as_flattened())
-    } else {
-        hash_key.hash_words(HashUse::Table, key)
-    }
+    hash_key.hash_words(HashUse::Table, key)
 }
 
-/// Stands for the request's amount and payload.
+/// Stands for the request's amount and payload. Those that were restored from a backup of format 1 were hashed without a key.
 pub fn of_terms(hash_key: &HashKey, request: &Request) -> u64 {
     if *hash_key == HashKey::NONE {
         return xxh3_64_with_seed(request.payload, request.amount);

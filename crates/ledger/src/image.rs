@@ -37,12 +37,6 @@ pub enum PartKey {
     ///
     /// Its number sorts it first, as the others may not load without it. Older files name the others by their places here.
     Budgets = -1,
-    /// Which clearing file has posted the latest row, if any has. Every snapshot writes it.
-    Fence = -2,
-    /// The names of forgotten ISO 8583 messages, if there are any. Every snapshot writes it.
-    ForgottenNames = -3,
-    /// Likewise, those of forgotten clearing rows.
-    ForgottenRows = -4,
 }
 
 /// A ledger at one slot: everything small, and the list of the parts that hold the rest.
@@ -85,12 +79,22 @@ pub struct Totals {
     pub profile_size: u64,
     pub horizon_millis: u64,
     pub bytes_since_checkpoint: u64,
+    /// See [`Start::upgraded_millis`](crate::Start::upgraded_millis).
+    pub upgraded_millis: u64,
 }
 
 impl Totals {
     pub fn digest(&self, sums: Sums) -> Digest {
-        let Self { accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint } = *self;
-        let totals = [accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint];
+        let Self {
+            accounts,
+            profiles,
+            profile_size,
+            horizon_millis,
+            bytes_since_checkpoint,
+            upgraded_millis,
+        } = *self;
+        let totals =
+            [accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint, upgraded_millis];
         let sums = [sums.accounts.0, sums.profiles.0, sums.pages.0];
         Digest::default()
             .then(totals.map(u64::to_le_bytes).as_flattened())
@@ -107,11 +111,6 @@ pub fn budgets_part(budgets: Budgets) -> Part {
 /// The digest of a whole state, from that of everything but its `raised` budgets.
 pub fn digest_with(rest: Digest, raised: Option<Budgets>) -> Digest {
     raised.map_or(rest, |budgets| rest.then(&budgets_part(budgets).bytes))
-}
-
-/// The digest of a whole state, from that of the `rest` and the parts with its forgotten `names`.
-pub fn digest_with_names(rest: Digest, names: Vec<Part>) -> Digest {
-    names.iter().fold(rest, |digest, names| digest.then(&names.bytes))
 }
 
 /// A sum of hashes: a digest that does not depend on order, and that an item can be taken out of.

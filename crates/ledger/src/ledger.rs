@@ -10,9 +10,8 @@ use types::{
     ShardId, Slot,
 };
 
-use crate::fence::Fence;
 use crate::idempotency::{Framed, IdempotencyTable};
-use crate::image::{Part, Sums, Totals, budgets_part, digest_with, digest_with_names};
+use crate::image::{Sums, Totals, budgets_part, digest_with};
 use crate::region::{BATCH, prefetch_batch};
 use crate::rules::{Command, State};
 use crate::trail::{Notes, Trail};
@@ -89,10 +88,6 @@ pub struct Ledger {
     snapshot: Option<Image>,
     /// The budgets as that snapshot began, if they had been raised.
     snapshot_budgets: Option<Budgets>,
-    /// Likewise.
-    snapshot_fence: Fence,
-    /// Likewise.
-    snapshot_names: Vec<Part>,
     /// Stored parts that the next snapshot must do without.
     corrupt: BTreeSet<PartKey>,
     /// Of the frame that is being applied.
@@ -121,8 +116,10 @@ impl Ledger {
         hash_key: HashKey,
         memory: &Memory,
     ) -> Result<Self, OutOfMemory> {
+        let mut state = State::new(shard, settings, hash_key, memory)?;
+        state.upgraded_millis = image.totals.upgraded_millis;
         Ok(Self {
-            state: State::new(shard, settings, hash_key, memory)?,
+            state,
             applied: Reached {
                 point: image.applied,
                 epoch: image.applied_epoch,
@@ -135,8 +132,6 @@ impl Ledger {
             checkpoint_every: settings.checkpoint_every,
             snapshot: None,
             snapshot_budgets: None,
-            snapshot_fence: Fence::default(),
-            snapshot_names: Vec::new(),
             corrupt: BTreeSet::new(),
             results: Vec::new(),
             trails: VecDeque::new(),
@@ -245,12 +240,6 @@ impl Ledger {
             self.state.notes.iter_mut().for_each(|notes| *notes = Notes::default());
         }
         is_abandoned
-    }
-
-    /// From now on it decides by these rules, so that a log from their time leads to the state that it led to then.
-    pub fn follow(&mut self, rules: crate::Rules) {
-        self.state.rules = rules;
-        self.state.idempotency_table.rules = rules;
     }
 
     pub(crate) fn set_origin(&mut self, origin: types::Origin) {
@@ -438,11 +427,7 @@ impl Ledger {
         let State { accounts, profiles, idempotency_table, .. } = &mut self.state;
         for key in std::mem::take(&mut self.corrupt) {
             match key {
-                PartKey::Accounts(_)
-                | PartKey::Budgets
-                | PartKey::Fence
-                | PartKey::ForgottenNames
-                | PartKey::ForgottenRows => {}
+                PartKey::Accounts(_) | PartKey::Budgets => {}
                 PartKey::Profiles(part) => profiles.give_up_part(part),
                 PartKey::IdempotencyTable(page) => idempotency_table.pages.give_up_part(page),
             }
@@ -452,8 +437,6 @@ impl Ledger {
         idempotency_table.pages.begin_snapshot();
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot_budgets = self.state.raised_budgets();
-        self.snapshot_fence = *self.state.fence;
-        self.snapshot_names = self.names_parts();
         let (totals, lineage) = (self.totals(), Box::new(self.applied.lineage));
         self.snapshot = Some(Image { applied, applied_epoch, totals, lineage, ..Image::empty() });
     }
@@ -461,15 +444,6 @@ impl Ledger {
     /// Does some tens of microseconds of the running snapshot's work.
     pub fn poll_snapshot(&mut self) -> SnapshotStep {
         let image = self.snapshot.as_mut().expect("a snapshot is begun before it is polled");
-        if let Some(part) = self.snapshot_names.get(image.parts.len()) {
-            image.parts.push(part.key);
-            return SnapshotStep::Part(part.clone());
-        }
-        let fence = Some(self.snapshot_fence).filter(|_| !image.parts.contains(&PartKey::Fence));
-        if let Some(part) = fence.and_then(Fence::part) {
-            image.parts.push(part.key);
-            return SnapshotStep::Part(part);
-        }
         if let Some(budgets) = self.snapshot_budgets.filter(|_| !image.parts.contains(&PartKey::Budgets)) {
             image.parts.push(PartKey::Budgets);
             return SnapshotStep::Part(budgets_part(budgets));
@@ -493,8 +467,7 @@ impl Ledger {
             profiles: profiles.finish_snapshot(&mut image.parts),
             pages: pages.finish_snapshot(&mut image.parts),
         });
-        image.digest = self.snapshot_fence.digest_with(digest_with(image.digest, self.snapshot_budgets));
-        image.digest = digest_with_names(image.digest, std::mem::take(&mut self.snapshot_names));
+        image.digest = digest_with(image.digest, self.snapshot_budgets);
         SnapshotStep::Done(image)
     }
 
@@ -509,7 +482,7 @@ impl Ledger {
         Stats {
             accounts: accounts.count() - accounts.card_count(),
             profiles: profiles.count(),
-            holds: accounts.annexes().open_hold_count(),
+            holds: accounts.annexes().hold_count(),
             account_bytes: self.state.account_bytes(),
             budgets: self.state.budgets(),
             idempotency_entries: idempotency_table.count(),
@@ -528,6 +501,11 @@ impl Ledger {
         self.state.idempotency_table.refusals
     }
 
+    /// How many exceptions it has written since it was loaded. Those of an entry that is applied again count again.
+    pub fn exceptions(&self) -> u64 {
+        self.state.exceptions
+    }
+
     /// The digest of the state, with whatever is applied speculatively: that of a snapshot there. It takes a pass
     /// over the accounts and the stored responses.
     pub fn state_digest(&self) -> Digest {
@@ -539,14 +517,7 @@ impl Ledger {
 
     /// That of the whole state, if its parts have these `sums`.
     pub(crate) fn digest_of(&self, sums: Sums) -> Digest {
-        let digest = digest_with(self.totals().digest(sums), self.state.raised_budgets());
-        digest_with_names(self.state.fence.digest_with(digest), self.names_parts())
-    }
-
-    /// The parts with the names of what is forgotten, in the order of their keys.
-    fn names_parts(&self) -> Vec<Part> {
-        let rows = self.state.accounts.annexes().forgotten_rows.part(PartKey::ForgottenRows);
-        rows.into_iter().chain(self.state.idempotency_table.names_part()).collect()
+        digest_with(self.totals().digest(sums), self.state.raised_budgets())
     }
 
     /// Every account by number: its available balance, its limit, and a digest of all of it, holds and profile included.
@@ -568,7 +539,27 @@ impl Ledger {
             profile_size: self.state.profiles.size() as u64,
             horizon_millis: self.state.idempotency_table.horizon_millis(),
             bytes_since_checkpoint: self.newest().bytes_since_checkpoint,
+            upgraded_millis: self.state.upgraded_millis,
         }
+    }
+}
+
+/// What the model of purchases needs. A change is undone with the newest entry that is applied speculatively.
+#[cfg(feature = "model")]
+impl Ledger {
+    /// Forgets the IDs from before `millis`.
+    pub fn forget_before(&mut self, millis: u64) {
+        self.state.idempotency_table.forget_before(millis);
+    }
+
+    /// Drops every hold's copy of its record.
+    pub fn drop_copies(&mut self) {
+        self.state.make_room(self.state.budgets().account_memory, 0);
+    }
+
+    /// That of the newest entry, committed or not.
+    pub fn newest_trail(&self) -> Option<&Trail> {
+        self.trails.back()
     }
 }
 

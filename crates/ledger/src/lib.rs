@@ -9,28 +9,27 @@
 //!
 //! A snapshot is exact at one slot although entries keep being applied. It comes out as [`Part`]s and an
 //! [`Image`] that lists them, from which a [`Loader`] builds the ledger again. A [`Resharder`] deals the accounts
-//! of some ledgers out to others.
+//! of some ledgers out to others, and a [`Builder`] makes one out of plain records.
 
 mod accounts;
 mod annex;
 mod builder;
-mod cards;
 mod earlier;
-mod fence;
 mod group;
 mod hashing;
 mod idempotency;
 mod image;
 mod index;
 mod ledger;
+mod linked_cards;
 mod live_account;
 mod loader;
 mod memory;
 mod profiles;
+mod purchase;
 mod region;
 mod resharder;
 mod rules;
-mod rules_version;
 mod scan;
 mod trail;
 mod undo;
@@ -44,6 +43,5 @@ pub use ledger::{Ledger, Stats};
 pub use loader::{LoadError, Loader};
 pub use memory::{Memory, OutOfMemory, Warmer};
 pub use profiles::LABEL_BYTES;
-pub use resharder::{Misfit, Places, Resharder};
-pub use rules_version::Rules;
+pub use resharder::{Misfit, Resharder};
 pub use trail::Trail;

@@ -3,7 +3,6 @@
 use types::{AccountId, Budgets, Digest, HashKey, Malformed, Reader, Settings, ShardId};
 
 use crate::accounts::AccountKey;
-use crate::fence::Fence;
 use crate::image::{Sums, Totals};
 use crate::region::{BATCH, prefetch_batch};
 use crate::rules::State;
@@ -78,9 +77,6 @@ impl Loader {
         let state = &mut self.ledger.state;
         match key {
             PartKey::Budgets => load_budgets(state, bytes)?,
-            PartKey::ForgottenNames => state.idempotency_table.load_names(bytes)?,
-            PartKey::ForgottenRows => state.accounts.forgotten_rows_mut().load(bytes)?,
-            PartKey::Fence => *state.fence = Fence::load(bytes)?,
             PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(&state.hash_key, bytes)?,
             PartKey::Profiles(part) => load_profiles(state, part, bytes)?,
             PartKey::IdempotencyTable(page) => {

@@ -10,13 +10,13 @@
 //! can be built on separate machines and still have one digest.
 
 use types::{
-    AccountId, ClusterId, Epoch, HashKey, Origin, Point, Reader, ReplicaId, Settings, ShardId, Slot, UnixTime,
+    AccountId, ClusterId, Currency, Epoch, HashKey, Origin, Point, Reader, Settings, ShardId, Slot, UnixTime,
 };
 
 use crate::accounts::{Account, AccountKey};
 use crate::idempotency::{Detail, StoredResponse};
 use crate::rules::State;
-use crate::{Image, Ledger, Memory, OutOfMemory, Rules};
+use crate::{Image, LABEL_BYTES, Ledger, Memory, OutOfMemory};
 
 /// Why old shards do not make a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,16 +32,6 @@ pub enum Misfit {
     ProfileSizes,
 }
 
-/// How a cluster numbered the places within a slot. A retry must get the very number that its first answer had.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Places {
-    /// As [`Position`](types::Position) does.
-    #[default]
-    ShardFirst,
-    /// As release 0.1 did, where any node sequenced for any shard: `node << 32 | shard << 24 | index`.
-    NodeFirst,
-}
-
 /// A new shard that is being filled. After an error it is of no further use.
 #[derive(Debug)]
 pub struct Resharder {
@@ -49,6 +39,7 @@ pub struct Resharder {
     time: UnixTime,
     /// See [`Origin::settled`].
     settled: Slot,
+    currency: Option<Currency>,
 }
 
 impl Resharder {
@@ -62,35 +53,36 @@ impl Resharder {
         time: UnixTime,
     ) -> Result<Self, OutOfMemory> {
         let image = Image { applied: start, applied_epoch: Epoch(0), ..Image::empty() };
-        Ok(Self { ledger: Ledger::at(&image, shard, settings, hash_key, memory)?, time, settled: Slot(0) })
+        Ok(Self {
+            ledger: Ledger::at(&image, shard, settings, hash_key, memory)?,
+            time,
+            settled: Slot(0),
+            currency: None,
+        })
+    }
+
+    /// Gives this currency to the accounts that it takes over from now on, if they have none.
+    #[must_use]
+    pub fn with_currency(self, currency: Currency) -> Self {
+        Self { currency: Some(currency), ..self }
     }
 
     /// Takes over the accounts of `old` that are `wanted`. No other old shard may have had them.
     ///
     /// Profiles are most of a shard, and the memory of the old ones is given back as the new ones grow.
-    pub fn take_from(
-        &mut self,
-        old: Ledger,
-        places: Places,
-        wanted: impl Fn(AccountId) -> bool,
-    ) -> Result<(), Misfit> {
+    pub fn take_from(&mut self, old: Ledger, wanted: impl Fn(AccountId) -> bool) -> Result<(), Misfit> {
         self.settled = self.settled.max(old.lineage().newest().unwrap_or_default().first.slot);
         let (new, old) = (&mut self.ledger.state, old.state);
-        let unnoted =
-            if old.rules < Rules::Fourth { self.time.millis() } else { old.fence.unnoted_until_millis };
-        new.fence.unnoted_until_millis = unnoted.max(new.fence.unnoted_until_millis);
+        new.upgraded_millis = new.upgraded_millis.max(old.upgraded_millis);
         let mut annex = Vec::new();
         for account in old.accounts.iter().filter(|account| wanted(account.number())) {
             annex.clear();
             old.accounts.annexes().encode(account, &mut annex);
-            add_account(new, account, &annex).ok_or(Misfit::Accounts)?;
-            if old.rules < Rules::Sixth {
-                new.accounts.forgotten_rows_mut().note_gap_before(account.forgotten_row_second());
-            }
+            let mut bare = account.bare();
+            bare.set_currency(bare.currency().or(self.currency.filter(|_| !account.is_card())));
+            add_account(new, bare, &annex).ok_or(Misfit::Accounts)?;
         }
-        new.accounts.forgotten_rows_mut().take_from(&old.accounts.annexes().forgotten_rows, &wanted);
 
-        new.idempotency_table.adopt_names(&old.idempotency_table, &wanted);
         new.idempotency_table.forget_before(old.idempotency_table.horizon_millis());
         for stored_response in old
             .idempotency_table
@@ -98,7 +90,7 @@ impl Resharder {
             .stored_responses()
             .filter(|stored_response| wanted(stored_response.account))
         {
-            let stored_response = moved(stored_response, places, old.shard, new.shard);
+            let stored_response = moved(stored_response, old.shard, new.shard);
             new.idempotency_table
                 .adopt(&new.hash_key, &stored_response, self.time.millis())
                 .or(Err(Misfit::IdempotencyTable))?;
@@ -123,30 +115,26 @@ impl Resharder {
 }
 
 /// `None` if there is no space.
-fn add_account(new: &mut State, old: &Account, annex: &[u8]) -> Option<()> {
-    let row = new.accounts.open(AccountKey::new(&new.hash_key, old.number()), old.bare())?;
+fn add_account(new: &mut State, bare: Account, annex: &[u8]) -> Option<()> {
+    let row = new.accounts.open(AccountKey::new(&new.hash_key, bare.number()), bare)?;
     let (account, annexes) = new.accounts.edit(row);
     annexes.load(account, &mut Reader::new(annex)).ok()?;
+    new.make_room(0, 0);
     new.has_space_for(0).then_some(())
 }
 
 fn add_profile(new: &mut State, account: AccountId, profile: &[u8]) -> Result<(), Misfit> {
     let row =
         new.accounts.find(AccountKey::new(&new.hash_key, account), None).expect("a profile has an account");
+    new.make_room(LABEL_BYTES + profile.len() as u64, 0);
     let misfit = if new.profiles.accepts(profile) { Misfit::Accounts } else { Misfit::ProfileSizes };
     new.write_profile(row, account, profile).map(drop).or(Err(misfit))
 }
 
 /// A position names its shard, which a stored response leaves out for as long as it stays there.
-fn moved(mut stored_response: StoredResponse, places: Places, from: ShardId, to: ShardId) -> StoredResponse {
+fn moved(stored_response: StoredResponse, from: ShardId, to: ShardId) -> StoredResponse {
     let detail = stored_response.detail.unwrap_or_default();
-    let mut first_shard = detail.first_shard.unwrap_or(from);
-    if places == Places::NodeFirst {
-        // The two fields change places, and so give the number that the gateway was told. There were at most 64 shards.
-        let node = std::mem::replace(&mut stored_response.framed.sequencer, ReplicaId(first_shard.0 as u8));
-        first_shard = ShardId(node.0.into());
-    }
-    let first_shard = (first_shard != to).then_some(first_shard);
+    let first_shard = Some(detail.first_shard.unwrap_or(from)).filter(|&first| first != to);
     StoredResponse {
         detail: Detail { first_shard, ..detail }.if_needed(stored_response.kind, stored_response.outcome),
         ..stored_response

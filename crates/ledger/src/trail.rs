@@ -3,10 +3,10 @@
 //! The ledger's thread has no time to spare, so it keeps only the answers that it has made anyway, and notes the
 //! little that they do not tell. Another thread joins those to the entry's commands.
 
-use types::feed::{BlockHeader, BlockWriter, Change, FeedPosition};
+use types::feed::{BlockHeader, BlockWriter, Change, Detail, FeedPosition};
 use types::{
-    AccountId, Annotations, Answer, Class, EncodedAnnotations, Entry, HashKey, Kind, Outcome, Point,
-    Position, ProfileKey, Request, RequestId, Requests, Results, ShardId, Slot, Unwrapped,
+    AccountId, Answer, Class, EncodedAnnotations, Entry, Event, Exception, Fact, HashKey, Kind, Outcome,
+    Point, Position, ProfileKey, Request, RequestId, Requests, Resolution, Results, ShardId, Slot, Unwrapped,
 };
 
 use crate::accounts::Account;
@@ -50,12 +50,16 @@ impl Balances {
 #[derive(Debug, Default)]
 pub struct Notes {
     pub expiries: Vec<Expiry>,
-    /// One for each request that was carried out, but for those of kind `authorize`.
+    /// One for each request that was carried out, but for authorizations and events.
     pub effects: Vec<Balances>,
     /// For each request that counts against a daily cap, in order, the day.
     pub cap_days: Vec<(Position, Day)>,
     /// For each `authorize` that a partial reversal had overtaken, in order, what it added to the balance.
     pub reduced: Vec<(Position, i64)>,
+    /// For each reversal of a capture, in order, the capture's hold.
+    pub reversed_holds: Vec<(Position, RequestId)>,
+    /// One for each event that was decided, with whether its hold was open before it or is after it.
+    pub events: Vec<(Fact, Balances, bool)>,
 }
 
 /// An entry, and what the ledger made of it.
@@ -134,22 +138,28 @@ impl Trail {
 
     fn for_each_decision(&self, mut sink: impl FnMut(Change)) {
         let (mut rest, mut effects) = (&self.results[..], self.notes.effects.iter().copied());
+        let mut events = self.notes.events.iter().copied();
         for (sequencer, commands) in self.entry.frames() {
             let position = |index| Position::new(self.slot(), self.shard, sequencer, index);
             let mut results = Results::new(position(0), rest);
             for (request, index) in Requests::new(commands).zip(0..) {
                 let answer = results.take().expect("every command has its answer");
                 let is_first = answer.outcome.class() == Class::Decided && answer.position == position(index);
-                if !is_first
-                    || request.kind.is_read()
-                    || matches!(request.kind.base(), Kind::RAISE_BUDGETS | Kind::FIND_ORIGINAL)
-                {
-                    continue;
+                match (request.kind.base(), is_first) {
+                    (Kind::AUTHORIZE, true) if request.kind == Kind::AUTHORIZE => {
+                        sink(self.authorization(&request, &answer))
+                    }
+                    (Kind::EVENT, true) => {
+                        sink(self.event(request, &answer, events.next().expect("it is noted")))
+                    }
+                    (Kind::EVENT, false) | (Kind::EXCEPTION, true) => {
+                        let answer = Answer { position: position(index), ..answer };
+                        self.exception(request, &answer).into_iter().for_each(&mut sink);
+                    }
+                    (Kind::RAISE_BUDGETS, _) | (_, false) => {}
+                    (kind, true) if kind.is_read() => {}
+                    (_, true) => sink(self.any_decision(request, &answer, &mut effects)),
                 }
-                sink(match request.kind {
-                    Kind::AUTHORIZE => self.authorization(&request, &answer),
-                    _ => self.any_decision(request, &answer, &mut effects),
-                });
             }
             rest = results.rest();
         }
@@ -191,23 +201,50 @@ impl Trail {
         days.binary_search_by_key(&position, |&(it, _)| it).map_or(Day::UNCOUNTED, |index| days[index].1)
     }
 
+    /// The request without its wrappings, and its change as far as the answer tells it.
+    fn annotated<'a>(&self, request: Request<'a>, answer: &Answer) -> Option<(Request<'a>, Change)> {
+        let Unwrapped { request, annotations, .. } = request.unwrapped()?;
+        let annotations = EncodedAnnotations::new(&annotations);
+        Some((request, Change { annotations, ..self.authorization(&request, answer) }))
+    }
+
+    fn event(
+        &self,
+        request: Request,
+        answer: &Answer,
+        (fact, effect, has_hold): (Fact, Balances, bool),
+    ) -> Change {
+        let (request, usual) = self.annotated(request, answer).expect("it was decided");
+        let Fact { event, approved, cap_day, counted } = fact;
+        let detail = Some(Box::new(Detail::Event { event, approved, counted }));
+        Change { hold: has_hold.then_some(request.id), cap_day, detail, ..with_effect(usual, effect) }
+    }
+
+    /// The exception that a sender has recorded, or that the refusal of an event is.
+    fn exception(&self, request: Request, answer: &Answer) -> Option<Change> {
+        let (request, usual) = self.annotated(request, answer)?;
+        let refused = Event::parse(&request).filter(|event| event.is_exception(answer.outcome));
+        let exception =
+            Exception::parse(&request).or(refused.map(|event| Exception::new(event, answer.outcome)))?;
+        Some(Change {
+            kind: Kind::EXCEPTION,
+            outcome: exception.reason,
+            amount: exception.event.amount,
+            detail: Some(Box::new(Detail::Exception(exception))),
+            ..with_effect(usual, Balances::default())
+        })
+    }
+
     fn any_decision(
         &self,
         request: Request,
         answer: &Answer,
         effects: &mut impl Iterator<Item = Balances>,
     ) -> Change {
-        let Unwrapped { request, annotations, .. } = request.unwrapped().expect("it was decided");
-        let usual = Change {
-            annotations: EncodedAnnotations::new(&Annotations {
-                checked: None,
-                pricing: None,
-                is_preauthorized: false,
-                has_archive: false,
-                ..annotations
-            }),
-            ..self.authorization(&request, answer)
-        };
+        let (request, usual) = self.annotated(request, answer).expect("it was decided");
+        let holds = &self.notes.reversed_holds;
+        let reversed_hold =
+            holds.binary_search_by_key(&answer.position, |&(it, _)| it).ok().map(|index| holds[index].1);
         let effect = match (answer.outcome, request.kind) {
             (_, Kind::AUTHORIZE) => return usual,
             (Outcome::OK, _) => effects.next().unwrap_or_default(),
@@ -216,15 +253,17 @@ impl Trail {
         let given_back = || answer.payload.try_into().map_or(effect.posted, i64::from_le_bytes);
         Change {
             amount: if request.kind.names_no_amount() { given_back() } else { usual.amount },
-            available_change: effect.available,
-            posted_change: effect.posted,
-            arrears_change: effect.arrears,
-            hold: request.hold(),
+            hold: request.hold().or(reversed_hold),
+            detail: Resolution::parse(&request).map(|it| Box::new(Detail::Resolution(it))),
             terms: match ProfileKey::hides(request.kind) {
                 true => ProfileKey::of(&self.hash_key, request.account).terms_of(&request),
                 false => request.terms(),
             },
-            ..usual
+            ..with_effect(usual, effect)
         }
     }
+}
+
+fn with_effect(change: Change, Balances { available, posted, arrears }: Balances) -> Change {
+    Change { available_change: available, posted_change: posted, arrears_change: arrears, ..change }
 }

@@ -111,7 +111,7 @@ pub struct Map<K, V> {
     saved: Saved<(K, Option<V>)>,
 }
 
-impl<K: Ord + Copy, V: Copy> Map<K, V> {
+impl<K: Ord + Copy, V: Clone> Map<K, V> {
     pub fn new() -> Self {
         Self { map: BTreeMap::new(), saved: Saved::default() }
     }
@@ -124,7 +124,7 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
     /// Removes the pairs within `keys`, as far as the iterator is taken.
     pub fn extract(&mut self, keys: impl RangeBounds<K>) -> impl Iterator<Item = (K, V)> {
         let Self { map, saved } = self;
-        map.extract_if(keys, |_, _| true).inspect(|&(key, value)| saved.save(|| (key, Some(value))))
+        map.extract_if(keys, |_, _| true).inspect(|(key, value)| saved.save(|| (*key, Some(value.clone()))))
     }
 
     pub fn remove(&mut self, key: K) {

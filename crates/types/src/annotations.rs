@@ -3,13 +3,12 @@
 //! A request that says any of this has [`Kind::ANNOTATED`] added to its kind, and its payload begins with
 //! `present u8 | [currency u16] | [category u16] | [retrieval number] | [merchant] | [on behalf of] | [author]`.
 //! `present` has a bit for each of those, from the lowest, then one for a blocked card, and one for a retry only. A text is its length in one byte
-//! and its ASCII. A currency with its top bit set is followed by a [`Checked`], and one with the next bit set by a [`Pricing`]. The three bits below those
-//! are flags of a card network's posting. With any of the five, the currency may be 0 for none.
+//! and its ASCII.
 //! A request that says none of it is as short as ever.
 
 use std::fmt;
 
-use crate::{Checked, Kind, Malformed, Reader, Request};
+use crate::{Event, Kind, Malformed, Reader, Request};
 
 /// A currency, by its number in ISO 4217.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,7 +34,7 @@ impl fmt::Display for Currency {
 
 /// An empty text is one that is not given. The ledger passes them to the feed.
 ///
-/// Annotations are no part of a request's identity: a retry gets the first answer, whatever it carries.
+/// Only the currency is part of a request's identity: a retry gets the first answer, whatever else it carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Annotations<'a> {
     /// The amount's currency. An opening gives it to the account.
@@ -54,50 +53,16 @@ pub struct Annotations<'a> {
     /// Whether it was made with a blocked card, and so is to be declined where a freeze would decline it. The ledger does
     /// that, and not the sender, so that the retry of a payment from before the block still gets its first answer.
     pub is_card_blocked: bool,
-    /// How far the sender of a posting has searched history. It is not in the feed.
-    pub checked: Option<Checked>,
     /// Whether it is to be refused as `overloaded`, unless it has been decided before. A router adds this while the sender is beyond
     /// its share of the memory for IDs. Such a request changes nothing, so the feed never has this.
     pub is_retry_only: bool,
-    /// What a card network's message about a hold says of its amount. It is not in the feed.
-    pub pricing: Option<Pricing>,
-    /// Whether a card network's posting says that it was authorized before, and so is no offline sale. It is not in the feed.
-    pub is_preauthorized: bool,
-    /// Whether the sender of such a posting has an archive, in which to look for its row. One that has looked, and found that
-    /// the archive began within half a year, no longer says so. It is not in the feed.
-    pub has_archive: bool,
-    /// Whether a card network's message is marked as a repeat, and so may have another time than its row or its reversal gives.
-    /// In a `find_original` it says that the message is no advice, and so has the amount of any earlier copy.
+    /// Whether a card network's message was marked as a repeat. Nothing heeds it, but an earlier release wrote it to the feed.
     pub is_repeat: bool,
 }
 
-/// `fee u64 | replaced u64`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Pricing {
-    /// The part of the amount that is a fee. A hold keeps it through a `reduce_hold` whose pricing has none.
-    pub fee: u64,
-    /// The total that a `reduce_hold` replaces, with that fee. It may count an increase that is yet to come.
-    pub replaced: u64,
-}
-
-impl Pricing {
-    fn encode(self, out: &mut Vec<u8>) {
-        out.extend([self.fee, self.replaced].map(u64::to_le_bytes).as_flattened());
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        Ok(Self { fee: reader.u64()?, replaced: reader.u64()? })
-    }
-}
-
 const NUMBERS: usize = 2;
-/// Set in the currency, since `present` has no bit to spare.
-const IS_CHECKED: u16 = 1 << 15;
-const IS_PRICED: u16 = 1 << 14;
-const IS_PREAUTHORIZED: u16 = 1 << 13;
-const HAS_ARCHIVE: u16 = 1 << 12;
+/// Set in the currency, which may then be 0 for none, since `present` has no bit to spare.
 const IS_REPEAT: u16 = 1 << 11;
-const FLAGS: u16 = IS_REPEAT | IS_CHECKED | IS_PRICED | IS_PREAUTHORIZED | HAS_ARCHIVE;
 const CARD_IS_BLOCKED: u8 = 1 << (NUMBERS + MOST_TEXT_BYTES.len());
 const RETRY_ONLY: u8 = CARD_IS_BLOCKED << 1;
 /// A currency of zero.
@@ -117,7 +82,7 @@ impl<'a> Annotations<'a> {
     pub const MAX_MERCHANT_BYTES: usize = 15;
     /// The longest name that a certificate can have.
     pub const MAX_NAME_BYTES: usize = 63;
-    /// The longest encoding without a [`Checked`] or a [`Pricing`], which only short requests have.
+    /// The longest encoding.
     pub const MAX_BYTES: usize = 1
         + NUMBERS * size_of::<u16>()
         + MOST_TEXT_BYTES.len()
@@ -132,11 +97,6 @@ impl<'a> Annotations<'a> {
     /// Whether they say nothing.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
-    }
-
-    /// Whether they have a retrieval number that can name a purchase. Some terminals fill it with zeros.
-    pub fn names_a_purchase(&self) -> bool {
-        self.retrieval_number.bytes().any(|digit| digit != b'0')
     }
 
     /// Whether every text is printable ASCII, and short enough.
@@ -156,17 +116,10 @@ impl<'a> Annotations<'a> {
         out.push(
             CARD_IS_BLOCKED * u8::from(self.is_card_blocked) + RETRY_ONLY * u8::from(self.is_retry_only),
         );
-        let currency = self.currency.map_or(0, Currency::code)
-            | self.checked.map_or(0, |_| IS_CHECKED)
-            | self.pricing.map_or(0, |_| IS_PRICED)
-            | (IS_PREAUTHORIZED * u16::from(self.is_preauthorized))
-            | (HAS_ARCHIVE * u16::from(self.has_archive))
-            | (IS_REPEAT * u16::from(self.is_repeat));
+        let currency = self.currency.map_or(0, Currency::code) | (IS_REPEAT * u16::from(self.is_repeat));
         if currency != 0 {
             out[start] |= 1;
             out.extend(currency.to_le_bytes());
-            self.checked.into_iter().for_each(|checked| checked.encode(out));
-            self.pricing.into_iter().for_each(|pricing| pricing.encode(out));
         }
         if let Some(category) = self.category {
             out[start] |= 1 << 1;
@@ -184,12 +137,8 @@ impl<'a> Annotations<'a> {
         const WRONG: Malformed = Malformed("a request's annotations make no sense");
         let present = reader.u8()?;
         let code = (present & 1 == 1).then(|| reader.u16()).transpose()?;
-        let checked =
-            code.filter(|code| code & IS_CHECKED != 0).map(|_| Checked::decode(reader)).transpose()?;
-        let pricing =
-            code.filter(|code| code & IS_PRICED != 0).map(|_| Pricing::decode(reader)).transpose()?;
-        let flags = code.unwrap_or(0) & FLAGS;
-        let code = code.map(|code| code & !FLAGS).filter(|&code| code != 0 || flags == 0);
+        let is_repeat = code.is_some_and(|code| code & IS_REPEAT != 0);
+        let code = code.filter(|&code| code != IS_REPEAT).map(|code| code & !IS_REPEAT);
         let currency = code.map(|code| Currency::new(code).ok_or(WRONG)).transpose()?;
         let category = (present >> 1 & 1 == 1).then(|| reader.u16()).transpose()?;
         let mut texts = [""; MOST_TEXT_BYTES.len()];
@@ -207,12 +156,8 @@ impl<'a> Annotations<'a> {
             on_behalf_of,
             author,
             is_card_blocked,
-            checked,
             is_retry_only,
-            pricing,
-            is_preauthorized: flags & IS_PREAUTHORIZED != 0,
-            is_repeat: flags & IS_REPEAT != 0,
-            has_archive: flags & HAS_ARCHIVE != 0,
+            is_repeat,
         };
         if annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
     }
@@ -308,10 +253,22 @@ impl<'a> Request<'a> {
         self.split().map_or("", |(_, annotations)| annotations.author)
     }
 
+    /// The kind for which its sender needs permission. An event that [needs an issuer](Event::needs_an_issuer) counts as late.
+    #[inline]
+    pub fn kind_to_permit(self) -> Kind {
+        let needs_an_issuer = self.kind.base() == Kind::EVENT
+            && self
+                .split()
+                .and_then(|(plain, _)| Event::parse(&plain))
+                .is_some_and(|it| it.needs_an_issuer());
+        if needs_an_issuer { Kind(self.kind.0 | Kind::LATE) } else { self.kind }
+    }
+
     /// Whether a ledger keeps its ID, if it is decided.
     #[inline]
     pub fn takes_id_memory(&self) -> bool {
-        self.kind == Kind::AUTHORIZE || !(self.kind.is_read() || self.kind == Kind::RAISE_BUDGETS)
+        self.kind == Kind::AUTHORIZE
+            || !(self.kind.is_read() || matches!(self.kind.base(), Kind::RAISE_BUDGETS | Kind::EXCEPTION))
     }
 
     /// The same request, [for a retry only](Annotations::is_retry_only). That adds one to its [cost](Self::cost) at most.
@@ -345,9 +302,6 @@ mod tests {
     fn the_longest_annotations_come_back_and_one_byte_more_makes_the_request_invalid() {
         let name = "n".repeat(Annotations::MAX_NAME_BYTES);
         let longest = Annotations {
-            is_preauthorized: false,
-            has_archive: false,
-            is_repeat: false,
             currency: Currency::new(978),
             category: Some(5812),
             retrieval_number: "123456789012",
@@ -355,9 +309,8 @@ mod tests {
             on_behalf_of: &name,
             author: &name,
             is_card_blocked: true,
-            checked: None,
             is_retry_only: true,
-            pricing: None,
+            is_repeat: true,
         };
         let (plain, buffer) = (request(Kind::AUTHORIZE), &mut Vec::new());
         let annotated = plain.annotate(&longest, buffer);

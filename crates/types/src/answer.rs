@@ -70,9 +70,9 @@ named_codes! {
     CARD_EXISTS = 22, "card_exists";
     /// The request says that its card is blocked.
     CARD_BLOCKED = 23, "card_blocked";
-    /// A row of a clearing file has posted this authorization, for this very amount.
+    /// A row of a clearing file has posted this payment, for this very amount, or the payment that this would reverse.
     ALREADY_POSTED = 24, "already_posted";
-    /// A row of a clearing file has posted this authorization, for another amount.
+    /// A row of a clearing file may have posted this payment, for another amount.
     POSTED_OTHERWISE = 25, "posted_otherwise";
     /// A request that came after its step's advice or row.
     OVERTAKEN = 26, "overtaken";
@@ -92,14 +92,6 @@ named_codes! {
     FORBIDDEN = 69, "forbidden";
     /// A late request cannot be settled until the archive has come further. Try again.
     ARCHIVE_BEHIND = 70, "archive_behind";
-    /// An ISO 8583 message with this ID has been repeated with another time, and goes by the ID that `find_original` gives.
-    RENAMED = 72, "renamed";
-    /// The hold that an advice adds to has not arrived yet. Try again.
-    TOO_EARLY = 73, "too_early";
-    /// A clearing file may have posted the same purchase, and only the ledger's history can tell.
-    HISTORY_NEEDED = 78, "history_needed";
-    /// The hold that a row of a clearing file counted on has ended meanwhile, so something else may have posted it.
-    HOLD_ENDED = 79, "hold_ended";
     /// The sender's card key is not the cluster's, or is out of date. No ledger says this.
     WRONG_CARD_KEY = 90, "wrong_card_key";
     /// A file of the archive is missing or damaged, so a retry will not help until it is repaired. No ledger says this.

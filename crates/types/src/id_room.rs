@@ -30,14 +30,18 @@ impl IdRoom {
         const DIGEST_AND_HEAD: u64 = 8 - USUAL_AMOUNT + 3;
         /// A hold's ID, or the two parts of a posting.
         const PAIR: u64 = 16;
+        /// What an event keeps besides its amounts.
+        const EVENT: u64 = 22;
         let amount = u64::from((request.amount | 1).ilog2() / 8 + 1);
         let beyond_a_payment = match request.kind.base() {
             Kind::AUTHORIZE | Kind::CREDIT | Kind::REVERSE => amount.saturating_sub(USUAL_AMOUNT),
-            kind if kind.names_hold_when_stored() || kind.is_forced() => DIGEST_AND_HEAD + amount + PAIR,
+            Kind::EVENT => EVENT + 3 * amount,
+            kind if kind.captures() => DIGEST_AND_HEAD + amount + PAIR * (2 + u64::from(kind.is_forced())),
+            kind if kind == Kind::INCREASE_HOLD || kind.is_forced() => DIGEST_AND_HEAD + amount + PAIR,
             _ => DIGEST_AND_HEAD + amount,
         };
-        // A card network's completion may leave a note under a second ID.
-        let ids = 1 + u64::from(request.kind.base() == Kind::POST && request.id.has_whole_second());
+        // A capture leaves a note under its hold's ID too.
+        let ids = 1 + u64::from(request.kind.base().captures());
         // The pages that hold the further bytes have two thirds of the budget.
         ids * Self::BYTES_FOR_AN_ID + beyond_a_payment * 3 / 2
     }

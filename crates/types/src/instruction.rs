@@ -178,19 +178,14 @@ impl Instruction {
     }
 
     /// The hold or pending refund that it names.
-    pub fn hold(mut self) -> Option<RequestId> {
-        self.hold_mut().copied()
-    }
-
-    /// The same, to be changed.
-    pub fn hold_mut(&mut self) -> Option<&mut RequestId> {
+    pub fn hold(self) -> Option<RequestId> {
         match self {
             Self::IncreaseHold(hold, _)
             | Self::Capture(hold, _)
             | Self::Release(hold, _)
             | Self::ReduceHold(hold, _)
             | Self::CloseHold(hold) => Some(hold),
-            Self::Post { hold, .. } | Self::PostRefund { pending: hold, .. } => hold.as_mut(),
+            Self::Post { hold, .. } | Self::PostRefund { pending: hold, .. } => hold,
             _ => None,
         }
     }

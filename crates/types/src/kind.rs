@@ -84,26 +84,6 @@ named_codes! {
     READ_FULL_SUMMARY = 44, "read_full_summary";
     /// Returns a [`LinkedCard`](crate::LinkedCard).
     READ_CARD = 45, "read_card";
-    /// Makes `amount` what the debit with the same ID costs. This and the next nine are [follow-ups](crate::FollowUp).
-    OVERRULE_DEBIT = 46, "overrule_debit";
-    /// Makes `amount` what the hold or the increase with the same ID sets aside.
-    OVERRULE_HOLD = 47, "overrule_hold";
-    /// Takes back the credit or the refund with the same ID.
-    REVERSE_REFUND = 48, "reverse_refund";
-    /// Brings the hold with the same ID down to `amount`, now or when it is placed.
-    CAP_HOLD = 49, "cap_hold";
-    /// Takes `amount` off that hold, now or when it is placed.
-    DEDUCT_HOLD = 50, "deduct_hold";
-    /// Has that hold declined if it is yet to come with `amount`.
-    DECLINE_HOLD = 51, "decline_hold";
-    /// Returns the ID of the request that this one repeats.
-    FIND_ORIGINAL = 52, "find_original";
-    /// Notes that the advice with the same ID stands for the increase whose ID is the payload.
-    NAME_INCREASE = 53, "name_increase";
-    /// Says `ok` if a final completion has quoted this ID before its request came, or a final row has named it.
-    FIND_COMPLETION = 54, "find_completion";
-    /// Ends the holds that have its retrieval number and merchant.
-    END_PURCHASE = 55, "end_purchase";
     /// Adds an [`Event`](crate::Event) to the purchase with this ID.
     EVENT = 56, "event";
     /// Writes an [`Exception`](crate::Exception) to the feed.
@@ -121,6 +101,13 @@ impl Kind {
     pub const ANNOTATED: u8 = 64;
     /// Added to the kind of a request that is wrapped in a [`Late`](crate::Late).
     pub const LATE: u8 = 128;
+
+    /// A [follow-up](Self::is_follow_up) that said what a network had approved of a debit.
+    pub const OVERRULE_DEBIT: Self = Self(46);
+    /// Likewise, of a hold.
+    pub const OVERRULE_HOLD: Self = Self(47);
+    /// One that took a refund back.
+    pub const REVERSE_REFUND: Self = Self(48);
 
     /// The kind without those two.
     #[inline]
@@ -156,28 +143,32 @@ impl Kind {
         matches!(self, Self::REVERSE | Self::REVERSE_PART)
     }
 
-    /// Whether it has the ID of another request, and is no reversal. See [`FollowUp`](crate::FollowUp).
-    #[inline]
-    pub fn is_follow_up(self) -> bool {
-        (Self::OVERRULE_DEBIT.0..=Self::END_PURCHASE.0).contains(&self.0)
+    /// The name of a *follow-up*: a kind with which an earlier release matched a card network's messages. Feeds and archives still have those.
+    pub fn follow_up_name(self) -> Option<&'static str> {
+        const FIRST: u8 = 46;
+        const NAMES: [&str; 10] = [
+            "overrule_debit",
+            "overrule_hold",
+            "reverse_refund",
+            "cap_hold",
+            "deduct_hold",
+            "decline_hold",
+            "find_original",
+            "name_increase",
+            "find_completion",
+            "end_purchase",
+        ];
+        NAMES.get(usize::from(self.0.checked_sub(FIRST)?)).copied()
     }
 
-    /// Whether it undoes or completes, and so is about the increase that an advice with its ID has quoted.
-    pub fn goes_to_quoted_increase(self) -> bool {
-        matches!(self, Self::REVERSE | Self::DEDUCT_HOLD)
+    /// Whether it is one of those. No request can have it.
+    pub fn is_follow_up(self) -> bool {
+        self.follow_up_name().is_some()
     }
 
     /// Whether it takes money from the posted balance.
     pub fn is_debit(self) -> bool {
-        matches!(
-            self,
-            Self::AUTHORIZE
-                | Self::AUTHORIZE_UP_TO
-                | Self::CAPTURE
-                | Self::POST
-                | Self::POST_PART
-                | Self::OVERRULE_DEBIT
-        )
+        matches!(self, Self::AUTHORIZE | Self::AUTHORIZE_UP_TO | Self::CAPTURE | Self::POST | Self::POST_PART)
     }
 
     /// Whether its ID becomes the name of a hold or of a pending refund.
@@ -217,17 +208,21 @@ impl Kind {
     /// Whether neither funds nor controls can stop it. Its answer has a [`Posting`](crate::Posting).
     #[inline]
     pub fn is_forced(self) -> bool {
-        matches!(self, Self::POST | Self::POST_PART | Self::FORCE_HOLD | Self::OVERRULE_DEBIT)
-    }
-
-    /// Whether the ledger keeps a hold's ID with its first answer.
-    pub fn names_hold_when_stored(self) -> bool {
-        matches!(self, Self::INCREASE_HOLD | Self::OVERRULE_HOLD | Self::NAME_INCREASE)
+        matches!(self, Self::POST | Self::POST_PART | Self::FORCE_HOLD)
     }
 
     /// Whether it leaves the amount to the ledger.
     pub fn names_no_amount(self) -> bool {
         matches!(self, Self::REVERSE | Self::CLOSE_HOLD)
+    }
+
+    /// Whether its amount is money, and so is in the currency that it names.
+    pub fn moves_money(self) -> bool {
+        let is_listed = matches!(
+            self,
+            Self::CREDIT | Self::VERIFY | Self::SET_PAYMENT_CAP | Self::SET_DAILY_CAP | Self::SET_LIMIT
+        );
+        (is_listed || self.is_debit() || self.returns_amount()) && !self.names_no_amount()
     }
 
     /// Whether a gateway may send it, and not only an issuer. A new kind is the issuer's alone until it is listed here.
@@ -237,7 +232,6 @@ impl Kind {
         let base = self.base();
         let is_listed = base.is_reversible()
             || base.is_reversal()
-            || (base.is_follow_up() && base != Self::REVERSE_REFUND)
             || matches!(
                 base,
                 Self::READ
@@ -259,7 +253,7 @@ impl Kind {
     pub fn records_author(self) -> bool {
         self.base().is_forced()
             || self.base().opens_hold()
-            || matches!(self.base(), Self::OVERRULE_HOLD | Self::EVENT | Self::EXCEPTION)
+            || matches!(self.base(), Self::EVENT | Self::EXCEPTION)
             || !(self.is_for_gateways() || self.is_read())
     }
 

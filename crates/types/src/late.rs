@@ -6,40 +6,28 @@
 //! to [one history](crate::Lineage).
 
 use crate::feed::Change;
-use crate::namesakes::original_of;
 use crate::{
-    Annotations, Branch, Checked, FollowUp, FollowUps, Kind, Outcome, Posting, Reader, Request, RequestId,
-    Reversal, UnixTime,
+    Annotations, Applied, Branch, Event, Facts, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime,
 };
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a
-/// request that has [`Kind::LATE`] added to its kind:
-/// `complete before u64 | reversed u8 | approval's kind u8, or 0 | approval's amount u64 | approval's hold u128
-/// | approval's cap day u64 | branch`.
-///
-/// The first number has its top bit set. In the logs of earlier backups it has not, and the last two fields are missing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// request that has [`Kind::LATE`] added to its kind. `docs/wire.md` has its fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Late {
     /// The archive has every change from before this Unix millisecond of ledger time.
     pub complete_before_millis: u64,
+    /// The branch of the account's shard that the archive has read, and how far.
+    pub branch: Branch,
     /// Whether it has a reversal in full, with whatever outcome.
     pub is_reversed: bool,
-    /// Whether the request may be a copy of one that it has under another time, or may have had. It is bit 6 of `reversed`.
-    pub is_ambiguous: bool,
-    /// Whether a `find_original` has found nothing like its repeat, but the archive lacks a part of the half year before. It is bit 5.
-    pub is_young: bool,
-    /// Whether an advice with another name has placed this hold, and its own reversal has ended it. It is bit 4, and is looked
-    /// for only if the request is an `overrule_hold` that quotes itself.
-    pub is_vacated: bool,
-    /// The request that a reversal would undo, if that was approved. For a `find_original` its hold is the ID that was found.
-    /// If the hold [may yet be vacated](Self::is_vacated), it is the ID of the advice that has placed it.
+    /// The plain request that a reversal would undo, if that was approved.
     pub approval: Option<Approval>,
-    /// The branch of the account's shard that the archive has read, and how far. Without one the ledger refuses.
-    pub branch: Option<Branch>,
     /// The approval's [`Change::cap_day`].
     pub cap_day: u64,
-    /// What a card network has said about it. They come last, and only if `reversed` has its top bit set.
-    pub follow_ups: FollowUps,
+    /// The least that is left by the partial reversals which have overtaken this debit, or 0 if there are none.
+    pub leaving: u64,
+    /// The purchase that the request is about, and all that the archive has of it.
+    pub record: Option<(RequestId, Facts)>,
 }
 
 /// A request that was carried out, as its reversal needs to know it.
@@ -49,72 +37,89 @@ pub struct Approval {
     pub kind: Kind,
     /// What reversals have left of a debit, or what an increase added.
     pub amount: u64,
-    /// The hold that an increase added to.
+    /// The hold that it names, or 0.
     pub hold: RequestId,
 }
 
+/// Set in the first number.
 const NAMES_BRANCH: u64 = 1 << 63;
-const HAS_FOLLOW_UPS: u8 = 1 << 7;
-const IS_AMBIGUOUS: u8 = 1 << 6;
-const IS_YOUNG: u8 = 1 << 5;
-const IS_VACATED: u8 = 1 << 4;
+const IS_REVERSED: u8 = 1;
+const HAS_RECORD: u8 = 1 << 3;
+const HAS_LEAVING: u8 = 1 << 7;
+/// The bytes before and after [`Late::leaving`], which the first version of the gateway protocol has and nothing uses.
+const AROUND_LEAVING: (usize, usize) = (26, 32);
 
 impl Late {
-    /// The length of its encoding.
+    /// The length of its encoding, without the last two fields. A request that has those is short.
     pub const BYTES: usize = 42 + Branch::BYTES;
 
     /// The same request, to be decided although its ID is too old. Its payload is kept in `buffer`.
     pub fn wrap<'a>(&self, request: Request<'_>, buffer: &'a mut Vec<u8>) -> Request<'a> {
         let inner = request.split().map_or(request.payload, |(plain, _)| plain.payload);
-        let none = Approval { kind: Kind(0), amount: 0, hold: RequestId(0) };
-        let Approval { kind, amount, hold } = self.approval.unwrap_or(none);
         buffer.clear();
         buffer.extend(&request.payload[..request.payload.len() - inner.len()]);
-        buffer.extend((self.complete_before_millis | NAMES_BRANCH).to_le_bytes());
-        let has_follow_ups = self.follow_ups != FollowUps::default();
-        let flags = (HAS_FOLLOW_UPS * u8::from(has_follow_ups))
-            | (IS_AMBIGUOUS * u8::from(self.is_ambiguous))
-            | (IS_YOUNG * u8::from(self.is_young))
-            | (IS_VACATED * u8::from(self.is_vacated));
-        buffer.extend([u8::from(self.is_reversed) | flags, kind.0]);
-        buffer.extend(amount.to_le_bytes());
-        buffer.extend(hold.0.to_le_bytes());
-        buffer.extend(self.cap_day.to_le_bytes());
-        self.branch.unwrap_or_default().encode(buffer);
-        if has_follow_ups {
-            self.follow_ups.encode(buffer);
-        }
+        self.encode(buffer);
         buffer.extend(inner);
         let Request { id, account, amount, .. } = request;
         Request { kind: Kind(request.kind.0 | Kind::LATE), id, account, amount, payload: buffer }
     }
 
-    fn decode(reader: &mut Reader) -> Option<Self> {
-        let (first, [reversed, kind]) = (reader.u64().ok()?, reader.array().ok()?);
-        let (amount, hold) = (reader.u64().ok()?, RequestId(reader.u128().ok()?));
-        let approval = (kind != 0).then_some(Approval { kind: Kind(kind), amount, hold });
-        let (cap_day, branch) = match first & NAMES_BRANCH {
-            0 => (0, None),
-            _ => (reader.u64().ok()?, Some(Branch::decode(reader).ok()?)),
-        };
-        let has_follow_ups = branch.is_some() && reversed & HAS_FOLLOW_UPS != 0;
-        let follow_ups = if has_follow_ups { FollowUps::decode(reader)? } else { FollowUps::default() };
-        (amount.cast_signed() >= 0).then_some(Self {
+    /// What it has of this purchase, if that is the one that its sender has looked up.
+    pub fn facts_of(&self, purchase: RequestId) -> Option<&Facts> {
+        self.record.as_ref().filter(|(id, _)| *id == purchase).map(|(_, facts)| facts)
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        let none = Approval { kind: Kind(0), amount: 0, hold: RequestId(0) };
+        let Approval { kind, amount, hold } = self.approval.unwrap_or(none);
+        let flags = (IS_REVERSED * u8::from(self.is_reversed))
+            | (HAS_RECORD * u8::from(self.record.is_some()))
+            | (HAS_LEAVING * u8::from(self.leaving > 0));
+        out.extend((self.complete_before_millis | NAMES_BRANCH).to_le_bytes());
+        out.extend([flags, kind.0]);
+        out.extend(amount.to_le_bytes());
+        out.extend(hold.0.to_le_bytes());
+        out.extend(self.cap_day.to_le_bytes());
+        self.branch.encode(out);
+        if self.leaving > 0 {
+            out.extend(
+                [&[0; AROUND_LEAVING.0][..], &self.leaving.to_le_bytes(), &[0; AROUND_LEAVING.1]].concat(),
+            );
+        }
+        if let Some((purchase, facts)) = &self.record {
+            out.extend(purchase.0.to_le_bytes());
+            facts.encode(out);
+        }
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, crate::Malformed> {
+        let (first, [flags, kind]) = (reader.u64()?, reader.array()?);
+        let (amount, hold) = (reader.u64()?, RequestId(reader.u128()?));
+        let is_known = flags & !(IS_REVERSED | HAS_RECORD | HAS_LEAVING) == 0;
+        if first & NAMES_BRANCH == 0 || !is_known || amount.cast_signed() < 0 {
+            return Err(crate::Malformed("what an archive has of a late request makes no sense"));
+        }
+        let mut late = Self {
             complete_before_millis: first & !NAMES_BRANCH,
-            branch,
-            cap_day,
-            is_reversed: reversed & !(HAS_FOLLOW_UPS | IS_AMBIGUOUS | IS_YOUNG | IS_VACATED) != 0,
-            is_ambiguous: reversed & IS_AMBIGUOUS != 0,
-            is_young: reversed & IS_YOUNG != 0,
-            is_vacated: reversed & IS_VACATED != 0,
-            follow_ups,
-            approval,
-        })
+            is_reversed: flags & IS_REVERSED != 0,
+            approval: (kind != 0).then_some(Approval { kind: Kind(kind), amount, hold }),
+            cap_day: reader.u64()?,
+            branch: Branch::decode(reader)?,
+            ..Self::default()
+        };
+        if flags & HAS_LEAVING != 0 {
+            (_, late.leaving, _) =
+                (reader.bytes(AROUND_LEAVING.0)?, reader.u64()?, reader.bytes(AROUND_LEAVING.1)?);
+        }
+        if flags & HAS_RECORD != 0 {
+            late.record = Some((RequestId(reader.u128()?), Facts::decode(reader)?));
+        }
+        Ok(late)
     }
 }
 
 /// A request taken apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unwrapped<'a> {
     /// What it asks for, with one of the named kinds.
     pub request: Request<'a>,
@@ -132,11 +137,9 @@ impl<'a> Request<'a> {
         if kind == self.kind {
             return Some(Unwrapped { request: self, annotations: Annotations::default(), late: None });
         }
-        let may_be_checked = Checked::suits(kind) && self.payload.len() <= Self::MAX_PROFILE_BYTES;
-        let (request, annotations) =
-            self.split().filter(|(_, it)| !kind.is_read() && (it.checked.is_none() || may_be_checked))?;
+        let (request, annotations) = self.split().filter(|_| !kind.is_read())?;
         let mut reader = Reader::new(request.payload);
-        let late = if self.kind.is_late() { Some(Late::decode(&mut reader)?) } else { None };
+        let late = if self.kind.is_late() { Some(Late::decode(&mut reader).ok()?) } else { None };
         Some(Unwrapped { request: Self { kind, payload: reader.rest(), ..request }, annotations, late })
     }
 }
@@ -151,7 +154,7 @@ pub enum LateStep<'a> {
         /// That answer's payload.
         payload: Vec<u8>,
     },
-    /// Refuse it as `id_conflict`.
+    /// Refuse it as `id_conflict`. An event is sent instead, so that the ledger writes its exception.
     Conflict,
     /// The archive does not have it. Only the ledger can tell whether it has been decided since, so [wrap](Late::wrap) it and
     /// send it.
@@ -172,141 +175,137 @@ impl<'a> LateStep<'a> {
         hold.filter(|&hold| hold != request.id)
     }
 
-    /// `changes` are those that an archive has under the request's account and ID. They include all whose ledger time is
-    /// before `complete_before`, and were read as far as `branch`.
+    /// `changes` are those of the request's account that an archive has with its ID as their `id` or `hold`, and likewise with the
+    /// one that it [also needs](Self::also_needs). They include all whose ledger time is before `complete_before`, and were read as
+    /// far as `branch`. They may be in any order, and have copies.
     ///
     /// If the request has a profile, they must have been [revealed](crate::ProfileKey::reveal).
     ///
     /// Believe no step but [`Send`](Self::Send) unless the shard's lineage [has](crate::Lineage::has) that branch.
     pub fn of(request: &Request, changes: &'a [Change], complete_before: UnixTime, branch: Branch) -> Self {
-        let request = request.unwrapped().map_or(*request, |unwrapped| unwrapped.request);
-        let is_original = |it: &&Change| !(it.is_expiry() || it.kind.is_reversal() || it.kind.is_follow_up());
-        let mut originals = changes.iter().filter(is_original);
-        let original = originals.clone().max_by_key(|change| change.kind == Kind::FORCE_HOLD);
-        let reversal = changes.iter().find(|change| change.kind == Kind::REVERSE);
-        let first = match request.kind {
-            Kind::REVERSE => reversal,
-            kind if kind == Kind::REVERSE_PART || kind.is_follow_up() => {
-                changes.iter().find(|change| asks_the_same(change, &request))
+        let hold = Self::also_needs(request, changes);
+        let plain = Unwrapped { request: *request, annotations: Annotations::default(), late: None };
+        let Unwrapped { request, annotations, .. } = request.unwrapped().unwrap_or(plain);
+        let own = Own::among(request.id, changes);
+        let event = Event::parse(&request);
+        let first = match event {
+            Some(event) => {
+                own.0.iter().copied().find(|change| change.fact().is_some_and(|it| it.event == event))
             }
-            kind => (originals.find(|change| asks_the_same(change, &request)))
-                .or(original.filter(|change| !kind.overrules(change.kind, change.outcome))),
+            None => own.in_place_of(&request),
         };
-        let follow_ups = follow_ups(&request, original, changes);
         match first {
-            Some(change) if !asks_the_same(change, &request) => Self::Conflict,
-            Some(change) => Self::Answered { change, payload: payload_of(change, original) },
-            None => Self::Send(Late {
-                complete_before_millis: complete_before.millis(),
-                branch: Some(branch),
-                cap_day: original.map_or(0, |it| it.cap_day),
-                is_reversed: reversal.is_some(),
-                is_ambiguous: false,
-                is_young: false,
-                is_vacated: false,
-                approval: approval(original, &follow_ups, changes),
-                follow_ups: if follow_ups.is_empty()
-                    && follow_ups.stands_for().is_none()
-                    && !request.kind.is_follow_up()
-                {
-                    FollowUps::default()
-                } else {
-                    follow_ups
-                },
-            }),
+            Some(change) if asks_the_same(change, &request, &annotations) => {
+                return Self::Answered { change, payload: payload_of(change, own.original()) };
+            }
+            Some(_) if event.is_none() => return Self::Conflict,
+            _ => {}
         }
+        let has_events = own.0.iter().any(|change| change.kind == Kind::EVENT);
+        if has_events && event.is_none() && Event::of_plain(request.kind, 0).is_none() {
+            return Self::Conflict;
+        }
+        let purchase = hold.or((has_events || event.is_some()).then_some(request.id));
+        Self::Send(Late {
+            complete_before_millis: complete_before.millis(),
+            branch,
+            is_reversed: own.reversal().is_some(),
+            approval: own.approval(),
+            cap_day: own.original().map_or(0, |it| it.cap_day),
+            leaving: own.leaving().filter(|_| request.kind.is_debit()).unwrap_or(0),
+            record: purchase.map(|purchase| (purchase, Facts::of(purchase, changes))),
+        })
     }
 }
 
-impl Late {
-    /// Adds what the archive knows of other copies of `request`. `changes` are those under its ID, or if there are none, all
-    /// that [have its name](RequestId::has_name_of) within [half a year](FollowUp::REACH_MILLIS) of it.
-    /// Only a `find_original` needs those from over a day before it.
-    #[must_use]
-    pub fn with_namesakes(self, request: &Request, changes: &[Change]) -> Self {
-        let Some(Unwrapped { request, annotations, .. }) = request.unwrapped() else { return self };
-        let original = original_of(&request, &annotations, changes);
-        let late = Self { is_ambiguous: original.is_none(), ..self };
-        if request.kind != Kind::FIND_ORIGINAL {
-            return late;
+/// The decisions under one ID, in order.
+struct Own<'a>(Vec<&'a Change>);
+
+impl<'a> Own<'a> {
+    fn among(id: RequestId, changes: &'a [Change]) -> Self {
+        let mut own = Vec::from_iter(changes.iter().filter(|change| change.id == id && change.is_decision()));
+        own.sort_by_key(|change| change.position);
+        own.dedup_by_key(|change| change.position);
+        Self(own)
+    }
+
+    fn originals(&self) -> impl Iterator<Item = &'a Change> {
+        let is_original = |kind: Kind| !(kind.is_reversal() || kind.is_follow_up() || kind == Kind::EVENT);
+        self.0.iter().copied().filter(move |change| is_original(change.kind))
+    }
+
+    /// Of a declined hold and the forced one that overruled it, this is the latter.
+    fn original(&self) -> Option<&'a Change> {
+        self.originals().max_by_key(|change| change.kind == Kind::FORCE_HOLD)
+    }
+
+    fn reversal(&self) -> Option<&'a Change> {
+        self.0.iter().copied().find(|change| change.kind == Kind::REVERSE)
+    }
+
+    /// The decision that a plain request either repeats or is in conflict with.
+    fn in_place_of(&self, request: &Request) -> Option<&'a Change> {
+        let is_same = |change: &&Change| asks_the_same(change, request, &Annotations::default());
+        match request.kind {
+            Kind::REVERSE => self.reversal(),
+            Kind::REVERSE_PART => self.0.iter().copied().find(is_same),
+            kind => (self.originals().find(is_same))
+                .or(self.original().filter(|change| !kind.overrules(change.kind, change.outcome))),
         }
-        let is_redirected = FollowUp::sought_by(&request).is_some_and(|it| it.kind.goes_to_quoted_increase());
-        let found = original.filter(|&id| changes.iter().any(|change| change.id == id));
-        let found = self.follow_ups.stands_for().filter(|_| is_redirected).or(found);
-        Self { approval: found.map(|hold| Approval { kind: request.kind, amount: 0, hold }), ..late }
+    }
+
+    fn leaving(&self) -> Option<u64> {
+        let counts = |it: &&&Change| it.kind == Kind::REVERSE_PART && it.kind.counts_as_reversal(it.outcome);
+        self.0.iter().filter(counts).map(|part| part.amount.cast_unsigned()).min()
+    }
+
+    fn approval(&self) -> Option<Approval> {
+        let &Change { kind, amount, hold, .. } = self.original().filter(|it| it.outcome == Outcome::OK)?;
+        let posted: i128 = self.0.iter().map(|change| i128::from(change.posted_change)).sum();
+        let amount = if kind.is_debit() { -posted } else { amount.into() };
+        Some(Approval {
+            kind,
+            amount: amount.clamp(0, i64::MAX.into()) as u64,
+            hold: hold.unwrap_or_default(),
+        })
     }
 }
 
 /// What an earlier release archived has no terms, and is compared without them.
-fn asks_the_same(change: &Change, request: &Request) -> bool {
+fn asks_the_same(change: &Change, request: &Request, annotations: &Annotations) -> bool {
+    let is_full_reversal = Event::parse(request).is_some_and(|event| event.is_full_reversal());
+    let has_same_currency = match (change.annotations().currency, annotations.currency) {
+        _ if request.kind == Kind::REVERSE || is_full_reversal => true,
+        (Some(first), Some(now)) => first == now,
+        (None, Some(_)) => request.kind != Kind::OPEN,
+        (_, None) => true,
+    };
     let has_same_amount = change.kind.names_no_amount() || change.amount == request.amount.cast_signed();
     let has_same_terms = change.terms == 0 || change.terms == request.terms();
-    change.kind == request.kind && has_same_amount && has_same_terms && change.hold == request.hold()
-}
-
-fn follow_ups(request: &Request, original: Option<&Change>, changes: &[Change]) -> FollowUps {
-    let mut follow_ups = FollowUps::default();
-    for change in changes.iter().filter(|change| !change.is_expiry()) {
-        follow_ups.add(change.kind, change.outcome, change.amount.cast_unsigned(), change.hold);
-    }
-    let counts = |it: &&Change| {
-        it.kind == Kind::REVERSE_PART && matches!(it.outcome, Outcome::OK | Outcome::NOTHING_TO_REVERSE)
-    };
-    let parts = changes.iter().filter(counts).map(|part| (part.amount.cast_unsigned(), part.terms));
-    let Some(least) = parts.clone().min() else { return follow_ups };
-    let Some(debited) = debited(request, original, &follow_ups) else {
-        return FollowUps { leaving: least.0, replaced: least.1, ..follow_ups };
-    };
-    // What one leaves depends on the others, and a late request has no room for them all.
-    let own = (request.kind == Kind::REVERSE_PART).then(|| (request.amount, request.terms()));
-    let all =
-        Vec::from_iter(parts.chain(own).map(|(leaving, replaced)| Reversal::archived(leaving, replaced)));
-    let leaving = Reversal::left_of(&all, Kind::AUTHORIZE, debited);
-    FollowUps { leaving, counts_this_reversal: own.is_some(), ..follow_ups }
-}
-
-/// What the debit that `request` is, or reverses in part, comes to before any reversal. `None` for anything else, and for one that
-/// may be approved in part, of which the least that a reversal leaves stands.
-fn debited(request: &Request, original: Option<&Change>, follow_ups: &FollowUps) -> Option<u64> {
-    let kind = follow_ups.original.unwrap_or(request.kind);
-    let approved = original.filter(|it| it.outcome == Outcome::OK).map(|it| it.amount.max(0).cast_unsigned());
-    let amount = match request.kind {
-        Kind::REVERSE_PART => follow_ups.overruling().map(|it| it.amount).or(approved),
-        own => own.is_debit().then_some(request.amount),
-    };
-    amount.filter(|_| kind.is_debit() && kind != Kind::AUTHORIZE_UP_TO)
-}
-
-fn approval(original: Option<&Change>, follow_ups: &FollowUps, changes: &[Change]) -> Option<Approval> {
-    let ours = original.filter(|it| it.outcome == Outcome::OK).map(|it| Approval {
-        kind: it.kind,
-        amount: it.amount.max(0).cast_unsigned(),
-        hold: it.hold.unwrap_or_default(),
-    });
-    let approval = follow_ups.overruling().or(ours)?;
-    let posted: i128 = changes.iter().map(|change| i128::from(change.posted_change)).sum();
-    let standing = (-posted).clamp(0, i64::MAX.into()) as u64;
-    Some(if approval.kind.is_debit() { Approval { amount: standing, ..approval } } else { approval })
+    let has_same_hold =
+        request.kind.is_reversal() || request.kind == Kind::EVENT || change.hold == request.hold();
+    change.kind == request.kind && has_same_currency && has_same_amount && has_same_terms && has_same_hold
 }
 
 fn payload_of(change: &Change, original: Option<&Change>) -> Vec<u8> {
-    let net = change.available_change.wrapping_sub(change.arrears_change);
+    let &Change { posted_change, arrears_change, .. } = change;
+    let net = change.available_change.wrapping_sub(arrears_change);
     let amount = match change.kind {
         _ if change.outcome != Outcome::OK => 0,
-        Kind::OVERRULE_DEBIT if change.posted_change >= 0 => 0,
+        Kind::EVENT => {
+            let approved = change.fact().map_or(0, |fact| fact.approved);
+            let held_change = posted_change.wrapping_sub(net);
+            return Applied { approved, posted_change, held_change, arrears_change }.to_bytes().into();
+        }
         kind if kind.is_forced() => {
-            let amount = if kind == Kind::OVERRULE_DEBIT {
-                change.posted_change.wrapping_neg()
-            } else {
-                change.amount
-            };
             let [amount, to_arrears, from_hold] =
-                [amount, change.arrears_change, net.wrapping_sub(change.posted_change)]
+                [change.amount, arrears_change, net.wrapping_sub(posted_change)]
                     .map(|amount| amount.max(0).cast_unsigned());
             return Posting { amount, to_arrears, from_hold }.to_bytes().into();
         }
         Kind::REVERSE if original.is_some_and(|original| original.kind == Kind::AUTHORIZE) => 0,
-        Kind::AUTHORIZE_UP_TO | Kind::PLACE_HOLD_UP_TO | Kind::REDUCE_HOLD | Kind::REVERSE_PART => net,
+        Kind::AUTHORIZE_UP_TO | Kind::REVERSE_PART => posted_change,
+        Kind::PLACE_HOLD_UP_TO | Kind::REDUCE_HOLD => net,
         kind if kind.returns_amount() => change.amount,
         _ => 0,
     };

@@ -116,6 +116,28 @@ pub enum Bug {
     SpendPendingRefund,
     /// A reversal gives back what a partial reversal has already given.
     ForgetPartialReversal,
+    /// Purchases, Rule 1: an event is a repeat of any other with its step and class.
+    IgnoreContent,
+    /// Purchases, Rule 2: a row counts only for a step that has had no message.
+    MessagesOutrankRow,
+    /// Purchases, Rule 2: what we approved stands, whatever the network's advice says.
+    RequestOutranksAdvice,
+    /// Purchases, Rule 3: only the largest presentment is posted.
+    PostLargestPresentment,
+    /// Purchases, Rule 3: a row does not look for a capture that may be the same payment.
+    OverlookCaptures,
+    /// Purchases, Rule 4: a hold that has ended comes back with the next event.
+    ForgetTheEnd,
+    /// Purchases, Rule 4: so does one that has expired.
+    HoldOutlivesItsWeek,
+    /// Purchases, Rule 5: a request is approved although its step has an event.
+    ApproveOvertakenRequest,
+    /// Purchases, Rule 6: a purchase that the ledger has forgotten is taken to have no events.
+    DecideWithoutRecord,
+    /// Purchases, Rule 6: a hold's copy of its record is not kept up to date.
+    StaleCopyInHold,
+    /// Purchases, Rule 7: what was decided since the archive's end is not looked for.
+    IgnoreMarks,
     /// Rule 13: a router reports a refusal although an earlier attempt went unanswered.
     RefuseAfterLostAttempt,
     /// Rule 13: a replica takes requests under a session that it has given up.

@@ -2,8 +2,8 @@
 //! is called a command.
 
 use crate::{
-    Annotations, Applied, CardRequest, Event, Exception, FollowUp, Instruction, Kind, Late, LinkedCard,
-    Malformed, Posting, Reader, Resolution, Statement, Unwrapped,
+    Annotations, Applied, CardRequest, Event, Exception, Instruction, Kind, Late, LinkedCard, Malformed,
+    Posting, Reader, Resolution, Statement, Unwrapped,
 };
 
 /// Any `u64` can number an account.
@@ -59,8 +59,6 @@ impl<'a> Request<'a> {
     const HOLD_COST: usize = 8;
     /// A late request may search the idempotency table this many times.
     const LATE_COST: usize = 32;
-    /// The search for a repeat's original looks under each of 180 seconds.
-    const SEARCH_COST: usize = 100;
 
     /// Whether its kind, amount and payload make sense. That takes no ledger to tell, so an invalid request can be
     /// refused wherever it is first seen.
@@ -99,7 +97,7 @@ impl<'a> Request<'a> {
                 amount >= i64::from_le_bytes(limit) && profile.len() <= Self::MAX_PROFILE_BYTES
             }),
             Kind::WRITE_PROFILE => (1..=Self::MAX_PROFILE_BYTES).contains(&self.payload.len()),
-            _ => Instruction::parse(&self).is_some() || FollowUp::parse(&self).is_some(),
+            _ => Instruction::parse(&self).is_some(),
         }
     }
 
@@ -130,14 +128,8 @@ impl<'a> Request<'a> {
             _ => 0,
         };
         let least = match self.kind {
-            kind if kind.base() == Kind::FIND_ORIGINAL => Self::SEARCH_COST,
             kind if kind.is_late() => Self::LATE_COST,
-            kind if kind.base().changes_hold()
-                || kind.base().is_follow_up()
-                || kind.base() == Kind::EVENT =>
-            {
-                Self::HOLD_COST
-            }
+            kind if kind.base().changes_hold() || kind.base() == Kind::EVENT => Self::HOLD_COST,
             _ => 1,
         };
         (self.encoded_len() + answer_bytes).div_ceil(Self::HEAD_BYTES).max(least)
@@ -147,17 +139,13 @@ impl<'a> Request<'a> {
     pub fn hold(&self) -> Option<RequestId> {
         match self.kind {
             kind if kind.opens_hold() => Some(self.id),
-            _ => Instruction::parse(self).map_or_else(|| FollowUp::parse(self)?.hold(), Instruction::hold),
+            _ => Instruction::parse(self)?.hold(),
         }
     }
 
     /// Stands for what the payload of a request without annotations says besides its [hold](Self::hold): a lifetime, a limit or
     /// a profile, say. It is zero if there is nothing. With it the feed tells a retry from another request under the same ID.
     pub fn terms(&self) -> u64 {
-        if let Some(FollowUp::ReversePart { replaced, .. }) = FollowUp::parse(self) {
-            // A late request needs the amount itself.
-            return replaced;
-        }
         let says_nothing =
             self.payload.is_empty() || self.hold().is_some_and(|hold| self.payload == hold.0.to_le_bytes());
         // Any JSON parser keeps 53 bits exact.

@@ -1,11 +1,12 @@
-//! Postings, refunds, linked cards, annotations and late requests: through the ledger, its checkpoints and its feed.
+//! Events, exceptions, postings, refunds, linked cards, annotations and late requests: through the ledger, its checkpoints and its feed.
 
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use types::{
-    AccountId, Annotations, Approval, Branch, Currency, Entry, Epoch, Kind, Late, Lineage, LinkedCard, Point,
-    Posting, ReplicaId, Request, RequestId, Requests, Statement,
+    AccountId, Annotations, Applied, Approval, Branch, Capture, Choice, Currency, Entry, Epoch, Event,
+    EventClass, Exception, ExceptionKey, Fact, Facts, Kind, Late, Lineage, LinkedCard, Outcome, Point,
+    Posting, ReplicaId, Request, RequestId, Requests, Resolution, Statement, Step,
 };
 
 use crate::cluster::START;
@@ -34,6 +35,8 @@ struct Command {
     id: Option<u8>,
     hold: Option<u8>,
     amount: Edge,
+    /// It takes the place of the kind, unless that is an exception's.
+    event: Option<AnyEvent>,
     annotations: Option<(u8, bool)>,
     late: Option<ArchiveWord>,
     payload_edit: Option<Edit>,
@@ -46,12 +49,51 @@ struct ArchiveWord {
     is_reversed: bool,
     approval: Option<(u8, Edge)>,
     cap_day: u8,
+    leaving: Edge,
+    /// Each with what was approved and counted.
+    events: Vec<(AnyEvent, Edge, Edge)>,
+    captures: Vec<Edge>,
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+struct AnyEvent {
+    step: u8,
+    class: u8,
+    amount: Edge,
+    fee: Option<Edge>,
+    /// Whether it is a refund's, is final, may be approved in part, and has another digest.
+    flags: [bool; 4],
+}
+
+impl AnyEvent {
+    fn event(self) -> Event {
+        let [is_refund, is_final, up_to, has_digest] = self.flags;
+        let step = Step::from_code([1, 2, 100, 101, 102][usize::from(self.step % 5)]).expect("it is a step");
+        let (class, amount) =
+            (EventClass::ALL[usize::from(self.class % 4)], self.amount.value().cast_signed());
+        let fee = self.fee.map_or(0, |fee| fee.value().cast_signed());
+        Event { step, class, is_refund, amount, fee, is_final, up_to, digest: has_digest.into() }
+    }
+}
+
+impl ArchiveWord {
+    fn facts(&self) -> Facts {
+        let mut facts = Facts::default();
+        for &(event, approved, counted) in &self.events {
+            let (approved, counted) = (approved.value(), counted.value().cast_signed());
+            facts.add(Fact { event: event.event(), approved, cap_day: self.cap_day.into(), counted });
+        }
+        self.captures
+            .iter()
+            .for_each(|it| facts.add_capture(Capture { amount: it.value(), is_refund: false }));
+        facts
+    }
 }
 
 impl Command {
     fn encode(&self, now_millis: u64, branch: Branch, ids: &mut Vec<RequestId>, out: &mut Vec<u8>) {
         let earlier = |which: Option<u8>| ids.get(usize::from(which?) % ids.len().max(1)).copied();
-        let (kind, hold) = (Kind(self.kind % 46), earlier(self.hold));
+        let (kind, hold) = (Kind(self.kind % 59), earlier(self.hold));
         let id = earlier(self.id).unwrap_or(RequestId::new(now_millis, ids.len() as u128));
         ids.push(id);
         let payload: Vec<u8> = match (kind.0, hold) {
@@ -59,9 +101,17 @@ impl Command {
             (16 | 30..=32 | 45, _) => u64::from(hold.is_some()).to_le_bytes().into(),
             (_, hold) => hold.map_or(Vec::new(), |hold| hold.0.to_le_bytes().into()),
         };
-        let [first, second, third] = &mut [const { Vec::new() }; 3];
+        let ([first, second, third, own], fixed) = (&mut [const { Vec::new() }; 4], &mut [0; Event::BYTES]);
         let (account, amount) = (AccountId(self.account.into()), self.amount.value());
-        let mut request = Request { kind, id, account, amount, payload: &payload };
+        let choice = hold.map_or(Choice::Dismiss, Choice::New);
+        let mut request = match (self.event.map(AnyEvent::event), kind) {
+            (Some(event), Kind::EXCEPTION) => {
+                Exception::new(event, Outcome::UNKNOWN_CARD).request(account, id, own)
+            }
+            (Some(event), _) => event.request(account, id, fixed),
+            (None, Kind::RESOLVE) => Resolution { key: ExceptionKey(amount), choice }.request(id, own),
+            (None, _) => Request { kind, id, account, amount, payload: &payload },
+        };
         if let Some((currency, is_card_blocked)) = self.annotations {
             let (currency, merchant) = (Currency::new((currency % 3).into()), "CAFE");
             request = request.annotate(
@@ -69,33 +119,27 @@ impl Command {
                 first,
             );
         }
-        if let Some(ArchiveWord { lag_millis, is_reversed, approval, cap_day }) = self.late {
+        if let Some(word @ &ArchiveWord { lag_millis, is_reversed, approval, cap_day, leaving, .. }) =
+            self.late.as_ref()
+        {
             let complete_before_millis = now_millis.wrapping_add_signed(-i64::from(lag_millis));
             let approval = approval.map(|(kind, amount)| Approval {
                 kind: Kind(kind),
                 amount: amount.value(),
                 hold: hold.unwrap_or_default(),
             });
-            let (branch, cap_day) = (Some(branch), cap_day.into());
-            request = Late {
-                is_ambiguous: false,
-                is_young: false,
-                is_vacated: false,
-                complete_before_millis,
-                is_reversed,
-                approval,
-                branch,
-                cap_day,
-                follow_ups: Default::default(),
-            }
-            .wrap(request, second);
+            let (cap_day, leaving) = (cap_day.into(), leaving.value());
+            let record = Some((hold.unwrap_or(id), word.facts()));
+            request =
+                Late { complete_before_millis, branch, is_reversed, approval, cap_day, leaving, record }
+                    .wrap(request, second);
         }
         let payload = edited(request.payload, self.payload_edit.as_slice());
         Request { payload: &payload, ..request }.sent_by("bank", third).encode(out);
     }
 }
 
-/// Account 0 is opened first.
+/// Account 0 is opened first, with a currency.
 fn log(commands: &[Command]) -> Vec<Entry> {
     let (mut end, mut time, mut ids) = (Point::default(), START, Vec::new());
     let mut branch = Branch::default();
@@ -109,6 +153,9 @@ fn log(commands: &[Command]) -> Vec<Entry> {
             amount: 100,
             payload: &[0; 8],
         };
+        let buffer = &mut Vec::new();
+        let open =
+            open.annotate(&Annotations { currency: Currency::new(1), ..Annotations::default() }, buffer);
         let count = if command.follows_flood { FLOOD } else { ids.is_empty().into() };
         (0..count).for_each(|number| {
             Request { id: RequestId::new(time.millis(), 1 << 32 | number), ..open }.encode(&mut frame)
@@ -134,14 +181,20 @@ pub fn purchases(purchases: Purchases) {
 
 /// Any bytes, as the payload of an answer, and as requests to which a router adds their author.
 pub fn payloads(input: &[u8]) {
-    _ = (Statement::decode(input), Posting::decode(input), LinkedCard::decode(input), Lineage::decode(input));
+    _ = (
+        Applied::decode(input),
+        Statement::decode(input),
+        Posting::decode(input),
+        LinkedCard::decode(input),
+        Lineage::decode(input),
+    );
     let longest = "n".repeat(Annotations::MAX_NAME_BYTES);
     for request in Requests::new(input).filter(|request| request.is_valid()) {
         let buffer = &mut Vec::new();
         let passed_on = request.sent_by(&longest, buffer);
         assert!(passed_on.is_valid() && passed_on.cost() <= Request::MAX_COST, "{passed_on:?}");
         let [sent, got] = [request, passed_on].map(|request| request.unwrapped().expect("it is valid"));
-        assert_eq!((sent.request, sent.late), (got.request, got.late));
+        assert_eq!((sent.request, &sent.late), (got.request, &got.late));
         let author = if request.kind.records_author() { &longest } else { "" };
         assert_eq!(got.annotations, Annotations { author, ..sent.annotations });
     }

@@ -72,6 +72,16 @@ pub struct Need {
     pub is_lopsided: bool,
 }
 
+impl std::iter::Sum for Need {
+    fn sum<I: Iterator<Item = Self>>(needs: I) -> Self {
+        let none = Self { bytes: 0, is_lopsided: false };
+        needs.fold(none, |sum, need| Self {
+            bytes: sum.bytes + need.bytes,
+            is_lopsided: sum.is_lopsided || need.is_lopsided,
+        })
+    }
+}
+
 pub struct Buckets {
     budget: usize,
     strays: Map<Stray, ()>,

@@ -8,26 +8,29 @@
 //! a keyed hash of the real one. Those are forgotten in the order of their decisions, like any others, and need no memory or
 //! checkpoint of their own. A late request searches the periods from the archive's end until now. An ID is *old* after
 //! the retry window, so a decision that left no stand-in was made by then, and the archive must reach past that too.
+//!
+//! The stand-in of an event, or of a late request, has its answer. Any other is a bare *mark*, which makes a late request wait until
+//! the archive has passed it.
+
+use std::ops::RangeInclusive;
 
 use types::planted::Bug;
-use types::{AccountId, HashKey, HashUse, Kind, Outcome, RequestId};
-use xxhash_rust::xxh3::xxh3_128;
+use types::{HashKey, Kind, Outcome, RequestId};
 
+use super::chains::{Chain, derived};
 use super::{Detail, Framed, IdempotencyTable, RequestKey, Reservation, StoredResponse};
-use crate::Rules;
-use crate::annex::Day;
 
 const PERIODS_IN_WINDOW: u64 = 8;
 /// Bounds the work of a late request, and so how far the archive may lag: four retry windows.
 const MOST_PERIODS: u64 = 32;
-/// The kind of a stand-in that says only that something was decided.
-const MARK: Kind = Kind(Kind::LATE);
+/// How many bare marks an ID gets in one period. The last of them stands for the rest of the period.
+const MOST_MARKS: usize = 8;
 
 /// Proof that there is space for one stand-in.
 pub struct LateReservation(Reservation, RequestKey);
 
 impl IdempotencyTable {
-    /// Whether a decision under this ID must be [marked](Self::mark).
+    /// Whether a decision under this ID must be [marked](Self::mark_if_old).
     #[inline]
     pub fn is_old(&self, id: RequestId, now_millis: u64) -> bool {
         id.millis() + self.retry_window_millis < now_millis
@@ -37,85 +40,42 @@ impl IdempotencyTable {
         (self.retry_window_millis / PERIODS_IN_WINDOW).max(1)
     }
 
-    fn stand_in(&self, hash_key: &HashKey, account: AccountId, id: RequestId, millis: u64) -> RequestKey {
-        let start = millis - millis % self.period_millis();
-        // The real ID is not kept, so whoever could make two stand-ins collide would get another request's answer.
-        let half = |which| {
-            u128::from(hash_key.hash_words(HashUse::StandIn, [id.0 as u64, (id.0 >> 64) as u64, which]))
-        };
-        let unique =
-            if self.rules >= Rules::Third { half(1) << 64 | half(0) } else { xxh3_128(&id.0.to_le_bytes()) };
-        RequestKey::new(hash_key, account, RequestId::new(start, unique))
+    /// A restore may have put the horizon a little past what is old.
+    pub(super) fn must_mark(&self, id: RequestId, now_millis: u64) -> bool {
+        (self.is_old(id, now_millis) || id.millis() < *self.horizon_millis)
+            && !Bug::NoMarkForOldId.is_planted()
     }
 
-    /// Notes that something is about to be decided under the old ID of `key`, or returns the refusal.
-    pub fn mark(
+    /// The stand-ins of `key` in the period of `millis`.
+    pub(super) fn chain_at(&self, hash_key: &HashKey, key: &RequestKey, millis: u64) -> Chain {
+        let id = derived(hash_key, key.id, millis - millis % self.period_millis(), 0);
+        let mut chain = self.chain(hash_key, &RequestKey::new(hash_key, key.account, id));
+        chain.entries.retain(|stored| stored.kind.is_late());
+        chain
+    }
+
+    /// Notes that something is about to be decided under the ID of `key`, if that is old, or returns the refusal.
+    pub fn mark_if_old(
         &mut self,
         hash_key: &HashKey,
         key: &RequestKey,
         framed: Framed,
         now_millis: u64,
     ) -> Result<(), Outcome> {
-        self.mark_with(hash_key, key, 0, framed, now_millis)
-    }
-
-    /// The same under its name alone, if it can be a card network's message, which may come again with another time.
-    pub fn mark_name(
-        &mut self,
-        hash_key: &HashKey,
-        key: &RequestKey,
-        framed: Framed,
-        now_millis: u64,
-    ) -> Result<(), Outcome> {
-        if !self.matches_far_repeats(key) {
+        if !self.must_mark(key.id, now_millis) {
             return Ok(());
         }
-        self.mark_with(hash_key, &name_of(hash_key, key), key.id.millis(), framed, now_millis)
-    }
-
-    fn mark_with(
-        &mut self,
-        hash_key: &HashKey,
-        key: &RequestKey,
-        terms: u64,
-        framed: Framed,
-        now_millis: u64,
-    ) -> Result<(), Outcome> {
-        let &RequestKey { account, id, .. } = key;
-        let (kind, outcome) = (MARK, Outcome::UNKNOWN);
-        let mark = StoredResponse { account, id, kind, terms, outcome, balance: 0, framed, detail: None };
-        let reservation = self.reserve_late(hash_key, key, now_millis)?;
-        self.remember_late(reservation, &mark, now_millis);
+        let stand_ins = self.chain_at(hash_key, key, now_millis).entries;
+        let marks = Vec::from_iter(stand_ins.iter().filter(|stored| stored.kind == StoredResponse::MARK));
+        if marks.iter().any(|mark| mark.decided_millis() >= now_millis) {
+            return Ok(());
+        }
+        let end_of_period = (now_millis + 1).next_multiple_of(self.period_millis()) - 1;
+        let until_millis = if marks.len() + 1 < MOST_MARKS { now_millis } else { end_of_period };
+        let reservation = self.reserve_late(hash_key, key, StoredResponse::MARK, now_millis)?;
+        let mark = StoredResponse::bare(StoredResponse::MARK, key, framed, Detail::default());
+        self.remember_late(reservation, &mark, until_millis);
         Ok(())
-    }
-
-    /// Refuses unless the archive has all that was decided under old IDs with the name of `key` and another time.
-    pub(super) fn check_name_is_archived(
-        &self,
-        hash_key: &HashKey,
-        key: &RequestKey,
-        complete_before_millis: u64,
-        now_millis: u64,
-    ) -> Result<(), Outcome> {
-        let marks =
-            self.stand_ins_since(hash_key, &name_of(hash_key, key), complete_before_millis, now_millis)?;
-        let is_unseen = |mark: &StoredResponse| {
-            mark.terms != key.id.millis() && decided_millis(mark) >= complete_before_millis
-        };
-        if marks.iter().any(is_unseen) { Err(Outcome::ARCHIVE_BEHIND) } else { Ok(()) }
-    }
-
-    /// Refuses unless the archive has all that was decided under the forgotten ID of `key`.
-    pub fn check_is_archived(
-        &self,
-        hash_key: &HashKey,
-        key: &RequestKey,
-        complete_before_millis: u64,
-        now_millis: u64,
-    ) -> Result<(), Outcome> {
-        let stand_ins = self.stand_ins_since(hash_key, key, complete_before_millis, now_millis)?;
-        let is_unseen = |stored: &StoredResponse| decided_millis(stored) >= complete_before_millis;
-        if stand_ins.iter().any(is_unseen) { Err(Outcome::ARCHIVE_BEHIND) } else { Ok(()) }
     }
 
     /// The first answer to a late request of this kind and with these terms, if it has had one. It is refused unless nothing
@@ -129,7 +89,7 @@ impl IdempotencyTable {
         now_millis: u64,
     ) -> Result<Option<StoredResponse>, Outcome> {
         let stand_ins = self.stand_ins_since(hash_key, key, complete_before_millis, now_millis)?;
-        let is_unseen = |stored: &StoredResponse| decided_millis(stored) >= complete_before_millis;
+        let is_unseen = |stored: &StoredResponse| stored.decided_millis() >= complete_before_millis;
         match stand_ins.iter().find(|stored| (stored.kind.base(), stored.terms) == (kind, terms)) {
             None if stand_ins.iter().any(is_unseen) => Err(Outcome::ARCHIVE_BEHIND),
             first => Ok(first.copied()),
@@ -137,7 +97,7 @@ impl IdempotencyTable {
     }
 
     /// Those of `key` from the period of the archive's end on, or the refusal if some may be forgotten.
-    fn stand_ins_since(
+    pub fn stand_ins_since(
         &self,
         hash_key: &HashKey,
         key: &RequestKey,
@@ -153,21 +113,42 @@ impl IdempotencyTable {
         if !spans_meet && !Bug::TrustAnyArchive.is_planted() {
             return Err(Outcome::ARCHIVE_BEHIND);
         }
-        Ok((first.max(last.saturating_sub(MOST_PERIODS))..=last)
-            .flat_map(|number| self.all_under(&self.stand_in(hash_key, key.account, key.id, number * period)))
-            .filter(|stored| stored.kind.is_late())
-            .collect())
+        Ok(self.stand_ins_in(hash_key, key, first.max(last.saturating_sub(MOST_PERIODS))..=last))
     }
 
-    /// Makes space for a stand-in for `key`, or returns the refusal.
+    /// Those of `key` in the last retry window.
+    pub fn latest_stand_ins(
+        &self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        now_millis: u64,
+    ) -> Vec<StoredResponse> {
+        let last = now_millis / self.period_millis();
+        self.stand_ins_in(hash_key, key, last.saturating_sub(PERIODS_IN_WINDOW)..=last)
+    }
+
+    fn stand_ins_in(
+        &self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        periods: RangeInclusive<u64>,
+    ) -> Vec<StoredResponse> {
+        periods
+            .flat_map(|number| self.chain_at(hash_key, key, number * self.period_millis()).entries)
+            .collect()
+    }
+
+    /// Makes space for a stand-in of this kind for `key`, or returns the refusal.
     pub fn reserve_late(
         &mut self,
         hash_key: &HashKey,
         key: &RequestKey,
+        kind: Kind,
         now_millis: u64,
     ) -> Result<LateReservation, Outcome> {
-        let key = self.stand_in(hash_key, key.account, key.id, now_millis);
-        let reservation = self.recall(&key).and_then(|recalled| self.reserve(&key, &recalled, now_millis));
+        let key = self.chain_at(hash_key, key, now_millis).end;
+        let reservation =
+            self.recall(&key).and_then(|recalled| self.reserve(&key, &recalled, kind, now_millis));
         // It is not the request's own ID that would be too old.
         Ok(LateReservation(reservation.or(Err(Outcome::OVERLOADED))?, key))
     }
@@ -179,18 +160,6 @@ impl IdempotencyTable {
         stored_response: &StoredResponse,
         now_millis: u64,
     ) {
-        let detail = Some(Detail { day: Day(now_millis), ..stored_response.detail.unwrap_or_default() });
-        let kind = Kind(stored_response.kind.0 | Kind::LATE);
-        self.remember(reservation, &key, &StoredResponse { id: key.id, kind, detail, ..*stored_response });
+        self.remember(reservation, &key, &stored_response.as_stand_in(key.id, now_millis));
     }
-}
-
-/// Stands for all its times.
-fn name_of(hash_key: &HashKey, key: &RequestKey) -> RequestKey {
-    RequestKey::new(hash_key, key.account, RequestId::new(0, key.id.0))
-}
-
-/// No reversal goes by a stand-in, so it has the time of its decision in place of the day.
-fn decided_millis(stand_in: &StoredResponse) -> u64 {
-    stand_in.detail.unwrap_or_default().day.0
 }

@@ -11,44 +11,37 @@
 //! others like it, and opens no table by itself, so it does not take the space of the timely ones.
 
 mod buckets;
-mod forgotten_names;
+mod chains;
 mod late;
-mod namesakes;
 mod pages;
-mod repeats;
 mod room;
 mod stored_response;
 mod streams;
 
 use types::cache::Address;
 use types::planted::Bug;
-use types::{AccountId, HashKey, Kind, Malformed, Outcome, Settings};
+use types::{HashKey, Kind, Malformed, Outcome, Settings};
 
-use buckets::Buckets;
 pub use buckets::RequestKey;
-pub use forgotten_names::ForgottenNames;
-use namesakes::Namesakes;
-pub use namesakes::{Name, second_of};
+use buckets::{Buckets, Need};
 use pages::Pages;
-pub use repeats::{Likeness, Search, seems_to_keep_its_time};
 use room::Gauge;
-pub use stored_response::{Detail, Framed, StoredResponse};
+pub use stored_response::{Detail, Framed, Origin, StoredEvent, StoredResponse};
 use streams::Stream;
 pub use streams::Streams;
-pub use types::are_one_message;
 
 use crate::image::Sum;
 use crate::index::Vacancy;
 use crate::region::BATCH;
 use crate::undo::{UndoStep, Value};
-use crate::{Memory, OutOfMemory, Part, PartKey, Rules};
+use crate::{Memory, OutOfMemory};
 
 /// How `id_memory` is divided. A payment takes 26 to 29 bytes in its page and 14 in its bucket.
 /// A budget under 4 KiB is taken to be about that.
 const PAGES_SHARE: usize = 2;
 const BUCKETS_SHARE: usize = 1;
 
-/// What the table has under one account and ID, but for partial reversals and follow-ups, of which there can be several.
+/// What the table has under one account and ID, but for partial reversals, events and notes, of which there can be several.
 pub struct Recalled {
     /// Of a declined hold and the forced one that [overruled](Kind::overrules) it, this is the latter.
     pub original: Option<Offset>,
@@ -72,7 +65,6 @@ pub struct IdempotencyTable {
     pub pages: Pages,
     streams: Streams,
     buckets: Buckets,
-    namesakes: Namesakes,
     /// IDs from before this millisecond are too old.
     horizon_millis: Value<u64>,
     retry_window_millis: u64,
@@ -80,8 +72,6 @@ pub struct IdempotencyTable {
     pub refusals: u64,
     /// Nor is this.
     gauge: Gauge,
-    /// See [`Ledger::follow`](crate::Ledger::follow).
-    pub rules: Rules,
 }
 
 /// What the pages and the buckets get of `budget`.
@@ -101,12 +91,10 @@ impl IdempotencyTable {
             streams: Streams::new(retry_window_millis, pages.count_in(for_pages)),
             pages,
             buckets,
-            namesakes: Namesakes::new(settings.id_memory),
             horizon_millis: Value::new(0),
             retry_window_millis,
             refusals: 0,
             gauge: Gauge::default(),
-            rules: Rules::LATEST,
         })
     }
 
@@ -122,16 +110,13 @@ impl IdempotencyTable {
             pages,
             streams: _,
             buckets,
-            namesakes,
             horizon_millis,
             retry_window_millis: _,
             refusals: _,
             gauge: _,
-            rules: _,
         } = self;
         pages.undo_step(undo_step);
         buckets.undo_step(undo_step);
-        namesakes.undo_step(undo_step);
         horizon_millis.undo_step(undo_step);
     }
 
@@ -161,10 +146,8 @@ impl IdempotencyTable {
         let vacancy = self.buckets.visit_candidates(key, |offset| match self.pages.read(offset) {
             stored_response if (stored_response.account, stored_response.id) != (key.account, key.id) => {}
             stored_response if stored_response.kind == Kind::REVERSE => reversal = Some(Offset(offset)),
-            StoredResponse { kind, .. } if kind == Kind::REVERSE_PART || kind.is_follow_up() => {
-                has_others = true
-            }
             stored_response if stored_response.kind.is_late() => {}
+            stored_response if !stored_response.is_original() => has_others = true,
             stored_response if original.is_some() && stored_response.kind != Kind::FORCE_HOLD => {}
             _ => original = Some(Offset(offset)),
         });
@@ -190,30 +173,41 @@ impl IdempotencyTable {
     }
 
     #[inline]
-    fn check_age(&self, key: &RequestKey) -> Result<(), Outcome> {
+    pub fn check_age(&self, key: &RequestKey) -> Result<(), Outcome> {
         if key.id.millis() < *self.horizon_millis { Err(Outcome::TOO_OLD) } else { Ok(()) }
     }
 
-    /// Makes space for one stored response with this key, or returns the refusal.
+    /// Makes space for one stored response with this key and kind, or returns the refusal.
     #[inline(always)]
     pub fn reserve(
         &mut self,
         key: &RequestKey,
         recalled: &Recalled,
+        kind: Kind,
         now_millis: u64,
     ) -> Result<Reservation, Outcome> {
-        let stream = self.streams.of(key.id.millis().saturating_sub(now_millis));
-        if recalled.vacancy.is_some() && self.pages.obstacle(stream).is_none() {
+        let (stream, space) = (self.stream_of(key, now_millis), StoredResponse::space_for(kind));
+        let has_space =
+            self.pages.place_with(stream, space).is_some() || self.pages.obstacle(stream, 1, space).is_none();
+        if recalled.vacancy.is_some() && has_space {
             return Ok(Reservation { stream, vacancy: recalled.vacancy });
         }
-        self.forget_until_it_fits(key, stream, now_millis).map(|()| Reservation { stream, vacancy: None })
+        self.forget_until_they_fit(&[*key], stream, space, now_millis)
+            .map(|()| Reservation { stream, vacancy: None })
     }
 
+    #[inline(always)]
+    fn stream_of(&self, key: &RequestKey, now_millis: u64) -> Stream {
+        self.streams.of(key.id.millis().saturating_sub(now_millis))
+    }
+
+    /// The keys must be in different buckets, as an old ID and its stand-in are.
     #[cold]
-    fn forget_until_it_fits(
+    fn forget_until_they_fit(
         &mut self,
-        key: &RequestKey,
+        keys: &[RequestKey],
         stream: Stream,
+        space: usize,
         now_millis: u64,
     ) -> Result<(), Outcome> {
         if let Some(horizon) = self.buckets.surplus().and_then(|millis| self.horizon_past(millis, now_millis))
@@ -222,9 +216,10 @@ impl IdempotencyTable {
         }
         loop {
             // The horizon may have passed the very request that moved it.
-            self.check_age(key)?;
-            let need = self.buckets.need(key).filter(|need| !need.is_lopsided).ok_or(Outcome::OVERLOADED)?;
-            let obstacle = match self.pages.obstacle(stream) {
+            keys.iter().try_for_each(|key| self.check_age(key))?;
+            let needs = keys.iter().map(|key| self.buckets.need(key).filter(|need| !need.is_lopsided));
+            let need = needs.sum::<Option<Need>>().ok_or(Outcome::OVERLOADED)?;
+            let obstacle = match self.pages.obstacle(stream, keys.len(), space) {
                 Some(millis) => millis,
                 None if self.buckets.has_space_for(need) => return Ok(()),
                 None => self.buckets.oldest().expect("an empty pool has room"),
@@ -246,7 +241,6 @@ impl IdempotencyTable {
             *self.horizon_millis = horizon;
         }
         self.buckets.forget_before(horizon);
-        self.namesakes.forget_before(horizon, self.keeps_names());
         self.pages.forget_before(horizon);
     }
 
@@ -259,7 +253,6 @@ impl IdempotencyTable {
     ) {
         self.gauge.count_id();
         let offset = self.pages.append(stream, stored_response);
-        self.namesakes.note(stored_response, *self.horizon_millis, self.keeps_names());
         match vacancy {
             Some(vacancy) => self.buckets.fill(vacancy, key, offset),
             None => self.buckets.insert(key, offset),
@@ -282,41 +275,15 @@ impl IdempotencyTable {
         now_millis: u64,
     ) -> Result<(), Outcome> {
         let key = RequestKey::new(hash_key, stored_response.account, stored_response.id);
-        match self.recall(&key).and_then(|recalled| self.reserve(&key, &recalled, now_millis)) {
+        match self
+            .recall(&key)
+            .and_then(|recalled| self.reserve(&key, &recalled, stored_response.kind, now_millis))
+        {
             Ok(reservation) => self.remember(reservation, &key, stored_response),
-            Err(Outcome::TOO_OLD) => self.namesakes.note_forgotten(stored_response),
+            Err(Outcome::TOO_OLD) => {}
             Err(refusal) => return Err(refusal),
         }
         Ok(())
-    }
-
-    #[inline]
-    fn keeps_names(&self) -> bool {
-        self.rules >= Rules::Fifth
-    }
-
-    /// Notes the name of a late request, whose decision is only under a stand-in.
-    pub fn note_late_name(&mut self, stored_response: &StoredResponse) {
-        if self.keeps_names() {
-            self.namesakes.note_forgotten(stored_response);
-        }
-    }
-
-    /// Takes over the names that another shard has forgotten, of the accounts that are `wanted`.
-    pub fn adopt_names(&mut self, old: &Self, wanted: impl Fn(AccountId) -> bool) {
-        self.namesakes.forgotten.take_from(&old.namesakes.forgotten, wanted);
-        if !old.keeps_names() && old.horizon_millis() > 0 {
-            self.namesakes.forgotten.note_gap_before(second_of(old.horizon_millis()).saturating_add(1));
-        }
-    }
-
-    /// The part of a checkpoint that has the forgotten names.
-    pub fn names_part(&self) -> Option<Part> {
-        self.namesakes.forgotten.part(PartKey::ForgottenNames)
-    }
-
-    pub fn load_names(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
-        self.namesakes.forgotten.load(bytes)
     }
 
     /// Prepares to load this many pages, taken at this horizon.
@@ -330,8 +297,6 @@ impl IdempotencyTable {
     pub fn load(&mut self, hash_key: &HashKey, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
         let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
         let digest = self.pages.load(number, bytes, |stored_response, offset| {
-            // The checkpoint has the forgotten names already.
-            self.namesakes.note(stored_response, *self.horizon_millis, false);
             if stored_response.id.millis() >= *self.horizon_millis {
                 batch.push((RequestKey::new(hash_key, stored_response.account, stored_response.id), offset));
             }

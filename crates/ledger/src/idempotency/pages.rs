@@ -140,18 +140,21 @@ impl Pages {
         whole * self.page_bytes + timely.map_or(0, |place| self.pages[place].length)
     }
 
-    /// The place of the stream's last page, if another stored response fits there.
+    /// The place of the stream's last page, if it has this much `space`.
     #[inline]
-    fn place_with_space(&self, stream: Stream) -> Option<usize> {
+    pub fn place_with(&self, stream: Stream, space: usize) -> Option<usize> {
         self.filling[usize::from(stream.0)]
-            .filter(|&place| self.pages[place].length + StoredResponse::MAX_BYTES <= self.page_bytes)
+            .filter(|&place| self.pages[place].length + space <= self.page_bytes)
     }
 
-    /// If there is no space for a stored response: the time of the newest ID that must be forgotten to make some.
-    #[inline]
-    pub fn obstacle(&self, stream: Stream) -> Option<u64> {
-        (self.place_with_space(stream).is_none() && self.live.len() == self.page_count)
-            .then(|| self.full.keys().next().expect("there are more pages than streams").0)
+    /// If there is no space for `count` stored responses that each need this `space`: the time of the newest ID that must be
+    /// forgotten to make some.
+    pub fn obstacle(&self, stream: Stream, count: usize, space: usize) -> Option<u64> {
+        let left =
+            self.filling[usize::from(stream.0)].map_or(0, |place| self.page_bytes - self.pages[place].length);
+        let new_pages = count.saturating_sub(left / space).div_ceil((self.page_bytes - HEADER_BYTES) / space);
+        (self.live.len() + new_pages > self.page_count)
+            .then(|| self.full.keys().next().expect("there are two more pages than streams").0)
     }
 
     /// Lets go of the full pages whose IDs are all from before `millis`.
@@ -165,14 +168,14 @@ impl Pages {
     /// Returns the stored response's offset. There must be no [`Self::obstacle`].
     #[inline(always)]
     pub fn append(&mut self, stream: Stream, stored_response: &StoredResponse) -> usize {
+        let space = StoredResponse::space_for(stored_response.kind);
         let place = self
-            .place_with_space(stream)
+            .place_with(stream, space)
             .unwrap_or_else(|| self.turn_page(stream, self.next_number(), Origin::of(stored_response)));
         let page = self.pages.edit(place);
         let offset = place * self.page_bytes + page.length;
         Address::of(&self.bytes[offset]).lines_on(PREFETCH_LINES).prefetch();
-        page.length += stored_response
-            .encode(page.origin, self.bytes.edit_span(offset..offset + StoredResponse::MAX_BYTES));
+        page.length += stored_response.encode(page.origin, self.bytes.edit_span(offset..offset + space));
         page.newest_millis = page.newest_millis.max(stored_response.id.millis());
         offset
     }

@@ -5,11 +5,15 @@
 //! are counted from those of the page's first stored response.
 //!
 //! What does not fit that has all ones for the kind in its header, and goes on with its [`Detail`]:
-//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128, or a posting's two u64] | [reference u16] | [first shard u8 or u16]`.
+//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [a posting's two u64] | [first shard u16] | [event]`.
+//! An event is its fact, and then the packed changes that it has made.
 
-use types::packed::{pack, unpack, unzigzag, zigzag};
-use types::{AccountId, Kind, Malformed, Outcome, Reader, ReplicaId, RequestId, ShardId, Slot};
+use types::packed::{self, pack, unpack, unzigzag, zigzag};
+use types::{
+    AccountId, Applied, Event, Fact, Kind, Malformed, Outcome, Reader, ReplicaId, RequestId, ShardId, Slot,
+};
 
+use super::RequestKey;
 use crate::annex::Day;
 
 const KINDS: [Kind; 5] = [Kind::AUTHORIZE, Kind::CREDIT, Kind::REVERSE, Kind::OPEN, Kind::WRITE_PROFILE];
@@ -19,15 +23,16 @@ const OUTCOME_SHIFT: u32 = 20;
 /// The outcomes below this fit in the header.
 const SHORT_OUTCOMES: u8 = 16;
 const FIXED_BYTES: usize = 3 + 10;
-/// This leaves out the first shard's two bytes and the reference's, for which there is always space: neither the ID's time
-/// nor the day, which is a count or a time, ever packs into eight, and a day that is a time has no reference beside it.
-const DETAIL_BYTES: usize = 3 + 2 * 8 + 16;
+/// The longest stored response without its detail.
+const PLAIN_BYTES: usize = FIXED_BYTES + 5 * 8 + 4;
+/// The longest detail with none of its last four fields.
+const DETAIL_BYTES: usize = 3 + 2 * 8;
+/// The longest event, which has no amount, and whose day is at most a time.
+const EVENT_BYTES: usize = 2 + 8 + 2 + 5 * 8 + 2 + 3 * 8;
 /// Set in the widths of a detail that names its first shard.
 const HAS_FIRST_SHARD: u8 = 1 << 7;
-/// Set too if that takes two bytes.
-const FIRST_SHARD_IS_WIDE: u8 = 1 << 6;
-/// Set in the outcome of a detail that has a reference. No decided outcome has this bit.
-const HAS_REFERENCE: u8 = 1 << 7;
+/// Likewise, a hold.
+const HAS_HOLD: u8 = 1 << 6;
 
 /// Where a command stands in its shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,17 +64,40 @@ pub struct Detail {
     pub amount: u64,
     /// The day against whose cap it counts.
     pub day: Day,
-    /// The amount of a follow-up, or the one that a partial reversal replaces. Neither has a day, and this takes its bytes.
-    pub stated: u64,
-    /// For an increase, the hold that it is to add to. For an advice, the hold that it was matched to.
+    /// The hold that an increase adds to, or that a capture is noted under. A note has the ID that it points to.
     pub hold: RequestId,
     /// For a request that cannot be declined, as in its [`Posting`](types::Posting).
     pub to_arrears: u64,
     pub from_hold: u64,
-    /// Stands for the retrieval number of a card network's message, which its repeats have too. Zero if there is none.
-    pub reference: u16,
     /// The shard that gave the first answer, if a restore has moved the account to another.
     pub first_shard: Option<ShardId>,
+    pub event: Option<StoredEvent>,
+}
+
+/// An event, and the payload of its answer if that is `ok`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredEvent {
+    pub fact: Fact,
+    pub applied: Applied,
+}
+
+impl StoredEvent {
+    fn to_bytes(self) -> Vec<u8> {
+        let (mut bytes, Applied { posted_change, held_change, arrears_change, .. }) =
+            (Vec::new(), self.applied);
+        self.fact.encode(&mut bytes);
+        packed::append([posted_change, held_change, arrears_change].map(zigzag), 0, &mut bytes);
+        bytes
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let fact = Fact::decode(reader)?;
+        let [posted_change, held_change, arrears_change] = packed::take(reader)?.map(unzigzag);
+        Ok(Self {
+            fact,
+            applied: Applied { approved: fact.approved, posted_change, held_change, arrears_change },
+        })
+    }
 }
 
 impl Detail {
@@ -82,62 +110,46 @@ impl Detail {
         (self != Self::default() || !KINDS.contains(&kind) || outcome.0 >= SHORT_OUTCOMES).then_some(self)
     }
 
-    /// The sixteen bytes that some kinds add.
-    fn extra(self, kind: Kind) -> Option<u128> {
-        match kind {
-            _ if kind.names_hold_when_stored() => Some(self.hold.0),
-            _ if kind.base().is_forced() => {
-                Some(u128::from(self.from_hold) << 64 | u128::from(self.to_arrears))
-            }
-            _ => None,
+    #[cold]
+    fn encode(&self, kind: Kind, outcome: Outcome, out: &mut [u8]) -> usize {
+        let (widths, length) = pack([self.amount, self.day.0], &mut out[3..]);
+        let has_hold = self.hold != RequestId::default();
+        let flags =
+            (HAS_HOLD * u8::from(has_hold)) | (HAS_FIRST_SHARD * u8::from(self.first_shard.is_some()));
+        out[..3].copy_from_slice(&[kind.0, outcome.0, widths as u8 | flags]);
+        let mut length = 3 + length;
+        let mut append = |bytes: &[u8]| {
+            out[length..][..bytes.len()].copy_from_slice(bytes);
+            length += bytes.len();
+        };
+        if has_hold {
+            append(&self.hold.0.to_le_bytes());
         }
-    }
-
-    fn encode(self, kind: Kind, outcome: Outcome, out: &mut [u8]) -> usize {
-        let (widths, length) =
-            pack([self.amount, if states_amount(kind) { self.stated } else { self.day.0 }], &mut out[3..]);
-        out[..3].copy_from_slice(&[kind.0, outcome.0, widths as u8]);
-        let extra = self.extra(kind).map(u128::to_le_bytes);
-        let extra = extra.as_slice().as_flattened();
-        out[3 + length..][..extra.len()].copy_from_slice(extra);
-        let mut length = 3 + length + extra.len();
-        if self.reference != 0 {
-            out[1] |= HAS_REFERENCE;
-            out[length..][..2].copy_from_slice(&self.reference.to_le_bytes());
-            length += 2;
+        if kind.base().is_forced() {
+            append([self.to_arrears, self.from_hold].map(u64::to_le_bytes).as_flattened());
         }
-        let Some(shard) = self.first_shard else { return length };
-        let ([low, high], is_wide) = (shard.0.to_le_bytes(), shard.0 > u8::MAX.into());
-        out[2] = widths as u8 | HAS_FIRST_SHARD | if is_wide { FIRST_SHARD_IS_WIDE } else { 0 };
-        out[length..][..2].copy_from_slice(&[low, high]);
-        length + 1 + usize::from(is_wide)
+        self.first_shard.into_iter().for_each(|shard| append(&shard.0.to_le_bytes()));
+        self.event.into_iter().for_each(|event| append(&event.to_bytes()));
+        length
     }
 
     #[cold]
     fn decode(reader: &mut Reader) -> Result<(Kind, Outcome, Option<Self>), Malformed> {
-        let (kind, outcome) = (Kind(reader.u8()?), reader.u8()?);
-        let widths = reader.u8()?;
+        let (kind, outcome, widths) = (Kind(reader.u8()?), Outcome(reader.u8()?), reader.u8()?);
         let [amount, day] = unpack(widths.into(), reader)?;
-        let (day, stated) = if states_amount(kind) { (0, day) } else { (day, 0) };
-        let hold = RequestId(if kind.names_hold_when_stored() { reader.u128()? } else { 0 });
+        let hold = RequestId(if widths & HAS_HOLD == 0 { 0 } else { reader.u128()? });
         let [to_arrears, from_hold] =
             if kind.base().is_forced() { [reader.u64()?, reader.u64()?] } else { [0; 2] };
-        let reference = if outcome & HAS_REFERENCE == 0 { 0 } else { reader.u16()? };
-        let first_shard = match (widths & HAS_FIRST_SHARD != 0, widths & FIRST_SHARD_IS_WIDE != 0) {
-            (false, _) => None,
-            (true, false) => Some(ShardId(reader.u8()?.into())),
-            (true, true) => Some(ShardId(reader.u16()?)),
-        };
-        Ok((
-            kind,
-            Outcome(outcome & !HAS_REFERENCE),
-            Some(Self { amount, day: Day(day), stated, hold, to_arrears, from_hold, reference, first_shard }),
-        ))
+        let first_shard = (widths & HAS_FIRST_SHARD != 0).then(|| reader.u16().map(ShardId)).transpose()?;
+        let event = (kind.base() == Kind::EVENT).then(|| StoredEvent::decode(reader)).transpose()?;
+        let is_possible = hold == RequestId::default() || StoredResponse::may_have_hold(kind);
+        let detail = Self { amount, day: Day(day), hold, to_arrears, from_hold, first_shard, event };
+        if is_possible {
+            Ok((kind, outcome, Some(detail)))
+        } else {
+            Err(Malformed("a stored response names a hold in vain"))
+        }
     }
-}
-
-fn states_amount(kind: Kind) -> bool {
-    kind == Kind::REVERSE_PART || kind.is_follow_up()
 }
 
 /// What a page's stored responses count from. It is in the page's header: `slot u64 | millis u64`.
@@ -154,6 +166,11 @@ impl Origin {
         Self { slot: stored_response.framed.slot.0, millis: stored_response.id.millis() }
     }
 
+    /// That of the copy which this hold keeps of its record.
+    pub fn at(hold: RequestId) -> Self {
+        Self { slot: 0, millis: hold.millis() }
+    }
+
     pub fn encode(self, out: &mut [u8]) {
         out.copy_from_slice([self.slot, self.millis].map(u64::to_le_bytes).as_flattened());
     }
@@ -164,8 +181,76 @@ impl Origin {
 }
 
 impl StoredResponse {
-    /// The space that encoding needs. It decides where pages end, so the log of every earlier backup relies on it.
-    pub const MAX_BYTES: usize = FIXED_BYTES + 5 * 8 + 4 + DETAIL_BYTES;
+    /// The most space that encoding needs.
+    pub const MAX_BYTES: usize = PLAIN_BYTES + DETAIL_BYTES + 2 + EVENT_BYTES;
+    /// The kind of a note that a plain request names this ID as its hold.
+    pub const NOTE: Kind = Kind(0);
+    /// The kind of a stand-in that says only that something was decided.
+    pub const MARK: Kind = Kind(Kind::LATE);
+
+    /// The space that encoding one of this kind needs. It decides where pages end. A day is a count or a time, and never packs into
+    /// more than six bytes, which leaves two for the first shard.
+    #[inline(always)]
+    pub fn space_for(kind: Kind) -> usize {
+        match kind.base() {
+            Kind::EVENT => Self::MAX_BYTES,
+            Kind::POST | Kind::POST_PART => PLAIN_BYTES + DETAIL_BYTES + 2 * 16,
+            _ => PLAIN_BYTES + DETAIL_BYTES + 16,
+        }
+    }
+
+    fn may_have_hold(kind: Kind) -> bool {
+        kind.base().captures() || matches!(kind.base(), Self::NOTE | Kind::INCREASE_HOLD | Kind::CLOSE_HOLD)
+    }
+
+    /// A note or a mark, which no request gets as its answer.
+    pub fn bare(kind: Kind, key: &RequestKey, framed: Framed, detail: Detail) -> Self {
+        let (account, id, outcome) = (key.account, key.id, Outcome::UNKNOWN);
+        Self { account, id, kind, terms: 0, outcome, balance: 0, framed, detail: Some(detail) }
+    }
+
+    /// Whether it is one of the many that an ID can have. See [`Chain`](super::chains::Chain).
+    #[inline]
+    pub fn is_chained(&self) -> bool {
+        self.kind.is_late() || matches!(self.kind, Self::NOTE | Kind::EVENT)
+    }
+
+    /// Whether it is the plain request that has its ID as its own.
+    pub fn is_original(&self) -> bool {
+        !self.is_chained() && !self.kind.is_reversal()
+    }
+
+    /// What a plain request has moved, or what a reversal leaves.
+    pub fn amount(&self) -> u64 {
+        let is_in_terms = matches!(self.kind, Kind::AUTHORIZE | Kind::CREDIT) || self.kind.is_reversal();
+        if is_in_terms { self.terms } else { self.detail.unwrap_or_default().amount }
+    }
+
+    pub fn fact(&self) -> Option<Fact> {
+        Some(self.detail.as_ref()?.event?.fact)
+    }
+
+    pub fn event(&self) -> Option<Event> {
+        self.fact().map(|fact| fact.event)
+    }
+
+    /// The same, filed under a stand-in `id`. No reversal goes by a stand-in, so it has the time of its decision in place of the day.
+    pub fn as_stand_in(&self, id: RequestId, decided_millis: u64) -> Self {
+        let detail = Some(Detail { day: Day(decided_millis), ..self.detail.unwrap_or_default() });
+        Self { id, kind: Kind(self.kind.0 | Kind::LATE), detail, ..*self }
+    }
+
+    /// When a stand-in's request was decided.
+    pub fn decided_millis(&self) -> u64 {
+        self.detail.unwrap_or_default().day.0
+    }
+
+    /// The answer to an event of the purchase `id`, in one form wherever `shard` has filed it.
+    pub fn as_answer(&self, id: RequestId, shard: ShardId) -> Self {
+        let Detail { first_shard, event, .. } = self.detail.unwrap_or_default();
+        let detail = Some(Detail { first_shard: first_shard.or(Some(shard)), event, ..Detail::default() });
+        Self { id, kind: Kind::EVENT, detail, ..*self }
+    }
 
     /// Returns how many bytes of `out` count. Inlining spares a plain authorization the test for a detail.
     #[inline(always)]
@@ -179,8 +264,8 @@ impl StoredResponse {
             slot.0.wrapping_sub(origin.slot),
             u64::from(index << 8 | u32::from(sequencer.0)),
         ];
-        let (widths, length) = pack(fields, &mut out[FIXED_BYTES..Self::MAX_BYTES]);
-        let (tags, length) = match self.detail {
+        let (widths, length) = pack(fields, &mut out[FIXED_BYTES..FIXED_BYTES + 6 * 8]);
+        let (tags, length) = match &self.detail {
             Some(detail) => {
                 let detail_bytes = detail.encode(self.kind, self.outcome, &mut out[FIXED_BYTES + length..]);
                 (DETAILED << KIND_SHIFT, length + detail_bytes)
@@ -233,24 +318,36 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_longest_fits_in_the_space_that_release_0_1_left_at_the_end_of_a_page() {
-        let (day, hold, first_shard) = (Day((1 << 56) - 1), RequestId(u128::MAX), Some(ShardId(511)));
-        let longest = StoredResponse {
-            account: AccountId(u64::MAX),
-            id: RequestId(u128::MAX),
-            kind: Kind::INCREASE_HOLD,
-            terms: u64::MAX,
-            outcome: Outcome::OK,
-            balance: i64::MIN,
-            framed: Framed { slot: Slot::NEVER, sequencer: ReplicaId(63), index: (1 << 24) - 1 },
-            detail: Some(Detail { amount: u64::MAX, day, hold, first_shard, ..Detail::default() }),
-        };
-        assert_eq!(StoredResponse::MAX_BYTES, 92, "a backup's log would replay to another state");
-        let mut bytes = [0; StoredResponse::MAX_BYTES];
-        let length = longest.encode(Origin::default(), &mut bytes);
-        assert_eq!(
-            StoredResponse::decode(Origin::default(), &mut Reader::new(&bytes[..length])),
-            Ok(longest)
-        );
+    fn the_longest_of_each_kind_fits_in_its_space() {
+        let event = Event { fee: i64::MIN, ..Event::new(types::Step::P01, types::EventClass::Row, i64::MIN) };
+        let fact = Fact { event, approved: u64::MAX, cap_day: u64::MAX, counted: i64::MIN };
+        let [posted_change, held_change, arrears_change] = [i64::MIN; 3];
+        let applied = Applied { approved: u64::MAX, posted_change, held_change, arrears_change };
+        let plain =
+            Detail { day: Day((1 << 48) - 1), first_shard: Some(ShardId(511)), ..Detail::moved(u64::MAX) };
+        let with_hold = Detail { hold: RequestId(u128::MAX), ..plain };
+        for (kind, detail) in [
+            (Kind::INCREASE_HOLD, with_hold),
+            (Kind::FORCE_HOLD, Detail { to_arrears: 1, ..plain }),
+            (Kind::POST, Detail { from_hold: 1, ..with_hold }),
+            (Kind::EVENT, Detail { event: Some(StoredEvent { fact, applied }), ..plain }),
+        ] {
+            let longest = StoredResponse {
+                account: AccountId(u64::MAX),
+                id: RequestId(u128::MAX),
+                kind,
+                terms: u64::MAX,
+                outcome: Outcome::OK,
+                balance: i64::MIN,
+                framed: Framed { slot: Slot::NEVER, sequencer: ReplicaId(63), index: (1 << 24) - 1 },
+                detail: Some(detail),
+            };
+            let mut bytes = vec![0; StoredResponse::space_for(kind)];
+            let length = longest.encode(Origin::default(), &mut bytes);
+            assert_eq!(
+                StoredResponse::decode(Origin::default(), &mut Reader::new(&bytes[..length])),
+                Ok(longest)
+            );
+        }
     }
 }

@@ -10,24 +10,16 @@
 //! Time acts on an account when the account is next looked at: a [`LiveAccount`] is made only after its expired holds have
 //! been given back and its day has been turned. So no answer depends on how far the shard's sweep has come.
 
-mod cleared;
-mod follow_ups;
-mod increments;
-mod other_names;
+mod events;
 mod postings;
-mod reductions;
-mod rows_of_open_holds;
 
 use types::planted::Bug;
 use types::{
-    Approval, Checked, Currency, Instruction, Kind, NO_CAP, OpenHold, Outcome, Pricing, RequestId,
-    SECONDS_IN_A_DAY, Slot, Statement,
+    Approval, Currency, Instruction, Kind, NO_CAP, OpenHold, Outcome, RequestId, SECONDS_IN_A_DAY, Statement,
 };
 
-use self::cleared::Portion;
-use crate::Rules;
 use crate::accounts::{Account, Status};
-use crate::annex::{Annexes, Author, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold, Reference};
+use crate::annex::{Annexes, Author, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, History, Hold};
 use crate::idempotency::Detail;
 use crate::trail::{Balances, Expiry};
 
@@ -39,33 +31,12 @@ pub struct LiveAccount<'a> {
     account: &'a mut Account,
     annexes: &'a mut Annexes,
     now_millis: u64,
-    rules: Rules,
-    /// What was left of `account_memory` when this was made.
-    free_bytes: u64,
+    /// What annexes may take of `account_memory`.
+    annex_budget: u64,
     /// Whether the request that is being decided was made with a blocked card.
     pub is_card_blocked: bool,
-    /// Whether it is a card network's repeat, whose time may not be its original's.
-    pub is_repeat: bool,
     /// Who has sent it.
     pub author: Author,
-    /// How far its sender has searched history.
-    pub checked: Option<Checked>,
-    /// What it says of its amount, if it is a card network's.
-    pub pricing: Option<Pricing>,
-    /// By which that network knows its purchase.
-    pub reference: Reference,
-    /// Whether it says that it was authorized before.
-    pub is_preauthorized: bool,
-    /// Whether its sender can look for its row in an archive.
-    pub has_archive: bool,
-    /// Whether its ID is that of a repeat, and a later copy has shown that its sender gives each a new time.
-    pub has_new_time: bool,
-    /// The code that it gets if it is approved.
-    pub approval_code: u32,
-    /// The slot in which it is decided.
-    pub slot: Slot,
-    /// See [`Fence`](crate::fence::Fence).
-    pub unnoted_until_millis: u64,
 }
 
 impl<'a> LiveAccount<'a> {
@@ -74,28 +45,16 @@ impl<'a> LiveAccount<'a> {
         account: &'a mut Account,
         annexes: &'a mut Annexes,
         now_millis: u64,
-        rules: Rules,
-        free_bytes: u64,
+        annex_budget: u64,
         expired: impl FnMut(Expiry),
     ) -> Self {
         let mut live = Self {
             account,
             annexes,
             now_millis,
-            rules,
-            free_bytes,
+            annex_budget,
             is_card_blocked: false,
-            is_repeat: false,
             author: Author::UNKNOWN,
-            checked: None,
-            pricing: None,
-            reference: Reference::NONE,
-            is_preauthorized: false,
-            has_archive: false,
-            has_new_time: false,
-            approval_code: 0,
-            slot: Slot(0),
-            unnoted_until_millis: 0,
         };
         let controls = live.controls();
         if controls.day_ends_millis <= now_millis {
@@ -106,6 +65,11 @@ impl<'a> LiveAccount<'a> {
             live.expire_holds(expired);
         }
         live
+    }
+
+    /// What is left of `account_memory`.
+    fn free_bytes(&self) -> u64 {
+        self.annex_budget.saturating_sub(self.annexes.charged_bytes())
     }
 
     pub fn arrears(&self) -> u64 {
@@ -119,14 +83,10 @@ impl<'a> LiveAccount<'a> {
     fn expire_holds(&mut self, mut tell: impl FnMut(Expiry)) {
         let expired: Vec<_> = self
             .annexes
-            .all_holds(self.account)
+            .holds(self.account)
             .filter(|(_, hold)| hold.expires_millis <= self.now_millis)
             .collect();
         for (id, hold) in expired {
-            if hold.is_cleared {
-                self.forget(id, hold);
-                continue;
-            }
             let before = self.balances();
             self.give_back(id, hold, hold.remaining, hold.day);
             let (account, balance) = (self.account.number(), self.account.balance);
@@ -164,7 +124,7 @@ impl<'a> LiveAccount<'a> {
         self.account.set_net(self.account.net().strict_add_unsigned(amount));
     }
 
-    /// Declines a request that names another currency than the account's, if both have one.
+    /// Declines a request that names another currency than the account's. The caller refuses it if the account has none.
     pub fn check_currency(&self, named: Option<Currency>) -> Result<(), Outcome> {
         match (named, self.account.currency()) {
             (Some(named), Some(own)) if named != own => Err(Outcome::WRONG_CURRENCY),
@@ -173,15 +133,10 @@ impl<'a> LiveAccount<'a> {
     }
 
     /// Carries out the instruction with this `id`, which is not a reversal.
-    pub fn follow(&mut self, id: RequestId, mut instruction: Instruction) -> Decided {
-        let completes = matches!(instruction, Instruction::Post { .. } | Instruction::Capture(..));
-        if let Some(name) = instruction.hold_mut() {
-            *name = if completes { self.resolve_completed(*name) } else { self.resolve(*name) };
-        }
+    pub fn follow(&mut self, id: RequestId, instruction: Instruction) -> Decided {
         let (controls, after) = (self.controls(), |lifetime_millis| id.millis() + u64::from(lifetime_millis));
         match instruction {
             Instruction::AuthorizeUpTo(most) => {
-                self.check_debit_not_cleared(id, 1, most)?;
                 let amount = self.approvable(1, most, 0)?;
                 Ok(Detail { day: self.spend(amount), ..Detail::moved(amount) })
             }
@@ -189,42 +144,25 @@ impl<'a> LiveAccount<'a> {
             Instruction::PlaceHold { amount, lifetime_millis, up_to } => {
                 self.place_hold(id, if up_to { 1 } else { amount }, amount, after(lifetime_millis))
             }
-            Instruction::IncreaseHold(hold, amount) => self.increase_hold(id, hold, amount),
+            Instruction::IncreaseHold(hold, amount) => self.increase_hold(hold, amount),
             Instruction::Capture(name, amount) => {
                 let hold = self.hold_with(name, amount)?;
-                if self.rules >= Rules::Sixth {
-                    self.check_not_cleared(id, Some(name), amount, Portion::Capture)?;
-                }
                 self.capture(name, hold, amount);
                 Ok(Detail::moved(amount))
             }
             Instruction::Release(id, amount) => {
-                self.hold_with(id, amount).map(|hold| self.give_back(id, hold, amount, hold.day))
+                self.plain_hold_with(id, amount).map(|hold| self.give_back(id, hold, amount, hold.day))
             }
-            Instruction::ReduceHold(hold, total) => self.reduce_hold(id, hold, total),
+            Instruction::ReduceHold(hold, total) => self.reduce_hold(hold, total),
             Instruction::CloseHold(id) => self.close_hold(id).ok_or(Outcome::UNKNOWN_HOLD),
-            Instruction::Post { amount, hold, is_final } => {
-                self.check_not_cleared(
-                    id,
-                    hold,
-                    amount,
-                    if is_final { Portion::Final } else { Portion::Partial },
-                )?;
-                match hold.filter(|_| !is_final && self.checked_row().is_some()) {
-                    Some(hold) => self.clear_part(amount, hold),
-                    None => self.post(amount, hold, is_final),
-                }
-            }
+            Instruction::Post { amount, hold, is_final } => self.post(amount, hold, is_final),
             Instruction::ForceHold { amount, lifetime_millis } => {
                 self.force_hold(id, amount, after(lifetime_millis))
             }
             Instruction::AuthorizeRefund { amount, lifetime_millis } => {
                 self.authorize_refund(id, amount, after(lifetime_millis))
             }
-            Instruction::PostRefund { amount, pending } => {
-                self.check_not_cleared(id, pending, amount, Portion::Refund)?;
-                self.post_refund(amount, pending)
-            }
+            Instruction::PostRefund { amount, pending } => self.post_refund(amount, pending),
             Instruction::Freeze => self.control(Controls { frozen: 1, ..controls }),
             Instruction::Unfreeze => self.control(Controls { frozen: 0, ..controls }),
             Instruction::SetPaymentCap(cap) => {
@@ -261,10 +199,19 @@ impl<'a> LiveAccount<'a> {
             }
             _ if leaving > 0 => None,
             _ if kind.opens_hold() => self.close_hold(id),
-            Kind::INCREASE_HOLD => self.reverse_increase(id, approval, day),
+            Kind::INCREASE_HOLD => {
+                let hold = self.plain_hold_with(approval.hold, 0).ok();
+                hold.map(|hold| self.give_back(approval.hold, hold, amount.min(hold.remaining), day))
+            }
             _ => None,
         };
         given_back.ok_or(Outcome::NOTHING_TO_REVERSE)
+    }
+
+    /// Gives back at once what a partial reversal that came first does not leave of a debit which was `approved` just now.
+    pub fn leave(&mut self, leaving: u64, approved: u64, day: Day) {
+        self.add(approved.saturating_sub(leaving));
+        self.uncount(day, approved.saturating_sub(leaving));
     }
 
     /// The declines that no smaller amount would avoid.
@@ -309,7 +256,7 @@ impl<'a> LiveAccount<'a> {
     /// Whether `day` is the one that the account counts. An account without controls counts none, and must not be given any
     /// here, where nobody has checked that they fit.
     fn is_counted(&self, day: Day) -> bool {
-        day == self.controls().today && (self.account.controls != 0 || self.rules < Rules::Sixth)
+        day == self.controls().today && self.account.controls != 0
     }
 
     /// Lowers the count against the daily cap, if `day` is not over.
@@ -323,7 +270,7 @@ impl<'a> LiveAccount<'a> {
     }
 
     fn place_hold(&mut self, id: RequestId, least: u64, most: u64, expires_millis: u64) -> Decided {
-        self.check_new_hold(id, expires_millis)?;
+        self.check_new_hold(expires_millis)?;
         let amount = self.approvable(least, most, 0)?;
         self.check_space_for_hold()?;
         self.set_aside(id, self.new_hold(expires_millis), amount);
@@ -335,23 +282,20 @@ impl<'a> LiveAccount<'a> {
         Hold { expires_millis, author: self.author, ..Hold::default() }
     }
 
-    fn check_new_hold(&mut self, id: RequestId, expires_millis: u64) -> Result<(), Outcome> {
-        if self.annexes.any_hold(self.account, id).is_some_and(|hold| hold.is_cleared)
-            || self.is_quoted_for_a_row(id)
-        {
-            // Its purchase is over, as when a completion has overtaken it.
-            Err(Outcome::ALREADY_REVERSED)
-        } else if expires_millis <= self.now_millis {
+    fn check_new_hold(&self, expires_millis: u64) -> Result<(), Outcome> {
+        if expires_millis <= self.now_millis {
             Err(Outcome::ALREADY_EXPIRED)
-        } else if !self.find_place_for_hold() {
-            Err(Outcome::TOO_MANY_HOLDS)
         } else {
-            Ok(())
+            self.check_place_for_hold()
         }
     }
 
+    fn check_place_for_hold(&self) -> Result<(), Outcome> {
+        if self.account.open_holds < Statement::MOST_HOLDS { Ok(()) } else { Err(Outcome::TOO_MANY_HOLDS) }
+    }
+
     fn check_space_for_hold(&self) -> Result<(), Outcome> {
-        if self.free_bytes < HOLD_BYTES || !self.annexes.has_space_for_hold(self.author) {
+        if self.free_bytes() < HOLD_BYTES || !self.annexes.has_space_for_hold(self.author) {
             Err(Outcome::LEDGER_FULL)
         } else {
             Ok(())
@@ -366,22 +310,21 @@ impl<'a> LiveAccount<'a> {
     }
 
     /// Ends a hold or a pending refund, if it is open.
-    fn close_hold(&mut self, id: RequestId) -> Option<Detail> {
+    pub fn close_hold(&mut self, id: RequestId) -> Option<Detail> {
         self.annexes.hold(self.account, id).map(|hold| self.give_back(id, hold, hold.remaining, hold.day))
     }
 
-    fn increase_hold(&mut self, increment: RequestId, id: RequestId, amount: u64) -> Decided {
-        let mut hold = self.hold_with(id, 0)?;
-        hold.provenance.is_increased = self.rules >= Rules::Fourth;
-        self.annexes.set_hold(self.account, id, hold);
-        hold = self.with_increment(hold, increment);
-        // The increment that a partial reversal had overtaken needs no advice after all.
-        hold.provenance.ceiling = 0;
-        let growth = self.meet_request(&mut hold, increment, amount);
-        self.approvable(growth, growth, hold.remaining + hold.captured)?;
-        let day = self.set_aside(id, hold, growth);
-        self.finish_reduction(id);
-        Ok(Detail { day, hold: id, ..Detail::moved(amount) })
+    fn increase_hold(&mut self, id: RequestId, amount: u64) -> Decided {
+        let hold = self.plain_hold_with(id, 0)?;
+        self.approvable(amount, amount, hold.remaining + hold.captured)?;
+        Ok(Detail { day: self.set_aside(id, hold, amount), hold: id, ..Detail::moved(amount) })
+    }
+
+    /// Brings the hold, with its captures, down to `total`.
+    fn reduce_hold(&mut self, id: RequestId, total: u64) -> Decided {
+        let hold = self.plain_hold_with(id, 0)?;
+        let stays = total.saturating_sub(hold.captured);
+        Ok(self.give_back(id, hold, hold.remaining.saturating_sub(stays), hold.day))
     }
 
     fn set_aside(&mut self, id: RequestId, hold: Hold, amount: u64) -> Day {
@@ -407,6 +350,13 @@ impl<'a> LiveAccount<'a> {
             .filter(|hold| !hold.is_refund)
             .ok_or(Outcome::UNKNOWN_HOLD)?;
         if amount <= hold.remaining { Ok(hold) } else { Err(Outcome::EXCEEDS_HOLD) }
+    }
+
+    /// The same, if a plain request has placed it. Only events can raise or lower a hold that follows from a record.
+    fn plain_hold_with(&self, id: RequestId, amount: u64) -> Result<Hold, Outcome> {
+        let has_events =
+            self.annexes.hold(self.account, id).is_some_and(|hold| hold.history == History::Events);
+        if has_events { Err(Outcome::UNKNOWN_HOLD) } else { self.hold_with(id, amount) }
     }
 
     /// Makes `amount` of a hold available again. It is taken to have been approved on `day`, as far as it can have.
@@ -449,7 +399,7 @@ impl<'a> LiveAccount<'a> {
 
     fn control(&mut self, controls: Controls) -> Decided {
         if controls != self.controls() {
-            if self.account.controls == 0 && self.free_bytes < CONTROLS_BYTES {
+            if self.account.controls == 0 && self.free_bytes() < CONTROLS_BYTES {
                 return Err(Outcome::LEDGER_FULL);
             }
             self.annexes.set_controls(self.account, controls);

@@ -27,7 +27,7 @@ impl LiveAccount<'_> {
     /// It does not count against the daily cap, which could not have stopped it.
     pub(super) fn force_hold(&mut self, id: RequestId, amount: u64, expires_millis: u64) -> Decided {
         let arrears = self.account.arrears;
-        self.check_new_hold(id, expires_millis)?;
+        self.check_new_hold(expires_millis)?;
         self.check_space_for_hold()?;
         self.overdraw(amount)?;
         self.annexes.set_hold(self.account, id, Hold { remaining: amount, ..self.new_hold(expires_millis) });
@@ -35,11 +35,9 @@ impl LiveAccount<'_> {
     }
 
     pub(super) fn authorize_refund(&mut self, id: RequestId, amount: u64, expires_millis: u64) -> Decided {
-        self.check_new_hold(id, expires_millis)?;
+        self.check_new_hold(expires_millis)?;
         if self.account.is_closed() {
             return Err(Outcome::ACCOUNT_CLOSED);
-        } else if self.is_refund_cleared(id, amount) {
-            return Err(Outcome::ALREADY_REVERSED);
         }
         self.check_space_for_hold()?;
         if Bug::SpendPendingRefund.is_planted() {

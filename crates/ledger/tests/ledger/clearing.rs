@@ -1,6 +1,5 @@
 //! A purchase after its authorization: postings and arrears, refunds, and reversals that come late.
 
-use clockwork_ledger::Rules;
 use types::feed::Change;
 use types::{Branch, Epoch, Instruction, Kind, LateStep, Outcome, Posting, RequestId, Settings, UnixTime};
 
@@ -120,36 +119,32 @@ fn a_late_reversal_gives_the_money_back_once_however_often_it_is_sent() {
 
 #[test]
 fn a_false_day_in_a_late_reversal_takes_no_memory_and_leaves_a_checkpoint_that_loads() {
-    for rules in [Rules::Fifth, Rules::LATEST] {
-        let settings = Settings { account_memory: 16 << 10, ..tiny() };
-        let shard = &mut shard(settings);
-        shard.ledger.follow(rules);
-        let ids = [(); 5].map(|()| shard.new_id());
-        let mut archive = Vec::new();
-        for (account, id) in (2..).zip(ids) {
-            shard.open(account, 100, 0, &[7; 8]);
-            shard.send(Kind::AUTHORIZE, account, id, 1);
-        }
-        for account in 100..400 {
-            shard.now_millis += 10;
-            shard.open(account, 0, 0, &[7; 8]);
-        }
-        forget(shard, ids[4]);
-        archive.extend(shard.take_changes());
-        for (account, id) in (2..).zip(ids) {
-            shard.now_millis += 1;
-            let (reversal, now) =
-                (Ask::new(Kind::REVERSE, account, id, 0), UnixTime(shard.now_millis * 1_000_000));
-            let own: Vec<_> = archive.iter().filter(|change| change.id == id).cloned().collect();
-            let branch = shard.ledger.lineage().newest().unwrap();
-            let LateStep::Send(late) = LateStep::of(&reversal.request(), &own, now, branch) else { panic!() };
-            assert_eq!(shard.ask(&reversal.late(types::Late { cap_day: 1, ..late })).balance, 100);
-        }
-        let is_within = shard.ledger.stats().account_bytes <= settings.account_memory;
-        assert_eq!(is_within, rules == Rules::LATEST);
-        shard.snapshot(4096);
-        assert_eq!(shard.load().unwrap().state_digest(), shard.ledger.state_digest());
+    let settings = Settings { account_memory: 16 << 10, ..tiny() };
+    let shard = &mut shard(settings);
+    let ids = [(); 5].map(|()| shard.new_id());
+    let mut archive = Vec::new();
+    for (account, id) in (2..).zip(ids) {
+        shard.open(account, 100, 0, &[7; 8]);
+        shard.send(Kind::AUTHORIZE, account, id, 1);
     }
+    for account in 100..400 {
+        shard.now_millis += 10;
+        shard.open(account, 0, 0, &[7; 8]);
+    }
+    forget(shard, ids[4]);
+    archive.extend(shard.take_changes());
+    for (account, id) in (2..).zip(ids) {
+        shard.now_millis += 1;
+        let (reversal, now) =
+            (Ask::new(Kind::REVERSE, account, id, 0), UnixTime(shard.now_millis * 1_000_000));
+        let own: Vec<_> = archive.iter().filter(|change| change.id == id).cloned().collect();
+        let branch = shard.ledger.lineage().newest().unwrap();
+        let LateStep::Send(late) = LateStep::of(&reversal.request(), &own, now, branch) else { panic!() };
+        assert_eq!(shard.ask(&reversal.late(types::Late { cap_day: 1, ..late })).balance, 100);
+    }
+    assert!(shard.ledger.stats().account_bytes <= settings.account_memory);
+    shard.snapshot(4096);
+    assert_eq!(shard.load().unwrap().state_digest(), shard.ledger.state_digest());
 }
 
 #[test]

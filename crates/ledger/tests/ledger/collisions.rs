@@ -1,12 +1,11 @@
-//! Inputs that were chosen to collide under XXH3, which the ledger once used without a key, are ordinary inputs.
+//! Inputs that were chosen to collide under one key, or under none, are ordinary inputs under another.
 
 use clockwork_ledger::{Ledger, Memory};
-use types::{HashKey, Instruction, Kind, Outcome, RequestId, Settings};
-use xxhash_rust::xxh3::xxh3_64;
+use types::{HashKey, HashUse, Instruction, Kind, Outcome, RequestId, Settings};
 
 use crate::support::{Ask, HASH_KEY, SHARD, START_MILLIS, Shard};
 
-/// The outcomes of `asks` on a ledger that has account 1: with a key, and then without one.
+/// The outcomes of `asks` on a ledger that has account 1: with a secret key, and then with the key that everybody knows.
 fn outcomes(asks: &[Ask]) -> [Vec<Outcome>; 2] {
     [HASH_KEY, HashKey::NONE].map(|key| {
         let mut shard = Shard::new(Settings { account_memory: 1 << 20, ..Settings::default() });
@@ -17,24 +16,27 @@ fn outcomes(asks: &[Ask]) -> [Vec<Outcome>; 2] {
     })
 }
 
-fn only_an_unkeyed_table_overflows(asks: &[Ask]) {
+fn only_the_known_key_overflows(asks: &[Ask]) {
     let all_ok = outcomes(asks).map(|outcomes| outcomes.iter().all(|&outcome| outcome == Outcome::OK));
     assert_eq!(all_ok, [true, false]);
 }
 
+fn collides<const N: usize>(key: [u64; N]) -> bool {
+    HashKey::NONE.hash_words(HashUse::Table, key).leading_zeros() >= 10
+}
+
 #[test]
 fn chosen_request_ids_do_not_collide() {
-    // This word of XXH3's public secret zeroes a product, and with it what the ID's other half adds to the hash.
-    const LOW_HALF: u128 = 0xdb97_9083_e96d_d4de;
-    let ids = (0..2_000).map(|number| RequestId::new(START_MILLIS, number << 64 | LOW_HALF));
-    only_an_unkeyed_table_overflows(&Vec::from_iter(ids.map(|id| Ask::new(Kind::AUTHORIZE, 1, id, 1))));
+    let ids = (0..).map(|number| RequestId::new(START_MILLIS, number));
+    let ids = ids.filter(|id| collides([1, id.0 as u64, (id.0 >> 64) as u64])).take(2_000);
+    only_the_known_key_overflows(&Vec::from_iter(ids.map(|id| Ask::new(Kind::AUTHORIZE, 1, id, 1))));
 }
 
 #[test]
 fn chosen_account_numbers_do_not_crowd_the_index() {
-    let numbers = (2u64..).filter(|number| xxh3_64(&number.to_le_bytes()).leading_zeros() >= 10).take(1_000);
+    let numbers = (2u64..).filter(|number| collides([*number])).take(1_000);
     let open = |number: u64| Ask::open(number, RequestId::new(START_MILLIS, number.into()), 0, 0, &[]);
-    only_an_unkeyed_table_overflows(&Vec::from_iter(numbers.map(open)));
+    only_the_known_key_overflows(&Vec::from_iter(numbers.map(open)));
 }
 
 #[test]

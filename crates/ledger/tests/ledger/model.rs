@@ -8,18 +8,18 @@
 //! The steady replica's feed serves as an archive. A late request that is settled with it must get the answer that the model
 //! gives, which has no window.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use types::feed::Change;
 use types::{
-    AccountId, Advice, Alias, CardId, CardRequest, Class, Currency, Digest, Entry, FollowUp, Instruction,
-    Kind, LateStep, LinkedCard, Outcome, Position, Posting, ReplicaId, RequestId, Settings, UnixTime,
+    AccountId, CardId, CardRequest, Class, Currency, Digest, Entry, Instruction, Kind, LateStep, LinkedCard,
+    Outcome, Position, Posting, ReplicaId, RequestId, Settings, UnixTime,
 };
 
 use crate::naive_account::{Decided, NaiveAccount};
-use crate::naive_follow_ups::{Record, follow_up_of};
+use crate::naive_reversals::Record;
 use crate::support::{Ask, HASH_KEY, Reply, SHARD, Shard};
 
 const WINDOW_MILLIS: u64 = 40;
@@ -33,7 +33,10 @@ struct Model {
     answered: BTreeMap<Key, (Ask, Reply)>,
     /// Declined holds whose place in `answered` a forced hold has taken.
     overruled: BTreeMap<Key, (Ask, Reply)>,
-    follow_ups: BTreeMap<(u64, RequestId), Vec<(Ask, Reply)>>,
+    /// The currency that each of those named.
+    currencies: BTreeMap<(Key, u8), Option<Currency>>,
+    /// The holds that a request has named as those which it posts money for.
+    noted: BTreeSet<(u64, RequestId, RequestId)>,
     /// When something was filed under a stand-in ID, and whether that is certain. A refused request may have left its mark.
     stand_ins: Vec<(u64, bool)>,
 }
@@ -54,6 +57,10 @@ fn limit_of(open: &Ask) -> i64 {
     i64::from_le_bytes(open.payload[..8].try_into().unwrap())
 }
 
+fn names_money(ask: &Ask) -> bool {
+    matches!(ask.kind.0, 1 | 2 | 5..=10 | 13..=15 | 21..=23 | 28 | 40..=43)
+}
+
 fn is_valid(ask: &Ask, now_millis: u64) -> bool {
     let is_timely = ask.id.millis() <= now_millis + 60_000;
     match ask.kind {
@@ -67,7 +74,7 @@ fn is_valid(ask: &Ask, now_millis: u64) -> bool {
         Kind::REVERSE => is_timely && ask.payload.is_empty(),
         Kind::OPEN => is_timely && ask.payload.len() >= 8 && ask.amount as i64 >= limit_of(ask),
         Kind::WRITE_PROFILE => is_timely && !ask.payload.is_empty(),
-        _ => is_timely && (ask.instruction().is_some() || follow_up_of(ask).is_some()),
+        _ => is_timely && ask.instruction().is_some(),
     }
 }
 
@@ -87,8 +94,8 @@ impl Model {
                 Outcome::ARCHIVE_BEHIND => is_late,
                 _ => false,
             };
-            let first = self.first_answer(ask, is_late);
-            if first.is_none() && ask.id.millis() + WINDOW_MILLIS < self.now_millis {
+            let first = self.first_answer(ask, unwrapped.annotations.currency, is_late);
+            if first.is_none() && outcome != Outcome::ARCHIVE_BEHIND {
                 self.expect_stand_ins(ask, outcome, is_late);
             }
             match first {
@@ -114,9 +121,8 @@ impl Model {
             balance: account.map_or(0, |account| account.available() as i64),
             payload: decided.map_or(Vec::new(), |amount| self.payload(ask, amount, before)),
         };
-        if ask.kind.is_follow_up() {
-            self.follow_ups.entry((ask.account, ask.id)).or_default().push((ask.clone(), reply.clone()));
-        } else if !ask.kind.is_read()
+        self.currencies.insert((key_of(ask), ask.kind.0), unwrapped.annotations.currency);
+        if !ask.kind.is_read()
             && let Some(declined) = self.answered.insert(key_of(ask), (ask.clone(), reply.clone()))
         {
             self.overruled.insert(key_of(ask), declined);
@@ -124,30 +130,35 @@ impl Model {
         reply
     }
 
-    /// For a new request with an old ID. One that has met a full table may have left some of its marks and not others.
+    /// For a new request. One mark may stand for several under an ID, and a refused request may have left one.
     fn expect_stand_ins(&mut self, ask: &Ask, outcome: Outcome, is_late: bool) {
-        if outcome == Outcome::ARCHIVE_BEHIND {
-            return;
+        let is_old = |id: RequestId| id.millis() + WINDOW_MILLIS < self.now_millis;
+        let original =
+            self.record(ask).original.filter(|_| ask.kind.is_reversal()).map(|(original, _)| original);
+        let posting = Some(original.as_ref().unwrap_or(ask)).filter(|it| it.kind.captures());
+        let hold = posting.and_then(|it| it.request().hold());
+        if is_old(ask.id) {
+            self.stand_ins.push((self.now_millis, is_late && outcome.class() == Class::Decided));
         }
-        // A timely request is marked before it is decided, and a late one is filed only once it has been.
-        let for_its_id = usize::from(!is_late || outcome.class() == Class::Decided);
-        // What can be a card network's message has one for its name too.
-        let for_its_name = usize::from(ask.id.has_whole_second());
-        // A late hold is refused unmarked if its ID has one, which may have expired in the model and not yet been swept.
-        let may_be_unmarked = is_late && ask.kind.opens_hold() && outcome == Outcome::ID_CONFLICT;
-        let is_certain = !may_be_unmarked && ![Outcome::TOO_OLD, Outcome::OVERLOADED].contains(&outcome);
-        self.stand_ins.extend(std::iter::repeat_n((self.now_millis, is_certain), for_its_id + for_its_name));
+        self.stand_ins.extend(hold.filter(|&hold| is_old(hold)).map(|_| (self.now_millis, false)));
+        self.noted.extend(hold.map(|hold| (ask.account, hold, ask.id)));
     }
 
-    fn first_answer(&self, ask: &Ask, is_late: bool) -> Option<Reply> {
-        let Record { reversals, follow_ups, .. } = self.record(ask);
-        if ask.kind.is_follow_up() {
-            let first = follow_ups.iter().find(|(first, _)| first.request() == ask.request());
-            let is_one_too_many = follow_ups.len() >= FollowUp::MOST && !is_late;
-            return first
-                .map(|(_, reply)| reply.clone())
-                .or(is_one_too_many.then(|| refusal(Outcome::ID_CONFLICT)));
-        }
+    /// A retry that names a currency is a conflict, unless the account would judge that as it has judged the first.
+    fn first_answer(&self, ask: &Ask, currency: Option<Currency>, is_late: bool) -> Option<Reply> {
+        let first = self.first_answer_in_any_currency(ask, is_late)?;
+        let own = self.accounts.get(&ask.account).and_then(|account| account.currency);
+        let is_other = match first.outcome {
+            Outcome::UNKNOWN_ACCOUNT | Outcome::ALREADY_REVERSED => false,
+            Outcome::WRONG_CURRENCY => currency == own,
+            _ => currency != own,
+        };
+        let counts = names_money(ask) || (ask.kind, first.outcome) == (Kind::OPEN, Outcome::OK);
+        Some(if currency.is_some() && counts && is_other { refusal(Outcome::ID_CONFLICT) } else { first })
+    }
+
+    fn first_answer_in_any_currency(&self, ask: &Ask, is_late: bool) -> Option<Reply> {
+        let Record { reversals, .. } = self.record(ask);
         let Some((first, reply)) = self.answered.get(&key_of(ask)) else {
             let parts = reversals.iter().filter(|(it, _)| it.kind == Kind::REVERSE_PART).count();
             let is_one_too_many = ask.kind == Kind::REVERSE_PART && parts >= 4 && !is_late;
@@ -228,7 +239,6 @@ impl Model {
         Record {
             original: self.answered.get(&(account, id, None)).cloned(),
             reversals: reversals.map(|(_, decided)| decided.clone()).collect(),
-            follow_ups: self.follow_ups.get(&(account, id)).cloned().unwrap_or_default(),
         }
     }
 
@@ -244,11 +254,11 @@ impl Model {
                 opened.inspect(|_| self.accounts.get_mut(&ask.account).unwrap().currency = currency)
             }
             (_, None) => Err(Outcome::UNKNOWN_ACCOUNT),
+            (_, Some(account)) if currency.is_some() && account.currency.is_none() && names_money(ask) => {
+                Err(Outcome::NO_CURRENCY)
+            }
             _ if record.stops(ask) => Err(Outcome::ALREADY_REVERSED),
             (Kind::REVERSE, _) => self.reverse(ask, record),
-            (Kind::REVERSE_REFUND, Some(account)) => {
-                record.follow_up(account, ask.id, FollowUp::ReverseRefund)
-            }
             (_, Some(account)) if currency.zip(account.currency).is_some_and(|(named, own)| named != own) => {
                 Err(Outcome::WRONG_CURRENCY)
             }
@@ -256,18 +266,14 @@ impl Model {
             (Kind::WRITE_PROFILE, _) => self.store(ask, &ask.payload),
             (Kind::AUTHORIZE, Some(account)) => account.authorize(ask.id, ask.amount, false),
             (Kind::CREDIT, Some(account)) => account.credit(ask.amount),
-            (_, Some(account)) => match follow_up_of(ask) {
-                Some(follow_up) => record.follow_up(account, ask.id, follow_up),
-                None => ask.instruction().map_or(Ok(None), |it| account.follow(ask.id, it)),
-            },
+            (_, Some(account)) => ask.instruction().map_or(Ok(None), |it| account.follow(ask.id, it)),
         }
     }
 
     fn reverse(&mut self, ask: &Ask, record: &Record) -> Decided {
         let ((first, _), amount) =
             record.original.as_ref().zip(record.approved()).ok_or(Outcome::NOTHING_TO_REVERSE)?;
-        let [standing, leaving] =
-            [None, Some(ask)].map(|one_more| record.left_of(first.kind, amount, one_more));
+        let [standing, leaving] = [None, Some(ask)].map(|one_more| record.left_of(amount, one_more));
         let account = self.accounts.get_mut(&ask.account).unwrap();
         match (first.kind, first.instruction()) {
             (Kind(1 | 5 | 9 | 40 | 41), _) if standing > leaving => {
@@ -276,9 +282,6 @@ impl Model {
             }
             _ if ask.kind == Kind::REVERSE_PART => Err(Outcome::NOTHING_TO_REVERSE),
             (_, Some(instruction)) => account.reverse(ask.id, instruction, amount),
-            (Kind::FORCE_HOLD, _) => {
-                account.reverse(ask.id, Instruction::ForceHold { amount, lifetime_millis: 1 }, amount)
-            }
             _ => Err(Outcome::NOTHING_TO_REVERSE),
         }
     }
@@ -328,12 +331,6 @@ enum Draft {
     ReuseId(Index, Kind),
     /// With what it leaves.
     ReversePart(Index, u64),
-    /// About an earlier request of a kind that it suits, or any, or else one that is yet to come.
-    FollowUp {
-        earlier: Option<Index>,
-        unique: u128,
-        follow_up: FollowUp,
-    },
     /// With a currency, and whether its card is blocked.
     Annotated(Box<Self>, u16, bool),
     /// For one of a few accounts. What names a hold gets one that is open, if there is any.
@@ -404,30 +401,6 @@ fn instruction() -> impl Strategy<Value = Instruction> {
     ]
 }
 
-fn follow_up() -> impl Strategy<Value = FollowUp> {
-    let advice = select(vec![Advice::Whole, Advice::Whole, Advice::Part, Advice::Refund]);
-    prop_oneof![
-        3 => (1..200u64).prop_map(|amount| FollowUp::OverruleDebit { amount, hold: None }),
-        3 => (1..80u64, advice).prop_map(|(amount, advice)| FollowUp::OverruleHold { amount, quoted: None, advice }),
-        1 => (1..80u64, 1..300u32)
-            .prop_map(|(amount, lifetime_millis)| FollowUp::StandIn { amount, lifetime_millis, alias: Alias(u64::MAX) }),
-        // No other reversal leaves as much.
-        2 => (60..150u64).prop_map(|leaving| FollowUp::ReversePart { leaving, replaced: 150 }),
-        2 => (1..80u64).prop_map(FollowUp::CapHold),
-        2 => (1..30u64, 0..2u64).prop_map(|(amount, posting)| FollowUp::DeductHold { amount, posting }),
-        1 => (1..80u64).prop_map(FollowUp::DeclineHold),
-        3 => select(vec![FollowUp::ReverseRefund, FollowUp::EndHold, FollowUp::FindCompletion]),
-    ]
-}
-
-fn suits(follow_up: FollowUp, kind: Kind) -> bool {
-    match follow_up {
-        FollowUp::OverruleDebit { .. } | FollowUp::ReversePart { .. } => kind.is_debit(),
-        FollowUp::ReverseRefund => matches!(kind, Kind::CREDIT | Kind::POST_REFUND | Kind::AUTHORIZE_REFUND),
-        _ => kind.opens_hold() || kind == Kind::INCREASE_HOLD,
-    }
-}
-
 fn draft() -> impl Strategy<Value = Draft> {
     let annotated = (plain_draft(), 0..3u16, prop::bool::weighted(0.3))
         .prop_map(|(draft, currency, is_blocked)| Draft::Annotated(draft.into(), currency, is_blocked));
@@ -482,8 +455,6 @@ fn plain_draft() -> impl Strategy<Value = Draft> {
         6 => (0..3u64, any::<u128>(), instruction(), any::<Index>())
             .prop_map(|(half, unique, instruction, hold)| Draft::Instruct { account: 2 * half, unique, instruction, hold }),
         2 => (any::<Index>(), select(vec![Kind::REVERSE, Kind::REVERSE, Kind::READ_STATEMENT, Kind::READ_FULL_STATEMENT])).prop_map(|(earlier, kind)| Draft::ReuseId(earlier, kind)),
-        4 => (prop::option::weighted(0.8, any::<Index>()), any::<u128>(), follow_up())
-            .prop_map(|(earlier, unique, follow_up)| Draft::FollowUp { earlier, unique, follow_up }),
         1 => any::<Index>().prop_map(Draft::Retry),
         1 => any::<Index>().prop_map(Draft::Force),
         2 => (any::<Index>(), 0..60u64).prop_map(|(earlier, leaving)| Draft::ReversePart(earlier, leaving)),
@@ -552,17 +523,7 @@ impl World {
             Draft::Annotated(draft, currency, is_blocked) => {
                 return self.complete(*draft).map(|ask| ask.annotated(currency, is_blocked));
             }
-            Draft::FollowUp { earlier: None, unique, follow_up } => {
-                let (account, id) =
-                    (AccountId(unique as u64 % 3 * 2), RequestId::new(self.steady.now_millis, unique));
-                follow_up.request(account, id, &mut Vec::new()).into()
-            }
             _ if recent.is_empty() => return None,
-            Draft::FollowUp { earlier: Some(earlier), unique, follow_up } => {
-                let is_chosen = |ask: &&Ask| unique.is_multiple_of(8) || suits(follow_up, ask.kind.base());
-                let ask = recent[..=earlier.index(recent.len())].iter().rfind(is_chosen)?;
-                follow_up.request(AccountId(ask.account), ask.id, &mut Vec::new()).into()
-            }
             Draft::ReversePart(earlier, amount) => {
                 Ask { kind: Kind::REVERSE_PART, amount, ..earlier.get(recent).clone() }.with(&[])
             }
@@ -579,13 +540,13 @@ impl World {
         Some(ask)
     }
 
-    /// One in sixteen takes the account and ID of the last reversal, and one of the last follow-up, which may so have overtaken it.
+    /// One in sixteen takes the account and ID of the last reversal in full, and one of the last in part, which may so have overtaken it.
     /// A day starts at this second or the next.
     fn instruct(&self, account: u64, unique: u128, mut instruction: Instruction, hold: Index) -> Ask {
         let now_millis = self.steady.now_millis;
         let reversal = self.sent.iter().rfind(|ask| match unique % 16 {
             0 => ask.kind == Kind::REVERSE,
-            1 => ask.kind.is_follow_up(),
+            1 => ask.kind == Kind::REVERSE_PART,
             _ => false,
         });
         let (account, id) =
@@ -652,14 +613,21 @@ impl World {
         match LateStep::of(&ask.request(), &found, end, branch) {
             LateStep::Answered { change, payload } => {
                 let plain = Ask::from(ask.request().unwrapped().unwrap().request);
-                let first = self.model.first_answer(&plain, true).unwrap();
+                let first = self.model.first_answer_in_any_currency(&plain, true).unwrap();
                 assert_eq!(
                     (change.outcome, change.position, change.balance, &payload),
                     (first.outcome, first.position.into(), first.balance, &first.payload)
                 );
             }
             LateStep::Conflict => {
-                assert_eq!(self.model.first_answer(&ask, true), Some(refusal(Outcome::ID_CONFLICT)))
+                let types::Unwrapped { request, annotations, .. } = ask.request().unwrapped().unwrap();
+                let plain = Ask::from(request);
+                let is_taken = self.model.first_answer_in_any_currency(&plain, true)
+                    == Some(refusal(Outcome::ID_CONFLICT));
+                assert!(
+                    is_taken
+                        || self.model.currencies[&(key_of(&plain), plain.kind.0)] != annotations.currency
+                );
             }
             LateStep::Send(late) => self.apply_asks(&[ask.late(late)], 1, false),
         }
@@ -693,17 +661,18 @@ impl World {
         assert!((horizon_before..=self.steady.now_millis - WINDOW_MILLIS).contains(&stats.horizon_millis));
         assert!(stats.id_bytes <= self.steady.settings.id_memory);
         let decided = self.model.answered.keys().chain(self.model.overruled.keys());
-        let follow_ups = self.model.follow_ups.values().flatten().map(|(ask, _)| ask.id);
-        let remembered =
-            decided.map(|key| key.1).chain(follow_ups).filter(|id| id.millis() >= stats.horizon_millis);
+        let remembered = decided.filter(|key| key.1.millis() >= stats.horizon_millis);
+        let notes = self.model.noted.iter().filter(|(_, hold, _)| hold.millis() >= stats.horizon_millis);
         let period = WINDOW_MILLIS / 8;
         let stand_ins = self
             .model
             .stand_ins
             .iter()
             .filter(|(millis, _)| millis / period * period >= stats.horizon_millis);
-        let (certain, possible) =
-            (stand_ins.clone().filter(|(_, is_certain)| *is_certain).count(), stand_ins.count());
+        let (certain, possible) = (
+            stand_ins.clone().filter(|(_, is_certain)| *is_certain).count(),
+            stand_ins.count() + notes.count(),
+        );
         assert!((certain..=possible).contains(&(stats.idempotency_entries as usize - remembered.count())));
         assert_eq!(stats.accounts, self.model.accounts.len() as u64);
         self.feed.extend(self.steady.take_changes());

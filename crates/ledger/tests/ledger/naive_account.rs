@@ -36,10 +36,6 @@ pub struct NaiveAccount {
     today: BTreeSet<RequestId>,
     /// What each authorization or hold costs today.
     spent: BTreeMap<RequestId, u64>,
-    /// What each hold was placed with.
-    granted: BTreeMap<RequestId, u64>,
-    /// The total that a partial reversal has left of a hold, if that was more than it had.
-    ceilings: BTreeMap<RequestId, u64>,
 }
 
 impl NaiveAccount {
@@ -146,7 +142,6 @@ impl NaiveAccount {
             Instruction::IncreaseHold(hold, amount) => {
                 remaining(hold)?;
                 self.approve(id, hold, amount, false)?;
-                self.ceilings.remove(&hold);
                 self.holds.get_mut(&hold).unwrap().remaining += amount;
                 return Ok(Some(amount));
             }
@@ -165,7 +160,6 @@ impl NaiveAccount {
             Instruction::ReduceHold(hold, total) => {
                 let excess = (remaining(hold)? + self.holds[&hold].captured).saturating_sub(total);
                 let given_back = excess.min(remaining(hold)?);
-                self.note_total(hold, total);
                 return Ok(self.release(hold, given_back, true).filter(|&amount| amount > 0));
             }
             Instruction::ReversePart(_) => unreachable!("it needs its original"),
@@ -232,57 +226,6 @@ impl NaiveAccount {
             }
         }
         Ok(Some(amount))
-    }
-
-    pub fn note_placement(&mut self, id: RequestId, granted: u64) {
-        self.granted.insert(id, granted);
-    }
-
-    fn total(&self, id: RequestId) -> u64 {
-        self.holds[&id].remaining + self.holds[&id].captured
-    }
-
-    fn note_total(&mut self, id: RequestId, total: u64) {
-        if total > 0 {
-            self.ceilings.insert(id, if total > self.total(id) { total } else { 0 });
-        }
-    }
-
-    /// Brings a hold down to a `cap`, and then takes off what postings have `used`. Returns how much less is held.
-    pub fn trim(&mut self, id: RequestId, cap: Option<u64>, used: u64) -> u64 {
-        let Some(&OpenHold { remaining, .. }) = self.holds.get(&id) else { return 0 };
-        let excess = cap.map_or(0, |cap| self.total(id).saturating_sub(cap)).min(remaining);
-        let used = used.min(remaining - excess);
-        self.note_total(id, cap.unwrap_or(0));
-        self.holds.get_mut(&id).unwrap().captured += used;
-        self.release(id, excess + used, true).unwrap()
-    }
-
-    /// Changes a part of a hold `from` one amount `to` another, whatever the funds.
-    pub fn resize(&mut self, id: RequestId, from: u64, to: u64) -> Result<(), Outcome> {
-        if to <= from {
-            self.release(id, self.holds[&id].remaining.min(from - to), true);
-            return Ok(());
-        }
-        let (total, mut growth) = (self.total(id), to - from);
-        if self.ceilings.get(&id).is_some_and(|&ceiling| total < ceiling && ceiling - total <= growth) {
-            growth = self.ceilings.remove(&id).unwrap() - total;
-        }
-        self.holds.get_mut(&id).unwrap().remaining += growth;
-        if total + growth > i64::MAX as u64 { Err(Outcome::OVERFLOW) } else { Ok(()) }
-    }
-
-    /// Changes what a hold was placed with. A lower total that a partial reversal has set still stands.
-    pub fn grant(&mut self, id: RequestId, amount: u64) -> Result<(), Outcome> {
-        match (self.total(id), self.granted[&id]) {
-            (total, granted) if total < granted => self.resize(id, total, amount.min(total)),
-            (_, granted) => self.resize(id, granted, amount),
-        }
-    }
-
-    /// Adds to what a debit costs today, if it was approved today.
-    pub fn count_too(&mut self, id: RequestId, amount: u64) {
-        self.spent.get_mut(&id).into_iter().for_each(|spent| *spent += amount);
     }
 
     /// Whether an `i64` can tell its debt.

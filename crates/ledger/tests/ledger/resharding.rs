@@ -1,6 +1,6 @@
 //! Dealing the accounts of some shards out to others.
 
-use clockwork_ledger::{Memory, Misfit, Places, Resharder};
+use clockwork_ledger::{Memory, Misfit, Resharder};
 use types::{Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId, Slot, UnixTime};
 
 use crate::support::{Ask, HASH_KEY, START_MILLIS, Shard, tiny};
@@ -15,7 +15,7 @@ fn reshard(id: u16, settings: Settings, old: &mut [Shard], wanted: fn(u64) -> bo
         Resharder::new(ShardId(id), &settings, HASH_KEY, &Memory::default(), start, time).unwrap();
     for old in old {
         old.snapshot(4096);
-        resharder.take_from(old.load().unwrap(), Places::ShardFirst, |account| wanted(account.0))?;
+        resharder.take_from(old.load().unwrap(), |account| wanted(account.0))?;
     }
     let mut new = Shard::new(settings);
     (new.id, new.ledger, new.now_millis) = (ShardId(id), resharder.finish(), now_millis);

@@ -64,18 +64,8 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     assert_eq!(Raw::connect_as("operator", &node).goodbye(), Reason::WRONG_ROLE);
     let mut gateway = Raw::greet_as("gateway", &node);
     // As docs/wire.md lists them.
-    let is_allowed = |kind: Kind| matches!(kind.0, 1 | 3..=15 | 40..=47 | 49..=55);
-    let late = Late {
-        is_ambiguous: false,
-        is_young: false,
-        is_vacated: false,
-        complete_before_millis: 0,
-        is_reversed: false,
-        approval: None,
-        branch: None,
-        cap_day: 0,
-        follow_ups: Default::default(),
-    };
+    let is_allowed = |kind: Kind| matches!(kind.0, 1 | 3..=15 | 40..=45 | 56 | 57);
+    let late = Late::default();
     let mut allowed = Vec::new();
     for kind in (0..Kind::ANNOTATED).map(Kind) {
         let shapes = [(0, 0), (1, 0), (1, 4), (1, 16), (0, 16), (0, 8), (1, 1), (1, 8)];

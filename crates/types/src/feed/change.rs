@@ -101,7 +101,7 @@ pub struct Change {
     pub arrears_change: i64,
     /// The available balance just after it.
     pub balance: i64,
-    /// The hold or pending refund that it places, names or ends.
+    /// The hold or pending refund that it places, names or ends. The reversal of a capture or a posting has that one's.
     pub hold: Option<RequestId>,
     /// The request's currency, reference and author.
     pub annotations: EncodedAnnotations,
@@ -154,7 +154,7 @@ impl Change {
         match self.kind {
             Self::EXPIRY => "expire_hold",
             Self::REFUND_EXPIRY => "expire_refund",
-            kind => kind.name().unwrap_or("unknown"),
+            kind => kind.name().or(kind.follow_up_name()).unwrap_or("unknown"),
         }
     }
 

@@ -90,11 +90,7 @@ impl Ask {
             return self;
         }
         let annotations = Annotations {
-            pricing: None,
-            is_preauthorized: false,
-            has_archive: false,
             is_repeat: false,
-            checked: None,
             currency: Currency::new([0, 978, 978, 978, 840][dice as usize % 5]),
             category: Some(dice as u16),
             retrieval_number: &format!("{:012}", self.id.0 % 1_000_000_000_000),

@@ -3,11 +3,17 @@
 //! A card takes a row among the accounts, under the low half of its hash, and is marked so that no request takes it for
 //! an account. It is thereby sharded, undone, checkpointed and restored as an account is, by the same code. The row's
 //! balance is the number of the card's account, and its limit is the hash's high half.
+//!
+//! The choice for an exception is kept in such a row too, under the exception's key.
 
-use types::{AccountId, CardId, CardRequest, LinkedCard, Outcome};
+use types::{AccountId, CardId, CardRequest, ExceptionKey, LinkedCard, Outcome};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::accounts::{Account, Row, Status};
 use crate::rules::{Command, State};
+
+/// Stands in the place of a hash's high half in the row of an exception's choice.
+const RESOLVED: u64 = u64::from_le_bytes(*b"resolved");
 
 impl State {
     /// The card's row, and what that says.
@@ -36,8 +42,23 @@ impl State {
         if found.is_ok() {
             return Err(Outcome::CARD_EXISTS);
         }
-        let mut row = Account::new(card.key(), account.0.cast_signed(), card.check().cast_signed());
-        row.status = Status::CARD;
-        self.open(command, row, &[])
+        self.open(command, row_of(card, account, false), &[])
     }
+
+    /// Keeps a choice for good, unless its exception has had another.
+    pub fn resolve(&mut self, command: &Command, key: ExceptionKey) -> Result<(), Outcome> {
+        let marker = CardId(u128::from(RESOLVED) << 64 | u128::from(key.0));
+        let choice = AccountId(xxh3_64(command.request.payload));
+        match self.find_card(command, marker) {
+            Ok((_, first)) if first.account == choice => Ok(()),
+            Ok(_) => Err(Outcome::ALREADY_RESOLVED),
+            Err(_) => self.open(command, row_of(marker, choice, false), &[]),
+        }
+    }
+}
+
+pub fn row_of(card: CardId, account: AccountId, is_blocked: bool) -> Account {
+    let mut row = Account::new(card.key(), account.0.cast_signed(), card.check().cast_signed());
+    row.status = if is_blocked { Status::BLOCKED_CARD } else { Status::CARD };
+    row
 }

@@ -1,0 +1,25 @@
+//! What a purchase is, and what money follows from its events.
+//!
+//! The network gives each purchase one ID, and every message and clearing row about it is an [`Event`] under that ID. The set of
+//! those is the purchase's [`Record`]. Its money is a function of that set, so their order, their repeats and their delays do not
+//! matter, and nothing is matched by likeness.
+//!
+//! 1. An event counts once. One that differs from an earlier one of its step and class is a conflict.
+//! 2. A step stands at its row's amount. Without a row it stands at its advice's, or else at what was approved, but at no more
+//!    than any reversal leaves.
+//! 3. The posted amount is the sum of the presentments.
+//! 4. The hold is the sum of the authorizations less the posted amount, until something ends it for good.
+//! 5. Only a request can be declined. It is, if its step already has an event, or if it would add to a hold that has ended.
+//!
+//! Rules 6 and 7 say where the whole record comes from, and are the ledger's. So are funds and controls. `docs/gateways.md` has all
+//! seven, and `journal/purchases.md` the reasons.
+
+mod admission;
+mod captures;
+mod movement;
+mod record;
+
+pub use admission::Admission;
+pub use movement::{HOLD_LIFETIME_MILLIS, HoldNow, Movement};
+pub use record::Record;
+pub use types::{Capture, Event, EventClass, Fact, Facts, Plain, Step};

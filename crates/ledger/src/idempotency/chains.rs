@@ -1,0 +1,120 @@
+//! The many stored responses that one purchase can have: its events, and the notes of plain requests that name it as their hold.
+//!
+//! All under one key share one place in a hash table, which can take only a few. So they go on under further keys, which are made
+//! from the first. Those have the same time, and so are forgotten together.
+
+use types::{Facts, HashKey, HashUse, Outcome, RequestId};
+
+use super::streams::Stream;
+use super::{Detail, Framed, IdempotencyTable, RequestKey, StoredResponse};
+
+/// How many events, notes or stand-ins one key takes.
+const IN_ONE_LINK: usize = 4;
+
+/// All that is filed under a key and those that follow from it.
+pub struct Chain {
+    /// In no particular order.
+    pub entries: Vec<StoredResponse>,
+    /// Where one more goes.
+    pub end: RequestKey,
+}
+
+/// Proof that there is space for an event: under its purchase's ID unless that is forgotten, and as a mark if that is old.
+pub struct EventReservation {
+    stream: Stream,
+    own: Option<RequestKey>,
+    mark: Option<RequestKey>,
+}
+
+impl IdempotencyTable {
+    pub fn chain(&self, hash_key: &HashKey, first: &RequestKey) -> Chain {
+        let mut chain = Chain { entries: Vec::new(), end: *first };
+        for link in 1.. {
+            let entries = self.all_under(&chain.end);
+            let is_full = entries.iter().filter(|stored| stored.is_chained()).count() >= IN_ONE_LINK;
+            chain.entries.extend(entries);
+            if !is_full {
+                break;
+            }
+            chain.end = RequestKey::new(
+                hash_key,
+                first.account,
+                derived(hash_key, first.id, first.id.millis(), link),
+            );
+        }
+        chain
+    }
+
+    /// Notes under the ID of `hold` that the request `id` names it, unless that is noted, or the notes are too many to be of use.
+    pub fn note(
+        &mut self,
+        hash_key: &HashKey,
+        hold: &RequestKey,
+        id: RequestId,
+        framed: Framed,
+        now_millis: u64,
+    ) -> Result<(), Outcome> {
+        self.check_age(hold)?;
+        let Chain { entries, end } = self.chain(hash_key, hold);
+        let notes = entries.iter().filter(|stored| stored.kind == StoredResponse::NOTE);
+        let noted = Vec::from_iter(notes.map(|note| note.detail.unwrap_or_default().hold));
+        if noted.len() < Facts::MOST && !noted.contains(&id) {
+            let reservation = self.reserve(&end, &self.recall(&end)?, StoredResponse::NOTE, now_millis)?;
+            let detail = Detail { hold: id, ..Detail::default() };
+            self.remember(
+                reservation,
+                &end,
+                &StoredResponse::bare(StoredResponse::NOTE, &end, framed, detail),
+            );
+        }
+        Ok(())
+    }
+
+    /// Makes space for an event under `key`, or returns the refusal.
+    pub fn reserve_event(
+        &mut self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        now_millis: u64,
+    ) -> Result<EventReservation, Outcome> {
+        let mark = self.must_mark(key.id, now_millis).then(|| self.chain_at(hash_key, key, now_millis).end);
+        let stream = self.stream_of(key, now_millis);
+        loop {
+            let own = self.check_age(key).is_ok().then(|| self.chain(hash_key, key).end);
+            let keys = Vec::from_iter(own.into_iter().chain(mark));
+            match self.forget_until_they_fit(&keys, stream, StoredResponse::MAX_BYTES, now_millis) {
+                Ok(()) => return Ok(EventReservation { stream, own, mark }),
+                // Its own ID has gone to make space, and the mark alone will do.
+                Err(Outcome::TOO_OLD) if own.is_some() => {}
+                Err(_) => return Err(Outcome::OVERLOADED),
+            }
+        }
+    }
+
+    pub fn remember_event(
+        &mut self,
+        reservation: EventReservation,
+        answer: &StoredResponse,
+        now_millis: u64,
+    ) {
+        let EventReservation { stream, own, mark } = reservation;
+        let reservation = || super::Reservation { stream, vacancy: None };
+        if let Some(key) = own {
+            self.remember(reservation(), &key, &StoredResponse { id: key.id, ..*answer });
+        }
+        if let Some(key) = mark {
+            self.remember(reservation(), &key, &answer.as_stand_in(key.id, now_millis));
+        }
+    }
+}
+
+/// An ID with this time that stands for `id`. The real one is not kept, so whoever could make two of them collide would get another
+/// request's answer.
+pub(super) fn derived(hash_key: &HashKey, id: RequestId, millis: u64, number: u64) -> RequestId {
+    let half = |which| {
+        u128::from(
+            hash_key.hash_words(HashUse::StandIn, [id.0 as u64, (id.0 >> 64) as u64, 2 * number + which]),
+        )
+    };
+    RequestId::new(millis, half(1) << 64 | half(0))
+}

@@ -1,0 +1,141 @@
+//! Plain requests that meet a purchase's events: under their own ID, or under that of the hold which they name.
+//!
+//! An account that has had no row, and an ID that has had no event, need no record, and are decided as if there were no events.
+
+use cards::{Admission, Record};
+use types::{Capture, Event, EventClass, Kind, Outcome, Request, RequestId, Step};
+
+use super::{Change, State, Valid};
+use crate::annex::History;
+use crate::earlier::Earlier;
+use crate::idempotency::Detail;
+use crate::live_account::{Decided, LiveAccount};
+use crate::purchase::Purchase;
+
+/// The purchase that a plain request is about.
+#[derive(Default)]
+pub enum Beside {
+    #[default]
+    Nothing,
+    /// Its own ID has events, and it counts as one more.
+    Events(Purchase),
+    /// It posts money for this hold, reverses such a posting, or ends a hold that events have placed.
+    Hold {
+        id: RequestId,
+        /// The hold's record, if that may have a row.
+        purchase: Option<Purchase>,
+    },
+}
+
+impl State {
+    /// Finds that purchase, and tells it of the request. `has_events` is about the request's own ID. The error is a refusal.
+    pub(super) fn prepare(
+        &mut self,
+        valid: &Valid,
+        earlier: &Earlier,
+        has_events: bool,
+    ) -> Result<Beside, Outcome> {
+        let request @ Request { kind, id, account, .. } = valid.command.request;
+        let history_of = |hold| self.accounts.annexes().hold_of(account, hold).map(|it| it.history);
+        if (has_events || history_of(id) == Some(History::Events)) && !self.is_before_upgrade(id) {
+            let purchase = self.purchase(valid, id)?;
+            match (purchase.facts.plain, Event::of_plain(kind, 0)) {
+                (None, Some(_)) => return self.check_share(valid).map(|()| Beside::Events(purchase)),
+                (Some(_), _) if kind.is_reversal() => {}
+                _ => return Err(Outcome::ID_CONFLICT),
+            }
+        }
+        let hold = match kind {
+            Kind::CLOSE_HOLD => request.hold().filter(|&hold| history_of(hold) == Some(History::Events)),
+            _ if kind.is_reversal() => {
+                earlier.capture().filter(|(_, it)| !it.is_refund).map(|(hold, _)| hold)
+            }
+            _ => request.hold().filter(|_| kind.captures()),
+        };
+        let Some(hold) = hold.filter(|&hold| hold != id && !self.is_before_upgrade(hold)) else {
+            return self.check_share(valid).map(|()| Beside::Nothing);
+        };
+        let may_have_events = match (history_of(hold), self.find_account(&valid.command)) {
+            (Some(history), _) => {
+                kind != Kind::CLOSE_HOLD && matches!(history, History::Cleared | History::Events)
+            }
+            (None, row) => row.is_some_and(|row| self.accounts.get(row).may_have_row_of(hold)),
+        };
+        let purchase = may_have_events.then(|| self.purchase(valid, hold)).transpose()?;
+        self.check_share(valid)?;
+        self.note_for_hold(valid, hold)?;
+        Ok(Beside::Hold { id: hold, purchase })
+    }
+}
+
+impl Beside {
+    /// The hold that the request is noted under.
+    pub fn hold(&self) -> Option<RequestId> {
+        if let Self::Hold { id, .. } = *self { Some(id) } else { None }
+    }
+
+    /// Decides the request within the purchase. `plainly` decides it as if there were none.
+    pub(super) fn decide(
+        &self,
+        live: &mut LiveAccount,
+        valid: &Valid,
+        earlier: &Earlier,
+        plainly: impl FnOnce(&mut LiveAccount) -> Decided,
+    ) -> Decided {
+        let (id, purchase) = match self {
+            Self::Nothing => return plainly(live),
+            Self::Events(purchase) => return decide_as_event(live, valid.command.request, purchase.clone()),
+            Self::Hold { id, purchase } => (*id, purchase),
+        };
+        let Request { kind, amount, .. } = valid.command.request;
+        let reversed = earlier.capture().map(|(_, capture)| capture).filter(|_| kind.is_reversal());
+        let left = match valid.change {
+            Change::Reverse { leaving } => reversed.map_or(0, |it| it.amount.min(leaving)),
+            _ if kind.is_debit() => amount.min(earlier.leaving.unwrap_or(amount)),
+            _ => amount,
+        };
+        let capture = Capture { amount: left, is_refund: kind == Kind::POST_REFUND };
+        match (purchase.as_ref().map(Purchase::record), reversed) {
+            (Some(record), Some(reversed)) if left < reversed.amount => record.check_reversal_of(reversed)?,
+            (Some(record), None) if kind != Kind::CAPTURE || live.has_hold(id) => {
+                record.check_capture(capture)?
+            }
+            _ => {}
+        }
+        let done = plainly(live)?;
+        live.note_capture(id);
+        if let Some(mut purchase) = purchase.clone() {
+            reversed.into_iter().for_each(|reversed| purchase.facts.remove_capture(reversed));
+            purchase.facts.add_capture(capture);
+            purchase.facts.is_closed |= kind.ends_hold();
+            live.keep_copy(id, &purchase);
+        }
+        Ok(Detail { hold: if kind.is_reversal() { RequestId::default() } else { id }, ..done })
+    }
+}
+
+/// An authorization has come after its step's other events, or a reversal after anything.
+fn decide_as_event(live: &mut LiveAccount, request: Request, mut purchase: Purchase) -> Decided {
+    let Request { kind, id, amount, .. } = request;
+    let (event, record) = (Event::of_plain(kind, amount).expect("it counts as an event"), purchase.record());
+    let decided = match (record.admit(&event, false), event.class) {
+        (Admission::Declined(decline), _) => Err(decline),
+        (Admission::Refused(Outcome::AFTER_ROW), _) => return Err(Outcome::ALREADY_POSTED),
+        (Admission::New, EventClass::Reversal) => reverse_presentment(live, id, &record, event),
+        _ => return Err(Outcome::ID_CONFLICT),
+    };
+    purchase.facts.add_plain(kind, decided.err().unwrap_or(Outcome::OK), amount, 0);
+    live.keep_copy(id, &purchase);
+    decided
+}
+
+fn reverse_presentment(live: &mut LiveAccount, id: RequestId, record: &Record, event: Event) -> Decided {
+    let given_back = record.standing(Step::P01) - record.with(types::Fact::of(event)).standing(Step::P01);
+    let given_back =
+        u64::try_from(given_back).ok().filter(|&it| it > 0).ok_or(Outcome::NOTHING_TO_REVERSE)?;
+    live.take_event(id, record, event).or(Err(Outcome::OVERFLOW))?;
+    let is_plain_request =
+        |it: &types::Fact| it.event.class == EventClass::Request && it.event.digest == event.digest;
+    let names_no_amount = event.amount == 0 && record.facts().events().iter().any(is_plain_request);
+    Ok(Detail::moved(if names_no_amount { 0 } else { given_back }))
+}

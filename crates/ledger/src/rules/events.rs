@@ -1,0 +1,162 @@
+//! What the ledger adds to the rules of `cards`: accounts and their currencies, first answers, and exceptions.
+
+use cards::{Admission, HOLD_LIFETIME_MILLIS, Record};
+use types::{Applied, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, Step};
+
+use super::{State, Valid};
+use crate::accounts::Row;
+use crate::idempotency::{Detail, StoredEvent, StoredResponse};
+use crate::live_account::LiveAccount;
+use crate::trail::Balances;
+
+/// What has become of an event that joins its record.
+struct Taken {
+    outcome: Outcome,
+    fact: Fact,
+    effect: Balances,
+    balance: i64,
+    /// Whether its hold was open before it, or is after it.
+    has_hold: bool,
+}
+
+impl State {
+    /// Returns the event's stored response, old or new, or the refusal.
+    pub(super) fn take_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
+        let id = valid.command.request.id;
+        if self.is_before_upgrade(id) {
+            return self.take_earlier_event(valid, event);
+        }
+        let mut purchase = match self.purchase(valid, id) {
+            Ok(purchase) => purchase,
+            Err(refusal) => return self.answer_again(valid, self.marked(valid, &event).ok_or(refusal)?),
+        };
+        let record = purchase.record();
+        let admission = record.admit(&event, id.millis() + HOLD_LIFETIME_MILLIS <= valid.now_millis);
+        if admission == Admission::Repeat {
+            let first = purchase.answer_to(&event).or_else(|| self.marked(valid, &event));
+            return self.answer_again(valid, first.ok_or_else(|| unanswered(valid, &event))?);
+        }
+        self.check_share(valid)?;
+        let row = self.find_account(&valid.command);
+        let decline = self.check_event(valid, &event, row, admission)?;
+        let answer = self.file_event(valid, row, event, |live| match decline {
+            Some(decline) => Ok((decline, Fact::of(event))),
+            None => live.take_event(id, &record, event),
+        })?;
+        purchase.add(answer.as_answer(id, self.shard));
+        row.into_iter().for_each(|row| self.live(row, valid.now_millis).keep_copy(id, &purchase));
+        Ok(answer)
+    }
+
+    /// The decline of a request that is not to reach the funds. The error is the refusal of any event.
+    fn check_event(
+        &self,
+        valid: &Valid,
+        event: &Event,
+        row: Option<Row>,
+        admission: Admission,
+    ) -> Result<Option<Outcome>, Outcome> {
+        let named = valid.currency.filter(|_| !event.is_full_reversal());
+        let own = row.map(|row| self.accounts.get(row).currency());
+        let is_wrong = matches!((named, own), (Some(named), Some(Some(own))) if named != own);
+        match (admission, event.class == EventClass::Request) {
+            (Admission::Refused(refusal), _) => Err(refusal),
+            _ if named.is_some() && own == Some(None) => Err(Outcome::NO_CURRENCY),
+            (_, false) if row.is_none() => Err(Outcome::NO_ACCOUNT),
+            (_, false) if is_wrong => Err(Outcome::OTHER_CURRENCY),
+            _ if is_wrong => Ok(Some(Outcome::WRONG_CURRENCY)),
+            (Admission::Declined(decline), _) => Ok(Some(decline)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Whether its purchase may have begun under an earlier release's rules, which kept no record.
+    pub(super) fn is_before_upgrade(&self, id: RequestId) -> bool {
+        self.upgraded_millis > 0 && id.millis() <= self.upgraded_millis + RequestId::MOST_MILLIS_AHEAD
+    }
+
+    /// The reversal in full of such a purchase ends its hold, since that needs no record. Any other event is left to a person.
+    fn take_earlier_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
+        let Request { id, account, .. } = valid.command.request;
+        let remembered = self.idempotency_table.chain(&self.hash_key, &valid.command.key).entries;
+        let first = remembered.into_iter().find(|stored| stored.event() == Some(event));
+        if let Some(first) = first.or_else(|| self.marked(valid, &event)) {
+            return Ok(first.as_answer(id, self.shard));
+        }
+        self.check_share(valid)?;
+        let is_its_end = event.is_full_reversal() && event.step == Step::A01;
+        let hold = self.accounts.annexes().hold_of(account, id);
+        if !hold.is_some_and(|it| {
+            is_its_end && it.is_refund == event.is_refund && it.expires_millis > valid.now_millis
+        }) {
+            return Err(Outcome::BEFORE_UPGRADE);
+        }
+        self.file_event(valid, self.find_account(&valid.command), event, |live| {
+            live.close_hold(id);
+            Ok((Outcome::OK, Fact::of(event)))
+        })
+    }
+
+    /// The answer that the event has had within the last retry window, if its ID was old by then.
+    fn marked(&self, valid: &Valid, event: &Event) -> Option<StoredResponse> {
+        let marks =
+            self.idempotency_table.latest_stand_ins(&self.hash_key, &valid.command.key, valid.now_millis);
+        let mark = marks.into_iter().find(|mark| mark.event() == Some(*event))?;
+        Some(mark.as_answer(valid.command.request.id, self.shard))
+    }
+
+    /// Has `decide` move the event's money, once there is space to remember it. Its error is a refusal, and must change nothing.
+    fn file_event(
+        &mut self,
+        valid: &Valid,
+        row: Option<Row>,
+        event: Event,
+        decide: impl FnOnce(&mut LiveAccount) -> Result<(Outcome, Fact), Outcome>,
+    ) -> Result<StoredResponse, Outcome> {
+        let &Valid { ref command, framed, now_millis, .. } = valid;
+        let Request { id, account, .. } = command.request;
+        let reservation = self.idempotency_table.reserve_event(&self.hash_key, &command.key, now_millis)?;
+        let Taken { outcome, fact, effect, balance, has_hold } = match row {
+            Some(row) => self.move_money(valid, row, decide)?,
+            None => {
+                let (outcome, fact, effect) =
+                    (Outcome::UNKNOWN_ACCOUNT, Fact::of(event), Balances::default());
+                Taken { outcome, fact, effect, balance: 0, has_hold: false }
+            }
+        };
+        if let Some(notes) = &mut self.notes {
+            notes.events.push((fact, effect, has_hold));
+        }
+        let (posted_change, arrears_change) = (effect.posted, effect.arrears);
+        let held_change = posted_change.wrapping_sub(effect.available).wrapping_add(arrears_change);
+        let applied = Applied { approved: fact.approved, posted_change, held_change, arrears_change };
+        let detail = Some(Detail { event: Some(StoredEvent { fact, applied }), ..Detail::default() });
+        let answer =
+            StoredResponse { account, id, kind: Kind::EVENT, terms: 0, outcome, balance, framed, detail };
+        self.idempotency_table.remember_event(reservation, &answer, now_millis);
+        Ok(answer)
+    }
+
+    fn move_money(
+        &mut self,
+        valid: &Valid,
+        row: Row,
+        decide: impl FnOnce(&mut LiveAccount) -> Result<(Outcome, Fact), Outcome>,
+    ) -> Result<Taken, Outcome> {
+        let id = valid.command.request.id;
+        self.make_room_for_hold(valid.now_millis);
+        let mut live = self.live_for(row, valid);
+        let (before, had_hold) = (live.balances(), live.has_hold(id));
+        let (outcome, fact) = decide(&mut live)?;
+        let (after, has_hold) = (live.balances(), had_hold || live.has_hold(id));
+        Ok(Taken { outcome, fact, effect: after.since(before), balance: after.available, has_hold })
+    }
+}
+
+/// The refusal of a repeat whose first answer only an archive has. A sender that has found it there has found another currency.
+fn unanswered(valid: &Valid, event: &Event) -> Outcome {
+    let Some(late) = &valid.late else { return Outcome::TOO_OLD };
+    let archived = late.facts_of(valid.command.request.id).map(|facts| Record::new(facts.clone()));
+    let has_it = archived.is_some_and(|record| record.admit(event, false) == Admission::Repeat);
+    if has_it { Outcome::ID_CONFLICT } else { Outcome::ARCHIVE_BEHIND }
+}

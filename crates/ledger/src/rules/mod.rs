@@ -1,0 +1,751 @@
+//! What each command does, and what it is answered.
+//!
+//! The checks come in a fixed order: is it valid, is its ID too old, has it been answered before, is there
+//! space to remember it. Only then is it decided, and whatever is decided is remembered, declines too.
+//!
+//! The main job, an authorization on an account with no holds, controls or arrears, has a short way of its own.
+//! Whatever else moves money is decided by a [`LiveAccount`].
+//! A purchase's [events] are decided by the rules of `cards`, with its [whole record](records).
+
+mod beside_events;
+mod events;
+mod records;
+
+use types::{
+    AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, Event, ExceptionKey,
+    HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId, Resolution,
+    Settings, ShardId, Unwrapped,
+};
+
+use self::beside_events::Beside;
+use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
+use crate::annex::{Author, Day, HOLD_BYTES};
+use crate::earlier::Earlier;
+use crate::idempotency::{Detail, Framed, IdempotencyTable, Recalled, RequestKey, StoredResponse};
+use crate::live_account::{Decided, LiveAccount};
+use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
+use crate::trail::{Balances, Notes};
+use crate::undo::{UndoStep, Value};
+use crate::{Memory, OutOfMemory, hashing};
+
+/// How many expired holds that nobody has looked at are swept away before each entry.
+const SWEPT_BEFORE_ENTRY: u64 = 64;
+/// No request takes more of `account_memory`.
+const MOST_BYTES_ADDED: u64 = ACCOUNT_BYTES + LABEL_BYTES + Request::MAX_PROFILE_BYTES as u64;
+/// Below this many bytes, a budget can be multiplied without overflow.
+const BEYOND_ANY_ADDRESS_SPACE: u64 = 1 << 57;
+/// How many partial reversals one ID may have. They share its place in a hash table.
+const MOST_PARTIAL_REVERSALS: usize = 4;
+
+/// A request with what prefetching has worked out.
+#[derive(Clone, Copy)]
+pub struct Command<'a> {
+    pub request: Request<'a>,
+    pub account: AccountKey,
+    pub key: RequestKey,
+    pub likely_row: Option<Row>,
+}
+
+impl<'a> Command<'a> {
+    #[inline]
+    pub fn new(hash_key: &HashKey, request: Request<'a>) -> Self {
+        let Request { account, id, .. } = request;
+        Self {
+            request,
+            account: AccountKey::new(hash_key, account),
+            key: RequestKey::new(hash_key, account, id),
+            likely_row: None,
+        }
+    }
+}
+
+/// A valid request that must be applied at most once.
+#[derive(Clone, Copy)]
+enum Change<'a> {
+    Authorize(u64),
+    Credit(u64),
+    Reverse { leaving: u64 },
+    Open { balance: i64, limit: i64, profile: &'a [u8] },
+    WriteProfile(&'a [u8]),
+    Instruction(Instruction),
+    Event(Event),
+    Resolve(ExceptionKey),
+    Card(CardId, CardRequest),
+}
+
+impl<'a> Change<'a> {
+    /// The request is valid, and has no wrappings.
+    #[inline]
+    fn parse(request: &Request<'a>) -> Option<Self> {
+        let &Request { kind, amount, payload, .. } = request;
+        match kind {
+            Kind::AUTHORIZE => Some(Self::Authorize(amount)),
+            Kind::CREDIT => Some(Self::Credit(amount)),
+            Kind::REVERSE => Some(Self::Reverse { leaving: 0 }),
+            Kind::REVERSE_PART => Some(Self::Reverse { leaving: amount }),
+            Kind::EVENT => Event::parse(request).map(Self::Event),
+            Kind::RESOLVE => Resolution::parse(request).map(|it| Self::Resolve(it.key)),
+            Kind::OPEN => {
+                let (limit, profile) = payload.split_first_chunk()?;
+                Some(Self::Open { balance: amount.cast_signed(), limit: i64::from_le_bytes(*limit), profile })
+            }
+            Kind::WRITE_PROFILE => Some(Self::WriteProfile(payload)),
+            _ => (Instruction::parse(request).map(Self::Instruction))
+                .or_else(|| CardRequest::parse(request).map(|(card, asked)| Self::Card(card, asked))),
+        }
+    }
+
+    /// What a retry must repeat, besides the kind.
+    #[inline]
+    fn terms(self, hash_key: &HashKey, request: &Request) -> u64 {
+        match self {
+            Self::Authorize(_) | Self::Credit(_) => request.amount,
+            Self::Reverse { leaving } => leaving,
+            Self::Event(_) => 0,
+            Self::Open { .. }
+            | Self::WriteProfile(_)
+            | Self::Instruction(_)
+            | Self::Resolve(_)
+            | Self::Card(..) => hashing::of_terms(hash_key, request),
+        }
+    }
+}
+
+/// A command that is valid and timely, and is not a read.
+struct Valid<'a> {
+    /// Its request has neither annotations nor the archive's word.
+    command: Command<'a>,
+    change: Change<'a>,
+    terms: u64,
+    currency: Option<Currency>,
+    is_card_blocked: bool,
+    is_retry_only: bool,
+    /// The name in its sender's certificate, if it records one.
+    author: &'a str,
+    late: Option<Late>,
+    framed: Framed,
+    now_millis: u64,
+}
+
+/// Everything that commands read and change.
+pub struct State {
+    pub shard: ShardId,
+    pub hash_key: HashKey,
+    /// Those of the settings, and those that are in force.
+    first_budgets: Budgets,
+    budgets: Value<Budgets>,
+    pub accounts: Accounts,
+    pub profiles: Profiles,
+    pub idempotency_table: IdempotencyTable,
+    /// Of the entry that is being applied, if the ledger leaves trails.
+    pub notes: Option<Notes>,
+    /// See [`Start::upgraded_millis`](crate::Start::upgraded_millis). No command changes it.
+    pub upgraded_millis: u64,
+    /// How many exceptions it has written. This is no part of the state, and is never undone.
+    pub exceptions: u64,
+    /// As of the entry that is being applied. It is set as each begins, and so needs no undoing.
+    pub lineage: Lineage,
+    /// Lent to the latest answer.
+    payload: Vec<u8>,
+}
+
+impl State {
+    pub fn new(
+        shard: ShardId,
+        settings: &Settings,
+        hash_key: HashKey,
+        memory: &Memory,
+    ) -> Result<Self, OutOfMemory> {
+        let first_budgets = Budgets::at_first(settings);
+        if first_budgets.total() > BEYOND_ANY_ADDRESS_SPACE {
+            return Err(OutOfMemory { bytes: first_budgets.total() });
+        }
+        let mut state = Self {
+            shard,
+            hash_key,
+            first_budgets,
+            budgets: Value::new(first_budgets),
+            accounts: Accounts::new(settings.account_memory, &memory.only_as_needed())?,
+            profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
+            idempotency_table: IdempotencyTable::new(settings, memory)?,
+            notes: None,
+            upgraded_millis: 0,
+            exceptions: 0,
+            lineage: Lineage::default(),
+            payload: Vec::new(),
+        };
+        state.share_out_budgets();
+        Ok(state)
+    }
+
+    pub fn budgets(&self) -> Budgets {
+        *self.budgets
+    }
+
+    /// The budgets in force, if they are not those of the settings.
+    pub fn raised_budgets(&self) -> Option<Budgets> {
+        Some(*self.budgets).filter(|&budgets| budgets != self.first_budgets)
+    }
+
+    /// Returns false, and changes nothing, if that is more than the ledger has reserved. No budget is ever lowered, so a
+    /// command that comes twice or late does no harm, and needs no space in an idempotency table that may be full.
+    pub fn raise_budgets(&mut self, wanted: Budgets) -> bool {
+        let is_possible = self.first_budgets.can_grow_to(wanted);
+        if is_possible {
+            *self.budgets = self.budgets.raised_to(wanted);
+            self.share_out_budgets();
+        }
+        is_possible
+    }
+
+    fn share_out_budgets(&mut self) {
+        self.accounts.set_budget(self.budgets.account_memory);
+        self.idempotency_table.set_budget(self.budgets.id_memory);
+    }
+
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
+        let Self {
+            accounts,
+            profiles,
+            idempotency_table,
+            shard: _,
+            hash_key: _,
+            budgets,
+            first_budgets: _,
+            notes: _,
+            upgraded_millis: _,
+            exceptions: _,
+            lineage: _,
+            payload: _,
+        } = self;
+        accounts.undo_step(undo_step);
+        profiles.undo_step(undo_step);
+        idempotency_table.undo_step(undo_step);
+        budgets.undo_step(undo_step);
+        if undo_step == UndoStep::Undo {
+            self.share_out_budgets();
+        }
+    }
+
+    /// How much of `account_memory` is taken.
+    pub fn account_bytes(&self) -> u64 {
+        self.accounts.count() * ACCOUNT_BYTES
+            + self.profiles.charged_bytes()
+            + self.accounts.annexes().charged_bytes()
+    }
+
+    pub fn has_space_for(&self, bytes: u64) -> bool {
+        self.account_bytes() + bytes <= self.budgets.account_memory
+    }
+
+    #[inline]
+    fn position(&self, framed: Framed) -> Position {
+        Position::new(framed.slot, self.shard, framed.sequencer, framed.index)
+    }
+
+    /// The account as it is now.
+    fn live(&mut self, row: Row, now_millis: u64) -> LiveAccount<'_> {
+        let others = self.account_bytes() - self.accounts.annexes().charged_bytes();
+        let annex_budget = self.budgets.account_memory.saturating_sub(others);
+        let (account, annexes) = self.accounts.edit(row);
+        LiveAccount::new(account, annexes, now_millis, annex_budget, |expiry| {
+            self.notes.iter_mut().for_each(|notes| notes.expiries.push(expiry));
+        })
+    }
+
+    /// The same, for this request.
+    fn live_for(&mut self, row: Row, valid: &Valid) -> LiveAccount<'_> {
+        let mut live = self.live(row, valid.now_millis);
+        (live.is_card_blocked, live.author) = (valid.is_card_blocked, Author::named(valid.author));
+        live
+    }
+
+    /// The row of the command's account, unless that is a card's.
+    fn find_account(&self, command: &Command) -> Option<Row> {
+        self.accounts
+            .find(command.account, command.likely_row)
+            .filter(|&row| !self.accounts.get(row).is_card())
+    }
+
+    /// Does a bounded part of what time has made due.
+    pub fn begin_entry(&mut self, now_millis: u64) {
+        self.sweep(SWEPT_BEFORE_ENTRY, now_millis);
+    }
+
+    /// Frees the memory of expired holds, an account at a time, until this many are gone or none is left.
+    fn sweep(&mut self, holds: u64, now_millis: u64) {
+        let enough = self.accounts.annexes().hold_count().saturating_sub(holds);
+        while self.accounts.annexes().hold_count() > enough
+            && let Some(account) = self.accounts.annexes().first_expired(now_millis)
+        {
+            self.live(self.row_of_holder(account), now_millis);
+        }
+    }
+
+    /// Drops holds' copies of their records, until there is space for so many bytes, or none is left.
+    pub fn make_room(&mut self, bytes: u64, bytes_of_holds: u64) {
+        while !(self.has_space_for(bytes) && self.accounts.annexes().has_space_for(bytes_of_holds))
+            && let Some((holder, id)) = self.accounts.annexes().first_copy()
+        {
+            let (account, annexes) = self.accounts.edit(self.row_of_holder(holder));
+            annexes.drop_copy(account, id);
+        }
+    }
+
+    /// The sweep thus keeps up with any rate of holds, and no hold is declined for the sake of expired ones or of copies.
+    fn make_room_for_hold(&mut self, now_millis: u64) {
+        self.sweep(1, now_millis);
+        self.make_room(HOLD_BYTES, HOLD_BYTES);
+    }
+
+    fn row_of_holder(&self, account: AccountId) -> Row {
+        self.accounts.find(AccountKey::new(&self.hash_key, account), None).expect("a hold has an account")
+    }
+
+    /// Appends the command's answer to `results`.
+    #[inline]
+    pub fn execute(&mut self, command: &Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
+        let position = self.position(framed);
+        match self.authorize_plainly(command, framed, now_millis) {
+            Some(Ok((outcome, balance))) => {
+                Answer { outcome, position, balance, payload: &[] }.encode_result(position, results);
+            }
+            Some(Err(refusal)) => Answer::undecided(refusal).encode_result(position, results),
+            None => self.execute_in_full(command, framed, now_millis).encode_result(position, results),
+        }
+    }
+
+    /// The short way, for a valid authorization whose ID is new and whose account is plain. Returns the outcome and
+    /// the balance, or the refusal. For any other command it does nothing.
+    #[inline]
+    fn authorize_plainly(
+        &mut self,
+        command: &Command,
+        framed: Framed,
+        now_millis: u64,
+    ) -> Option<Result<(Outcome, i64), Outcome>> {
+        let Request { kind: kind @ Kind::AUTHORIZE, id, account, amount, payload: [] } = command.request
+        else {
+            return None;
+        };
+        let is_fresh = is_timely(id, now_millis) && !self.idempotency_table.is_old(id, now_millis);
+        let debit = Some(amount.cast_signed()).filter(|&debit| debit > 0 && is_fresh)?;
+        let row = self.accounts.find(command.account, command.likely_row);
+        let row = row.filter(|&row| self.accounts.get(row).is_plain())?;
+        let recalled = self.idempotency_table.recall(&command.key).ok();
+        let recalled = recalled.filter(|recalled| recalled.is_new)?;
+        Some(self.idempotency_table.reserve(&command.key, &recalled, kind, now_millis).map(|reservation| {
+            let &Account { balance, limit, .. } = self.accounts.get(row);
+            let (outcome, balance) = match balance.checked_sub(debit).filter(|&left| left >= limit) {
+                Some(left) => {
+                    self.accounts.set_balance(row, left);
+                    (Outcome::OK, left)
+                }
+                None => (Outcome::INSUFFICIENT_FUNDS, balance),
+            };
+            let stored_response =
+                StoredResponse { account, id, kind, terms: amount, outcome, balance, framed, detail: None };
+            self.idempotency_table.remember(reservation, &command.key, &stored_response);
+            (outcome, balance)
+        }))
+    }
+
+    #[inline(never)]
+    fn execute_in_full(&mut self, command: &Command, framed: Framed, now_millis: u64) -> Answer<'_> {
+        self.payload.clear();
+        let position = self.position(framed);
+        let carried_out = Answer { outcome: Outcome::OK, position, balance: 0, payload: &[] };
+        if !command.request.is_valid() {
+            return Answer::undecided(Outcome::INVALID);
+        } else if command.request.kind.is_read() {
+            return self.read(command, position, now_millis);
+        } else if let Some(wanted) = Budgets::parse(&command.request) {
+            return if self.raise_budgets(wanted) {
+                carried_out
+            } else {
+                Answer::undecided(Outcome::INVALID)
+            };
+        } else if command.request.kind.base() == Kind::EXCEPTION {
+            self.exceptions += 1;
+            return carried_out;
+        }
+        match self.change_once(command, framed, now_millis) {
+            Ok(stored_response) => self.answer(&stored_response),
+            Err(refusal) => Answer::undecided(refusal),
+        }
+    }
+
+    fn answer(&mut self, stored_response: &StoredResponse) -> Answer<'_> {
+        let &StoredResponse { kind, outcome, balance, framed, detail, .. } = stored_response;
+        let Detail { amount, to_arrears, from_hold, first_shard, event, .. } = detail.unwrap_or_default();
+        match (event, amount) {
+            (Some(event), _) if outcome == Outcome::OK => self.payload.extend(event.applied.to_bytes()),
+            (_, 0) => {}
+            _ if kind.base().is_forced() => {
+                self.payload.extend(Posting { amount, to_arrears, from_hold }.to_bytes())
+            }
+            _ => self.payload.extend(amount.to_le_bytes()),
+        }
+        let position =
+            Position::new(framed.slot, first_shard.unwrap_or(self.shard), framed.sequencer, framed.index);
+        Answer { outcome, position, balance, payload: &self.payload }
+    }
+
+    fn read(&mut self, command: &Command, position: Position, now_millis: u64) -> Answer<'_> {
+        let kind = command.request.kind;
+        if kind == Kind::READ_LINEAGE {
+            self.lineage.encode(&mut self.payload);
+            types::ProfileKey::of(&self.hash_key, command.request.account).encode(&mut self.payload);
+            return Answer { outcome: Outcome::OK, position, balance: 0, payload: &self.payload };
+        }
+        if let Some((card, _)) = CardRequest::parse(&command.request) {
+            let found = self.find_card(command, card).map(|(_, linked)| linked.encode(&mut self.payload));
+            return Answer {
+                outcome: found.err().unwrap_or(Outcome::OK),
+                position,
+                balance: 0,
+                payload: &self.payload,
+            };
+        }
+        let Some(row) = self.find_account(command) else {
+            return Answer { outcome: Outcome::UNKNOWN_ACCOUNT, position, balance: 0, payload: &[] };
+        };
+        if kind.reads_statement() {
+            let lists_holds = matches!(kind, Kind::READ_STATEMENT | Kind::READ_FULL_STATEMENT);
+            let statement = self.live(row, now_millis).statement(lists_holds);
+            statement.encode(&mut self.payload);
+            if matches!(kind, Kind::READ_FULL_SUMMARY | Kind::READ_FULL_STATEMENT) {
+                statement.encode_trailer(&mut self.payload);
+            }
+        } else if !self.accounts.get(row).is_plain() {
+            self.live(row, now_millis);
+        }
+        let account = self.accounts.get(row);
+        let payload =
+            if kind == Kind::READ_PROFILE { self.profiles.read(account.profile()) } else { &self.payload };
+        Answer { outcome: Outcome::OK, position, balance: account.balance, payload }
+    }
+
+    /// Returns the request's stored response, old or new, or the refusal.
+    fn change_once(
+        &mut self,
+        command: &Command,
+        framed: Framed,
+        now_millis: u64,
+    ) -> Result<StoredResponse, Outcome> {
+        let Unwrapped { request, annotations, late } = command.request.unwrapped().ok_or(Outcome::INVALID)?;
+        let change =
+            Change::parse(&request).filter(|_| is_timely(request.id, now_millis)).ok_or(Outcome::INVALID)?;
+        let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
+        let Annotations { currency, is_card_blocked, is_retry_only, author, .. } = annotations;
+        let valid = Valid {
+            command,
+            change,
+            terms,
+            currency,
+            is_card_blocked,
+            is_retry_only,
+            author,
+            late,
+            framed,
+            now_millis,
+        };
+        if let Change::Event(event) = change {
+            let taken = self.take_event(&valid, event);
+            self.exceptions += u64::from(taken.is_err_and(|refusal| event.is_exception(refusal)));
+            return taken;
+        }
+        match (self.change_in_time(&valid), &valid.late) {
+            (Err(Outcome::TOO_OLD), Some(late)) => self.change_late(&valid, late),
+            (answered, _) => answered,
+        }
+    }
+
+    fn change_in_time(&mut self, valid: &Valid) -> Result<StoredResponse, Outcome> {
+        let &Valid { ref command, framed, now_millis, .. } = valid;
+        let (table, key) = (&self.idempotency_table, &command.key);
+        let mut recalled = table.recall(key)?;
+        if let Some(first) = self.first_answer(valid, &recalled)? {
+            return self.answer_again(valid, first);
+        }
+        let all = if recalled.is_new { Vec::new() } else { table.chain(&self.hash_key, key).entries };
+        let earlier = Earlier::stored(&all);
+        let beside = self.prepare(valid, &earlier, all.iter().any(|stored| stored.kind == Kind::EVENT))?;
+        let table = &mut self.idempotency_table;
+        if table.is_old(key.id, now_millis) || beside.hold().is_some() {
+            table.mark_if_old(&self.hash_key, key, framed, now_millis)?;
+            recalled = table.recall(key)?;
+        }
+        let reservation = table.reserve(key, &recalled, command.request.kind, now_millis)?;
+        let stored_response = self.decide(valid, &earlier, &beside)?;
+        self.idempotency_table.remember(reservation, key, &stored_response);
+        Ok(stored_response)
+    }
+
+    /// Refuses a new request whose sender is beyond its share of the memory for IDs.
+    fn check_share(&mut self, valid: &Valid) -> Result<(), Outcome> {
+        self.idempotency_table.refusals += u64::from(valid.is_retry_only);
+        if valid.is_retry_only { Err(Outcome::OVERLOADED) } else { Ok(()) }
+    }
+
+    /// For a request whose ID is behind the horizon, and which comes with the archive's word.
+    fn change_late(&mut self, valid: &Valid, late: &Late) -> Result<StoredResponse, Outcome> {
+        let &Valid { ref command, terms, now_millis, .. } = valid;
+        let (table, Request { kind, id, account, .. }) = (&self.idempotency_table, command.request);
+        if !self.lineage.has(late.branch) {
+            return Err(Outcome::ARCHIVE_BEHIND);
+        }
+        let since = late.complete_before_millis;
+        if let Some(first) =
+            table.recall_late(&self.hash_key, &command.key, (kind, terms), since, now_millis)?
+        {
+            return self.answer_again(valid, first);
+        }
+        // The archive has missed the request that placed this hold.
+        if kind.opens_hold() && self.accounts.annexes().hold_of(account, id).is_some() {
+            return Err(Outcome::ID_CONFLICT);
+        }
+        let earlier = Earlier::archived(late);
+        let beside =
+            self.prepare(valid, &earlier, late.facts_of(id).is_some_and(|it| it.has_sent_events()))?;
+        let reservation =
+            self.idempotency_table.reserve_late(&self.hash_key, &command.key, kind, now_millis)?;
+        let stored_response = self.decide(valid, &earlier, &beside)?;
+        self.idempotency_table.remember_late(reservation, &stored_response, now_millis);
+        Ok(stored_response)
+    }
+
+    /// The answer that a retry gets, if this is one. The error is the refusal of an ID that is taken.
+    fn first_answer(&self, valid: &Valid, recalled: &Recalled) -> Result<Option<StoredResponse>, Outcome> {
+        let Command { request, key, .. } = &valid.command;
+        if request.kind == Kind::REVERSE_PART {
+            let mut others = self.idempotency_table.all_under(key);
+            others.retain(|it| it.kind == request.kind);
+            let first = others.iter().find(|it| it.terms == valid.terms).copied();
+            let is_allowed = first.is_some() || others.len() < MOST_PARTIAL_REVERSALS;
+            return if is_allowed { Ok(first) } else { Err(Outcome::ID_CONFLICT) };
+        }
+        let first = if request.kind == Kind::REVERSE { recalled.reversal } else { recalled.original };
+        let Some(first) = first.map(|offset| self.idempotency_table.read(offset)) else { return Ok(None) };
+        // A request that was restored from a backup of format 1 has its terms hashed without a key.
+        let is_same = |it: &StoredResponse| {
+            it.kind == request.kind
+                && (it.terms == valid.terms || it.terms == valid.change.terms(&HashKey::NONE, request))
+        };
+        if is_same(&first) {
+            Ok(Some(first))
+        } else if request.kind.overrules(first.kind, first.outcome) {
+            Ok(None)
+        } else {
+            // It may be a retry of the hold that `first` overruled.
+            self.idempotency_table
+                .all_under(key)
+                .into_iter()
+                .find(is_same)
+                .map(Some)
+                .ok_or(Outcome::ID_CONFLICT)
+        }
+    }
+
+    /// Gives a retry its `first` answer, unless it names another currency than the first did.
+    ///
+    /// That one is not stored, and need not be: an account's currency never changes, and the answer says whether it was that.
+    fn answer_again(&self, valid: &Valid, first: StoredResponse) -> Result<StoredResponse, Outcome> {
+        let Request { kind, id, .. } = valid.command.request;
+        let names_money = match valid.change {
+            Change::Event(event) => !event.is_full_reversal(),
+            _ => kind.moves_money() || (kind, first.outcome) == (Kind::OPEN, Outcome::OK),
+        };
+        // These declines come before that for the currency.
+        let says_nothing = first.outcome == Outcome::UNKNOWN_ACCOUNT
+            || (first.outcome == Outcome::ALREADY_REVERSED && kind != Kind::EVENT);
+        // An earlier release took any currency on an account that had none.
+        let named =
+            valid.currency.filter(|_| names_money && !says_nothing && id.millis() >= self.upgraded_millis);
+        let own = self.find_account(&valid.command).and_then(|row| self.accounts.get(row).currency());
+        let is_the_same = named.is_none() || (named == own) == (first.outcome != Outcome::WRONG_CURRENCY);
+        if is_the_same { Ok(first) } else { Err(Outcome::ID_CONFLICT) }
+    }
+
+    /// Makes the change or declines it. The error is a refusal, which is not to be remembered.
+    fn decide(
+        &mut self,
+        valid: &Valid,
+        earlier: &Earlier,
+        beside: &Beside,
+    ) -> Result<StoredResponse, Outcome> {
+        let &Valid { ref command, change, terms, framed, .. } = valid;
+        let Request { kind, id, account, .. } = command.request;
+        self.make_room(MOST_BYTES_ADDED, 0);
+        let moves_nothing =
+            |done: Result<(), Outcome>| (done.map(|()| Detail::default()), Balances::default(), None);
+        let (decided, before, after) = match (change, self.find_account(command)) {
+            (Change::Card(card, asked), _) => moves_nothing(self.change_card(command, card, asked)),
+            (Change::Resolve(key), _) => moves_nothing(self.resolve(command, key)),
+            (Change::Open { balance, limit, profile }, None) => {
+                let mut new = Account::new(account, balance, limit);
+                new.set_currency(valid.currency);
+                let opened = self.open(command, new, profile);
+                (
+                    opened.map(|()| Detail::default()),
+                    Balances::default(),
+                    opened.ok().map(|()| Balances::of(&new)),
+                )
+            }
+            (_, None) => moves_nothing(Err(Outcome::UNKNOWN_ACCOUNT)),
+            (_, Some(row)) => {
+                let (decided, before) = self.change_account(row, valid, earlier, beside);
+                (decided, before, Some(Balances::of(self.accounts.get(row))))
+            }
+        };
+        let (outcome, after) = (decided.err().unwrap_or(Outcome::OK), after.unwrap_or_default());
+        if outcome.class() == Class::Refused {
+            return Err(outcome);
+        } else if let Ok(done) = decided {
+            self.note_effect(valid, after.since(before), done.day, earlier);
+        }
+        let detail = decided.unwrap_or_default().if_needed(kind, outcome);
+        Ok(StoredResponse { account, id, kind, terms, outcome, balance: after.available, framed, detail })
+    }
+
+    /// Tells the feed what the answer to an approved request does not.
+    fn note_effect(&mut self, valid: &Valid, effect: Balances, day: Day, earlier: &Earlier) {
+        let (position, Some(notes)) = (self.position(valid.framed), self.notes.as_mut()) else { return };
+        if day != Day::UNCOUNTED {
+            notes.cap_days.push((position, day));
+        }
+        if let (Change::Reverse { .. }, Some((hold, _))) = (valid.change, earlier.capture()) {
+            notes.reversed_holds.push((position, hold));
+        }
+        match valid.change {
+            Change::Authorize(amount) if effect.available.unsigned_abs() == amount => {}
+            Change::Authorize(_) => notes.reduced.push((position, effect.available)),
+            _ => notes.effects.push(effect),
+        }
+    }
+
+    /// Returns the account's balances before the change too. The error may be a refusal.
+    fn change_account(
+        &mut self,
+        row: Row,
+        valid: &Valid,
+        earlier: &Earlier,
+        beside: &Beside,
+    ) -> (Decided, Balances) {
+        let Request { kind, account, .. } = valid.command.request;
+        if kind.opens_hold() || matches!(beside, Beside::Events(_)) {
+            self.make_room_for_hold(valid.now_millis);
+        }
+        let has_no_currency = self.accounts.get(row).currency().is_none();
+        let mut live = self.live_for(row, valid);
+        let before = live.balances();
+        // A reversal in full names no amount. It is decided once, so a decline would leave the money where it is for good.
+        let currency = valid.currency.filter(|_| kind != Kind::REVERSE);
+        let decided = match (valid.change, live.check_currency(currency)) {
+            _ if currency.is_some() && has_no_currency && kind.moves_money() => Err(Outcome::NO_CURRENCY),
+            _ if earlier.is_reversed && kind.is_reversible() && !matches!(beside, Beside::Events(_)) => {
+                Err(Outcome::ALREADY_REVERSED)
+            }
+            (Change::Open { .. }, _) => Err(Outcome::ACCOUNT_EXISTS),
+            (_, Err(_)) if matches!(beside, Beside::Events(_)) => Err(Outcome::ID_CONFLICT),
+            (_, Err(decline)) => Err(decline),
+            (Change::WriteProfile(profile), _) => {
+                self.write_profile(row, account, profile).map(|_| Detail::default())
+            }
+            _ => beside.decide(&mut live, valid, earlier, |live| decide_plainly(live, valid, earlier)),
+        };
+        (decided, before)
+    }
+
+    /// Adds a row for an account or a card.
+    pub fn open(&mut self, command: &Command, account: Account, profile: &[u8]) -> Result<(), Outcome> {
+        if self.accounts.find(command.account, command.likely_row).is_some() {
+            return Err(Outcome::ACCOUNT_EXISTS);
+        }
+        if !profile.is_empty() && !self.profiles.accepts(profile) {
+            return Err(Outcome::WRONG_PROFILE_SIZE);
+        }
+        let profile_bytes = if profile.is_empty() { 0 } else { LABEL_BYTES + profile.len() as u64 };
+        if !self.has_space_for(ACCOUNT_BYTES + profile_bytes) {
+            return Err(Outcome::LEDGER_FULL);
+        }
+        let row = self.accounts.open(command.account, account).ok_or(Outcome::LEDGER_FULL)?;
+        if !profile.is_empty() {
+            self.accounts.set_profile(row, self.profiles.write(None, command.request.account, profile));
+        }
+        Ok(())
+    }
+
+    /// Returns where the profile is, or the decline.
+    pub fn write_profile(
+        &mut self,
+        row: Row,
+        account: AccountId,
+        profile: &[u8],
+    ) -> Result<ProfileRow, Outcome> {
+        self.write_profile_with_slack(row, account, profile, 0)
+    }
+
+    /// The same for a checkpoint. Holds and controls have memory of their own, so a state that they have taken beyond its budget
+    /// is still loaded: to call it damaged would lose the shard.
+    pub fn load_profile(
+        &mut self,
+        row: Row,
+        account: AccountId,
+        profile: &[u8],
+    ) -> Result<ProfileRow, Outcome> {
+        self.write_profile_with_slack(row, account, profile, self.accounts.annexes().charged_bytes())
+    }
+
+    fn write_profile_with_slack(
+        &mut self,
+        row: Row,
+        account: AccountId,
+        profile: &[u8],
+        slack: u64,
+    ) -> Result<ProfileRow, Outcome> {
+        if !self.profiles.accepts(profile) {
+            return Err(Outcome::WRONG_PROFILE_SIZE);
+        }
+        let old = self.accounts.get(row).profile();
+        let needed = self.account_bytes() + LABEL_BYTES + profile.len() as u64;
+        if old.is_none() && needed > self.budgets.account_memory + slack {
+            return Err(Outcome::LEDGER_FULL);
+        }
+        let written = self.profiles.write(old, account, profile);
+        self.accounts.set_profile(row, written);
+        Ok(written)
+    }
+}
+
+/// Decides a request that moves money or sets a control.
+fn decide_plainly(live: &mut LiveAccount, valid: &Valid, earlier: &Earlier) -> Decided {
+    let (Request { kind, id, amount, .. }, arrears) = (valid.command.request, live.arrears());
+    let done = match valid.change {
+        Change::Reverse { leaving } => {
+            return live.reverse(
+                id,
+                earlier.approval.ok_or(Outcome::NOTHING_TO_REVERSE)?,
+                earlier.day,
+                leaving,
+            );
+        }
+        Change::Authorize(amount) => live.authorize(amount),
+        Change::Credit(amount) => live.credit(amount),
+        Change::Instruction(instruction) => live.follow(id, instruction),
+        _ => unreachable!("the others do not change an account that exists"),
+    }?;
+    if kind.opens_hold() && !earlier.is_new {
+        live.note_capture(id);
+    }
+    let Some(leaving) = earlier.leaving.filter(|_| kind.is_debit()) else { return Ok(done) };
+    live.leave(leaving, if kind == Kind::AUTHORIZE { amount } else { done.amount }, done.day);
+    // An archive must be able to give the same answer, and has only the net effect.
+    let amount = if kind == Kind::AUTHORIZE_UP_TO { done.amount.min(leaving) } else { done.amount };
+    Ok(Detail { amount, to_arrears: live.arrears().saturating_sub(arrears), ..done })
+}
+
+#[inline]
+fn is_timely(id: RequestId, now_millis: u64) -> bool {
+    id.millis() <= now_millis + RequestId::MOST_MILLIS_AHEAD
+}
