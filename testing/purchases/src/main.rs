@@ -1,0 +1,48 @@
+//! `cargo xtask model` runs this with the model of the protocol.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use clockwork_purchases::{Removal, Story, run, suites};
+
+/// Tries every order, loss and repeat of a purchase's messages on the real ledger.
+#[derive(Parser)]
+struct Options {
+    /// The most messages that a story may have.
+    #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u8).range(2..))]
+    messages: u8,
+    /// Print the stories as JSON, one on each line, and search nothing.
+    #[arg(long)]
+    stories: bool,
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    let suites = suites(options.messages.into());
+    if options.stories {
+        for (name, stories) in suites {
+            for mut story in stories.iter().filter_map(Story::to_json) {
+                story["suite"] = name.into();
+                println!("{story}");
+            }
+        }
+        return ExitCode::SUCCESS;
+    }
+    let mut is_right = true;
+    for (name, stories) in suites {
+        let totals = run(&stories);
+        let (count, wrong) = (stories.len(), totals.breaches.len());
+        println!(
+            "{name}: {count} stories, {} finished, {} states, {} steps, {wrong} wrong",
+            totals.finished, totals.states, totals.steps
+        );
+        totals.breaches.iter().min_by_key(|breach| breach.len()).inspect(|breach| println!("    {breach}"));
+        is_right &= wrong == 0;
+    }
+    for removal in Removal::ALL {
+        let breach = removal.breach();
+        println!("without {removal:?}:\n    {}", breach.as_deref().unwrap_or("NOTHING FAILS"));
+        is_right &= breach.is_some();
+    }
+    if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

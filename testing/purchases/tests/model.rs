@@ -1,0 +1,19 @@
+//! The model at bounds that take seconds.
+
+use clockwork_purchases::{Removal, run, suites};
+
+#[test]
+fn no_order_loss_or_repeat_of_a_short_story_moves_wrong_money() {
+    for (name, stories) in suites(3) {
+        let totals = run(&stories);
+        assert_eq!(totals.breaches.first(), None, "{name}");
+        assert!(totals.finished > 0, "no story of {name} comes to its end");
+    }
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for removal in Removal::ALL {
+        assert!(removal.breach().is_some(), "nothing fails without {removal:?}");
+    }
+}
