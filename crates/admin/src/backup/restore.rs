@@ -133,9 +133,7 @@ impl Backup {
         )?;
         for old in map.overlap(shard, &ShardMap::new(summary.hash_key, summary.settings.shards)).iter() {
             resharder
-                .take_from(self.replay(old)?, ledger::Places::ShardFirst, |account| {
-                    map.shard_for(account) == shard
-                })
+                .take_from(self.replay(old)?, |account| map.shard_for(account) == shard)
                 .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
         }
         Ok(resharder.with_origin(summary.cluster).finish())

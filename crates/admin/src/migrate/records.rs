@@ -78,7 +78,7 @@ fn account(old: legacy::Account) -> AccountRecord {
 }
 
 fn answer(old: legacy::Remembered) -> AnswerRecord {
-    let legacy::Remembered { terms, balance, amount, day, stated, to_arrears, from_hold, .. } = old;
+    let legacy::Remembered { terms, balance, amount, day, to_arrears, from_hold, .. } = old;
     AnswerRecord {
         account: AccountId(old.account),
         id: RequestId(old.id),
@@ -90,7 +90,6 @@ fn answer(old: legacy::Remembered) -> AnswerRecord {
         balance,
         amount,
         day,
-        stated,
         to_arrears,
         from_hold,
     }

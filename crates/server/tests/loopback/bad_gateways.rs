@@ -71,7 +71,21 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
         let shapes = [(0, 0), (1, 0), (1, 4), (1, 16), (0, 16), (0, 8), (1, 1), (1, 8)];
         let shapes =
             shapes.map(|(amount, bytes)| Request { payload: &[1; 16][..bytes], ..request(kind, amount) });
-        let plain = shapes.into_iter().find(Request::is_valid).unwrap_or(request(kind, 0));
+        let (reversal, fixed, own) = (
+            types::Event::new(types::Step::A01, types::EventClass::Reversal, 0),
+            &mut [0; _],
+            &mut Vec::new(),
+        );
+        let Request { account, id, .. } = request(kind, 0);
+        let events = [
+            reversal.request(account, id, fixed),
+            types::Exception::new(reversal, Outcome::TOO_OLD).request(account, id, own),
+        ];
+        let plain = shapes
+            .into_iter()
+            .chain(events)
+            .find(|it| it.kind == kind && it.is_valid())
+            .unwrap_or(request(kind, 0));
         let [first, second, third] = &mut [const { Vec::new() }; 3];
         let annotated = plain.annotate(&Annotations { merchant: "CAFE", ..Annotations::default() }, first);
         for sent in [plain, annotated, late.wrap(plain, second), late.wrap(annotated, third)] {
