@@ -2,6 +2,9 @@
 //!
 //! Each has a thread, which sends whatever has queued up as one message. So a voter that is dead or frozen holds up only its own
 //! thread, and many chains' requests share a round trip and a sync.
+//!
+//! A call ends with its quorum, but one right clock must be able to stop a leap of ledger time, however far away it is (Rule 5).
+//! So a connection that is kept warm always has a recent reading of its voter's clock.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,13 +13,12 @@ use std::{io, thread};
 use config::Cluster;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use net::Link;
-use net::host::Priority;
 use register::{Peer, Reply, Request};
 use tls::{Credentials, Identity};
-use types::Moment;
+use types::{MachineTime, Moment};
 
 use crate::message::{self, FromVoter, MOST_REQUESTS, TERMS, ToVoter};
-use crate::timing::{FORGET_LINK_AFTER, WARM_EVERY, now};
+use crate::timing::{FIRST_CONTACT, FORGET_LINK_AFTER, WARM_EVERY, now};
 
 /// Several for each chain of the largest cluster. What does not fit is lost, and its proposer sends it again.
 const QUEUED_REQUESTS: usize = 2_048;
@@ -32,7 +34,10 @@ pub(crate) trait Transport: Send {
     /// What went wrong with the last message to `voter`.
     fn trouble(&self, voter: &Peer) -> Option<String>;
 
-    /// From now on the connections to these voters are kept open.
+    /// The voters' latest clocks, with the ages that they had at `moment`.
+    fn clocks(&self, moment: Moment) -> Vec<MachineTime>;
+
+    /// From now on the connections to these voters are kept open. Returns when each has been tried once.
     fn keep_warm(&mut self, voters: &[Peer]) -> io::Result<()>;
 }
 
@@ -46,17 +51,20 @@ pub(crate) struct Links {
 
 struct Handle {
     requests: Sender<Request>,
-    trouble: Trouble,
+    findings: Arc<Mutex<Findings>>,
     used_at: Moment,
 }
 
-#[derive(Clone, Default)]
-struct Trouble(Arc<Mutex<Option<String>>>);
+/// What a connection's thread has last found.
+#[derive(Default)]
+struct Findings {
+    trouble: Option<String>,
+    /// With the moment at which it was asked for.
+    clock: Option<(MachineTime, Moment)>,
+}
 
-impl Trouble {
-    fn lock(&self) -> MutexGuard<'_, Option<String>> {
-        self.0.lock().expect("nothing panics while it has this lock")
-    }
+fn lock(findings: &Mutex<Findings>) -> MutexGuard<'_, Findings> {
+    findings.lock().expect("nothing panics while it has this lock")
 }
 
 impl Links {
@@ -65,22 +73,21 @@ impl Links {
         Self { voter, credentials, links: BTreeMap::new(), replies, is_warm: false }
     }
 
-    fn open(&mut self, peer: &Peer, priority: Priority) -> io::Result<()> {
+    /// The channel that it returns closes when a warm connection has been tried.
+    fn open(&mut self, peer: &Peer) -> io::Result<Receiver<()>> {
+        let (untried, tried) = bounded(0);
         let (requests, queue) = bounded(QUEUED_REQUESTS);
         let caller = Caller {
             peer: peer.clone(),
             link: Link::new(peer.address.clone(), self.voter.clone(), TERMS, self.credentials.clone()),
             queue,
             replies: self.replies.0.clone(),
-            trouble: Trouble::default(),
+            findings: Arc::default(),
         };
-        let (trouble, is_warm) = (caller.trouble.clone(), self.is_warm);
-        thread::Builder::new().name("voter-link".into()).spawn(move || {
-            priority.adopt();
-            caller.run(is_warm);
-        })?;
-        self.links.insert(peer.clone(), Handle { requests, trouble, used_at: now() });
-        Ok(())
+        let (findings, is_warm) = (Arc::clone(&caller.findings), self.is_warm);
+        thread::Builder::new().name("voter-link".into()).spawn(move || caller.run(is_warm, untried))?;
+        self.links.insert(peer.clone(), Handle { requests, findings, used_at: now() });
+        Ok(tried)
     }
 }
 
@@ -89,7 +96,7 @@ impl Transport for Links {
         if !self.links.contains_key(&to) {
             // A voter has one address at a time, and those that have left the records are asked no more.
             self.links.retain(|peer, it| peer.id != to.id && now() - it.used_at < FORGET_LINK_AFTER);
-            if let Err(error) = self.open(&to, Priority::Normal) {
+            if let Err(error) = self.open(&to) {
                 return tracing::warn!("cannot start a thread to call {}: {error}", to.id);
             }
         }
@@ -104,12 +111,21 @@ impl Transport for Links {
     }
 
     fn trouble(&self, voter: &Peer) -> Option<String> {
-        self.links.get(voter)?.trouble.lock().clone()
+        lock(&self.links.get(voter)?.findings).trouble.clone()
+    }
+
+    fn clocks(&self, moment: Moment) -> Vec<MachineTime> {
+        let clocks = self.links.values().filter_map(|it| lock(&it.findings).clock);
+        let aged = clocks.map(|(clock, asked_at)| MachineTime { age: moment - asked_at, ..clock });
+        aged.filter(|it| it.age <= MachineTime::MAX_AGE).collect()
     }
 
     fn keep_warm(&mut self, voters: &[Peer]) -> io::Result<()> {
         self.is_warm = true;
-        voters.iter().try_for_each(|voter| self.open(voter, Priority::Urgent))
+        let tries: Vec<_> = voters.iter().map(|voter| self.open(voter)).collect::<io::Result<_>>()?;
+        let deadline = now() + FIRST_CONTACT;
+        tries.iter().for_each(|tried| _ = tried.recv_timeout(deadline - now()));
+        Ok(())
     }
 }
 
@@ -119,47 +135,49 @@ struct Caller {
     link: Link<String>,
     queue: Receiver<Request>,
     replies: Sender<Vec<Reply>>,
-    trouble: Trouble,
+    findings: Arc<Mutex<Findings>>,
 }
 
 impl Caller {
-    fn run(mut self, is_warm: bool) {
+    fn run(mut self, is_warm: bool, untried: Sender<()>) {
         if is_warm {
-            self.exchange(Vec::new());
+            self.exchange(&ToVoter::Time);
         }
+        drop(untried);
         loop {
             match self.queue.recv_timeout(WARM_EVERY) {
                 Ok(first) => {
                     let requests =
                         [first].into_iter().chain(self.queue.try_iter()).take(MOST_REQUESTS).collect();
-                    self.exchange(requests);
+                    self.exchange(&ToVoter::Requests(requests));
                 }
-                Err(RecvTimeoutError::Timeout) if is_warm => self.exchange(Vec::new()),
+                Err(RecvTimeoutError::Timeout) if is_warm => self.exchange(&ToVoter::Time),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
         }
     }
 
-    fn exchange(&mut self, requests: Vec<Request>) {
-        let asked = requests.len();
-        let trouble = match message::call(&mut self.link, &ToVoter::Requests(requests)) {
-            Ok(FromVoter::Replies(replies)) => {
+    fn exchange(&mut self, message: &ToVoter) {
+        let asked_at = now();
+        let (clock, trouble) = match (message::call(&mut self.link, message), message) {
+            (Ok(FromVoter::Time(clock)), _) => (Some(clock), None),
+            (Ok(FromVoter::Replies(replies)), ToVoter::Requests(requests)) => {
                 let other = replies.iter().map(|it| it.from.peer.id).find(|&id| id != self.peer.id);
-                let refusal =
-                    (replies.len() < asked).then(|| "it refuses this certificate that request".into());
-                if !replies.is_empty() {
-                    _ = self.replies.try_send(replies);
-                }
-                other.map(|id| format!("{id} replies there")).or(refusal)
+                let refusal = (replies.len() < requests.len())
+                    .then(|| "it refuses this certificate that request".into());
+                let clock = replies.last().map(|it| it.clock);
+                _ = self.replies.try_send(replies);
+                (clock, other.map(|id| format!("{id} replies there")).or(refusal))
             }
-            Ok(_) => Some("its reply makes no sense".into()),
-            Err(error) => {
+            (Ok(_), _) => (None, Some("its reply makes no sense".into())),
+            (Err(error), _) => {
                 // A voter that thaws should get the requests that matter then, not those that piled up meanwhile.
                 self.queue.try_iter().take(QUEUED_REQUESTS).for_each(drop);
-                Some(error.to_string())
+                (None, Some(error.to_string()))
             }
         };
-        *self.trouble.lock() = trouble;
+        let mut findings = lock(&self.findings);
+        *findings = Findings { trouble, clock: clock.map(|it| (it, asked_at)).or(findings.clock) };
     }
 }

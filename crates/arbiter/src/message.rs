@@ -5,7 +5,7 @@ use config::{Cluster, VoterConfig};
 use net::{Link, NetError, Service, Terms};
 use register::{Peer, Reply, Request, Seat, Summary, VoterId};
 use serde::{Deserialize, Serialize};
-use types::tagged;
+use types::{MachineTime, tagged};
 
 use crate::CALL_TIMEOUT;
 
@@ -25,8 +25,10 @@ pub(crate) const TERMS: Terms = Terms {
 /// A message to a voter. Each is safe to repeat.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToVoter {
-    /// Requests of the register. With none, it only tries the connection.
+    /// Requests of the register.
     Requests(Vec<Request>),
+    /// What is the time on its machine?
+    Time,
     /// Who is it, and what does it have?
     Status,
     /// It should end.
@@ -38,6 +40,8 @@ pub enum ToVoter {
 pub enum FromVoter {
     /// One for each request that the caller's certificate allows.
     Replies(Vec<Reply>),
+    /// Its wall clock.
+    Time(MachineTime),
     /// Its status.
     Status(Status),
     /// It answers nothing more.

@@ -14,8 +14,13 @@ pub(crate) const TIMEOUT_PER_CHAIN: Duration = Duration::from_millis(4);
 /// How long an operator's change may take. It may need every voter, and nothing else waits for it.
 pub(crate) const OPERATOR_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A connection that is kept warm is tried after it has been idle for this long.
-pub(crate) const WARM_EVERY: Duration = Duration::from_secs(2);
+/// A connection that is kept warm asks for the time after this long without a reply. That is well within a reading's
+/// [`MAX_AGE`](types::MachineTime::MAX_AGE).
+pub(crate) const WARM_EVERY: Duration = Duration::from_millis(1_500);
+
+/// How long a process that starts waits for its first word from each voter. Only a name server can take that long, since
+/// the call has a timeout of its own.
+pub(crate) const FIRST_CONTACT: Duration = Duration::from_secs(1);
 
 /// The connection to a voter that the cluster file lacks is closed after it has been idle for this long.
 pub(crate) const FORGET_LINK_AFTER: Duration = Duration::from_secs(60);

@@ -94,8 +94,11 @@ pub(crate) fn start_arbiter_caller(
     inbox: Inbox,
 ) -> Result<(), NodeError> {
     let mut arbiter = arbiter::connect(cluster, credentials);
-    arbiter.keep_warm().map_err(NodeError::Resources)?;
     threads::spawn("arbiter-call", Priority::Urgent, move || {
+        // This may wait for a silent voter, and the connections' threads take this one's priority.
+        if let Err(error) = arbiter.keep_warm() {
+            return inbox.post(Input::Failed(NodeError::Resources(error)));
+        }
         // A node keeps calling through an outage. Its log gets one line for all of it.
         let mut is_failing = false;
         for (life, request) in requests {

@@ -1,5 +1,7 @@
 //! What a voter says of the time.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::UnixTime;
@@ -11,4 +13,16 @@ pub struct MachineTime {
     pub machine: u32,
     /// A time that its clock had reached.
     pub time: UnixTime,
+    /// How long before the call it was read, at most. A call ends with its quorum, so a far voter's reading is an earlier one.
+    pub age: Duration,
+}
+
+impl MachineTime {
+    /// No older reading is passed on.
+    pub const MAX_AGE: Duration = Duration::from_secs(3);
+
+    /// A reading that was made during the call.
+    pub fn fresh(machine: u32, time: UnixTime) -> Self {
+        Self { machine, time, age: Duration::ZERO }
+    }
 }

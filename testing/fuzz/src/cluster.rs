@@ -237,7 +237,7 @@ impl Cluster {
         }
         let reply = ArbiterReply::Current {
             configuration: stored.clone(),
-            clocks: vec![types::MachineTime { machine: u32::MAX, time: self.now.wall }],
+            clocks: vec![types::MachineTime::fresh(u32::MAX, self.now.wall)],
         };
         match self.edits_for(Channel::Arbiter) {
             Some(edits) => edited_message(&reply, &edits).unwrap_or(ArbiterReply::Unreachable),

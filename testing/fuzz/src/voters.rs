@@ -104,10 +104,8 @@ fn exchange(disk: Vec<ChainState>, changes: &[(u8, Change)]) {
             continue;
         };
         let Some(voter) = voters.get_mut(usize::from(peer.id.0)) else { continue };
-        let replies: Vec<Reply> = requests
-            .iter()
-            .map(|it| voter.handle(it, MachineTime { machine: 0, time: UnixTime(0) }))
-            .collect();
+        let replies: Vec<Reply> =
+            requests.iter().map(|it| voter.handle(it, MachineTime::fresh(0, UnixTime(0)))).collect();
         voter.take_changes();
         let Some(FromVoter::Replies(replies)) = pass(FromVoter::Replies(replies), number + 1, changes) else {
             continue;

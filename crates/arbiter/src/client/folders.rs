@@ -6,7 +6,7 @@ use std::{io, thread};
 use config::Cluster;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use register::{Peer, Reply, Request, VoterId};
-use types::Moment;
+use types::{MachineTime, Moment};
 
 use crate::ArbiterError;
 use crate::links::Transport;
@@ -51,6 +51,10 @@ impl Transport for Folders {
 
     fn trouble(&self, _: &Peer) -> Option<String> {
         None
+    }
+
+    fn clocks(&self, _: Moment) -> Vec<MachineTime> {
+        Vec::new()
     }
 
     fn keep_warm(&mut self, _: &[Peer]) -> io::Result<()> {

@@ -44,7 +44,7 @@ impl Arbiter {
         Report::of(self.proposers.call(Chain::Shard(request.shard()), call, CALL_TIMEOUT)?)
     }
 
-    /// Connects now, and keeps the connections open between calls.
+    /// Connects now, and between calls keeps the connections open and hears every voter's clock. This may take as long as a call.
     pub fn keep_warm(&mut self) -> io::Result<()> {
         self.proposers.keep_warm()
     }
@@ -116,7 +116,7 @@ fn record_of(outcome: &Outcome) -> Option<&Record> {
 pub struct Report {
     /// The shard's configuration. With none, the cluster has not begun, or every voter that replied has lost its disk.
     pub configuration: Option<Configuration>,
-    /// The wall clocks of the voters that replied, one for each machine.
+    /// The voters' wall clocks, one for each machine. Of a voter that was not in the quorum it is the last recent reading.
     pub clocks: Vec<MachineTime>,
 }
 

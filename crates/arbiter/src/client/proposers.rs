@@ -68,8 +68,18 @@ impl Proposers {
             proposer.set_timeout(timeout);
             proposer.start(now(), call);
         }
+        let began = now();
         let heard = self.run();
-        chains.into_iter().map(|chain| self.outcome(chain, &heard)).collect()
+        let earlier = self.transport.clocks(began);
+        let with_every_clock = |mut outcome: Outcome| {
+            for clock in &earlier {
+                if outcome.clocks.iter().all(|it| it.machine != clock.machine) {
+                    outcome.clocks.push(*clock);
+                }
+            }
+            outcome
+        };
+        chains.into_iter().map(|chain| self.outcome(chain, &heard).map(with_every_clock)).collect()
     }
 
     fn follow(&mut self) {

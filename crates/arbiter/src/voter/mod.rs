@@ -92,6 +92,7 @@ impl Port {
                     self.store.handle(&requests, |request, own| self.guard.allows(caller, request, own));
                 FromVoter::Replies(replies.map_err(|error| _ = self.ends.try_send(Err(error))).ok()?)
             }
+            ToVoter::Time => FromVoter::Time(self.store.clock()),
             ToVoter::Status => {
                 let chains = self.store.summaries();
                 self.store.wait_for_disk().ok()?;

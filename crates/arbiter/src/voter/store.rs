@@ -57,6 +57,10 @@ impl Store {
         self.state().voter.seat().clone()
     }
 
+    pub fn clock(&self) -> MachineTime {
+        MachineTime::fresh(self.machine, wall_clock())
+    }
+
     /// They may be ahead of the disk.
     pub fn summaries(&self) -> Vec<Summary> {
         self.state().voter.summaries()
@@ -80,8 +84,7 @@ impl Store {
             }
             let mut state = self.state();
             let before = state.voter.record(request.chain).cloned();
-            replies
-                .push(state.voter.handle(request, MachineTime { machine: self.machine, time: wall_clock() }));
+            replies.push(state.voter.handle(request, self.clock()));
             for change in state.voter.take_changes() {
                 learned.extend(
                     change

@@ -5,11 +5,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use arbiter::{Arbiter, ArbiterError, Ending};
 use config::Cluster;
-use harness::Layout;
 use harness::rig::Harness;
+use harness::{Layout, Process};
 use types::{ArbiterRequest, ClusterId, Configuration, Ended, Epoch, Grid, Point, ShardId, Slot, UnixTime};
 
-use crate::support::{CommandLine, eventually};
+use crate::support::{CommandLine, eventually, wait_until_stopped};
 
 /// A running arbiter with a new cluster's configuration, and no nodes.
 fn start() -> Harness {
@@ -64,6 +64,26 @@ fn create(cluster: &Cluster, configuration: &Configuration) -> Result<(), Arbite
             outcome => Some(outcome),
         }
     })
+}
+
+/// One right clock must be able to stop a leap of ledger time, even if it is never among the first to reply.
+#[test]
+fn a_nodes_first_report_has_the_clock_of_a_voter_that_is_not_in_its_quorum() {
+    let harness = &mut start();
+    let cluster = harness.cluster().clone();
+    let far = cluster.voter_machine(&cluster.voters[2]);
+    connect(&cluster, "operator").wait_until_named(&[0, 1, 2], Duration::from_secs(60)).unwrap();
+
+    // A busy machine may take longer than a reading lasts.
+    eventually("the far voter's clock", || {
+        let mut caller = connect(&cluster, "r0s0");
+        caller.keep_warm().unwrap();
+        harness.freeze("arbiter2");
+        wait_until_stopped(harness.local().pid(Process::Voter(2)).unwrap());
+        let report = caller.report(ShardId(0));
+        harness.thaw("arbiter2");
+        report.ok()?.clocks.into_iter().find(|it| it.machine == far && it.age > Duration::ZERO)
+    });
 }
 
 /// Gives each test a running arbiter and its cluster file.

@@ -120,8 +120,8 @@ impl ArbiterClient {
         }
         self.risk.take_from(&mut reply);
         if let clocks @ [_, ..] = reply.clocks() {
-            let uncertainty = now.monotonic - asked_at.monotonic;
             let reading = |it: MachineTime| {
+                let uncertainty = (now.monotonic - asked_at.monotonic) + it.age.min(MachineTime::MAX_AGE);
                 (it.machine, Reading { time: it.time, heard_at: now.monotonic, uncertainty })
             };
             let readings = likeliest_first(clocks, now.wall).into_iter().map(reading).collect();
@@ -160,11 +160,12 @@ impl ArbiterClient {
 /// Only one voter counts toward the majority of Rule 5. This keeps a single wrong clock from being that one.
 fn likeliest_first(clocks: &[MachineTime], own: UnixTime) -> Vec<MachineTime> {
     let mut clocks = clocks.to_vec();
-    clocks.sort_by_key(|it| (it.machine, it.time));
+    let time = |it: &MachineTime| it.time + it.age.min(MachineTime::MAX_AGE);
+    clocks.sort_by_key(|it| (it.machine, it.age, it.time));
     clocks.dedup_by_key(|it| it.machine);
-    clocks.sort_by_key(|it| it.time);
-    let median = own.clamp(clocks[(clocks.len() - 1) / 2].time, clocks[clocks.len() / 2].time);
-    clocks.sort_by_key(|it| it.time.0.abs_diff(median.0));
+    clocks.sort_by_key(time);
+    let median = own.clamp(time(&clocks[(clocks.len() - 1) / 2]), time(&clocks[clocks.len() / 2]));
+    clocks.sort_by_key(|it| time(it).0.abs_diff(median.0));
     clocks
 }
 
@@ -176,7 +177,7 @@ mod tests {
     fn one_wrong_machine_never_comes_first_however_many_voters_it_has() {
         let machines = |clocks: &[(u32, u64)], own| {
             let clocks: Vec<_> =
-                clocks.iter().map(|&(machine, time)| MachineTime { machine, time: UnixTime(time) }).collect();
+                clocks.iter().map(|&(machine, time)| MachineTime::fresh(machine, UnixTime(time))).collect();
             likeliest_first(&clocks, UnixTime(own)).iter().map(|it| it.machine).collect::<Vec<_>>()
         };
         assert_eq!(machines(&[(1, 900), (2, 100)], 101), [2, 1]);

@@ -51,7 +51,7 @@ fn a_configuration_that_the_node_cannot_follow_stops_it_with_a_message() {
         (Configuration { rules, ..genesis }, Fatal::UnknownRules { epoch, rules }),
     ] {
         let mut node = started(NodeId(0));
-        let clocks = vec![MachineTime { machine: 9, time: NOW.wall }];
+        let clocks = vec![MachineTime::fresh(9, NOW.wall)];
         node.handle_arbiter(NOW, ArbiterReply::Current { configuration, clocks });
         let mut actions = std::iter::from_fn(|| node.poll_action());
         assert!(actions.any(|action| matches!(action, Action::Stop(fatal) if fatal == why)));

@@ -217,7 +217,7 @@ impl World {
             Message::Request(asker, to, request) => (asker, to, request),
         };
         let Machine { disk, running: Some((voter, _)), is_behind } = &mut self.machines[to] else { return };
-        let reply = voter.handle(&request, MachineTime { machine: to as u32, time: UnixTime(self.now.0) });
+        let reply = voter.handle(&request, MachineTime::fresh(to as u32, UnixTime(self.now.0)));
         if let Some(change) = voter.take_changes().pop() {
             *is_behind &= !change.record.as_ref().is_some_and(|it| it.names(voter.seat()));
             disk.1 = vec![change.clone()];

@@ -116,7 +116,7 @@ fn peer(voter: usize) -> Peer {
 }
 
 fn clock() -> MachineTime {
-    MachineTime { machine: 0, time: UnixTime(0) }
+    MachineTime::fresh(0, UnixTime(0))
 }
 
 impl Bounds {
