@@ -54,8 +54,10 @@ scenarios! {
         let seen = harness.status("r0s0")?.epoch;
         ensure!(seen > old.epoch, "the saved configuration is still the newest");
 
-        harness.kill("r1s0");
+        // A node that had kept running would hand the voters the record that it last saw.
+        harness.kill_together(["r0s0", "r1s0"]);
         harness.start("arbiter")?;
+        harness.start("r0s0")?;
         harness.expect_log("r0s0", ALARM)?;
         harness.expect_no_service("r0s0")?;
         ensure!(harness.status("r0s0")?.epoch == seen, "r0s0 has left epoch {seen}");
