@@ -1,172 +1,172 @@
-//! Writes an archive of made-up payments, one file at a time, and times lookups in it.
+//! Writes an archive of made-up purchases, a second at a time, and times lookups in it.
 //!
-//!     cargo run --release --example archive_speed -- FOLDER RECORDS RECORDS_PER_S [FILE_RECORDS]
+//!     cargo run --release --example archive_speed -- FOLDER RECORDS [LATE_PERCENT [RECORDS_PER_S]]
 //!
-//! The rate is in ledger time, and only decides how the files are cut. One payment in a hundred is for account 0, and the
-//! rest are spread over 80 million. One change in a thousand is a reversal that comes a day late, and with `REFERENCES=1` in the
-//! environment every payment has a reference. With 0 records it only times the lookups, in an archive that it wrote before.
+//! The rate is in ledger time, 1,000,000 unless given, and only decides how the files are cut. Every change is an event with a reference. The late
+//! ones, half unless given, are the rows of purchases from anywhere earlier in the archive. If FOLDER has an archive, it only times the lookups.
 
 use std::time::{Duration, Instant};
-use std::{env, fs};
+use std::{env, fs, thread};
 
-use clockwork_archive::{Archive, Change, Limits, Place, Progress, Query, Writer};
+use clockwork_archive::{Archive, Change, Limits, Place, Progress, Writer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::fs::{Advice, fadvise};
+use types::feed::Detail;
 use types::{
-    AccountId, Annotations, ClusterId, Currency, EncodedAnnotations, Kind, Outcome, Position, ReplicaId,
-    RequestId, ShardId, Slot, UnixTime,
+    AccountId, Annotations, ClusterId, Currency, EncodedAnnotations, Event, EventClass, Kind, Outcome,
+    Position, ReplicaId, RequestId, ShardId, Slot, Step, UnixTime,
 };
 
 const ACCOUNTS: u64 = 80_000_000;
 const FIRST_SLOT: u64 = 1_800_000_000_000;
-const LOOKUPS: usize = 100;
+const LOOKUPS: usize = 2_000;
+const BATCH_KEYS: usize = 16_384;
+const BATCHES: usize = 60;
+
+/// How many changes a slot has, and how many of those are not late.
+#[derive(Clone, Copy)]
+struct Shape {
+    slots: u64,
+    in_slot: u64,
+    timely: u64,
+}
 
 fn main() {
     let words: Vec<String> = env::args().collect();
     let number = |index: usize| words.get(index).map(|word| word.parse::<u64>().expect("a number"));
-    let (records, rate) = (number(2).expect("RECORDS"), number(3).expect("RECORDS_PER_S"));
-    let limits = Limits {
-        records: number(4).map_or(Limits::default().records, |it| it as usize),
-        ..Limits::default()
-    };
+    let in_slot = number(4).unwrap_or(1_000_000) / 1_000;
+    let timely = in_slot * (100 - number(3).unwrap_or(50)) / 100;
+    let shape = Shape { slots: number(2).expect("RECORDS") / in_slot, in_slot, timely };
     let place = Place::at(&words[1]).unwrap();
-    if records > 0 {
-        write(&place, limits, records, rate);
+    if place.is_empty().unwrap() {
+        write(&place, shape);
     }
-    let complete = Archive::at(place.clone()).progress().unwrap().slot.0;
-    let any =
-        || payments(rand::random_range(FIRST_SLOT..complete) / step(rate) * step(rate), rate).swap_remove(0);
-    let page = Query::new(None, None, None, None).unwrap();
-    time(&place, "by ID", any, |archive, it| {
-        assert!(!archive.history(it.account, it.id).unwrap().changes.is_empty())
-    });
-    time(&place, "by ID, absent, busiest account", any, |archive, it| {
-        drop(archive.history(AccountId(0), RequestId(it.id.0 ^ 1)).unwrap())
-    });
-    time(&place, "100 transactions", any, |archive, it| {
-        drop(archive.transactions(it.account, &page).unwrap())
-    });
-    time(&place, "100 transactions, busiest account", any, |archive, _| {
-        drop(archive.transactions(AccountId(0), &page).unwrap())
-    });
+    println!("{} sequences of late changes", Archive::at(place.clone()).status().unwrap().late_runs);
+    time_single(&place, shape);
+    time_batches(&place, shape);
 }
 
-/// The slots from one batch of payments to the next.
-fn step(rate: u64) -> u64 {
-    if rate >= 100_000 { 1 } else { 1_000 }
+/// The account and ID of the purchase with this `index` in a slot.
+fn purchase(slot: u64, index: u64) -> (AccountId, RequestId) {
+    let mut random = SmallRng::seed_from_u64(slot << 20 | index);
+    let millis = FIRST_SLOT + slot - random.random_range(0..10);
+    (AccountId(random.random_range(1..ACCOUNTS)), RequestId::new(millis, random.random()))
 }
 
-/// The same for a slot every time.
-fn payments(slot: u64, rate: u64) -> Vec<Change> {
-    let (mut random, time) = (SmallRng::seed_from_u64(slot), UnixTime(slot * 1_000_000));
-    let has_references = env::var_os("REFERENCES").is_some();
-    let count = (rate * step(rate) / 1_000) as u32;
-    let payment = |index: u32| {
-        let (amount, is_late) = (random.random_range(100..20_000), index % 1_000 == 999);
-        let age_millis = if is_late { 86_400_000 } else { random.random_range(0..10) };
+fn any_purchase(slots: u64, shape: Shape, random: &mut impl Rng) -> (AccountId, RequestId) {
+    purchase(random.random_range(0..slots), random.random_range(0..shape.timely))
+}
+
+fn changes(slot: u64, shape: Shape) -> impl Iterator<Item = Change> {
+    let mut random = SmallRng::seed_from_u64(slot);
+    (0..shape.in_slot).map(move |index| {
+        let is_row = index >= shape.timely;
+        let (account, id) =
+            if is_row { any_purchase(slot + 1, shape, &mut random) } else { purchase(slot, index) };
+        let (amount, merchant) = (random.random_range(100..20_000), random.random_range(0..1_000_000));
+        let (step, class) =
+            if is_row { (Step::P01, EventClass::Row) } else { (Step::A01, EventClass::Request) };
+        let event = Event { digest: random.random(), ..Event::new(step, class, amount) };
+        let shard = ShardId((index * 8 / shape.in_slot) as u16);
         Change {
-            position: Position::new(Slot(slot), ShardId((index * 8 / count) as u16), ReplicaId(0), index)
-                .into(),
-            time,
-            account: AccountId(if random.random_ratio(1, 100) {
-                0
-            } else {
-                random.random_range(1..ACCOUNTS)
-            }),
-            id: RequestId::new(slot - age_millis, random.random()),
-            kind: if is_late { Kind::REVERSE } else { Kind::AUTHORIZE },
+            position: Position::new(Slot(FIRST_SLOT + slot), shard, ReplicaId(0), index as u32).into(),
+            time: UnixTime((FIRST_SLOT + slot) * 1_000_000),
+            account,
+            id,
+            kind: Kind::EVENT,
             outcome: Outcome::OK,
             amount,
-            available_change: -amount,
-            posted_change: -amount,
+            available_change: if is_row { 0 } else { -amount },
+            posted_change: if is_row { -amount } else { 0 },
             balance: random.random_range(0..1_000_000),
             arrears_change: 0,
             terms: 0,
             cap_day: 0,
-            detail: None,
             hold: None,
-            annotations: if has_references { reference(&mut random) } else { EncodedAnnotations::default() },
+            detail: Some(Box::new(Detail::Event { event, approved: 0, counted: 0 })),
+            annotations: EncodedAnnotations::new(&Annotations {
+                currency: Currency::new(978),
+                category: Some(5_000 + (merchant % 300) as u16),
+                merchant: &format!("{merchant:015}"),
+                ..Annotations::default()
+            }),
         }
-    };
-    (0..count).map(payment).collect()
-}
-
-fn reference(random: &mut SmallRng) -> EncodedAnnotations {
-    let merchant = random.random_range(0..1_000_000);
-    EncodedAnnotations::new(&Annotations {
-        currency: Currency::new(978),
-        category: Some(5_000 + (merchant % 300) as u16),
-        retrieval_number: &format!("7005{:08}", random.random_range(0..100_000_000)),
-        merchant: &format!("{merchant:015}"),
-        ..Annotations::default()
     })
 }
 
-fn write(place: &Place, limits: Limits, records: u64, rate: u64) {
-    let mut writer = Writer::open(place.clone(), ClusterId(1), limits).unwrap();
-    let (mut batcher, mut flushed, mut busy) = (writer.batcher().unwrap(), FIRST_SLOT, Duration::ZERO);
-    let mut slowest = Duration::ZERO;
-    for slot in (FIRST_SLOT..FIRST_SLOT + records * 1_000 / rate).step_by(step(rate) as usize) {
-        let (changes, began) = (payments(slot, rate), cpu_time());
-        let mut batches = batcher.add(&changes, Progress { slot: Slot(slot), time: changes[0].time });
-        if batches.is_empty() && slot >= flushed + 1_000 {
-            batches.push(batcher.flush());
+/// The upkeep runs beside the writing, as in an archiver.
+fn write(place: &Place, shape: Shape) {
+    let (writer, began) =
+        (Writer::open(place.clone(), ClusterId(1), Limits::default()).unwrap(), Instant::now());
+    thread::scope(|scope| {
+        let (send, seconds) = std::sync::mpsc::sync_channel(1);
+        scope.spawn(move || {
+            for first in (0..shape.slots).step_by(1_000) {
+                let slots = first..shape.slots.min(first + 1_000);
+                send.send(Vec::from_iter(slots.flat_map(|slot| changes(slot, shape)))).unwrap();
+            }
+        });
+        let adding = scope.spawn(|| {
+            for second in seconds {
+                let last: &Change = second.last().unwrap();
+                let progress = Progress { slot: last.position.slot, time: last.time };
+                writer.append(second, progress).unwrap();
+            }
+        });
+        while !adding.is_finished() {
+            writer.tidy().unwrap();
+            thread::sleep(Duration::from_millis(100));
         }
-        flushed = if batches.is_empty() { flushed } else { slot };
-        for batch in batches {
-            let began = Instant::now();
-            writer.write(batch).unwrap();
-            slowest = slowest.max(began.elapsed());
-        }
-        busy += cpu_time() - began;
-    }
-    let began = cpu_time();
-    writer.write(batcher.publish()).unwrap();
-    writer.close().unwrap();
-    busy += cpu_time() - began;
-    let files = ["changes", "_lookup"].map(|folder| place.list(folder).unwrap());
-    let bytes = |names: &[String]| {
-        names.iter().map(|name| fs::metadata(format!("{place}/{name}")).unwrap().len()).sum::<u64>()
-    };
-    let [published, private] = files.map(|names| {
-        format!("{} files of {:.1} bytes a record", names.len(), bytes(&names) as f64 / records as f64)
     });
+    writer.tidy().and_then(|()| writer.close()).unwrap();
+    let records = (shape.slots * shape.in_slot) as f64;
+    let [published, private] = ["changes", "_lookup"].map(|folder| {
+        let names = place.list(folder).unwrap();
+        let bytes: u64 =
+            names.iter().map(|name| fs::metadata(format!("{place}/{name}")).unwrap().len()).sum();
+        format!("{} files of {:.1} bytes a record", names.len(), bytes as f64 / records)
+    });
+    let busy: Duration =
+        rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap();
+    let rate = records / busy.as_secs_f64();
     println!(
-        "{:.0} records for a second of CPU, and the slowest file took {slowest:.2?}; published {published}, private {private}",
-        records as f64 / busy.as_secs_f64()
+        "written in {:.0?}, {rate:.0} for a second of CPU with their making; published {published}, private {private}",
+        began.elapsed()
     );
 }
 
-fn cpu_time() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap()
-}
-
-/// Times `lookup` as an edge does it; as the command line does, which has no footers cached; and with no file in the page cache either.
-fn time(place: &Place, name: &str, any: impl Fn() -> Change, lookup: impl Fn(&Archive, &Change)) {
+/// As an edge does it; as the command line does, which has nothing in its memory; and with no file in the page cache either, if that can be.
+fn time_single(place: &Place, shape: Shape) {
     let kept = Archive::at(place.clone());
-    for state in ["kept open", "fresh", "cold"] {
+    for (state, count) in [("kept open", LOOKUPS), ("fresh", LOOKUPS / 10), ("cold", LOOKUPS / 10)] {
         let one = |_| {
-            if state == "cold" {
-                evict(place);
+            for name in place.list("_lookup").unwrap().iter().filter(|_| state == "cold") {
+                fadvise(fs::File::open(format!("{place}/{name}")).unwrap(), 0, None, Advice::DontNeed)
+                    .unwrap();
             }
-            let (change, began) = (any(), Instant::now());
-            if state == "kept open" {
-                lookup(&kept, &change)
-            } else {
-                lookup(&Archive::at(place.clone()), &change)
-            }
+            let fresh = (state != "kept open").then(|| Archive::at(place.clone()));
+            let ((account, id), began) = (any_purchase(shape.slots, shape, &mut rand::rng()), Instant::now());
+            assert!(!fresh.as_ref().unwrap_or(&kept).history(account, id).unwrap().changes.is_empty());
             began.elapsed()
         };
-        let mut waits: Vec<_> = (0..LOOKUPS).map(one).collect();
+        let mut waits: Vec<_> = (0..count).map(one).collect();
         waits.sort();
-        let [median, p99, most] = [LOOKUPS / 2, LOOKUPS * 99 / 100 - 1, LOOKUPS - 1].map(|rank| waits[rank]);
-        println!("{name}, {state}: median {median:.1?}, p99 {p99:.1?}, most {most:.1?}");
+        let [median, p99, most] = [count / 2, count * 99 / 100 - 1, count - 1].map(|rank| waits[rank]);
+        println!("one lookup, {state}: median {median:.1?}, p99 {p99:.1?}, most {most:.1?}");
     }
 }
 
-fn evict(place: &Place) {
-    for name in ["changes", "_lookup"].iter().flat_map(|folder| place.list(folder).unwrap()) {
-        fadvise(fs::File::open(format!("{place}/{name}")).unwrap(), 0, None, Advice::DontNeed).unwrap();
+/// As `clear` does it, with keys from all over the archive, and with nothing in its memory at first.
+fn time_batches(place: &Place, shape: Shape) {
+    let keys =
+        Vec::from_iter((0..BATCHES * BATCH_KEYS).map(|_| any_purchase(shape.slots, shape, &mut rand::rng())));
+    let (archive, began) = (Archive::at(place.clone()), Instant::now());
+    for batch in keys.chunks(BATCH_KEYS) {
+        assert!(archive.read(|view| view.records(batch)).unwrap().iter().all(|record| !record.is_empty()));
     }
+    println!(
+        "batches of {BATCH_KEYS}: {:.0} keys a second",
+        keys.len() as f64 / began.elapsed().as_secs_f64()
+    );
 }

@@ -19,7 +19,9 @@ pub enum ArchiveError {
     #[error("there is no archive at {0}; `clockwork archive --to {0}` writes one")]
     Absent(String),
     /// It has no manifest, but has files that one must have listed.
-    #[error("{0} has changes but no manifest; put that back, or archive to a new place")]
+    #[error(
+        "{0} has an archive's files but no manifest; put the folder _commits back, or archive to a new place"
+    )]
     NoManifest(String),
     /// Going on from it would publish changes twice.
     #[error(
@@ -36,6 +38,11 @@ pub enum ArchiveError {
          one, run `clockwork archive --after-restore` once"
     )]
     OtherCluster(ClusterId),
+    /// It is this cluster's, but of a time when that had other shards.
+    #[error(
+        "the archive has {0} shards, and the cluster file has another number; use the cluster's own file"
+    )]
+    OtherShards(usize),
     /// Nothing says where the old cluster's history and the new one's part.
     #[error(
         "this cluster's feed does not begin with a restore of any cluster whose history the archive has; archive to a new place"
@@ -43,10 +50,12 @@ pub enum ArchiveError {
     NotRestored,
     /// The archive has fallen behind what the nodes keep.
     #[error(
-        "the archive ends at slot {complete}, and the feed now reaches back only to slot {oldest}; raise feed_bytes, and \
+        "the archive of shard {shard} ends at slot {complete}, and its feed now reaches back only to slot {oldest}; raise feed_bytes, and \
          run `clockwork archive --accept-gap` at once to go on without the changes in between"
     )]
     Behind {
+        /// Of which shard.
+        shard: u16,
         /// The last slot that it has.
         complete: Slot,
         /// The first that it could get.
@@ -84,9 +93,12 @@ pub enum ArchiveError {
     /// The writer has yet to learn the ledger's time, at its first start or after a gap or a restore.
     #[error("the archive has only just been started; try again")]
     Starting,
-    /// The writer is taking out changes that the cluster has lost.
-    #[error("the archive is being repaired after a loss; try again")]
-    UnderRepair,
+    /// Another writer has committed first, or has taken this one's work over. Writers begin again by themselves.
+    #[error("another archiver has changed the archive meanwhile; try again")]
+    Overtaken,
+    /// Changes that have yet to come would expire.
+    #[error("the archive is complete only up to {0}; give --before no later time")]
+    BeyondTheEnd(String),
     /// The manifest lists a file that is not there.
     #[error("the archive's file {0} is missing; put it back")]
     Missing(String),

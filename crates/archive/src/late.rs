@@ -61,11 +61,6 @@ impl Archive {
             Ok(settlements.collect())
         })
     }
-
-    /// Fails unless the archive has the history of the shard that gave this answer to [`Lineage::request`](types::Lineage::request).
-    pub fn expect_history(&self, lineage: &Decision) -> Result<()> {
-        self.read(|view| view.confirm(lineage).map(drop))
-    }
 }
 
 fn records(view: &View, requests: &[(Request, &Decision)]) -> Result<Vec<Record>> {

@@ -1,35 +1,43 @@
 //! The archive: the feed in Parquet files, and lookups in them. `docs/archive.md` is the guide.
 //!
 //! ```text
-//!   the feed --> writer --> changes/date=DAY/from-SLOT.parquet  --> DuckDB, Spark
-//!                      \--> _lookup/*, and _manifest.jsonl, which lists both  --> lookups --> late requests
+//!                             /--> changes/date=DAY/*.parquet  --> DuckDB, Spark, an account's transactions
+//!   each shard's feed --> writers --> _lookup/*: the newest changes, and the index --> lookups by ID --> late requests
+//!                             \--> _commits/NUMBER: the manifest, which lists both, and how far each shard has got
 //! ```
 //!
-//! Every file is a *run*: the changes of a range of slots, sorted by account. A run in `changes/` is *published*. Those
-//! follow each other without gap or overlap, and are never merged, so a query needs nothing but their names.
-//!
-//! Lookups need more: changes that are too recent to fill a file, and few files to look in. So they go by the
-//! manifest, which also lists runs of the writer's own. Replacing the manifest is the writer's only commit.
+//! Any number of writers share an archive. A file means nothing until a manifest lists it, and a manifest counts only if its writer was the
+//! first to create the next number. So no writer needs a lock, and one that was frozen can do no harm when it wakes.
 
+mod cache;
+mod commits;
 mod deadline;
+mod entry;
 mod error;
+mod index;
 mod late;
 mod lookup;
 mod manifest;
 mod notice;
+mod published;
+mod status;
 mod table;
 mod time;
+mod timing;
+mod transactions;
 mod view;
 mod writer;
 
 pub use client::feed::{Change, FeedPosition, Progress};
 pub use error::ArchiveError;
 pub use late::Settlement;
-pub use lookup::{Archive, Coverage, History, Query, Transactions};
+pub use lookup::{Archive, Coverage, History};
 pub use notice::{BackupHistory, Notice, end_of};
 pub use place::Place;
+pub use status::{Archiver, Status};
 pub use time::{format_time, parse_time};
+pub use transactions::{Query, Transactions};
 pub use view::{Confirmed, View};
-pub use writer::{Batcher, Limits, Options, Writer, follow};
+pub use writer::{Limits, Options, Writer, expire, follow};
 
 type Result<T, E = ArchiveError> = std::result::Result<T, E>;

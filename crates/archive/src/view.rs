@@ -1,20 +1,30 @@
-//! The archive as one manifest lists it.
+//! The archive as one manifest lists it, and lookups by ID in that.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use client::Decision;
 use client::feed::{Change, FeedPosition};
-use place::Place;
 use types::{AccountId, Branch, Lineage, RequestId, ShardId, Slot, UnixTime};
 
-use crate::manifest::Manifest;
+use crate::cache::Cache;
+use crate::deadline::Deadline;
+use crate::entry::{Entry, Extent, Role, Visited, walk};
+use crate::index::{self, IndexFile, Key};
+use crate::manifest::{List, Manifest};
+use crate::table::{Filter, MOST_NAMESAKES, Table};
+use crate::transactions::NewestFirst;
 use crate::{Archive, ArchiveError, Coverage, History, Result};
+
+/// How many keys one thread looks for in one file.
+const KEYS_FOR_A_THREAD: usize = 1_024;
 
 /// The archive at one moment.
 #[derive(Debug)]
 pub struct View<'a> {
-    archive: &'a Archive,
-    manifest: &'a Manifest,
+    pub(crate) archive: &'a Archive,
+    pub(crate) manifest: &'a Manifest,
+    pub(crate) deadline: Deadline,
 }
 
 /// What the archive has of a shard whose history it is known to have read.
@@ -28,24 +38,38 @@ pub struct Confirmed {
     pub unconfirmed_through: Slot,
 }
 
-impl Archive {
-    /// Shows `look` the archive as it is now. It is called again if a merge has removed a file that it was about to read.
-    pub fn read<T>(&self, look: impl FnMut(&View) -> Result<T>) -> Result<T> {
-        let look = std::cell::RefCell::new(look);
-        self.with_manifest(|manifest| look.borrow_mut()(&View { archive: self, manifest }))
-    }
-
-    /// Where it is kept.
-    pub fn place(&self) -> &Place {
-        &self.place
-    }
-}
-
 impl View<'_> {
-    /// For each account and ID, the changes that have that ID or name it as their hold, in the feed's order.
-    pub fn records(&self, keys: &[(AccountId, RequestId)]) -> Result<Vec<Vec<Change>>> {
-        let record = |&(account, id): &_| Ok(self.archive.history_in(self.manifest, account, id)?.changes);
-        keys.iter().map(record).collect()
+    /// For each account and ID, the changes that have that ID or name it as their hold, in the feed's order. Exceptions are not among them.
+    /// What was archived before there was an index is found only by its own ID.
+    pub fn records(&self, wanted: &[(AccountId, RequestId)]) -> Result<Vec<Vec<Change>>> {
+        let mut order: Vec<(Key, usize)> =
+            wanted.iter().map(|&(account, id)| Key::of(account, id)).zip(0..).collect();
+        order.sort_unstable();
+        let (keys, indexes): (Vec<Key>, Vec<usize>) = order.into_iter().unzip();
+        let find = |(file, range): &(Entry, Range<usize>)| {
+            self.find(file, &keys[range.clone()], &indexes[range.clone()], wanted)
+        };
+        let mut records = vec![Vec::new(); wanted.len()];
+        for (index, change) in self.archive.in_parallel(&self.files_for(&keys)?, find)?.into_iter().flatten()
+        {
+            records[index].push(change);
+        }
+        for record in &mut records {
+            record.sort_by_key(|change: &Change| change.position);
+            // The index and an earlier format's run may both have it.
+            record.dedup();
+        }
+        Ok(records)
+    }
+
+    /// What became of a request, in an answer that says that it has this `coverage`.
+    pub fn history(&self, account: AccountId, id: RequestId, coverage: Coverage) -> Result<History> {
+        Ok(History::of(id, self.records(&[(account, id)])?.concat(), coverage))
+    }
+
+    /// The time of which the archive has every change of every shard.
+    pub fn coverage(&self) -> Result<Coverage> {
+        self.manifest.coverage(&self.manifest.tracks)
     }
 
     /// Fails unless the archive has the history of the shard that gave this answer to [`Lineage::request`].
@@ -59,42 +83,143 @@ impl View<'_> {
 
     /// The same for a shard that has said which lineage is `theirs`.
     pub fn confirm_shard(&self, shard: ShardId, theirs: &Lineage) -> Result<Confirmed> {
-        let Manifest { lineages, complete_slot, unconfirmed_through, .. } = self.manifest;
-        let branch = lineages.get(shard.index()).and_then(|read| read.at(*complete_slot));
-        let branch = branch.filter(|&it| theirs.has(it)).ok_or(ArchiveError::Unconfirmed(shard))?;
+        let track = *self.manifest.tracks.get(shard.index()).ok_or(ArchiveError::Unconfirmed(shard))?;
+        let branch = track.lineage.at(track.slot).filter(|&it| theirs.has(it));
         Ok(Confirmed {
-            coverage: Coverage::of(self.manifest)?,
-            branch,
-            unconfirmed_through: *unconfirmed_through,
+            branch: branch.ok_or(ArchiveError::Unconfirmed(shard))?,
+            coverage: self.manifest.coverage(&[track])?,
+            unconfirmed_through: track.unconfirmed_through,
         })
     }
 
-    /// Shows `take` each exception once, in no order.
+    /// Shows `take` each exception and each resolution once, in no order. It reads nothing else.
     pub fn for_each_exception(&self, mut take: impl FnMut(&Change)) -> Result<()> {
-        self.for_each_change(UnixTime(0)..UnixTime(u64::MAX), |change| {
-            if change.kind_name() == "exception" {
-                take(change);
+        for file in walk(&self.archive.place, &self.manifest.exceptions) {
+            let file = file?;
+            if file.role == Role::Index && !self.manifest.has_expired(&file) {
+                let sieve = self.manifest.sieve(&file);
+                IndexFile::open(&self.archive.place, &file)?.for_each(|change| {
+                    if sieve.keeps(&change) {
+                        take(&change);
+                    }
+                })?;
             }
-        })
+        }
+        Ok(())
     }
 
     /// Shows `take` each change of these `times` once, in no order.
     pub fn for_each_change(&self, times: Range<UnixTime>, mut take: impl FnMut(&Change)) -> Result<()> {
-        for run in crate::manifest::runs(&self.archive.place, &self.manifest.entries, |_: &_| true) {
-            self.archive.open(&run?)?.for_each(|change| {
-                if times.contains(&change.time) {
+        // The newest runs are those that a writer will soon replace.
+        for run in NewestFirst::new(self, |it: &Extent| it.times.0 < times.end && times.start <= it.times.1) {
+            let run = run?;
+            let sieve = self.manifest.sieve(&run);
+            Table::of(&self.archive.place, &run, &sieve)?.for_each(|change| {
+                if times.contains(&change.time) && sieve.keeps(&change) {
                     take(&change);
                 }
             })?;
         }
         Ok(())
     }
+
+    /// Each file that may have some of `keys`, which are sorted, and which of them.
+    pub(crate) fn files_for(&self, keys: &[Key]) -> Result<Vec<(Entry, Range<usize>)>> {
+        let (mut files, mut pages, mut visited) = (Vec::new(), Vec::new(), Visited::default());
+        let mut sort = |entries: &[Entry], pages: &mut Vec<Entry>| {
+            for entry in entries.iter().filter(|entry| !self.manifest.has_expired(entry)) {
+                let Some(span) = entry.extent.id_millis else { continue };
+                let start = keys.partition_point(|key| key.millis() < span.0);
+                let end = keys.partition_point(|key| key.millis() <= span.1);
+                if entry.level() == 0 {
+                    let starts = (start..end).step_by(KEYS_FOR_A_THREAD);
+                    files.extend(
+                        starts.map(|start| (entry.clone(), start..end.min(start + KEYS_FOR_A_THREAD))),
+                    );
+                } else if start < end {
+                    pages.push(entry.clone());
+                }
+            }
+        };
+        for list in [List::Timely, List::Late, List::Runs, List::Stragglers] {
+            sort(self.manifest.list(list), &mut pages);
+        }
+        while let Some(page) = pages.pop() {
+            sort(&self.read_page(&page, &mut visited)?, &mut pages);
+        }
+        Ok(files)
+    }
+
+    /// What `file` has of those among `wanted` that have these `indexes` and `keys`, each with its index.
+    fn find(
+        &self,
+        file: &Entry,
+        keys: &[Key],
+        indexes: &[usize],
+        wanted: &[(AccountId, RequestId)],
+    ) -> Result<Vec<(usize, Change)>> {
+        let (sieve, mut found) = (self.manifest.sieve(file), Vec::new());
+        if file.role != Role::Index {
+            for &index in indexes {
+                let (account, id) = wanted[index];
+                let changes = self.find_in_run(file, account, &Filter::Id(id))?.into_iter();
+                found.extend(
+                    changes.filter(|it| sieve.keeps(it) && index::is_recorded(it)).map(|it| (index, it)),
+                );
+            }
+            return Ok(found);
+        }
+        let open = || IndexFile::open(&self.archive.place, file).map(|it| (it.memory_bytes(), it));
+        with_open(&self.archive.index_files, file, open, |opened| {
+            found.clear();
+            opened.find(keys, &sieve, self.deadline, |first, change| {
+                let same_key =
+                    indexes[first..].iter().zip(&keys[first..]).take_while(|it| *it.1 == keys[first]);
+                let takers = same_key.map(|it| *it.0).filter(|&index| {
+                    wanted[index].0 == change.account
+                        && index::ids_of(&change).any(|id| id == wanted[index].1)
+                });
+                found.extend(takers.map(|index| (index, change.clone())));
+                if found.len() > MOST_NAMESAKES + 64 * keys.len() {
+                    Err(ArchiveError::TooMany)
+                } else {
+                    Ok(())
+                }
+            })
+        })?;
+        Ok(found)
+    }
+
+    pub(crate) fn find_in_run(
+        &self,
+        run: &Entry,
+        account: AccountId,
+        filter: &Filter,
+    ) -> Result<Vec<Change>> {
+        let open =
+            || Table::of(&self.archive.place, run, &self.manifest.sieve(run)).map(|it| (it.tail_bytes(), it));
+        with_open(&self.archive.tables, run, open, |table| table.find(account, filter, self.deadline))
+    }
+
+    pub(crate) fn read_page(&self, page: &Entry, visited: &mut Visited) -> Result<Arc<Vec<Entry>>> {
+        self.deadline.check().and_then(|()| visited.enter(page))?;
+        let read = || page.read_page(&self.archive.place).map(|it| (it.len() * 2 * size_of::<Entry>(), it));
+        self.archive.pages.get(page, read)
+    }
 }
 
-impl History {
-    /// The part of a [record](View::records) that has this very `id`.
-    pub fn of(id: RequestId, mut record: Vec<Change>, coverage: Coverage) -> Self {
-        record.retain(|change| change.id == id && !change.is_expiry());
-        Self { changes: record, coverage }
+/// Has `read` read the file of `entry`. That is opened again if it has been replaced since it was last, as by a repair or by a copy that was put back.
+fn with_open<F, T>(
+    cache: &Cache<F>,
+    entry: &Entry,
+    open: impl Fn() -> Result<(usize, F)>,
+    mut read: impl FnMut(&F) -> Result<T>,
+) -> Result<T> {
+    match read(&*cache.get(entry, &open)?) {
+        Err(ArchiveError::Missing(_)) => {
+            cache.forget(&entry.name);
+            read(&*cache.get(entry, &open)?)
+        }
+        found => found,
     }
 }

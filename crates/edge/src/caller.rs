@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use archive::Settlement;
-use client::{Annotations, Client, Kind, Outcome, Reply, Request, Role};
+use client::{Annotations, Client, Decision, Kind, Outcome, Reply, Request, Role};
 use tokio::sync::oneshot;
 use types::{AccountId, Lineage};
 
@@ -149,18 +149,14 @@ impl Caller {
         self.send_in_own_role(Lineage::request(account)).await
     }
 
-    /// Fails unless the account's shard confirms that it has not given up what the archive has.
-    pub(crate) async fn expect_same_history(
-        &self,
-        archive: &Arc<Archived>,
-        account: AccountId,
-    ) -> Result<(), Unanswered> {
+    /// Asks the account's shard which history it has, so that a lookup can confirm that the archive has the same.
+    pub(crate) async fn lineage_for_lookup(&self, account: AccountId) -> Result<Decision, Unanswered> {
         let charge = self.share.admit(Lineage::request(account).cost());
         if charge.is_none() && self.name.is_some() {
             return Err(Unanswered::Slow);
         }
         match self.read_lineage(account).await {
-            Reply::Decided(lineage) => archive.look(&self.share, move |it| it.expect_history(&lineage)).await,
+            Reply::Decided(lineage) => Ok(lineage),
             _ => Err(Unanswered::Unconfirmed),
         }
     }

@@ -12,9 +12,7 @@ use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path as Key;
-use object_store::{
-    Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, Result, RetryConfig, UpdateVersion,
-};
+use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, Result, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{Creation, PlaceError, Tail, TooLong, Version};
@@ -22,7 +20,6 @@ use crate::{Creation, PlaceError, Tail, TooLong, Version};
 /// The callers' threads do the hashing and the copying. These only drive the sockets.
 const THREADS: usize = 2;
 
-const TRIES_AFTER_CONFLICT: u32 = 4;
 /// With the pauses below, a bucket that refuses at once is given up after about ten seconds.
 const MOST_TRIES: u32 = 12;
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
@@ -106,36 +103,6 @@ impl Bucket {
         }
     }
 
-    /// `None` if the object was not as expected.
-    pub async fn swap(
-        &self,
-        name: &str,
-        expected: Option<&Version>,
-        bytes: &Bytes,
-    ) -> Result<Option<Version>> {
-        let update = |Version(tag): &Version| UpdateVersion { e_tag: Some(tag.clone()), version: None };
-        let (key, mode) = (self.key(name), expected.map(update).map_or(PutMode::Create, PutMode::Update));
-        let mut tries = 1;
-        loop {
-            let refusal = match self.store.put_opts(&key, bytes.clone().into(), mode.clone().into()).await {
-                Ok(put) => return Ok(Some(Version(put.e_tag.unwrap_or_default()))),
-                Err(
-                    error @ (Error::NotFound { .. }
-                    | Error::Precondition { .. }
-                    | Error::AlreadyExists { .. }),
-                ) => error,
-                Err(error) => return Err(error),
-            };
-            match self.read_tail(name, None).await? {
-                // The write was made and its reply was lost, so the client's own retry was refused.
-                Some(found) if found.bytes == *bytes => return Ok(Some(found.version)),
-                found if found.as_ref().map(|it| &it.version) != expected => return Ok(None),
-                _ if tries == TRIES_AFTER_CONFLICT => return Err(refusal),
-                _ => tries += 1,
-            }
-        }
-    }
-
     pub async fn read_within(&self, name: &str, most: u64) -> Result<Option<Result<Bytes, TooLong>>> {
         let found = self.store.get_opts(&self.key(name), GetOptions::new()).await;
         let Some(found) = if_found(found)? else { return Ok(None) };
@@ -177,10 +144,6 @@ impl Bucket {
         let objects: Vec<_> = objects.try_collect().await?;
         let keys = objects.iter().filter_map(|object| object.location.prefix_match(&self.prefix));
         Ok(keys.map(|parts| Key::from_iter(parts).to_string()).collect())
-    }
-
-    pub async fn rename(&self, from: &str, to: &str) -> Result<()> {
-        if_found(self.store.rename(&self.key(from), &self.key(to)).await).map(drop)
     }
 
     pub async fn remove(&self, name: &str) -> Result<()> {

@@ -3,7 +3,7 @@
 //! Somebody else may be able to write it, and so to choose the names in a manifest, or to plant links. Neither may lead to another file
 //! of this host. So a name is followed one folder at a time, never upward and never through a link.
 
-use std::fs::{self, DirBuilder, File, Metadata, TryLockError};
+use std::fs::{self, DirBuilder, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, fchown};
@@ -45,24 +45,6 @@ impl Folder {
         Ok(if_found(fs::read_dir(&self.path))?.is_none_or(|mut entries| entries.next().is_none()))
     }
 
-    /// `None` if another process has the lock. Whoever gets it clears away what a killed writer had begun.
-    pub fn lock(&self) -> io::Result<Option<File>> {
-        create_durably(&self.path)?;
-        let lock = File::open(&self.path)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => return Ok(None),
-            locked => locked?,
-        }
-        _ = self.pinned.set(identity(&lock.metadata()?));
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(UNFINISHED) {
-                fs::remove_file(entry.path())?;
-            }
-        }
-        Ok(Some(lock))
-    }
-
     pub fn begin_writing(&self) -> io::Result<()> {
         create_durably(&self.path)?;
         _ = self.pinned.set(identity(&self.path.metadata()?));
@@ -76,13 +58,12 @@ impl Folder {
         Ok(())
     }
 
-    pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<Version> {
+    pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let (folder, leaf) = self.make_way_to(name)?;
         let mut file = self.write_unfinished(bytes)?;
         renameat(CWD, file.path(), &folder, leaf)?;
         file.disable_cleanup(true);
-        folder.sync_all()?;
-        Ok(version(&file.as_file().metadata()?))
+        folder.sync_all()
     }
 
     /// The file server makes a link, or refuses it, for all hosts at once. A lock on a folder would bind only this host.
@@ -96,15 +77,14 @@ impl Folder {
             }
             linked => linked,
         };
-        let creation = match named {
-            Ok(()) => Creation::Made,
-            Err(Errno::EXIST) => match self.read_within(name, bytes.len() as u64)? {
-                Some(Ok(found)) if found == bytes => Creation::Made,
-                _ => Creation::Taken,
-            },
-            Err(error) => return Err(error.into()),
-        };
-        folder.sync_all().map(|()| creation)
+        if named != Err(Errno::EXIST) {
+            named?;
+        }
+        folder.sync_all()?;
+        Ok(match self.read_within(name, bytes.len() as u64)? {
+            Some(Ok(found)) if found == bytes => Creation::Made,
+            _ => Creation::Taken,
+        })
     }
 
     fn write_unfinished(&self, bytes: &[u8]) -> io::Result<NamedTempFile> {
@@ -172,14 +152,6 @@ impl Folder {
             if entry.file_type()?.is_dir() { names.extend(self.list(&name)?) } else { names.push(name) }
         }
         Ok(names)
-    }
-
-    pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let (target, to) = self.make_way_to(to)?;
-        let Some((source, from)) = if_found(self.locate(from))? else { return target.sync_all() };
-        if_found(renameat(&source, from, &target, to).map_err(Into::into))?;
-        target.sync_all()?;
-        source.sync_all()
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {

@@ -4,7 +4,6 @@
 mod bucket;
 mod folder;
 
-use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -126,14 +125,6 @@ impl Place {
         self.either("list", Folder::is_empty, Bucket::is_empty)
     }
 
-    /// Keeps other writers out of a folder until the result is dropped. A bucket has no locks, and relies on
-    /// [`swap`](Self::swap).
-    pub fn lock(&self) -> Result<Option<File>> {
-        let lock =
-            self.either("use", |folder| folder.lock().map(|lock| lock.map(Some)), async |_| Ok(Some(None)))?;
-        lock.ok_or_else(|| PlaceError::Contended(self.name.clone()))
-    }
-
     /// A writer calls this first. It makes the folder, and clears away what killed writers had begun. Later writes fail if the folder
     /// has been moved or unmounted.
     pub fn begin_writing(&self) -> Result<()> {
@@ -157,7 +148,7 @@ impl Place {
         self.create_alone(CLAIM, &format!("{:032x}\n", rand::random::<u128>()).into())
     }
 
-    /// Makes a file unless its name is taken, atomically for all hosts and mounts. It is safe to repeat. In a bucket the file has been
+    /// Makes a file unless its name is taken, atomically for all hosts and mounts. It is safe to repeat. The file has been
     /// read back when this returns.
     pub fn create(&self, name: &str, bytes: &Bytes) -> Result<Creation> {
         self.either(
@@ -179,20 +170,9 @@ impl Place {
     pub fn write(&self, name: &str, bytes: &Bytes) -> Result<()> {
         self.either(
             "write to",
-            |folder| folder.write(name, bytes).map(drop),
+            |folder| folder.write(name, bytes),
             async |bucket| bucket.write(name, bytes).await,
         )
-    }
-
-    /// The same, but only if the file is still `expected`, or still absent. In a folder the [lock](Self::lock) sees to
-    /// that. A file that already has these very `bytes` counts as written, so no two writers may have the same.
-    pub fn swap(&self, name: &str, expected: Option<&Version>, bytes: &Bytes) -> Result<Version> {
-        let swapped = self.either(
-            "write to",
-            |folder| folder.write(name, bytes).map(Some),
-            async |bucket| bucket.swap(name, expected, bytes).await,
-        )?;
-        swapped.ok_or_else(|| PlaceError::Contended(self.name.clone()))
     }
 
     /// `None` if there is no such file.
@@ -249,15 +229,6 @@ impl Place {
         names.retain(|name| Some(name.as_str()) > after);
         names.sort();
         Ok(names)
-    }
-
-    /// Renames a file, if there is one, so it can be repeated. In a bucket the file has both names for a moment.
-    pub fn rename(&self, from: &str, to: &str) -> Result<()> {
-        self.either(
-            "write to",
-            |folder| folder.rename(from, to),
-            async |bucket| bucket.rename(from, to).await,
-        )
     }
 
     /// Removes a file, if there is one.

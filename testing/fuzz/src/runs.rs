@@ -7,14 +7,13 @@ use arbitrary::Arbitrary;
 use archive::{Archive, Change, FeedPosition, Limits, Place, Progress, Query, Writer};
 use tempfile::TempDir;
 use types::{
-    AccountId, Annotations, ClusterId, Currency, EncodedAnnotations, Kind, Outcome, RequestId, Slot,
+    AccountId, Annotations, ClusterId, Currency, EncodedAnnotations, Kind, Outcome, RequestId, Slot, UnixTime,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::cluster::START;
 use crate::edit::{Edit, edited};
 
-const MANIFEST: &str = "_manifest.jsonl";
 /// As in `archive/src/table/checksums.rs`.
 const BLOCK_BYTES: usize = 16 << 10;
 const CHANGES: u64 = 40;
@@ -28,7 +27,8 @@ pub struct Forgery {
 
 /// An archive with one run.
 struct Honest {
-    manifest: Vec<u8>,
+    /// The name of its last commit, and that.
+    manifest: (String, Vec<u8>),
     name: String,
     body: Vec<u8>,
     footer: Vec<u8>,
@@ -36,17 +36,24 @@ struct Honest {
 
 static HONEST: LazyLock<Honest> = LazyLock::new(|| {
     let (folder, place) = new_place();
-    let mut writer = Writer::open(place.clone(), ClusterId(1), Limits::default()).expect("it is empty");
-    let mut batcher = writer.batcher().expect("it is empty");
+    let writer = Writer::open(place.clone(), ClusterId(1), Limits::default()).expect("it is empty");
     let changes: Vec<_> = (1..=CHANGES).map(change).collect();
-    batcher.add(&changes, Progress { slot: Slot(CHANGES), time: START });
-    writer.write(batcher.publish()).and_then(|()| writer.close()).expect("the disk takes it");
+    writer
+        .append(changes, Progress { slot: Slot(CHANGES), time: START })
+        .and_then(|()| writer.close())
+        .expect("the disk takes it");
     let name = place.list("changes").expect("it has that folder").remove(0);
-    let [manifest, file] = [MANIFEST, &name].map(|it| fs::read(folder.path().join(it)).expect("it is there"));
+    let commit = place.list("_commits").expect("it has that folder").pop().expect("it has a commit");
+    let [manifest, file] = [&commit, &name].map(|it| fs::read(folder.path().join(it)).expect("it is there"));
     let number = |at: usize| u32::from_le_bytes(*file[at..].first_chunk().expect("it is whole")) as usize;
     let ending = file.len() - 8;
     let footer = ending - number(ending);
-    Honest { manifest, name, body: file[..number(footer - 16)].into(), footer: file[footer..ending].into() }
+    Honest {
+        manifest: (commit, manifest),
+        name,
+        body: file[..number(footer - 16)].into(),
+        footer: file[footer..ending].into(),
+    }
 });
 
 pub fn read(Forgery { body, footer }: Forgery) {
@@ -54,12 +61,12 @@ pub fn read(Forgery { body, footer }: Forgery) {
     let run = folder.path().join(&HONEST.name);
     fs::create_dir_all(run.parent().expect("it is in the folder"))
         .and_then(|()| fs::write(run, sealed(&edited(&HONEST.body, &body), &edited(&HONEST.footer, &footer))))
-        .and_then(|()| fs::write(folder.path().join(MANIFEST), &HONEST.manifest))
         .expect("the disk takes it");
-    let (archive, Change { account, id, .. }, mut count) = (Archive::at(place), change(CHANGES / 2), 0);
-    _ = archive.history(account, id);
+    place.write(&HONEST.manifest.0, &HONEST.manifest.1.clone().into()).expect("the disk takes it");
+    let (archive, Change { account, .. }, mut count) = (Archive::at(place), change(CHANGES / 2), 0);
     _ = archive.transactions(account, &Query::new(None, None, None, Some(2)).expect("that limit is allowed"));
-    _ = archive.for_each_change(|change| count += u64::from(change.annotations().merchant.len() < 256));
+    let mut take = |change: &Change| count += u64::from(change.annotations().merchant.len() < 256);
+    _ = archive.read(|view| view.for_each_change(UnixTime(0)..UnixTime(u64::MAX), &mut take));
     assert!(count == CHANGES || !body.is_empty() || !footer.is_empty(), "the checksums are put right");
 }
 

@@ -1,7 +1,13 @@
 //! The columns, each with the part of a change that it holds. `docs/archive.md` lists them.
 
+use std::io::Write;
+
 use client::feed::{Change, FeedPosition};
-use types::{AccountId, Annotations, Currency, EncodedAnnotations, Kind, Outcome, RequestId, Slot, UnixTime};
+use types::feed::Detail;
+use types::{
+    AccountId, Annotations, Currency, EncodedAnnotations, Event, Kind, Outcome, Reader, RequestId, Slot,
+    UnixTime,
+};
 
 pub struct Column {
     pub name: &'static str,
@@ -29,6 +35,8 @@ pub enum Field {
     Text(fn(&Change) -> &str, fn(&mut Change, &str)),
     /// Plain bytes, since Spark refuses a file with a column of Parquet's type for UUIDs.
     Id(fn(&Change) -> Option<RequestId>, fn(&mut Change, RequestId)),
+    /// Up to 255 bytes, which are appended to a buffer. It is null where there are none.
+    Bytes(fn(&Change, &mut Vec<u8>), fn(&mut Change, &[u8]) -> Option<()>),
 }
 
 const fn number(name: &'static str, get: fn(&Change) -> i64, set: fn(&mut Change, i64)) -> Column {
@@ -126,9 +134,43 @@ pub const COLUMNS: &[Column] = &[
         declaration: "optional int64 _",
         field: Field::Rare(|it| it.annotations().is_repeat.into(), set_repeat),
     },
+    // These three are for queries, and say nothing that `detail` does not.
+    Column {
+        name: "step",
+        declaration: "optional binary _ (STRING)",
+        field: Field::Bytes(|it, out| _ = event_of(it).map(|it| write!(out, "{}", it.step)), |_, _| Some(())),
+    },
+    Column {
+        name: "class",
+        declaration: "optional binary _ (STRING)",
+        field: Field::Text(|it| event_of(it).map_or("", |it| it.class.name()), |_, _| {}),
+    },
+    Column {
+        name: "digest",
+        declaration: "optional int64 _",
+        field: Field::Rare(|it| event_of(it).map_or(0, |it| it.digest), |_, _| {}),
+    },
+    Column {
+        name: "detail",
+        declaration: "optional binary _",
+        field: Field::Bytes(|it, out| it.detail.iter().for_each(|detail| detail.encode(out)), set_detail),
+    },
 ];
-/// The runs of formats 2 and 3 have only so many of them.
-pub const EARLIER_COLUMNS: [usize; 2] = [19, 21];
+/// The runs of formats 2, 3 and 4 have only so many of them.
+pub const EARLIER_COLUMNS: [usize; 3] = [19, 21, 22];
+
+fn event_of(change: &Change) -> Option<Event> {
+    match change.detail.as_deref()? {
+        Detail::Event { event, .. } => Some(*event),
+        Detail::Exception(exception) => Some(exception.event),
+        Detail::Resolution(_) => None,
+    }
+}
+
+fn set_detail(change: &mut Change, bytes: &[u8]) -> Option<()> {
+    change.detail = Some(Box::new(Detail::decode(&mut Reader::new(bytes)).ok()?));
+    Some(())
+}
 
 fn set_repeat(change: &mut Change, flag: u64) {
     change.annotations =

@@ -58,7 +58,7 @@ fn open(folder: &TempDir, file: &Bytes) -> Result<Table> {
 
 fn latest(count: usize) -> Filter {
     let (before, times) = (FeedPosition::start_of(Slot::NEVER), UnixTime(0)..UnixTime(u64::MAX));
-    Filter::Latest { before, times, count, lost: Vec::new() }
+    Filter::Latest { before, times, count, sieve: Default::default() }
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod write;
 #[cfg(test)]
 pub use columns::blank;
 pub use read::{Filter, MOST_NAMESAKES, Table};
+pub use thrift::{signed_varint, varint};
 pub use write::encode;
 
 /// A query engine reads a group at a time, and a lookup parses a footer with an entry for each.

@@ -102,6 +102,7 @@ fn set(column: &Column, change: &mut Change, value: &[u8]) -> Option<()> {
         Field::Code(_, set) => set(change, u32::from_le_bytes(value.try_into().ok()?).try_into().ok()?),
         Field::Name(_, set) => set(change, str::from_utf8(value).ok()?)?,
         Field::Text(_, set) => set(change, str::from_utf8(value).ok()?),
+        Field::Bytes(_, set) => set(change, value)?,
         Field::Id(_, set) => set(change, RequestId(u128::from_be_bytes(value.try_into().ok()?))),
     }
     Some(())
@@ -113,7 +114,7 @@ fn plain<'a>(reader: &mut Reader<'a>, column: &Column, count: usize) -> Result<V
             Field::Number(..) | Field::Rare(..) => size_of::<i64>(),
             Field::Code(..) => size_of::<i32>(),
             Field::Id(..) => size_of::<RequestId>(),
-            Field::Name(..) | Field::Text(..) => reader.u32()? as usize,
+            Field::Name(..) | Field::Text(..) | Field::Bytes(..) => reader.u32()? as usize,
         };
         // No writer makes a longer one, and it would be copied for each row that refers to it.
         if length > u8::MAX.into() { Err(WRONG) } else { reader.bytes(length) }

@@ -15,8 +15,9 @@ use super::columns::{self, ACCOUNT, COLUMNS, ID, PLACE, SLOT, TIME};
 use super::metadata::{self, Group, Location};
 use super::page::Page;
 use crate::deadline::Deadline;
+use crate::entry::Entry;
 use crate::error::damaged;
-use crate::manifest::Loss;
+use crate::manifest::Sieve;
 use crate::{ArchiveError, Result};
 
 /// Enough for the footer and the checksums of a run of the usual size.
@@ -25,7 +26,7 @@ const TAIL_GUESS_BYTES: u64 = 96 << 10;
 const MOST_TAIL_BYTES: usize = 8 << 20;
 /// A whole group of the longest changes takes about 40 MB.
 const MOST_FETCHED_BYTES: u64 = 64 << 20;
-/// How many changes one account may have under one ID or one name. A request and its reversals are a handful.
+/// How many changes one account may have under one ID. A request and its reversals are a handful.
 pub const MOST_NAMESAKES: usize = 1 << 16;
 
 const TOO_SHORT: &str = "it is shorter than its ending says";
@@ -36,8 +37,8 @@ const TOO_LARGE: &str = "a part of it is larger than any writer makes it";
 pub enum Filter {
     /// All with this ID.
     Id(RequestId),
-    /// The last so many within both bounds, without those that are `lost`.
-    Latest { before: FeedPosition, times: Range<UnixTime>, count: usize, lost: Vec<Loss> },
+    /// The last so many within both bounds, of those that the sieve keeps.
+    Latest { before: FeedPosition, times: Range<UnixTime>, count: usize, sieve: Sieve },
 }
 
 impl Filter {
@@ -52,21 +53,9 @@ impl Filter {
     fn takes(&self, change: &Change) -> bool {
         match self {
             Self::Id(id) => change.id == *id,
-            Self::Latest { before, times, lost, .. } => {
-                change.position < *before
-                    && times.contains(&change.time)
-                    && !lost.iter().any(|loss| loss.covers(change))
+            Self::Latest { before, times, sieve, .. } => {
+                change.position < *before && times.contains(&change.time) && sieve.keeps(change)
             }
-        }
-    }
-
-    /// The same, for a run from whose rows some must then be left out.
-    pub fn with_losses(&self, losses: &[Loss]) -> Self {
-        match self.clone() {
-            Self::Latest { before, times, count, .. } => {
-                Self::Latest { before, times, count, lost: losses.into() }
-            }
-            by_id => by_id,
         }
     }
 
@@ -87,6 +76,16 @@ pub struct Table {
 }
 
 impl Table {
+    /// The file of `run`. A repair may have taken out of it what `sieve` does not keep.
+    pub fn of(place: &Place, run: &Entry, sieve: &Sieve) -> Result<Self> {
+        // The staged copy goes only when the published one is there.
+        let mut tables = run.staged_as.iter().chain([&run.name]).map(|name| Self::open(place, name));
+        let table =
+            tables.find_map(Result::transpose).ok_or_else(|| ArchiveError::Missing(run.name.clone()))??;
+        let fits = table.records() == run.extent.records || !sieve.keeps_all();
+        if fits { Ok(table) } else { Err(ArchiveError::Replaced(run.name.clone())) }
+    }
+
     /// `None` if there is no such file.
     pub fn open(place: &Place, name: &str) -> Result<Option<Self>> {
         let mut length = TAIL_GUESS_BYTES;
@@ -113,10 +112,6 @@ impl Table {
     /// How much was read to open it. Its memory is in proportion to that.
     pub fn tail_bytes(&self) -> usize {
         self.tail_bytes
-    }
-
-    pub fn version(&self) -> &Version {
-        &self.version
     }
 
     /// The rows of `account` that `filter` takes, newest first.

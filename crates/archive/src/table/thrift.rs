@@ -101,6 +101,7 @@ impl<'r, 'a> Value<'r, 'a> {
 }
 
 /// Seven bits in each byte, the lowest first.
+#[inline]
 pub fn varint(reader: &mut Reader) -> Result<u64, Malformed> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
@@ -114,6 +115,7 @@ pub fn varint(reader: &mut Reader) -> Result<u64, Malformed> {
 }
 
 /// The same, with the sign in the lowest bit.
+#[inline]
 pub fn signed_varint(reader: &mut Reader) -> Result<i64, Malformed> {
     varint(reader).map(|it| (it >> 1).cast_signed() ^ -(it & 1).cast_signed())
 }

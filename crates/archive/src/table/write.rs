@@ -88,7 +88,9 @@ fn properties() -> WriterProperties {
                 builder.set_column_encoding(name, Encoding::DELTA_BINARY_PACKED)
             }
             Field::Code(..) | Field::Name(..) => builder.set_column_dictionary_enabled(name, true),
-            Field::Text(..) | Field::Id(..) => builder.set_column_compression(name, Compression::SNAPPY),
+            Field::Text(..) | Field::Id(..) | Field::Bytes(..) => {
+                builder.set_column_compression(name, Compression::SNAPPY)
+            }
         };
     }
     builder.build()
@@ -115,25 +117,28 @@ fn encode_field(target: Target, field: &Field, changes: &[Change]) -> Result<Chu
         Field::Code(get, _) => {
             encode_column::<Int32Type>(target, changes.map(|change| get(change).map(i32::from)))
         }
-        Field::Text(get, _) => {
-            encode_column::<ByteArrayType>(target, in_one_buffer(changes.map(|change| Some(get(change)))))
-        }
+        Field::Text(get, _) => encode_column::<ByteArrayType>(
+            target,
+            in_one_buffer(changes, |it, out| out.extend(get(it).as_bytes())),
+        ),
+        Field::Bytes(append, _) => encode_column::<ByteArrayType>(target, in_one_buffer(changes, append)),
         Field::Id(get, _) => {
-            let ids = in_one_buffer(changes.map(|change| get(change).map(|id| id.0.to_be_bytes())));
+            let ids = in_one_buffer(changes, |it, out| _ = get(it).map(|id| out.extend(id.0.to_be_bytes())));
             encode_column::<FixedLenByteArrayType>(target, ids.map(|id| id.map(Into::into)))
         }
     }
 }
 
 /// Slices of one buffer spare each value an allocation. An empty value becomes a null.
-fn in_one_buffer(
-    values: impl Iterator<Item = Option<impl AsRef<[u8]>>>,
+fn in_one_buffer<'a>(
+    changes: impl Iterator<Item = &'a Change>,
+    append: impl Fn(&Change, &mut Vec<u8>),
 ) -> impl ExactSizeIterator<Item = Option<ByteArray>> {
     let (mut buffer, mut lengths) = (Vec::new(), Vec::new());
-    for value in values {
-        let bytes = value.as_ref().map_or(&[][..], AsRef::as_ref);
-        buffer.extend_from_slice(bytes);
-        lengths.push(bytes.len());
+    for change in changes {
+        let start = buffer.len();
+        append(change, &mut buffer);
+        lengths.push(buffer.len() - start);
     }
     let mut buffer = Bytes::from(buffer);
     lengths.into_iter().map(move |length| (length > 0).then(|| buffer.split_to(length).into()))

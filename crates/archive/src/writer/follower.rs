@@ -1,27 +1,33 @@
-//! Following the feed into an archive, through failovers and losses.
+//! Following the feed into an archive, one term after another.
 //!
-//! The caller's thread reads the feed and divides it into batches. Each batch is staged on a thread of its own, and one
-//! more thread commits them in order. If those fall behind, the reading waits.
+//! Each of this archiver's shards has a thread that reads its feed, so one that is down holds up no other. The caller's thread gathers what they
+//! read into batches. Each batch is staged on a thread of its own, and one more thread commits them in order. If those fall behind, the reading
+//! waits. When the term ends, whatever has not been committed is dropped, and read again by whoever has its shard then.
 
-use std::cell::Cell;
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Instant;
 
-use client::feed::{FeedError, FeedPosition, FeedReader, Sources};
-use crossbeam_channel::{Receiver, bounded, unbounded};
-use place::Place;
-use types::{ClusterId, Origin, ShardId, Slot};
+use client::feed::{FeedError, Sources};
+use crossbeam_channel::{Receiver, bounded};
+use types::{ClusterId, ShardId, Slot};
 
-use super::batcher::Batch;
-use super::history::{Noticed, skipped_by_losses};
-use super::{Batcher, Limits, Staged, Writer, join, spawn, stage};
-use crate::{ArchiveError, Result};
+use super::batch::{Batch, Staged, Step};
+use super::keeper::shards_of;
+use super::members::{Contact, Watch};
+use super::shard::ShardFollower;
+use super::work::Work;
+use super::{Writer, joined, spawn};
+use crate::timing::{BETWEEN_FLUSHES, BETWEEN_LOOKS};
+use crate::{ArchiveError, Result, notice};
 
-/// How often lookups are given the newest changes. A late request waits for about this long.
-const BETWEEN_FLUSHES: Duration = Duration::from_secs(1);
-const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 /// Batches that wait to be committed. One more is being waited for, and one more waits to get in.
-const QUEUED_BATCHES: usize = 2;
+const QUEUED_BATCHES: usize = 1;
+const QUEUED_STEPS: usize = 16;
+/// With so many entries in the manifest the keeper is far behind, and the reading waits for it.
+const MOST_ENTRIES: usize = 4_096;
 
 /// What the operator has asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,203 +40,221 @@ pub struct Options {
     pub confirms: bool,
 }
 
-/// Follows the feed of `cluster` until `is_stopped`. Whatever has come by then is published.
+/// Sets its flag when it is dropped. The threads that wait for a shard look at that, since nothing waits for them.
+#[derive(Default)]
+struct Ending(Arc<AtomicBool>);
+
+impl Drop for Ending {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+struct Follower<'a, F> {
+    writer: Arc<Writer>,
+    sources: &'a Sources,
+    options: Options,
+    is_stopped: F,
+    /// The slot that every shard must reach, if it is not to follow for ever.
+    end: Option<Slot>,
+    contact: Arc<Contact>,
+}
+
+/// Follows the feed of `cluster`, together with any other archivers, until `is_stopped`. Whatever has come by then is published.
 pub fn follow(
-    mut writer: Writer,
+    writer: impl Into<Arc<Writer>>,
     cluster: ClusterId,
     sources: &Sources,
     options: Options,
     is_stopped: impl Fn() -> bool,
 ) -> Result<()> {
-    loop {
-        let mended = match writer.follow_once(cluster, sources, options, &is_stopped) {
-            Ok(()) => {
-                if options.until_now
-                    && let Some(noticed) = writer.find_notices(sources)?
-                {
-                    writer.clear_notices(noticed, sources)?;
-                }
-                return writer.close();
-            }
-            Err(ArchiveError::Feed(error)) => writer.mend(error, sources, options.accept_gap),
-            Err(error) => return Err(error),
-        };
-        match mended {
-            Ok(()) => {}
-            Err(ArchiveError::Feed(
-                error @ (FeedError::NoReplicaServes { .. } | FeedError::ClocksApart { .. }),
-            )) if !options.until_now => {
-                if is_stopped() {
-                    writer.write(writer.batcher()?.publish())?;
-                    return writer.close();
-                }
-                tracing::warn!("still trying: {error}");
-            }
-            Err(error) => return Err(error),
+    let writer: Arc<Writer> = writer.into();
+    while let Err(error) = writer.insist(|work| work.take_up(cluster, sources, options)) {
+        wait_out(error, options)?;
+        if is_stopped() {
+            return writer.close();
         }
+    }
+    // They come before the end, which is then a barrier for them.
+    let notices = notice::posted_for(&writer.place, cluster)?;
+    let end = options.until_now.then(|| sources.answered()).transpose()?;
+    let (contact, ending) = (Arc::new(Contact::new()), Ending::default());
+    spawn({
+        let (contact, sources, has_ended) = (contact.clone(), sources.clone(), ending.0.clone());
+        move || contact.keep(&sources, &has_ended)
+    });
+    let follower = Follower { writer, sources, options, is_stopped, end, contact };
+    let followed = follower.follow(cluster).and_then(|()| follower.finish(&notices));
+    if followed.is_err() {
+        _ = follower.writer.close();
+    }
+    followed
+}
+
+/// Fails unless it is worth waiting for the shard that `error` tells of.
+pub(super) fn wait_out(error: ArchiveError, options: Options) -> Result<()> {
+    match error {
+        ArchiveError::Feed(FeedError::NoReplicaServes { .. } | FeedError::ClocksApart { .. })
+            if !options.until_now =>
+        {
+            tracing::warn!("still trying: {error}");
+            Ok(())
+        }
+        error => Err(error),
     }
 }
 
-impl Writer {
-    /// As [`open`](Self::open), but the archive may be that of the cluster from whose backup `cluster` was restored.
-    pub fn open_after_restore(
-        place: Place,
-        cluster: ClusterId,
-        limits: Limits,
-        sources: &Sources,
-    ) -> Result<Self> {
-        Self::open_if(place, cluster, limits, |manifest| {
-            let descends = manifest.is_blank() || manifest.reach_in(origin_of(sources)?.cluster).is_some();
-            if descends { Ok(()) } else { Err(ArchiveError::NotRestored) }
-        })
-    }
-
-    /// Does what lets a new reader get past `error`, if anything does.
-    fn mend(&mut self, error: FeedError, sources: &Sources, accept_gap: bool) -> Result<()> {
-        match error {
-            FeedError::LostInRecovery { .. } | FeedError::OtherHistory(_) => self.rejoin(sources, accept_gap),
-            FeedError::Behind { oldest, .. } if accept_gap => {
-                // A loss may have been accepted meanwhile, and beyond the gap nothing would show it.
-                let complete = self.manifest.complete_slot;
-                self.rejoin(sources, accept_gap)?;
-                if self.manifest.complete_slot == complete { self.skip_to(oldest) } else { Ok(()) }
+impl<F: Fn() -> bool> Follower<'_, F> {
+    fn follow(&self, cluster: ClusterId) -> Result<()> {
+        let mut watch = Watch::default();
+        loop {
+            if self.contact.is_cut_off()
+                && self.end.is_none()
+                && self.writer.rank_in(&self.writer.head()).is_none()
+            {
+                if (self.is_stopped)() {
+                    return Ok(());
+                }
+                thread::sleep(BETWEEN_LOOKS);
+                continue;
             }
-            FeedError::Behind { oldest, .. } => {
-                Err(ArchiveError::Behind { complete: self.manifest.complete_slot, oldest })
+            match self.writer.join(cluster).and_then(|()| self.serve_term(&mut watch)) {
+                Err(ArchiveError::Overtaken) => {}
+                ended => return ended,
             }
-            _ => Err(error.into()),
         }
     }
 
-    /// Has a blank archive begin where the feed does.
-    ///
-    /// Nodes that wait for the archiver drop only what it has confirmed. If they lack the start, this place may be an empty mount
-    /// point, and confirming more would leave a gap in the real archive.
-    fn begin(&mut self, cluster: ClusterId, sources: &Sources, options: Options) -> Result<()> {
-        let oldest = sources.oldest()?.slot;
-        if options.confirms && !options.accept_gap {
-            let before_start = sources.lineage(ShardId(0))?.origin.map_or(Slot(0), |origin| origin.slot);
-            if oldest > before_start.next() {
-                return Err(ArchiveError::StartIsGone(oldest));
+    fn finish(&self, notices: &[String]) -> Result<()> {
+        let Self { writer, sources, .. } = self;
+        if let Some(end) = self.end {
+            // An archiver that is only ever run like this has no other time for its upkeep.
+            writer.insist(|work| work.repair_returned_files())?;
+            writer.insist(|work| work.publish_all())?;
+            writer.tidy()?;
+            notice::spread(&writer.place, [])?;
+            for name in notices {
+                let barriers: Vec<_> = shards_of(name, sources).map(|shard| (shard, end)).collect();
+                writer.clear_notice(name, &barriers, sources)?;
+            }
+            for (track, shard) in
+                writer.head().tracks.iter().zip(sources.shards()).filter(|_| self.options.confirms)
+            {
+                confirm(sources, shard, track.slot);
             }
         }
-        self.manifest.cluster = cluster;
-        self.skip_to(oldest)
+        writer.close()
     }
 
-    /// Clears the notices once the archive has passed their barrier. Until then, changes that were read before a loss may still
-    /// be on their way into it.
-    fn see_to_notices(&self, noticed: &mut Option<Noticed>, sources: &Sources) -> Result<()> {
-        if noticed.is_none() {
-            *noticed = self.find_notices(sources)?;
-        }
-        let passed = noticed.take_if(|it| it.barrier <= self.manifest.complete_slot);
-        passed.map_or(Ok(()), |passed| self.clear_notices(passed, sources))
-    }
-
-    /// Follows with one reader, until that fails.
-    fn follow_once(
-        &mut self,
-        cluster: ClusterId,
-        sources: &Sources,
-        options: Options,
-        is_stopped: &impl Fn() -> bool,
-    ) -> Result<()> {
-        if self.manifest.is_blank() {
-            self.begin(cluster, sources, options)?;
-        } else if self.manifest.cluster != cluster {
-            let origin = origin_of(sources)?;
-            if !options.accept_gap {
-                self.expect_losses_known(origin)?;
+    /// Returns `Ok` when it is time to stop.
+    fn serve_term(&self, watch: &mut Watch) -> Result<()> {
+        let (ending, manifest) = (Ending::default(), self.writer.head());
+        let rank = self.writer.rank_in(&manifest).ok_or(ArchiveError::Overtaken)?;
+        let work = &Work { writer: &self.writer, manifest, is_cancelled: &ending.0.clone() };
+        let shards: Vec<_> = work.manifest.shards_of(rank).collect();
+        let numbers: Vec<_> = shards.iter().map(|shard| shard.0).collect();
+        tracing::info!("archiving the feed of shards {numbers:?} to {}", self.writer.place);
+        let ((steps, stepped), (failures, failed)) = (bounded(QUEUED_STEPS), bounded(1));
+        // The first failure counts, and is what the others follow from.
+        let fail = move |error| _ = failures.try_send(error);
+        for &shard in &shards {
+            let follower =
+                ShardFollower::new(self.writer.clone(), &work.manifest, shard, self.sources, self.options);
+            let (end, steps, fail, is_over) = (self.end, steps.clone(), fail.clone(), ending.0.clone());
+            spawn(move || follower.follow(end, &steps, &is_over).map_err(fail));
+            if self.options.confirms {
+                let (writer, sources, is_over) =
+                    (self.writer.clone(), self.sources.clone(), ending.0.clone());
+                spawn(move || keep_confirming(&writer, &sources, shard, &is_over));
             }
-            self.cross_restore(cluster, origin)?;
         }
-        let end = options.until_now.then(|| sources.answered()).transpose()?;
-        let from = FeedPosition::start_of(self.manifest.complete_slot.next());
-        let reader = FeedReader::resume(sources, from, &self.manifest.lineages)?;
-        tracing::info!("archiving the feed from slot {from} to {}", self.place);
-        let (mut batcher, place) = (self.batcher()?, self.place.clone());
-        let (followed, rewinds) = (reader.followed(), self.manifest.rewinds);
-        let passed = Cell::new(self.manifest.complete_slot);
-        let (queue, queued) = bounded::<JoinHandle<Result<Staged>>>(QUEUED_BATCHES);
+        if rank == 0 && self.end.is_none() {
+            let (writer, sources, fail, is_over) =
+                (self.writer.clone(), self.sources.clone(), fail.clone(), ending.0.clone());
+            spawn(move || writer.watch_notices(&sources, &is_over).map_err(fail));
+        }
+        let (contact, fail, keeper_ending) = (&*self.contact, &fail, Ending::default());
+        let keeper = &Work { is_cancelled: &keeper_ending.0.clone(), ..work.clone() };
         thread::scope(|scope| {
-            let (report, reported) = unbounded();
-            scope.spawn(move || confirm(sources, &reported));
+            let _endings = (ending, keeper_ending);
+            scope.spawn(move || fail(work.watch(watch, contact)));
+            if rank == 0 {
+                scope.spawn(move || fail(keeper.keep()));
+            }
+            let (queue, queued) = bounded::<ScopedJoinHandle<Result<Staged>>>(QUEUED_BATCHES);
             let committer = scope.spawn(move || {
-                let mut noticed = None;
-                queued.into_iter().try_for_each(|staged| {
-                    self.add(join(staged)?)?;
-                    if options.confirms {
-                        _ = report.send(self.manifest.complete_slot);
-                    }
-                    match self.see_to_notices(&mut noticed, sources) {
-                        // The reader meets the same trouble, and the next batch tries again.
-                        Err(ArchiveError::Feed(_)) => Ok(()),
-                        cleared => cleared,
-                    }
-                })
+                let committed = queued.into_iter().try_for_each(|staged| work.add(joined(staged.join())?));
+                committed.map_err(fail)
             });
             // It fails only if the committer has, and that tells why.
-            let submit = move |mut batch: Batch| {
-                batch.lineages = Some(followed.through(batch.progress.slot));
-                let slots = passed.replace(batch.progress.slot)..batch.progress.slot;
-                batch.given_up = skipped_by_losses(sources, &followed, &slots);
-                let place = place.clone();
-                queue.send(spawn(move || stage(&place, rewinds, batch))).map_err(|_| ArchiveError::Stopped)
-            };
-            let is_done = |reader: &FeedReader| match end {
-                Some(end) if reader.has_passed(end) => Ok(true),
-                Some(_) if is_stopped() => Err(ArchiveError::Stopped),
-                _ => Ok(end.is_none() && is_stopped()),
-            };
-            let read = read_feed(reader, &mut batcher, &submit, is_done);
-            // What has come is good, whatever ended the reading.
-            let submitted = submit(batcher.publish());
-            drop(submit);
-            committer.join().expect("the committer does not panic").and(read).and(submitted)
+            let submit = move |batch| _ = queue.send(scope.spawn(move || work.next()?.stage(batch)));
+            self.gather(&stepped, &failed, submit)?;
+            joined(committer.join()).map_err(|()| failed.recv().unwrap_or(ArchiveError::Overtaken))
         })
     }
+
+    /// Gives `submit` a batch each second, or sooner if it fills a file.
+    fn gather(
+        &self,
+        steps: &Receiver<Step>,
+        failures: &Receiver<ArchiveError>,
+        submit: impl Fn(Batch),
+    ) -> Result<()> {
+        let (mut batch, mut flushed_at) = (Batch::default(), Instant::now());
+        loop {
+            let head = self.writer.head();
+            if self.end.is_some_and(|end| head.progress().slot >= end) {
+                return Ok(());
+            }
+            let is_stopped = (self.is_stopped)();
+            let is_behind = head.entries().count() > MOST_ENTRIES;
+            let step = if is_behind { None } else { steps.recv_timeout(BETWEEN_LOOKS).ok() };
+            let is_idle = step.is_none();
+            step.into_iter().for_each(|step| batch.add(step));
+            if is_stopped {
+                steps.try_iter().take(QUEUED_STEPS).for_each(|step| batch.add(step));
+            }
+            let failure = failures.try_recv().ok();
+            let is_due = batch.records >= self.writer.limits.records
+                || flushed_at.elapsed() >= BETWEEN_FLUSHES
+                || is_stopped
+                || (is_idle && self.end.is_some());
+            if is_due && !batch.is_empty() && failure.is_none() {
+                flushed_at = Instant::now();
+                submit(mem::take(&mut batch));
+            }
+            match failure {
+                Some(error) => return Err(error),
+                None if is_stopped => return self.end.map_or(Ok(()), |_| Err(ArchiveError::Stopped)),
+                None if is_behind => thread::sleep(BETWEEN_LOOKS),
+                None => {}
+            }
+        }
+    }
 }
 
-/// Passes on each slot up to which the archive is `complete`, or only the latest of those that have come meanwhile.
-fn confirm(sources: &Sources, complete: &Receiver<Slot>) {
-    let mut is_failing = false;
-    while let Ok(slot) = complete.recv() {
-        let is_taken = sources.confirm_archived(complete.try_iter().last().unwrap_or(slot));
-        if !is_taken && !is_failing {
-            tracing::warn!(
-                "a shard is not told how far the archive has got; is this the `archiver` of the cluster file?"
-            );
+/// Tells the replicas of `shard` how far it has been committed, whenever that changes, until the term `is_over`.
+fn keep_confirming(writer: &Writer, sources: &Sources, shard: ShardId, is_over: &AtomicBool) {
+    let (mut told, mut is_failing) = (Slot(0), false);
+    loop {
+        let (head, was_over) = (writer.head(), is_over.load(Ordering::Relaxed));
+        // After a restore, the tracks are another cluster's.
+        let track = head.tracks.get(shard.index()).filter(|_| !was_over && writer.rank_in(&head).is_some());
+        let Some(slot) = track.map(|track| track.slot) else { return };
+        if mem::replace(&mut told, slot) != slot {
+            let has_failed = !confirm(sources, shard, slot);
+            if !mem::replace(&mut is_failing, has_failed) && has_failed {
+                let shard = shard.0;
+                tracing::warn!(
+                    "shard {shard} is not told how far the archive has got; is this the `archiver` of the cluster file?"
+                );
+            }
         }
-        is_failing = !is_taken;
+        thread::sleep(BETWEEN_LOOKS);
     }
 }
 
-fn origin_of(sources: &Sources) -> Result<Origin> {
-    let origins = sources.lineages()?.into_iter().filter_map(|lineage| lineage.origin);
-    origins.max_by_key(|origin| origin.settled).ok_or(ArchiveError::NotRestored)
-}
-
-fn read_feed(
-    mut reader: FeedReader,
-    batcher: &mut Batcher,
-    submit: impl Fn(Batch) -> Result<()>,
-    is_done: impl Fn(&FeedReader) -> Result<bool>,
-) -> Result<()> {
-    let (mut asked_at, mut awaited) = (Instant::now(), Some(reader.ask_for_progress()));
-    while !is_done(&reader)? {
-        let (changes, progress) = reader.read_with_progress(BETWEEN_LOOKS)?;
-        for batch in batcher.add(changes, progress) {
-            submit(batch)?;
-            // A full file has done what a flush would.
-            (asked_at, awaited) = (Instant::now(), None);
-        }
-        // Only an entry says how far a shard has got, so an idle one is asked for one before each flush (Rule 15).
-        if awaited.take_if(|slot| progress.slot >= *slot).is_some() {
-            submit(batcher.flush())?;
-        } else if awaited.is_none() && asked_at.elapsed() >= BETWEEN_FLUSHES {
-            (asked_at, awaited) = (Instant::now(), Some(reader.ask_for_progress()));
-        }
-    }
-    Ok(())
+/// The shard keeps the entry in the `last` slot, by which the next reader sees that it has the same history.
+fn confirm(sources: &Sources, shard: ShardId, last: Slot) -> bool {
+    sources.confirm_archived_of(shard, Slot(last.0.saturating_sub(1)))
 }

@@ -3,16 +3,21 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use place::Place;
 use tempfile::TempDir;
 use types::{AccountId, ClusterId, Kind, Outcome, Slot, UnixTime};
 
+use super::work::Work;
 use super::{Limits, Writer};
-use crate::manifest::{self, Entry, Extent, Manifest, PRIVATE, Role, Span, Walk};
+use crate::commits::{self, Commits};
+use crate::deadline::Deadline;
+use crate::entry::{Entry, Extent, Role, Span, walk};
+use crate::manifest::{Manifest, PRIVATE, Track, to_json};
 use crate::table::{self, blank};
-use crate::{Archive, ArchiveError, Change, Query};
+use crate::{Archive, ArchiveError, Change, Coverage, Progress, Query, View};
 
 const EXTENT: Extent = Extent {
     records: 1,
@@ -40,25 +45,36 @@ impl Host {
         Place::at(self.path("archive").to_str().unwrap()).unwrap()
     }
 
-    fn forge_staged_run(&self, staged_as: &str, name: &str) {
-        let staged_as = Some(staged_as.into());
+    fn forge(&self, edit: impl FnOnce(&mut Manifest)) {
         let mut forged = Manifest::new(ClusterId(1));
-        forged.entries.push(Entry {
-            name: name.into(),
-            role: Role::Published,
-            staged_as,
-            extent: EXTENT,
-            losses: Vec::new(),
-        });
-        forged.swap(&self.place(), None).unwrap();
+        forged.number = 1;
+        edit(&mut forged);
+        self.place().write(&commits::name_of(1), &to_json(&forged)).unwrap();
+    }
+
+    fn forge_staged_run(&self, staged_as: &str, name: &str) {
+        _ = fs::remove_dir_all(self.path("archive").join(commits::FOLDER));
+        let run = Entry { staged_as: Some(staged_as.into()), ..entry(name, Role::Published) };
+        self.forge(|forged| forged.runs.push(run));
+    }
+
+    fn forge_page(&self, level: u8, entries: &[Entry]) -> Entry {
+        let page = entry(&format!("_lookup/{level}.page"), Role::Page(level));
+        self.place().write(&page.name, &to_json(&entries)).map(|()| page).unwrap()
     }
 
     fn expect_archiver_to_leave_the_key(&self) {
-        let opened =
-            Writer::open(self.place(), ClusterId(1), Limits { records: 10, age: Duration::from_secs(1) });
+        let archived = Writer::open(self.place(), ClusterId(1), Limits::default()).and_then(|writer| {
+            writer.join(ClusterId(1))?;
+            writer.tidy().and(Work::new(&writer, writer.head()).sweep())
+        });
         assert_eq!(fs::read_to_string(self.path("keys/key.pem")).ok().as_deref(), Some("secret"));
-        assert!(opened.is_err());
+        assert!(archived.is_err() && !self.path("archive/changes/loot").exists());
     }
+}
+
+fn entry(name: &str, role: Role) -> Entry {
+    Entry::new(name.into(), role, EXTENT, 0)
 }
 
 #[test]
@@ -87,62 +103,52 @@ fn a_link_in_the_archive_is_not_followed() {
 
 #[test]
 fn a_page_that_lists_itself_is_damaged() {
-    let (host, losses) = (Host::new(), Vec::new());
-    let page = Entry {
-        name: "_lookup/loop.page".into(),
-        role: Role::Page(1),
-        staged_as: None,
-        extent: EXTENT,
-        losses,
-    };
-    let written = Entry::of_page(&host.place(), 1, std::slice::from_ref(&page)).unwrap();
-    host.place().rename(&written.name, &page.name).unwrap();
-    assert!(Walk::default().read_page(&host.place(), &page).is_err());
-    assert!(manifest::runs(&host.place(), &[page], |_| true).next().unwrap().is_err());
+    let host = Host::new();
+    let page = host.forge_page(1, &[entry("_lookup/1.page", Role::Page(1))]);
+    assert!(walk(&host.place(), &[page]).next().unwrap().is_err());
 }
 
 /// A few small files would otherwise list more runs than anybody can go through.
 #[test]
 fn pages_that_list_each_other_many_times_are_damaged() {
     let host = Host::new();
-    let run =
-        Entry { name: "run".into(), role: Role::Merged, staged_as: None, extent: EXTENT, losses: vec![] };
-    let list_twice =
-        |below: Entry, level| Entry::of_page(&host.place(), level, &[below.clone(), below]).unwrap();
-    let top = (1..8).fold(run, list_twice);
-    assert!(manifest::runs(&host.place(), &[top], |_| true).any(|run| run.is_err()));
+    let top = (1..8)
+        .fold(entry("run", Role::Merged), |below, level| host.forge_page(level, &[below.clone(), below]));
+    assert!(walk(&host.place(), &[top]).any(|run| run.is_err()));
 }
 
 #[test]
 fn a_manifest_of_any_length_or_with_any_number_is_an_error() {
     let host = Host::new();
-    let mut forged = Manifest::new(ClusterId(1));
-    forged.complete_slot = Slot(u64::MAX);
-    forged.swap(&host.place(), None).unwrap();
-    assert!(Manifest::read(&host.place()).is_err());
+    host.forge(|forged| forged.tracks = vec![Track { slot: Slot(u64::MAX), ..Track::default() }]);
+    assert!(Commits::at(host.place()).latest().is_err());
     // A hole takes no disk.
-    fs::File::create(host.path("archive").join(manifest::NAME)).unwrap().set_len(1 << 40).unwrap();
-    assert!(Manifest::read(&host.place()).is_err());
+    fs::File::create(host.path("archive").join(commits::name_of(1))).unwrap().set_len(1 << 40).unwrap();
+    assert!(Commits::at(host.place()).latest().is_err());
 }
 
 /// One forged run, or forged pages that lead to no run, could take hours. The step ends when the edge's time for it is over.
 #[test]
 fn a_lookup_is_given_up_in_the_middle_of_a_run_or_between_pages() {
-    let (host, staged_as, losses) = (Host::new(), None, Vec::new());
+    let host = Host::new();
     let change = Change { kind: Kind::AUTHORIZE, outcome: Outcome::OK, ..blank() };
     host.place().write("run", &table::encode(&[change])).unwrap();
-    let run = Entry { name: "run".into(), role: Role::Merged, staged_as, extent: EXTENT, losses };
     let never = Extent { times: Span(UnixTime(u64::MAX), UnixTime(u64::MAX)), ..EXTENT };
-    let page = Entry::of_page(&host.place(), 1, &[Entry { extent: never, ..run.clone() }]).unwrap();
-    for entry in [run, Entry { extent: EXTENT, ..page }] {
-        let mut forged = Manifest::new(ClusterId(1));
-        (forged.entries, forged.complete_time, forged.gapless_since) =
-            (vec![entry], UnixTime(1), Some(UnixTime(0)));
-        forged.swap(&host.place(), None).unwrap();
-        let mut archive = Archive::at(host.place()).with_patience(Duration::ZERO);
-        let query = Query::new(None, None, None, None).unwrap();
-        archive.transactions(AccountId(0), &query).unwrap();
-        archive.grace = Duration::ZERO;
-        assert!(matches!(archive.transactions(AccountId(0), &query), Err(ArchiveError::TooSlow)));
+    let page = host.forge_page(1, &[Entry { extent: never, ..entry("run", Role::Merged) }]);
+    for entry in [entry("run", Role::Merged), page] {
+        host.forge(|forged| forged.runs.push(entry));
+        let archive = &Archive::at(host.place());
+        let manifest: Arc<Manifest> = archive.commits.expect_latest().unwrap();
+        let look = |deadline| {
+            let (query, coverage) =
+                (Query::new(None, None, None, None), Coverage { since: None, through: Progress::default() });
+            View { archive, manifest: &manifest, deadline }.transactions(
+                AccountId(0),
+                &query.unwrap(),
+                coverage,
+            )
+        };
+        look(Deadline::NEVER).unwrap();
+        assert!(matches!(look(Deadline::after(Duration::ZERO)), Err(ArchiveError::TooSlow)));
     }
 }

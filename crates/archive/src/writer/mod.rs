@@ -1,55 +1,77 @@
-//! Writing the archive, so that it can be killed at any moment.
+//! Writing the archive, together with other writers, any of which may be killed or frozen at any moment.
 //!
-//! A run is first written under a private name, where it means nothing. Then the manifest is replaced by one that lists
-//! it. Only then is it renamed into `changes/`, and are the runs that it supersedes removed. The next writer repeats
-//! any rename, and removes every private file that the manifest does not list.
+//! All work has one shape. It reads a manifest, writes files under new private names, and commits a change of the manifest, which fails unless
+//! what it relied on is still there. So nothing depends on which archiver does what: dividing the work only keeps it from being done twice.
 
-mod batcher;
-mod compaction;
+mod batch;
+mod expiry;
 mod follower;
 #[cfg(test)]
 mod forgeries;
-mod history;
-mod repair;
+mod keeper;
+mod members;
+mod merges;
+mod publish;
+mod restore;
+mod shard;
 #[cfg(test)]
 mod tests;
+mod work;
 
-use std::collections::HashSet;
-use std::fs::File;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant, SystemTime};
 
-use client::feed::Change;
-use place::{Place, Version};
+use place::Place;
 use types::{ClusterId, Slot, UnixTime};
 
-use self::batcher::Batch;
-pub use self::batcher::{Batcher, Limits};
+pub use self::expiry::expire;
 pub use self::follower::{Options, follow};
-use crate::error::damaged;
-use crate::manifest::{self, Entry, Extent, Manifest, PRIVATE, PUBLISHED, Role, Walk};
-use crate::table::Table;
-use crate::{ArchiveError, Result, table};
+use self::work::Work;
+use crate::commits::{self, Commits, Created};
+use crate::entry::Role;
+use crate::manifest::{self, Manifest};
+use crate::published::{self, Published};
+use crate::{ArchiveError, Result};
 
-/// The one process that may change an archive.
+/// When a file is published.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// With at most about this many changes, and with at least a quarter of that unless it is old. A file ends with a whole slot.
+    pub records: usize,
+    /// When its first change is this old.
+    pub age: Duration,
+}
+
+impl Limits {
+    /// How many changes a writer reads back into its memory at once. A forged file may claim any number.
+    fn most_to_read(self) -> usize {
+        self.records.max(Self::default().records).saturating_mul(2)
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { records: 2_000_000, age: Duration::from_secs(60) }
+    }
+}
+
+/// One of the processes that change an archive. Its threads share it.
 #[derive(Debug)]
 pub struct Writer {
     place: Place,
     limits: Limits,
-    manifest: Manifest,
-    version: Option<Version>,
-    /// Private files that the manifest has ceased to list. Lookups under way get until the next commit to read them.
-    superseded: Vec<String>,
-    compaction: Option<JoinHandle<Result<Entry>>>,
-    /// Runs up to this slot are not merged, since one of them could not be read.
-    unmergeable: Slot,
-    _lock: Option<File>,
-}
-
-/// A batch whose run is durable.
-struct Staged {
-    entry: Option<Entry>,
-    stragglers: Option<Entry>,
-    batch: Batch,
+    id: u64,
+    commits: Commits,
+    /// The latest manifest that it knows of.
+    head: Mutex<Arc<Manifest>>,
+    /// When it last committed. Its threads commit one at a time.
+    committed_at: Mutex<Instant>,
+    /// Private files that the manifest has ceased to list, and since when.
+    superseded: Mutex<VecDeque<(Instant, String)>>,
+    exceptions: AtomicU64,
 }
 
 impl Writer {
@@ -58,176 +80,139 @@ impl Writer {
         Self::open_if(place, cluster, limits, |other| Err(ArchiveError::OtherCluster(other.cluster)))
     }
 
-    /// The same, but `may_cross` says whether another cluster's archive will do. Every check comes before the first write,
-    /// which in a bucket ends the writer that is running.
+    /// The same, but `may_cross` says whether another cluster's archive will do. Every check comes before the first write.
     fn open_if(
         place: Place,
         cluster: ClusterId,
         limits: Limits,
-        may_cross: impl FnOnce(&Manifest) -> Result<()>,
+        may_cross: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
-        let _lock = place.lock()?;
-        // In this order, whatever a running writer publishes meanwhile is in the manifest.
-        let published = place.list(PUBLISHED)?;
-        let (manifest, version) = Manifest::read(&place)?.unzip();
-        if manifest.is_none() && !published.is_empty() {
-            return Err(ArchiveError::NoManifest(place.to_string()));
-        }
-        let mut manifest = manifest.unwrap_or_else(|| Manifest::new(cluster));
-        if manifest.cluster != cluster {
-            may_cross(&manifest)?;
-        }
-        if let Some(name) = manifest.first_unknown(&published) {
-            return Err(ArchiveError::OldManifest(name.clone()));
-        }
-        manifest.writer = rand::random();
-        let (superseded, compaction, unmergeable) = Default::default();
-        let mut writer =
-            Self { place, limits, manifest, version, superseded, compaction, unmergeable, _lock };
-        writer.commit()?;
-        writer.repair()?;
-        writer.repair_returned_files()?;
-        writer.remove_unlisted()?;
-        Ok(writer)
-    }
-
-    /// What to divide the feed with, from where the archive ends.
-    pub fn batcher(&self) -> Result<Batcher> {
-        let recent = self.manifest.entries.iter().filter(|entry| entry.role == Role::Recent);
-        Ok(Batcher::new(self.limits, read_runs(&self.place, recent, self.limits)?, self.manifest.progress()))
-    }
-
-    /// Adds one batch on the caller's thread.
-    pub fn write(&mut self, batch: Batch) -> Result<()> {
-        self.add(stage(&self.place, self.manifest.rewinds, batch)?)
-    }
-
-    fn add(&mut self, Staged { entry, stragglers, batch }: Staged) -> Result<()> {
-        let manifest = &mut self.manifest;
-        (manifest.complete_slot, manifest.complete_time) = (batch.progress.slot, batch.progress.time);
-        let first_time = entry.as_ref().map_or(batch.progress.time, |entry| entry.extent.times.0);
-        manifest.gapless_since = manifest.gapless_since.or(Some(first_time).filter(|&it| it > UnixTime(0)));
-        if let Some(lineages) = batch.lineages {
-            manifest.lineages = lineages;
-        }
-        manifest.given_up.extend(batch.given_up);
-        let mut superseded = Vec::new();
-        for entry in entry.into_iter().chain(stragglers) {
-            superseded.extend(self.insert(entry)?);
-        }
-        superseded.extend(self.compact()?);
-        self.commit()?;
-        self.remove_superseded()?;
-        self.superseded = superseded;
-        Ok(())
-    }
-
-    /// Puts `entry` in the place of those that it covers, and returns the names of the private ones among them.
-    fn insert(&mut self, entry: Entry) -> Result<Vec<String>> {
-        let (entries, slots) = (self.manifest.list_for(entry.role), entry.extent.slots);
-        let start = entries.partition_point(|it| it.extent.slots.1 < slots.0);
-        let end = entries.partition_point(|it| it.extent.slots.0 <= slots.1);
-        let is_covered = |it: &Entry| slots.contains(it.extent.slots.0) && slots.contains(it.extent.slots.1);
-        // The entries and the changes of earlier runs were read from the archive, so they may be forged.
-        if !entries.get(start..end).is_some_and(|covered| covered.iter().all(is_covered)) {
-            return Err(damaged(manifest::NAME)("its runs overlap"));
-        }
-        let covered = entries.splice(start..end, [entry]);
-        Ok(covered.filter(|it| it.role != Role::Published).map(|it| it.name).collect())
-    }
-
-    /// Replaces the manifest, and then publishes what that promises.
-    fn commit(&mut self) -> Result<()> {
-        self.version = Some(self.manifest.swap(&self.place, self.version.as_ref())?);
-        for entry in &mut self.manifest.entries {
-            if let Some(staged_as) = &entry.staged_as {
-                self.place.rename(staged_as, &entry.name)?;
+        place.begin_writing()?;
+        let (commits, id) = (Commits::at(place.clone()), rand::random());
+        let (is_marked, head) = loop {
+            // In this order, whatever a running writer publishes meanwhile is in the manifest.
+            let files = published::list(&place)?;
+            let head = match commits.latest()? {
+                None if files.is_empty() => Arc::new(Manifest::new(cluster)),
+                head => head.ok_or_else(|| ArchiveError::NoManifest(place.to_string()))?,
+            };
+            if head.cluster != cluster {
+                may_cross(&head)?;
             }
-            entry.staged_as = None;
+            if let Some(file) = files.iter().find(|file| is_later_than(file, &head)) {
+                return Err(ArchiveError::OldManifest(file.name.clone()));
+            }
+            let is_marked = manifest::expect_mark(&place)?;
+            place.expect_conditional_writes(commits::FOLDER)?;
+            if head.number > 0 {
+                break (is_marked, head);
+            }
+            let mut first = Manifest::clone(&head);
+            (first.number, first.writer) = (1, id);
+            if commits.create(&first)? == Created::Yes {
+                break (is_marked, Arc::new(first));
+            }
+        };
+        if !is_marked {
+            manifest::mark(&place)?;
         }
-        Ok(())
+        let (head, committed_at) = (Mutex::new(head), Mutex::new(Instant::now()));
+        let (superseded, exceptions) = Default::default();
+        Ok(Self { place, limits, id, commits, head, committed_at, superseded, exceptions })
     }
 
-    /// Waits for the compaction that is under way, and leaves no file that is not needed.
-    pub fn close(mut self) -> Result<()> {
-        let superseded = self.finish_compaction();
-        self.superseded.extend(superseded);
-        self.commit()?;
-        self.remove_superseded()
+    /// How many exceptions this writer has archived.
+    pub fn exceptions(&self) -> u64 {
+        self.exceptions.load(Ordering::Relaxed)
     }
 
-    fn remove_superseded(&mut self) -> Result<()> {
-        self.superseded.drain(..).try_for_each(|name| Ok(self.place.remove(&name)?))
+    fn head(&self) -> Arc<Manifest> {
+        self.head.lock().unwrap().clone()
     }
 
-    fn remove_unlisted(&mut self) -> Result<()> {
-        let mut unlisted: HashSet<_> = self.place.list(PRIVATE)?.into_iter().collect();
-        let mut entries = [&self.manifest.entries[..], &self.manifest.stragglers].concat();
-        let mut walk = Walk::default();
-        while let Some(entry) = entries.pop() {
-            unlisted.remove(&entry.name);
-            if entry.level() > 0 {
-                entries.extend(walk.read_page(&self.place, &entry)?);
+    fn adopt(&self, manifest: Arc<Manifest>) -> Arc<Manifest> {
+        let mut head = self.head.lock().unwrap();
+        if manifest.number > head.number {
+            *head = manifest;
+        }
+        head.clone()
+    }
+
+    /// Reads what others have committed.
+    fn refresh(&self) -> Result<Arc<Manifest>> {
+        let (known, latest) = (self.head().number, self.commits.expect_latest()?);
+        if latest.number < known {
+            return Err(ArchiveError::Missing(commits::name_of(known)));
+        }
+        Ok(self.adopt(latest))
+    }
+
+    /// Commits what `edit` makes of the latest manifest, unless that returns false. It is called again if another writer commits first.
+    fn commit(&self, term: u64, mut edit: impl FnMut(&mut Manifest) -> Result<bool>) -> Result<bool> {
+        let mut committed_at = self.committed_at.lock().unwrap();
+        loop {
+            let mut next = Manifest::clone(&self.head());
+            if next.term != term {
+                return Err(ArchiveError::Overtaken);
+            }
+            (next.number, next.writer) = (next.number + 1, self.id);
+            if !edit(&mut next)? {
+                return Ok(false);
+            }
+            if let Some(member) = next.archivers.iter_mut().find(|member| member.id == self.id) {
+                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                (member.last_commit, member.seen) = (next.number, UnixTime(0) + now);
+            }
+            match self.commits.create(&next)? {
+                Created::Yes => {
+                    self.adopt(Arc::new(next));
+                    *committed_at = Instant::now();
+                    return Ok(true);
+                }
+                Created::No => drop(self.refresh()?),
+                Created::Unknown => return self.refresh().and(Err(ArchiveError::Overtaken)),
             }
         }
-        // In a bucket, a later writer may have written some of them. The swap fails if there is one.
-        self.commit()?;
-        self.superseded.extend(unlisted);
-        self.remove_superseded()
+    }
+
+    /// Does `work` on the latest manifest, and again for as long as other writers overtake it.
+    fn insist<T>(&self, mut work: impl FnMut(&Work) -> Result<T>) -> Result<T> {
+        loop {
+            match work(&Work::new(self, self.refresh()?)) {
+                Err(ArchiveError::Overtaken) => {}
+                done => return done,
+            }
+        }
+    }
+
+    /// Removes the files that have been superseded for at least this long.
+    fn remove_superseded(&self, grace: Duration) -> Result<()> {
+        let next = || self.superseded.lock().unwrap().pop_front_if(|(since, _)| since.elapsed() >= grace);
+        std::iter::from_fn(next).try_for_each(|(_, name)| Ok(self.place.remove(&name)?))
+    }
+
+    /// Publishes all that has been committed, and leaves the archive to other writers.
+    pub fn close(&self) -> Result<()> {
+        self.insist(|work| work.publish_all())?;
+        self.leave()?;
+        self.remove_superseded(Duration::ZERO)
     }
 }
 
-/// Sorts, encodes and writes a batch's run. This is most of the work, and several batches can be at it at once.
-fn stage(place: &Place, rewinds: u32, mut batch: Batch) -> Result<Staged> {
-    let parts = std::mem::take(&mut batch.parts);
-    let changes = || parts.iter().flat_map(|part| part.iter());
-    let (entry, stragglers) = if batch.is_to_be_published {
-        let entry = write_run(place, Role::Published, changes())?.map(|entry| Entry {
-            name: entry.extent.published_name(rewinds),
-            staged_as: Some(entry.name),
-            ..entry
-        });
-        let stragglers: Vec<_> = changes().filter(|change| Role::Stragglers.answers_for(change)).collect();
-        (entry, write_run(place, Role::Stragglers, stragglers.into_iter())?)
-    } else {
-        (write_run(place, Role::Recent, changes())?, None)
-    };
-    Ok(Staged { entry, stragglers, batch })
-}
-
-/// Writes a run under a new private name, unless it would be empty.
-fn write_run<'a>(
-    place: &Place,
-    role: Role,
-    changes: impl Iterator<Item = &'a Change> + Clone,
-) -> Result<Option<Entry>> {
-    let Some(extent) = Extent::of(role, changes.clone()) else { return Ok(None) };
-    let name = manifest::private_name("run");
-    place.write(&name, &table::encode(changes))?;
-    Ok(Some(Entry { name, role, staged_as: None, extent, losses: Vec::new() }))
-}
-
-/// The changes of each of some runs, which together are no more than one file has.
-fn read_runs<'a>(
-    place: &Place,
-    entries: impl IntoIterator<Item = &'a Entry>,
-    limits: Limits,
-) -> Result<Vec<Vec<Change>>> {
-    let mut left = limits.most_to_read();
-    let read = |entry| read_run(place, entry, left).inspect(|changes| left -= changes.len());
-    entries.into_iter().map(read).collect()
-}
-
-fn read_run(place: &Place, entry: &Entry, most: usize) -> Result<Vec<Change>> {
-    let table = Table::open(place, &entry.name)?.ok_or_else(|| ArchiveError::Missing(entry.name.clone()))?;
-    entry.expect_records(table.records())?;
-    table.read_all(most)
+/// Whether `file` was published after `manifest`, which then is an old copy. Going on from that would publish changes twice.
+fn is_later_than(file: &Published, manifest: &Manifest) -> bool {
+    if manifest.number > 0 || file.commit > 0 {
+        return file.commit > manifest.number;
+    }
+    let end = manifest.runs.iter().rfind(|run| run.role != Role::Recent).map(|run| run.extent.slots.1);
+    // A repair of the earlier formats struck files from the manifest before it removed them.
+    Some(file.first) > end && manifest.losses_after(file.generation, Slot::NEVER).next().is_none()
 }
 
 fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
     thread::Builder::new().name("archive".into()).spawn(work).expect("a thread can be started")
 }
 
-fn join<T>(thread: JoinHandle<T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+fn joined<T>(ending: thread::Result<T>) -> T {
+    ending.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

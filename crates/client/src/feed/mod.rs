@@ -29,6 +29,7 @@ mod history;
 mod merge;
 mod reader;
 mod replicas;
+mod shard;
 
 use std::convert::Infallible;
 use std::fmt::{self, Display};
@@ -47,6 +48,7 @@ pub use self::merge::{Cursor, FeedRange, Merge, Progress};
 pub use self::reader::FeedReader;
 pub use self::replicas::Refusal;
 use self::replicas::Replicas;
+pub use self::shard::ShardReader;
 use crate::Error;
 
 /// How many shards are asked a question at once. It bounds the threads and connections of a cluster with hundreds.
@@ -249,15 +251,18 @@ impl Sources {
         reaches.into_iter().flatten().collect()
     }
 
-    /// Lets every replica drop the changes up to `slot`. Returns whether some replica of each shard has taken that, which it does
-    /// only from the `archiver` of its cluster file, and passes on to the others.
+    /// Lets every replica drop the changes up to `slot`. Returns whether each shard has taken that.
     pub fn confirm_archived(&self, slot: Slot) -> bool {
-        let open = |reply| if let Reply::Archived(is_taken) = reply { Ok(is_taken) } else { Err(UNFITTING) };
-        let Ok(taken) = self.of_each_shard(|shard| {
-            let replies = Replicas::new(self, shard).ask_each(Call::Archived(slot), open);
-            Ok::<_, Infallible>(replies.iter().any(|(_, reply)| matches!(reply, Ok(true))))
-        });
+        let Ok(taken) =
+            self.of_each_shard(|shard| Ok::<_, Infallible>(self.confirm_archived_of(shard, slot)));
         !taken.contains(&false)
+    }
+
+    /// The same for one shard. A replica takes that only from the `archiver` of its cluster file, and passes it on to the others.
+    pub fn confirm_archived_of(&self, shard: ShardId, slot: Slot) -> bool {
+        let open = |reply| if let Reply::Archived(is_taken) = reply { Ok(is_taken) } else { Err(UNFITTING) };
+        let replies = Replicas::new(self, shard).ask_each(Call::Archived(slot), open);
+        replies.iter().any(|(_, reply)| matches!(reply, Ok(true)))
     }
 
     /// Exactly which entries of `shard` the feed of `node` has.
@@ -319,7 +324,7 @@ impl Sources {
 
     /// The slot of a read that goes through the shard's log now. No single replica can say where the log ends, as it may
     /// have been evicted without knowing it.
-    fn barrier(&self, shard: ShardId) -> Result<Slot, FeedError> {
+    pub fn barrier(&self, shard: ShardId) -> Result<Slot, FeedError> {
         let open = |reply| if let Reply::Barrier(slot) = reply { Ok(slot) } else { Err(UNFITTING) };
         Replicas::new(self, shard).ask(Call::Barrier, open)
     }

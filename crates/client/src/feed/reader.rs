@@ -17,7 +17,7 @@ use super::{
 /// Pages of each shard that are fetched before they are wanted.
 const PAGES_AHEAD: usize = 4;
 /// A page shorter than this was the end of the feed, so the next call waits a little.
-const SHORT_PAGE_BYTES: usize = 256 << 10;
+pub(super) const SHORT_PAGE_BYTES: usize = 256 << 10;
 const BETWEEN_SHORT_PAGES: Duration = Duration::from_millis(8);
 /// With many shards that pause grows, so that a reader that keeps up makes no more calls than this in all.
 const MOST_SHORT_PAGES_PER_S: u32 = 8_000;
@@ -80,7 +80,7 @@ impl FeedReader {
                 replicas: Replicas::new(sources, shard),
                 sources: sources.clone(),
                 followed: followed.clone(),
-                pause: BETWEEN_SHORT_PAGES.max(Duration::from_secs(shards.into()) / MOST_SHORT_PAGES_PER_S),
+                pause: pause_after_a_short_page(shards),
                 demand: demand.clone(),
                 sender,
             };
@@ -165,6 +165,10 @@ impl FeedReader {
     pub fn has_passed(&self, slot: Slot) -> bool {
         !self.has_failed && self.merge.passed() >= slot
     }
+}
+
+pub(super) fn pause_after_a_short_page(shards: u16) -> Duration {
+    BETWEEN_SHORT_PAGES.max(Duration::from_secs(shards.into()) / MOST_SHORT_PAGES_PER_S)
 }
 
 /// One shard's thread.

@@ -2,18 +2,19 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use admin::backup::Backup;
 use anyhow::{Context, ensure};
-use archive::{Archive, Limits, Options, Place, Writer};
+use archive::{Archive, Limits, Options, Place, Writer, format_time, parse_time};
 use client::feed::Sources;
 use config::Cluster;
 use net::host::Priority;
 use net::http::{self, Response};
 use net::metrics::Exposition;
-use types::ShardId;
+use types::{ShardId, UnixTime};
 
 use super::restore::notice_of;
 use crate::cluster_file::ClusterFile;
@@ -26,17 +27,23 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_UNTIL_NOW: Duration = Duration::from_secs(60);
 
 #[derive(Debug, clap::Args)]
-#[command(after_help = "Kill it at any time: the same command resumes it. docs/archive.md is the guide.")]
+#[command(
+    after_help = "Kill it at any time: the same command resumes it. Run it on several hosts, and they divide the shards. \
+                  docs/archive.md is the guide.",
+    args_conflicts_with_subcommands = true
+)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     #[command(flatten)]
     cluster: ClusterFile,
-    /// A folder, or s3://BUCKET/PREFIX with the usual AWS_ variables. Use a disk that no node uses
+    /// A folder, or s3://BUCKET/PREFIX with the usual AWS_ variables. Use a disk that no node uses [default: `archive` in the cluster file]
     #[arg(long, value_name = "DIR")]
-    to: String,
+    to: Option<String>,
     /// End once everything that had been answered at the start is archived, instead of following for ever
     #[arg(long)]
     until_now: bool,
-    /// Publish a Parquet file when it has this many records
+    /// Publish a Parquet file with at most about this many records
     #[arg(long, value_name = "N", default_value_t = Limits::default().records)]
     file_records: usize,
     /// Publish a Parquet file when its first record is this old. Lookups do not wait for that
@@ -63,30 +70,74 @@ pub struct Args {
     backup: Option<String>,
 }
 
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Remove the archive's old changes for good, while archivers go on
+    Expire(Expire),
+}
+
+#[derive(Debug, clap::Args)]
+struct Expire {
+    /// Remove the changes from before this date or time, in UTC, such as 2027-01-05
+    #[arg(long, value_name = "DATE", value_parser = parse_time)]
+    before: UnixTime,
+    /// The archive's folder, or s3://BUCKET/PREFIX [default: `archive` in the cluster file]
+    #[arg(long, visible_alias = "to", value_name = "DIR")]
+    archive: Option<String>,
+    /// The archivers' --file-records, if that is over the default
+    #[arg(long, value_name = "N", default_value_t = Limits::default().records)]
+    file_records: usize,
+}
+
+impl Args {
+    fn place(&self, given: Option<&String>, option: &str) -> anyhow::Result<Place> {
+        let named = || {
+            self.cluster
+                .load()?
+                .archive
+                .with_context(|| format!("the cluster file names no `archive`; give {option}"))
+        };
+        Ok(Place::at(&given.cloned().map_or_else(named, Ok)?)?)
+    }
+
+    fn expire(&self, Expire { before, archive, file_records }: &Expire) -> anyhow::Result<ExitCode> {
+        let place = self.place(archive.as_ref(), "--archive")?;
+        let files = archive::expire(place, *before, Limits { records: *file_records, ..Limits::default() })?;
+        say!(
+            "The archive has nothing from before {} any more. Published files removed: {files}.",
+            format_time(*before)
+        );
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     // Every thread inherits it, so a node on the same machine always runs first.
     Priority::Background.adopt();
+    if let Some(Command::Expire(expire)) = &args.command {
+        return args.expire(expire);
+    }
     let cluster = args.cluster.load()?;
     let credentials = cluster.credentials_of_archiver()?.watch()?;
     let patience = if args.until_now { PATIENCE_UNTIL_NOW } else { PATIENCE };
     let sources = Sources::follow(credentials, cluster.follow_feed())?.with_patience(patience);
-    let (place, stop) = (Place::at(&args.to)?, Stop::on_signals()?);
+    let (place, stop) = (args.place(args.to.as_ref(), "--to")?, Stop::on_signals()?);
     let limits = Limits { records: args.file_records, age: Duration::from_secs(args.file_seconds) };
-    let writer = if args.after_restore {
+    let writer = Arc::new(if args.after_restore {
         Writer::open_after_restore(place.clone(), cluster.id, limits, &sources)?
     } else {
         Writer::open(place.clone(), cluster.id, limits)?
-    };
+    });
     if let Some(backup) = &args.backup {
         notice_of(&open_origin(backup, &sources)?, &cluster, &place)?.post(&place)?;
     }
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);
-        let archive = Archive::at(place.clone());
+        let (archive, writer) = (Archive::at(place.clone()), writer.clone());
         thread::Builder::new()
             .name("monitor".into())
-            .spawn(move || http::serve(listener, move |path| page(&archive, path)))?;
+            .spawn(move || http::serve(listener, move |path| page(&archive, &writer, path)))?;
     }
     let &Args { until_now, accept_gap, .. } = args;
     let options = Options { until_now, accept_gap, confirms: is_awaited(&cluster, &place) };
@@ -119,12 +170,25 @@ fn is_awaited(cluster: &Cluster, place: &Place) -> bool {
 }
 
 /// It reads the manifest, and so tells what an edge would find.
-fn page(archive: &Archive, path: &str) -> Response {
+fn page(archive: &Archive, writer: &Writer, path: &str) -> Response {
     if path != "/metrics" {
         return Response::text(Response::NOT_FOUND, "try /metrics");
     }
-    let (mut page, complete) = (Exposition::default(), archive.progress().unwrap_or_default());
-    let help = "The ledger time up to which the archive has every change, or 0 if it cannot be read.";
-    page.gauge("archive_complete_timestamp_seconds", help, complete.time.millis() as f64 / 1e3);
+    let (mut page, status) = (Exposition::default(), archive.status().unwrap_or_default());
+    let seconds = Vec::from_iter(status.shards.iter().map(|shard| shard.through.time.millis() as f64 / 1e3));
+    let help = "The ledger time up to which the archive has every change, or 0 if it cannot be read";
+    page.gauge(
+        "archive_complete_timestamp_seconds",
+        help,
+        seconds.iter().copied().reduce(f64::min).unwrap_or(0.0),
+    );
+    page.gauges("archive_shard_complete_timestamp_seconds", "The same for one shard");
+    for (shard, seconds) in seconds.iter().enumerate() {
+        page.sample(&[("shard", &shard.to_string())], seconds);
+    }
+    page.gauge("archive_archivers", "How many archivers share this archive", status.archivers.len());
+    let help = "How many sequences of late changes a lookup reads. It grows while merging is behind";
+    page.gauge("archive_late_runs", help, status.late_runs);
+    page.counter("archive_exceptions", "The exceptions that this archiver has archived", writer.exceptions());
     Response { status: Response::OK, content_type: Exposition::CONTENT_TYPE, body: page.finish() }
 }

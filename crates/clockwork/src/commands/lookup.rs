@@ -51,18 +51,18 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (archive, account) = (Archive::at(Place::at(&args.archive)?), AccountId(args.account));
-    if let Ok((cluster, sources)) = args.find_cluster() {
-        archive.expect_nothing_given_up(cluster, &sources)?;
-    }
+    let asked =
+        args.find_cluster().map(|(cluster, sources)| archive.expect_nothing_given_up(cluster, &sources));
+    let is_confirmed = asked.unwrap_or(Ok(false))?;
     if let Some(id) = args.id {
         let history = archive.history(account, id)?;
-        args.show(&history.changes, None, history.coverage);
+        args.show(&history.changes, None, history.coverage, is_confirmed);
         return Ok(if history.changes.is_empty() { ExitCode::FAILURE } else { ExitCode::SUCCESS });
     }
     let query = Query::new(args.from, args.until, args.before, args.limit);
     let page =
         archive.transactions(account, &query.map_err(|advice| anyhow::anyhow!("--limit: {advice}"))?)?;
-    args.show(&page.changes, page.next, page.coverage);
+    args.show(&page.changes, page.next, page.coverage, is_confirmed);
     Ok(ExitCode::SUCCESS)
 }
 
@@ -74,12 +74,13 @@ impl Args {
         Ok((cluster.id, Sources::follow(credentials, cluster.follow_feed())?.with_patience(Duration::ZERO)))
     }
 
-    fn show(&self, changes: &[Change], next: Option<FeedPosition>, coverage: Coverage) {
+    fn show(&self, changes: &[Change], next: Option<FeedPosition>, coverage: Coverage, is_confirmed: bool) {
         let since = coverage.since.map(format_time);
         let through = format_time(coverage.through.time);
         if self.json {
             let changes: Vec<_> = changes.iter().map(lines::to_value).collect();
-            let archive = json!({ "through_slot": coverage.through.slot, "through_time": through, "gapless_since": since });
+            let archive = json!({ "through_slot": coverage.through.slot, "through_time": through, "gapless_since": since,
+                "known_to_hold_until": (!is_confirmed).then_some(&through) });
             return say!(
                 "{}",
                 json!({ "changes": changes, "next": next.map(|it| it.to_string()), "archive": archive })
@@ -99,6 +100,12 @@ impl Args {
         match since {
             Some(since) => say!("The archive is complete from {since} to {through}."),
             None => say!("The archive is complete up to {through}."),
+        }
+        if !is_confirmed {
+            say!(
+                "The cluster has not confirmed this, so it is known to hold only up to {through}. A loss or a restore since then \
+                 may have taken some of these changes back."
+            );
         }
         if let Some(next) = next {
             say!("For the next page, add --before {next}");

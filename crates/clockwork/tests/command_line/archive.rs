@@ -127,13 +127,21 @@ fn a_lookup_that_reaches_the_cluster_shows_nothing_that_was_given_up() {
     harness.run(&lookup).exits(0).says("Found nothing");
 }
 
-/// `journal/bugs/lookups-without-a-cluster-show-lost-changes.md`
+/// A cluster whose file does not name the archive cannot leave a notice there.
 #[test]
-#[should_panic = "it shows a lost change"]
-fn a_lookup_in_the_files_alone_shows_nothing_that_was_given_up() {
+fn a_lookup_in_the_files_alone_says_up_to_when_its_answer_is_known_to_hold() {
     let (harness, account, _) = lose_an_archived_account();
-    let ran = harness.run(&format!("lookup --archive out --account {account} --cluster absent.toml"));
-    assert!(!ran.stdout.contains("open"), "it shows a lost change");
+    let lookup = format!("lookup --archive out --account {account}");
+    let alone = format!("{lookup} --cluster absent.toml");
+    harness.run(&alone).exits(0).says("open").says("known to hold only up to");
+    let until =
+        harness.run(&format!("{alone} --json")).exits(0).json()["archive"]["known_to_hold_until"].clone();
+    let after_the_loss = harness.run("feed --from start --until-now").exits(0).json()["time_micros"].as_u64();
+    assert!(archive::parse_time(until.as_str().unwrap()).unwrap().0 / 1_000 < after_the_loss.unwrap());
+    harness.run("archive --to out --until-now").exits(0);
+    assert!(
+        harness.run(&format!("{lookup} --json")).exits(0).json()["archive"]["known_to_hold_until"].is_null()
+    );
 }
 
 /// Whether a query over `changes/*/*.parquet` can succeed.

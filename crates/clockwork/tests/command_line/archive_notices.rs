@@ -137,9 +137,11 @@ fn has_gap_in(old: &Harness, new: &str, options: &str) -> bool {
 }
 
 fn is_all_confirmed(old: &Harness) -> bool {
-    std::fs::read_to_string(old.path().join("out/_manifest.jsonl"))
-        .unwrap()
-        .contains(r#""unconfirmed_through":0,"#)
+    let place = place_of(old);
+    let manifest = place.read(place.list("_commits").unwrap().last().unwrap()).unwrap().unwrap();
+    let manifest: serde_json::Value =
+        serde_json::from_str(str::from_utf8(&manifest).unwrap().lines().next().unwrap()).unwrap();
+    manifest["tracks"].as_array().unwrap().iter().all(|track| track["unconfirmed_through"] == 0)
 }
 
 #[test]

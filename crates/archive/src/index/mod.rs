@@ -1,0 +1,80 @@
+//! The index: a second copy of every change, in files that are sorted by ID.
+//!
+//! A Parquet file spreads one change over two dozen pages, and reading those takes hundreds of microseconds. Here a change is one short row in a
+//! block of about 2 KB, which the file's directory leads to.
+//!
+//! An ID begins with its time, so changes that come on time arrive nearly sorted, and their files hardly overlap. A late change, such as a
+//! clearing row, would make its file overlap all others. So those go to a list of their own, where files are merged into a few
+//! sequences of files that do not overlap. A lookup reads one block of each sequence, and one of each timely file whose IDs span its own.
+
+mod file;
+mod merge;
+mod row;
+
+use client::feed::Change;
+use types::{AccountId, Kind, RequestId, UnixTime};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::file::{Builder, IndexFile, Store};
+pub use self::merge::merge;
+use self::row::Row;
+use crate::Result;
+use crate::entry::Entry;
+use crate::manifest::List;
+
+/// A timely ID is at most this much older than the newest change that is indexed with it. That bounds how many timely files overlap.
+const TIMELY_MILLIS: u64 = 3_000;
+/// A sender's clock may be a little ahead.
+const EARLY_MILLIS: u64 = 500;
+
+/// What rows are sorted by: the millisecond of an ID, and 16 bits of a hash of the ID and its account. Few rows share one, however IDs are made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key(u64);
+
+impl Key {
+    pub fn of(account: AccountId, id: RequestId) -> Self {
+        Self(id.millis() << 16 | xxh3_64_with_seed(&id.0.to_le_bytes(), account.0) >> 48)
+    }
+
+    pub fn millis(self) -> u64 {
+        self.0 >> 16
+    }
+}
+
+/// Whether `change` is part of any record. Exceptions and their resolutions are not.
+pub fn is_recorded(change: &Change) -> bool {
+    !matches!(change.kind, Kind::EXCEPTION | Kind::RESOLVE)
+}
+
+/// The IDs whose records `change` is part of.
+pub fn ids_of(change: &Change) -> impl Iterator<Item = RequestId> + use<> {
+    [change.id].into_iter().chain(change.hold.filter(|&hold| hold != change.id))
+}
+
+/// Writes the index of some changes, of which the newest has this time. Returns each list's new files, which do not overlap.
+pub fn write<'a>(
+    store: &impl Store,
+    changes: impl Iterator<Item = &'a Change>,
+    newest: UnixTime,
+) -> Result<Vec<(List, Vec<Entry>)>> {
+    let timely_millis = newest.millis().saturating_sub(TIMELY_MILLIS)..=newest.millis() + EARLY_MILLIS;
+    let (mut timely, mut late, mut exceptions) = (Vec::new(), Vec::new(), Vec::new());
+    for change in changes {
+        if !is_recorded(change) {
+            exceptions.push((Key::of(change.account, change.id), change));
+            continue;
+        }
+        for id in ids_of(change) {
+            let list = if timely_millis.contains(&id.millis()) { &mut timely } else { &mut late };
+            list.push((Key::of(change.account, id), change));
+        }
+    }
+    let write_list = |(list, mut rows): (List, Vec<(Key, &Change)>)| {
+        rows.sort_unstable_by_key(|&(key, _)| key);
+        let (mut builder, mut body) = (Builder::new(store), Vec::new());
+        rows.into_iter().try_for_each(|(key, change)| builder.push(Row::of(key, change, &mut body)))?;
+        Ok((list, builder.finish()?))
+    };
+    let lists = [(List::Timely, timely), (List::Late, late), (List::Exceptions, exceptions)];
+    lists.into_iter().filter(|(_, rows)| !rows.is_empty()).map(write_list).collect()
+}

@@ -1,0 +1,285 @@
+//! What one commit says: how far each shard has got, which files make up the archive, and who writes it.
+//!
+//! No file changes when the cluster gives up changes, or when old ones expire. The manifest records that instead, and whoever reads a file
+//! passes it through a [`Sieve`]. So lookups are right from that one commit on, and only the files that queries read need a repair.
+
+mod earlier;
+
+use bytes::Bytes;
+use client::feed::{Change, Progress};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::earlier::{expect_mark, mark, read_earlier};
+use crate::entry::{Entry, IMPOSSIBLE, Role, Span};
+use crate::error::damaged;
+use crate::{ArchiveError, Coverage, Result};
+
+const FORMAT: u32 = 5;
+/// The folder of the writers' own files. Spark and Hive skip names that begin with an underscore, and none of these ends in `.parquet`.
+pub const PRIVATE: &str = "_lookup";
+pub const MOST_BYTES: u64 = 8 << 20;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    format: u32,
+    /// That of its commit, or 0 if it is of an earlier format.
+    pub number: u64,
+    /// Tells the commits apart that two writers try under one number.
+    pub writer: u64,
+    #[serde(with = "hexadecimal")]
+    pub cluster: ClusterId,
+    /// Rises whenever an archiver comes or goes. Work that began in one term is not committed in another.
+    pub term: u64,
+    /// Newest first.
+    pub archivers: Vec<Member>,
+    /// By shard.
+    pub tracks: Vec<Track>,
+    /// The backups through which the cluster descends from the archive's first, oldest first.
+    pub origins: Vec<Origin>,
+    /// The slots in which some shard has had another history than the archive's.
+    pub given_up: Vec<Span<Slot>>,
+    /// Rises with each loss.
+    pub generation: u32,
+    /// That of the entries that name none.
+    pub first_generation: u32,
+    /// Each with the generation that it began.
+    pub losses: Vec<(Loss, u32)>,
+    /// The published files have nothing of the losses up to this generation.
+    pub repaired: u32,
+    /// The changes from before this time have expired.
+    pub horizon: UnixTime,
+    /// Parquet files, sorted by account. Each shard's changes come in the order of the list.
+    pub runs: Vec<Entry>,
+    /// The index of the changes whose IDs were new. One file has the IDs of a few seconds, so few overlap.
+    pub timely: Vec<Entry>,
+    /// The index of all others. Each entry stands for files that do not overlap, and merging keeps the entries few.
+    pub late: Vec<Entry>,
+    /// The same for exceptions and their resolutions, which are in no other index.
+    pub exceptions: Vec<Entry>,
+    /// Only formats 2 to 4 added to this.
+    pub stragglers: Vec<Entry>,
+}
+
+/// One of the manifest's lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum List {
+    Runs,
+    Timely,
+    Late,
+    Exceptions,
+    Stragglers,
+}
+
+impl List {
+    pub const ALL: [Self; 5] = [Self::Runs, Self::Timely, Self::Late, Self::Exceptions, Self::Stragglers];
+}
+
+/// An archiver that runs, as far as is known.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub id: u64,
+    pub host: String,
+    pub pid: u32,
+    /// Two archivers that have the same see each other's processes.
+    pub pid_space: Option<String>,
+    /// The number of its last commit.
+    pub last_commit: u64,
+    /// The time of that by its own clock, which decides nothing.
+    pub seen: UnixTime,
+}
+
+/// What the archive has of one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Track {
+    /// It has the shard's changes up to this slot.
+    pub slot: Slot,
+    /// That slot's ledger time. It is zero after a gap, a loss or a restore, until the feed has told it.
+    pub time: UnixTime,
+    /// No change of the shard's accounts from this time on is missing. `None` after a gap, until the time of its end is known.
+    pub gapless_since: Option<UnixTime>,
+    /// Which history was read. It is empty after a gap or a restore, until the feed has told it.
+    pub lineage: Lineage,
+    /// Nobody could tell whether the shard still has the changes up to this slot, so no request is settled with them.
+    pub unconfirmed_through: Slot,
+}
+
+/// The changes that a cluster gave up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// `None` for every shard.
+    pub shard: Option<ShardId>,
+    /// The last slot that survived.
+    pub kept: Slot,
+}
+
+/// Tells the changes of one file that still count.
+#[derive(Clone, Debug, Default)]
+pub struct Sieve {
+    pub losses: Vec<Loss>,
+    pub horizon: UnixTime,
+}
+
+impl Sieve {
+    pub fn keeps_all(&self) -> bool {
+        self.losses.is_empty() && self.horizon == UnixTime(0)
+    }
+
+    pub fn keeps(&self, change: &Change) -> bool {
+        self.keeps_at(change.position.slot, change.position.shard(), change.time)
+    }
+
+    #[inline]
+    pub fn keeps_at(&self, slot: Slot, shard: ShardId, time: UnixTime) -> bool {
+        let is_lost = |loss: &Loss| slot > loss.kept && loss.shard.is_none_or(|it| it == shard);
+        time >= self.horizon && !self.losses.iter().any(is_lost)
+    }
+}
+
+impl Manifest {
+    pub fn new(cluster: ClusterId) -> Self {
+        Self { format: FORMAT, cluster, ..Self::default() }
+    }
+
+    pub fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
+        match format_of(name, bytes)? {
+            FORMAT => parse::<Self>(name, bytes)?.checked(name),
+            other => Err(ArchiveError::OtherFormat(other)),
+        }
+    }
+
+    fn checked(self, name: &str) -> Result<Self> {
+        let is_possible = self.tracks.iter().all(|track| track.slot < Slot::NEVER)
+            && self.losses.iter().all(|(loss, _)| loss.kept < Slot::NEVER)
+            && self.generation < u32::MAX / 2
+            && self.number.max(self.term) < u64::MAX / 2
+            && self.entries().all(Entry::is_possible);
+        if is_possible { Ok(self) } else { Err(damaged(name)(IMPOSSIBLE)) }
+    }
+
+    pub fn list(&self, list: List) -> &[Entry] {
+        [&self.runs, &self.timely, &self.late, &self.exceptions, &self.stragglers][list as usize]
+    }
+
+    pub fn list_mut(&mut self, list: List) -> &mut Vec<Entry> {
+        let lists =
+            [&mut self.runs, &mut self.timely, &mut self.late, &mut self.exceptions, &mut self.stragglers];
+        lists.into_iter().nth(list as usize).expect("each list has a field")
+    }
+
+    /// Those of all lists, without what pages list.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        List::ALL.into_iter().flat_map(|list| self.list(list))
+    }
+
+    /// The runs that have yet to be published.
+    pub fn recent(&self) -> &[Entry] {
+        &self.runs[self.runs.iter().rposition(|run| run.role != Role::Recent).map_or(0, |last| last + 1)..]
+    }
+
+    /// Whether it has yet to get anything from any cluster.
+    pub fn is_blank(&self) -> bool {
+        self.tracks.iter().all(|track| track.time == UnixTime(0) && track.lineage.newest().is_none())
+            && self.runs.is_empty()
+            && self.origins.is_empty()
+    }
+
+    /// How far it has the changes of every shard.
+    pub fn progress(&self) -> Progress {
+        let (slots, times) = (self.tracks.iter().map(|it| it.slot), self.tracks.iter().map(|it| it.time));
+        Progress { slot: slots.min().unwrap_or_default(), time: times.min().unwrap_or_default() }
+    }
+
+    /// The time of which it has every change of these `tracks`.
+    pub fn coverage(&self, tracks: &[Track]) -> Result<Coverage> {
+        let since = tracks.iter().map(|it| it.gapless_since.filter(|_| it.time > UnixTime(0)));
+        let since = since.reduce(|one, other| Some(one?.max(other?))).flatten();
+        let since = since.ok_or(ArchiveError::Starting)?.max(self.horizon);
+        let through = tracks.iter().map(|it| Progress { slot: it.slot, time: it.time }).min();
+        Ok(Coverage {
+            since: Some(since).filter(|&it| it > UnixTime(0)),
+            through: through.unwrap_or_default(),
+        })
+    }
+
+    /// The slot up to which the archive follows the history of `cluster`, if that is its own or one that this descends from.
+    pub fn reach_in(&self, cluster: ClusterId) -> Option<Slot> {
+        let left_at = self.origins.iter().find(|origin| origin.cluster == cluster).map(|origin| origin.slot);
+        left_at.or((cluster == self.cluster).then(|| self.progress().slot))
+    }
+
+    pub fn give_up(&mut self, loss: Loss) {
+        self.generation += 1;
+        self.losses.push((loss, self.generation));
+    }
+
+    /// The losses that came after `generation`, and may concern changes up to the slot `last`.
+    pub fn losses_after(&self, generation: u32, last: Slot) -> impl Iterator<Item = Loss> {
+        self.losses.iter().filter(move |(loss, began)| generation < *began && loss.kept < last).map(|it| it.0)
+    }
+
+    pub fn sieve(&self, entry: &Entry) -> Sieve {
+        let later =
+            self.losses_after(entry.generation.unwrap_or(self.first_generation), entry.extent.slots.1);
+        Sieve {
+            losses: later.chain(entry.losses.iter().copied()).collect(),
+            horizon: if entry.extent.times.0 < self.horizon { self.horizon } else { UnixTime(0) },
+        }
+    }
+
+    pub fn has_expired(&self, entry: &Entry) -> bool {
+        entry.extent.times.1 < self.horizon
+    }
+
+    /// The shards of the archiver at this `rank` among the archivers.
+    pub fn shards_of(&self, rank: usize) -> impl Iterator<Item = ShardId> + use<> {
+        (rank..self.tracks.len()).step_by(self.archivers.len()).map(|index| ShardId(index as u16))
+    }
+}
+
+fn format_of(name: &str, bytes: &[u8]) -> Result<u32> {
+    #[derive(Deserialize)]
+    struct AnyFormat {
+        format: u32,
+        /// Each takes far more memory than text, so they are counted first.
+        #[serde(default, alias = "lineages")]
+        tracks: Vec<IgnoredAny>,
+    }
+    let AnyFormat { format, tracks } = parse(name, bytes)?;
+    if tracks.len() < u16::MAX.into() { Ok(format) } else { Err(damaged(name)(IMPOSSIBLE)) }
+}
+
+pub fn parse<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+    let (line, rest) = bytes.split_at(bytes.iter().position(|&byte| byte == b'\n').unwrap_or(0));
+    if rest != checksum_line(line).as_bytes() {
+        return Err(damaged(name)("its checksum is wrong"));
+    }
+    serde_json::from_slice(line).map_err(damaged(name))
+}
+
+/// One line of JSON, and its checksum on another.
+pub fn to_json(value: &impl Serialize) -> Bytes {
+    let line = serde_json::to_string(value).expect("all its keys are text");
+    format!("{line}{}", checksum_line(line.as_bytes())).into()
+}
+
+fn checksum_line(line: &[u8]) -> String {
+    format!("\n{{\"xxh3\":\"{:016x}\"}}\n", xxh3_64(line))
+}
+
+/// A cluster's ID as the cluster file spells it.
+mod hexadecimal {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+    use types::ClusterId;
+
+    pub fn serialize<S: Serializer>(cluster: &ClusterId, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(cluster)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ClusterId, D::Error> {
+        u64::from_str_radix(&String::deserialize(deserializer)?, 16).map(ClusterId).map_err(Error::custom)
+    }
+}

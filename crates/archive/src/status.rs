@@ -1,0 +1,56 @@
+//! What an operator is shown of an archive and its archivers.
+
+use client::feed::Progress;
+use types::{ShardId, UnixTime};
+
+use crate::{Archive, Coverage, Result, notice};
+
+/// An archive, as its latest manifest describes it.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// Those that have not been seen to stop.
+    pub archivers: Vec<Archiver>,
+    /// By shard. The time is zero for one that has yet to begin.
+    pub shards: Vec<Coverage>,
+    /// The changes from before this time have been removed.
+    pub expired_before: Option<UnixTime>,
+    /// The names of the notices that stop its readers.
+    pub notices: Vec<String>,
+    /// How many sequences the index has of late changes. A lookup reads one file of each, and merging keeps them under about 20.
+    pub late_runs: usize,
+}
+
+/// A process that writes an archive.
+#[derive(Clone, Debug)]
+pub struct Archiver {
+    /// `HOST:PID`
+    pub name: String,
+    /// When it last committed, by its own clock. It does so every second or two while it reaches the cluster.
+    pub seen: UnixTime,
+    /// The shards that it follows. It has none if there are more archivers than shards.
+    pub shards: Vec<ShardId>,
+}
+
+impl Archive {
+    /// It reads only the files, whichever cluster they are of.
+    pub fn status(&self) -> Result<Status> {
+        let manifest = self.commits.expect_latest()?;
+        let archivers = manifest.archivers.iter().enumerate().map(|(rank, member)| Archiver {
+            name: format!("{}:{}", member.host, member.pid),
+            seen: member.seen,
+            shards: manifest.shards_of(rank).collect(),
+        });
+        let shards = manifest.tracks.iter().map(|&track| {
+            let starting =
+                Coverage { since: None, through: Progress { slot: track.slot, time: UnixTime(0) } };
+            manifest.coverage(&[track]).unwrap_or(starting)
+        });
+        Ok(Status {
+            archivers: archivers.collect(),
+            shards: shards.collect(),
+            expired_before: Some(manifest.horizon).filter(|&it| it > UnixTime(0)),
+            notices: notice::posted(&self.place)?,
+            late_runs: manifest.late.len(),
+        })
+    }
+}

@@ -1,0 +1,120 @@
+//! Adding changes to the archive: about a second of some shards' feeds at a time.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::thread;
+
+use client::feed::{Change, Progress};
+use types::{Kind, SECONDS_IN_A_DAY, ShardId, Slot, UnixTime};
+
+use super::work::Work;
+use super::{Writer, joined};
+use crate::entry::{Entry, Role, Span};
+use crate::manifest::{List, Track};
+use crate::{ArchiveError, Result, index};
+
+/// Whole slots of one shard's feed.
+pub(super) struct Step {
+    pub shard: ShardId,
+    pub changes: Vec<Change>,
+    /// What the archive must have of the shard, and what it has with these changes.
+    pub tracks: [Track; 2],
+    /// The slots in which the shard may have had another history, as far as this step has shown that.
+    pub given_up: Vec<Span<Slot>>,
+}
+
+#[derive(Default)]
+pub(super) struct Batch {
+    parts: Vec<Vec<Change>>,
+    pub records: usize,
+    tracks: BTreeMap<ShardId, [Track; 2]>,
+    given_up: Vec<Span<Slot>>,
+}
+
+/// A batch whose files are durable.
+pub(super) struct Staged {
+    /// Without its changes.
+    batch: Batch,
+    entries: Vec<(List, Entry)>,
+    exceptions: usize,
+}
+
+impl Batch {
+    pub fn add(&mut self, Step { shard, changes, tracks, given_up }: Step) {
+        self.tracks.entry(shard).or_insert(tracks)[1] = tracks[1];
+        self.given_up.extend(given_up);
+        self.records += changes.len();
+        self.parts.extend(Some(changes).filter(|it| !it.is_empty()));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tracks.is_empty()
+    }
+}
+
+impl Work<'_> {
+    /// Writes a run for each day of the batch, and its index. This is most of the work, and several batches can be at it at once.
+    pub fn stage(&self, mut batch: Batch) -> Result<Staged> {
+        let parts = std::mem::take(&mut batch.parts);
+        let mut days: BTreeMap<u64, Vec<&[Change]>> = BTreeMap::new();
+        let day_of = |change: &Change| change.time.millis() / 1_000 / u64::from(SECONDS_IN_A_DAY);
+        for some in parts.iter().flat_map(|part| part.chunk_by(|one, next| day_of(one) == day_of(next))) {
+            days.entry(day_of(&some[0])).or_default().push(some);
+        }
+        let newest = parts.iter().filter_map(|part| Some(part.last()?.time)).max().unwrap_or_default();
+        let mut entries = Vec::new();
+        thread::scope(|scope| {
+            let indexing = scope.spawn(|| index::write(self, parts.iter().flatten(), newest));
+            for day in days.values() {
+                let run = self.write_run(Role::Recent, day.iter().copied().flatten())?;
+                entries.extend(run.map(|run| (List::Runs, run)));
+            }
+            for (list, files) in joined(indexing.join())? {
+                entries.extend(self.entries_for(list, files)?.into_iter().map(|entry| (list, entry)));
+            }
+            Ok::<_, ArchiveError>(())
+        })?;
+        let exceptions = parts.iter().flatten().filter(|change| change.kind == Kind::EXCEPTION).count();
+        Ok(Staged { batch, entries, exceptions })
+    }
+
+    /// Commits a batch, if each of its shards goes on exactly where the archive ends. This is why no change is archived twice.
+    pub fn add(&self, Staged { batch, entries, exceptions }: Staged) -> Result<()> {
+        self.commit(|manifest| {
+            for (shard, &[before, after]) in &batch.tracks {
+                let track = manifest.tracks.get_mut(shard.index()).filter(|track| **track == before);
+                *track.ok_or(ArchiveError::Overtaken)? = after;
+            }
+            manifest.given_up.extend(&batch.given_up);
+            entries.iter().for_each(|(list, entry)| manifest.list_mut(*list).push(entry.clone()));
+            Ok(true)
+        })?;
+        self.writer.exceptions.fetch_add(exceptions as u64, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+impl Writer {
+    /// Archives made-up `changes`, in the feed's order, as all of any shard up to `progress`. Tests and benchmarks need no cluster with it.
+    pub fn append(&self, changes: Vec<Change>, progress: Progress) -> Result<()> {
+        let work = Work::new(self, self.head());
+        if work.manifest.tracks.is_empty() {
+            let start = Track { gapless_since: Some(UnixTime(0)), ..Track::default() };
+            work.commit(|manifest| {
+                manifest.tracks = vec![start];
+                Ok(true)
+            })?;
+        }
+        let (mut batch, mut changes) = (Batch::default(), Some(changes));
+        for (&track, shard) in self.head().tracks.iter().zip((0..).map(ShardId)) {
+            let tracks = [track, Track { slot: progress.slot, time: progress.time, ..track }];
+            batch.add(Step {
+                shard,
+                changes: changes.take().unwrap_or_default(),
+                tracks,
+                given_up: Vec::new(),
+            });
+        }
+        work.add(work.stage(batch)?)
+    }
+}

@@ -1,0 +1,86 @@
+//! Removing the changes from before some time.
+//!
+//! One commit moves the horizon, and from then on no lookup shows anything before it. The files follow, while archivers go on.
+
+use std::time::Duration;
+
+use place::Place;
+use types::UnixTime;
+
+use super::work::Work;
+use super::{Limits, Writer};
+use crate::commits::Commits;
+use crate::entry::{Entry, Extent, Role};
+use crate::manifest::List;
+use crate::published::{self, day_of, folder_of};
+use crate::table::Table;
+use crate::{ArchiveError, Result, format_time, index};
+
+/// Removes the changes from `before` a time from the archive at `place`. Returns how many published files went. It can be repeated.
+pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
+    let latest = Commits::at(place.clone()).expect_latest()?;
+    let end = latest.coverage(&latest.tracks)?.through.time;
+    if before > end {
+        return Err(ArchiveError::BeyondTheEnd(format_time(end)));
+    }
+    let writer = Writer::open(place, latest.cluster, limits)?;
+    writer.insist(|work| work.commit(|it| Ok(std::mem::replace(&mut it.horizon, before) < before)))?;
+    writer.insist(|work| work.publish_all())?;
+    let files = published::list(&writer.place)?;
+    let horizon = writer.head().horizon;
+    let day = &*day_of(horizon);
+    if day_of(UnixTime(horizon.0.saturating_sub(1))) == day {
+        for file in files.iter().filter(|file| folder_of(&file.name) == day) {
+            writer.insist(|work| work.sift(file))?;
+        }
+    }
+    while writer.insist(|work| work.prune_next())? {}
+    let old: Vec<_> = files.iter().filter(|file| folder_of(&file.name) < day).collect();
+    old.iter().try_for_each(|file| writer.place.remove(&file.name))?;
+    writer.remove_superseded(Duration::ZERO)?;
+    Ok(old.len())
+}
+
+impl Work<'_> {
+    /// Takes the expired changes out of one entry. Returns whether any had some.
+    fn prune_next(&self) -> Result<bool> {
+        for list in List::ALL {
+            let is_old = |entry: &&Entry| entry.extent.times.0 < self.manifest.horizon;
+            let Some(entry) = self.manifest.list(list).iter().find(is_old) else { continue };
+            let old = std::slice::from_ref(entry);
+            return match self.prune(entry).and_then(|left| self.replace(list, old, left.as_slice())) {
+                Err(ArchiveError::Missing(_)) if !self.writer.refresh()?.list(list).contains(entry) => {
+                    Ok(true)
+                }
+                done => done.map(|_| true),
+            };
+        }
+        Ok(false)
+    }
+
+    /// What takes the place of `entry`, unless nothing is left of it.
+    fn prune(&self, entry: &Entry) -> Result<Option<Entry>> {
+        let (place, alone) = (&self.writer.place, std::slice::from_ref(entry));
+        match entry.role {
+            _ if self.manifest.has_expired(entry) => Ok(None),
+            _ if entry.extent.times.0 >= self.manifest.horizon => Ok(Some(entry.clone())),
+            Role::Page(_) => {
+                let listed = entry.read_page(place)?;
+                let left = listed.iter().filter_map(|entry| self.prune(entry).transpose());
+                self.write_page(&left.collect::<Result<Vec<_>>>()?)
+            }
+            Role::Index => {
+                Ok(self.entries_for(List::Late, index::merge(place, &self.manifest, alone, self)?)?.pop())
+            }
+            Role::Published => {
+                let sieve = self.manifest.sieve(entry);
+                let mut left =
+                    Table::of(place, entry, &sieve)?.read_all(self.writer.limits.most_to_read())?;
+                left.retain(|change| sieve.keeps(change));
+                let extent = Extent::of(&left).map(|it| Extent { id_millis: entry.extent.id_millis, ..it });
+                Ok(extent.map(|extent| Entry { extent, ..entry.clone() }))
+            }
+            role => self.merge_runs(role, alone),
+        }
+    }
+}

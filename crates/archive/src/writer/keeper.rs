@@ -1,0 +1,170 @@
+//! The upkeep that one archiver does for all: publishing, repairs, merges, notices, and removing what nothing lists.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Duration;
+
+use client::feed::Sources;
+use types::{ShardId, Slot};
+
+use super::merges::Merge;
+use super::shard::{Standing, standing};
+use super::work::Work;
+use super::{Writer, joined};
+use crate::manifest::PRIVATE;
+use crate::timing::{BETWEEN_FLUSHES, BETWEEN_LOOKS, GRACE};
+use crate::{ArchiveError, Result, notice};
+
+/// A merge of long sequences takes minutes, and must not hold up the short ones.
+const MERGES_AT_ONCE: usize = 4;
+
+impl Work<'_> {
+    /// Keeps the archive until the term ends, or this work is cancelled. Returns why.
+    pub fn keep(&self) -> ArchiveError {
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                self.sweep().unwrap_or_else(|error| tracing::warn!("unused files are left: {error}"))
+            });
+            let (mut busy, mut merges) =
+                (HashSet::new(), Vec::<ScopedJoinHandle<(Merge, Result<()>)>>::new());
+            let mut step = || {
+                for merge in merges.extract_if(.., |merge| merge.is_finished()) {
+                    let (merge, ending) = joined(merge.join());
+                    if is_merged(ending)? {
+                        merge.entries.iter().for_each(|entry| _ = busy.remove(&entry.name));
+                    }
+                }
+                let work = self.next()?;
+                while let Some(merge) = work.next_merge(&busy).filter(|_| merges.len() < MERGES_AT_ONCE) {
+                    busy.extend(merge.entries.iter().map(|entry| entry.name.clone()));
+                    let work = work.clone();
+                    merges.push(scope.spawn(move || {
+                        let ending = work.merge(&merge);
+                        (merge, ending)
+                    }));
+                }
+                if work.manifest.repaired < work.manifest.generation {
+                    work.repair()?;
+                } else if !work.publish_next()? {
+                    thread::sleep(BETWEEN_LOOKS);
+                }
+                self.writer.remove_superseded(GRACE)
+            };
+            let mut ending = self.repair_returned_files();
+            let error = loop {
+                match ending {
+                    Ok(()) => ending = step(),
+                    Err(error) => break error,
+                }
+            };
+            self.is_cancelled.store(true, Ordering::Relaxed);
+            error
+        })
+    }
+
+    pub fn repair_returned_files(&self) -> Result<()> {
+        if self.manifest.losses.is_empty() { Ok(()) } else { self.repair() }
+    }
+
+    /// Removes the private files that were written in earlier terms and are not listed. No commit can list them any more.
+    pub fn sweep(&self) -> Result<()> {
+        let term_of =
+            |name: &str| name.strip_prefix(PRIVATE)?.strip_prefix('/')?.split_once('-')?.0.parse().ok();
+        let mut unlisted = self.writer.place.list(PRIVATE)?;
+        unlisted.retain(|name| term_of(name).unwrap_or(0) < self.manifest.term);
+        let listed = self.private_files(&Vec::from_iter(self.manifest.entries().cloned()))?;
+        unlisted
+            .iter()
+            .filter(|name| !listed.contains(*name))
+            .try_for_each(|name| Ok(self.writer.place.remove(name)?))
+    }
+}
+
+/// False if a file cannot be read. Somebody may take published files away, and have no use for lookups. New changes matter more.
+fn is_merged(ending: Result<()>) -> Result<bool> {
+    match ending {
+        Err(error) if error.is_lasting() || matches!(error, ArchiveError::TooLong(_)) => {
+            tracing::warn!("some files are left unmerged: {error}");
+            Ok(false)
+        }
+        ending => ending.map(|()| true),
+    }
+}
+
+impl Writer {
+    /// Does all the upkeep that is due, on the caller's thread.
+    pub fn tidy(&self) -> Result<()> {
+        let mut unmergeable = HashSet::new();
+        self.insist(|work| {
+            while work.next()?.publish_next()? {}
+            loop {
+                let work = work.next()?;
+                let Some(merge) = work.next_merge(&unmergeable) else { return Ok(()) };
+                if !is_merged(work.merge(&merge))? {
+                    unmergeable.extend(merge.entries.into_iter().map(|entry| entry.name));
+                }
+            }
+        })?;
+        self.remove_superseded(Duration::ZERO)
+    }
+
+    /// Removes each [notice](crate::Notice) when its time has come, until the term `is_over`.
+    ///
+    /// A shard waits while a notice of its loss is posted. So one that has decided a barrier since has accepted that loss, or never will. Until
+    /// the archive has passed that barrier, changes that were read before the loss may still be on their way into it.
+    pub(super) fn watch_notices(&self, sources: &Sources, is_over: &AtomicBool) -> Result<()> {
+        let (mut barriers, mut posted) = (HashMap::<String, Vec<_>>::new(), None);
+        while !is_over.load(Ordering::Relaxed) {
+            // One may have been removed by hand, without its copies.
+            let now = Some(notice::posted(&self.place)?);
+            if std::mem::replace(&mut posted, now) != posted {
+                notice::spread(&self.place, [])?;
+            }
+            for name in notice::posted_for(&self.place, self.head().cluster)? {
+                if !barriers.contains_key(&name) {
+                    let of_shard = |shard| sources.barrier(shard).map(|slot| (shard, slot));
+                    let Ok(slots) = shards_of(&name, sources).map(of_shard).collect() else { continue };
+                    barriers.insert(name.clone(), slots);
+                }
+                match self.clear_notice(&name, &barriers[&name], sources) {
+                    // The shard's reader meets the same trouble, and tells of it.
+                    Err(ArchiveError::Feed(_)) => {}
+                    cleared => cleared?,
+                }
+            }
+            thread::sleep(BETWEEN_FLUSHES / 2);
+        }
+        Ok(())
+    }
+
+    /// Removes a notice, if the archive has passed the `barriers` that were decided after it was posted, and has nothing that their shards lack.
+    pub(super) fn clear_notice(
+        &self,
+        name: &str,
+        barriers: &[(ShardId, Slot)],
+        sources: &Sources,
+    ) -> Result<()> {
+        let head = self.head();
+        for &(shard, barrier) in barriers {
+            let Some(track) = head.tracks.get(shard.index()).filter(|it| it.slot >= barrier) else {
+                return Ok(());
+            };
+            if !matches!(standing(track, shard, sources)?, Standing::Same) {
+                return Ok(());
+            }
+        }
+        if head.repaired == head.generation {
+            notice::remove(&self.place, name)?;
+            tracing::info!("the archive has nothing that the cluster has given up, and may be read again");
+        }
+        Ok(())
+    }
+}
+
+/// Those that the notice with this name may concern.
+pub fn shards_of(name: &str, sources: &Sources) -> impl Iterator<Item = ShardId> + use<> {
+    let named = notice::loss_of(name).and_then(|loss| loss.shard);
+    let is_known = sources.shards().any(|shard| Some(shard) == named);
+    sources.shards().filter(move |&shard| !is_known || Some(shard) == named)
+}

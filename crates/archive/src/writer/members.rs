@@ -1,0 +1,172 @@
+//! Which archivers run. Their order in the manifest divides the shards among them, and the first is also the keeper.
+//!
+//! Each commits at least every second or two, and takes off the list any other whose last commit stays the same for [`SILENCE`] by its own clock.
+//! Being wrong about that is harmless: the other's next commit fails, as the term has changed, and it joins again.
+
+use std::collections::HashMap;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, process, thread};
+
+use client::feed::Sources;
+use types::{ClusterId, UnixTime};
+
+use super::Writer;
+use super::work::Work;
+use crate::manifest::{Manifest, Member};
+use crate::timing::{
+    BETWEEN_FLUSHES, BETWEEN_HEARTBEATS, BETWEEN_LOOKS, BETWEEN_REFRESHES, CUT_OFF, SILENCE,
+};
+use crate::{ArchiveError, Result};
+
+impl Writer {
+    pub(super) fn rank_in(&self, manifest: &Manifest) -> Option<usize> {
+        manifest.archivers.iter().position(|member| member.id == self.id)
+    }
+
+    /// Puts this archiver first on the list, unless it is on it.
+    pub(super) fn join(&self, cluster: ClusterId) -> Result<()> {
+        let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned();
+        let (id, pid) = (self.id, process::id());
+        let member = Member { id, host, pid, pid_space: pid_space(), last_commit: 0, seen: UnixTime(0) };
+        let join = |manifest: &mut Manifest| {
+            if manifest.cluster != cluster {
+                return Err(ArchiveError::OtherCluster(manifest.cluster));
+            }
+            let is_new = self.rank_in(manifest).is_none();
+            manifest.archivers.retain(|other| !has_ended(other));
+            manifest.archivers.insert(0, member.clone());
+            manifest.term += 1;
+            Ok(is_new)
+        };
+        self.insist(|work| work.commit(join)).map(drop)
+    }
+
+    /// Lets the others take its shards at once.
+    pub(super) fn leave(&self) -> Result<()> {
+        self.insist(|work| work.remove_member(|member| member.id == self.id))
+    }
+}
+
+/// For each archiver, its last commit and when that was first seen. It outlasts terms.
+#[derive(Default)]
+pub(super) struct Watch(HashMap<u64, (u64, Instant)>);
+
+impl Watch {
+    /// The last commit of each archiver that has been silent for too long.
+    fn silent(&mut self, archivers: &[Member], now: Instant) -> Vec<u64> {
+        self.0.retain(|&id, &mut (commit, _)| {
+            archivers.iter().any(|it| (it.id, it.last_commit) == (id, commit))
+        });
+        let is_silent =
+            |it: &&Member| now - self.0.entry(it.id).or_insert((it.last_commit, now)).1 >= SILENCE;
+        archivers.iter().filter(is_silent).map(|member| member.last_commit).collect()
+    }
+}
+
+impl Work<'_> {
+    /// Reads the others' commits, shows that this archiver runs, and replaces those that do not, until the term ends. Returns why that was.
+    pub fn watch(&self, watch: &mut Watch, contact: &Contact) -> ArchiveError {
+        let (writer, mut refreshed_at) = (self.writer, Instant::now());
+        let mut step = || {
+            thread::sleep(BETWEEN_LOOKS);
+            if refreshed_at.elapsed() < BETWEEN_REFRESHES {
+                return self.next().map(drop);
+            }
+            refreshed_at = Instant::now();
+            let silent = watch.silent(&writer.refresh()?.archivers, refreshed_at);
+            if contact.is_cut_off() {
+                return Ok(());
+            }
+            self.remove_member(|it| {
+                it.id != writer.id && (silent.contains(&it.last_commit) || has_ended(it))
+            })?;
+            if writer.committed_at.lock().unwrap().elapsed() >= BETWEEN_HEARTBEATS {
+                self.commit(|_| Ok(true))?;
+            }
+            Ok(())
+        };
+        loop {
+            if let Err(error) = step() {
+                return error;
+            }
+        }
+    }
+
+    fn remove_member(&self, is_gone: impl Fn(&Member) -> bool) -> Result<()> {
+        let mut gone = Vec::new();
+        let is_done = self.commit(|manifest| {
+            gone = manifest.archivers.extract_if(.., |member| is_gone(member)).collect();
+            manifest.term += 1;
+            Ok(!gone.is_empty())
+        })?;
+        for Member { host, pid, .. } in gone.iter().filter(|member| is_done && member.id != self.writer.id) {
+            tracing::warn!("the archiver {host}:{pid} has stopped or is silent, and others take its shards");
+        }
+        Ok(())
+    }
+}
+
+/// Names the processes that this one can see: those of one boot of one host, and one namespace.
+fn pid_space() -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{}/{}", boot.trim(), fs::metadata("/proc/self/ns/pid").ok()?.ino()))
+}
+
+/// Whether its process is seen to be gone. So an archiver that is restarted does not wait for its former self.
+fn has_ended(member: &Member) -> bool {
+    let pid = i32::try_from(member.pid).ok().and_then(rustix::process::Pid::from_raw);
+    pid.is_some_and(|pid| rustix::process::test_kill_process(pid) == Err(rustix::io::Errno::SRCH))
+        && member.pid_space.is_some()
+        && member.pid_space == pid_space()
+}
+
+/// When any shard last answered this archiver. One that reaches the archive and not the cluster must not keep its shards.
+pub(super) struct Contact(Mutex<Instant>);
+
+impl Contact {
+    pub fn new() -> Self {
+        Self(Mutex::new(Instant::now()))
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.0.lock().unwrap().elapsed() >= CUT_OFF
+    }
+
+    /// Asks one shard for as long as it answers, and then the next, until the archiver `has_ended`.
+    pub fn keep(&self, sources: &Sources, has_ended: &AtomicBool) {
+        let (shards, sources) =
+            (Vec::from_iter(sources.shards()), sources.clone().with_patience(Duration::ZERO));
+        for &shard in shards.iter().cycle().take_while(|_| !has_ended.load(Ordering::Relaxed)) {
+            while !has_ended.load(Ordering::Relaxed) && sources.lineage(shard).is_ok() {
+                *self.0.lock().unwrap() = Instant::now();
+                thread::sleep(BETWEEN_FLUSHES);
+            }
+            thread::sleep(BETWEEN_REFRESHES);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archiver_is_silent_only_while_its_last_commit_stays_the_same() {
+        let member = |id, last_commit| Member {
+            id,
+            host: String::new(),
+            pid: 1,
+            pid_space: None,
+            last_commit,
+            seen: UnixTime(0),
+        };
+        let (mut watch, start) = (Watch::default(), Instant::now());
+        assert_eq!(watch.silent(&[member(1, 10), member(2, 11)], start), [0; 0]);
+        assert_eq!(watch.silent(&[member(1, 10), member(2, 12)], start + SILENCE / 2), [0; 0]);
+        assert_eq!(watch.silent(&[member(1, 10), member(2, 12)], start + SILENCE), [10]);
+        assert_eq!(watch.silent(&[member(1, 13), member(2, 12)], start + SILENCE * 2), [12]);
+    }
+}

@@ -1,0 +1,172 @@
+//! The files that queries read: publishing them, and taking out of them what the cluster has given up.
+//!
+//! A commit first gives a private run its published name. The run is then copied there and read back, a second commit says so, and only then does
+//! the private one go. Any writer may do the copying, any number of times: the name is fixed, and so are the bytes.
+//!
+//! A repair replaces a file under its own name, and leaves it there even if nothing is left of it. So a frozen writer's copy, when it comes at last,
+//! finds the name taken.
+
+use client::feed::Change;
+use place::Creation;
+use types::UnixTime;
+
+use super::Limits;
+use super::merges::choose_neighbours;
+use super::work::Work;
+use crate::entry::{Entry, Role};
+use crate::manifest::{List, Manifest, Sieve};
+use crate::published::{self, Published, day_of, folder_of};
+use crate::table::{self, Table};
+use crate::{ArchiveError, Result, notice};
+
+impl Work<'_> {
+    /// Takes one step toward publishing what is due. Returns whether there was one.
+    pub fn publish_next(&self) -> Result<bool> {
+        if self.copy_staged()? {
+            return Ok(true);
+        }
+        let recent = self.manifest.recent();
+        let (count, is_due) = next_file(&self.manifest, self.writer.limits);
+        if is_due {
+            self.name_file(&recent[..count])?;
+            return Ok(true);
+        }
+        // A page of transactions reads every recent run.
+        let Some(small) = choose_neighbours(recent, u64::MAX) else { return Ok(false) };
+        self.merge_recent(small, |merged| self.replace(List::Runs, small, merged.as_slice())).map(|_| true)
+    }
+
+    /// Publishes all that had been committed when this work began.
+    pub fn publish_all(&self) -> Result<()> {
+        let mut left = self.manifest.recent().len();
+        loop {
+            let work = self.next()?;
+            if work.copy_staged()? {
+                continue;
+            }
+            let (count, _) = next_file(&work.manifest, self.writer.limits);
+            if count == 0 || left == 0 {
+                return Ok(());
+            }
+            if work.name_file(&work.manifest.recent()[..count])? {
+                left = left.saturating_sub(count);
+            }
+        }
+    }
+
+    /// Has one published run take the place of the first `recent` ones. Returns false if another writer has seen to them.
+    fn name_file(&self, recent: &[Entry]) -> Result<bool> {
+        let stage = |run: Option<Entry>| {
+            self.replace_with(List::Runs, recent, run.as_slice(), |run, commit| {
+                let name = published::name_of(&run.extent, self.manifest.generation, commit);
+                (run.role, run.staged_as) = (Role::Published, Some(std::mem::replace(&mut run.name, name)));
+            })
+        };
+        match recent {
+            [run] if self.manifest.sieve(run).keeps_all() => stage(Some(run.clone())),
+            _ => self.merge_recent(recent, stage),
+        }
+    }
+
+    fn merge_recent(
+        &self,
+        recent: &[Entry],
+        commit: impl FnOnce(Option<Entry>) -> Result<bool>,
+    ) -> Result<bool> {
+        match self.merge_runs(Role::Recent, recent) {
+            Ok(merged) => commit(merged),
+            Err(ArchiveError::Missing(_)) if !self.still_lists(recent)? => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn still_lists(&self, runs: &[Entry]) -> Result<bool> {
+        let latest = self.writer.refresh()?;
+        Ok(runs.iter().all(|run| latest.runs.contains(run)))
+    }
+
+    /// Copies the run that has been given a name, if there is one. Files appear in the order of the list, so a query never finds a gap in a shard.
+    fn copy_staged(&self) -> Result<bool> {
+        let mut runs = self.manifest.runs.iter();
+        let Some((run, staged)) = runs.find_map(|run| Some((run, run.staged_as.as_ref()?))) else {
+            return Ok(false);
+        };
+        let (place, listed) = (&self.writer.place, std::slice::from_ref(run));
+        if !notice::posted(place)?.is_empty() {
+            notice::spread(place, [folder_of(&run.name).to_owned()])?;
+        }
+        match place.read(staged)?.map(|bytes| place.create(&run.name, &bytes)).transpose()? {
+            Some(Creation::Made) => {}
+            _ if !self.still_lists(listed)? => return Ok(true),
+            Some(Creation::Taken) => return Err(ArchiveError::Replaced(run.name.clone())),
+            // The earlier formats renamed it, and may have been killed just afterward.
+            None if run.generation.is_none() => {}
+            None => drop(Table::of(place, run, &Sieve::default())?),
+        }
+        self.replace(List::Runs, listed, &[Entry { staged_as: None, ..run.clone() }]).map(|_| true)
+    }
+
+    /// Takes every loss out of every published file, also of those that were away the last time. Each step can be repeated.
+    pub fn repair(&self) -> Result<()> {
+        self.publish_all()?;
+        for file in published::list(&self.writer.place)? {
+            if self.manifest.losses_after(file.generation, file.last).next().is_some() {
+                self.sift(&file)?;
+            }
+        }
+        let generation = self.manifest.generation;
+        self.commit(|manifest| Ok(std::mem::replace(&mut manifest.repaired, generation) < generation))
+            .map(drop)
+    }
+
+    /// Leaves in a published file only what still counts.
+    pub fn sift(&self, file: &Published) -> Result<()> {
+        let (place, mut manifest) = (&self.writer.place, self.manifest.clone());
+        while let Some(table) = Table::open(place, &file.name)? {
+            let losses = manifest.losses_after(file.generation, file.last).collect();
+            let sieve = Sieve { losses, horizon: manifest.horizon };
+            let changes = match table.read_all(self.writer.limits.most_to_read()) {
+                // Another writer has just replaced it.
+                Err(ArchiveError::Missing(_)) => continue,
+                changes => changes?,
+            };
+            if changes.iter().all(|change| sieve.keeps(change)) {
+                break;
+            }
+            self.set_aside(&changes, &sieve)?;
+            place.write(&file.name, &table::encode(changes.iter().filter(|change| sieve.keeps(change))))?;
+            // That is read back. And if this writer was frozen, it may have put back what another had taken out for a later loss.
+            manifest = self.writer.refresh()?;
+        }
+        Ok(())
+    }
+
+    /// Keeps those of `changes` that the cluster has given up in `lost/`, since cardholders were told of them.
+    pub fn set_aside(&self, changes: &[Change], sieve: &Sieve) -> Result<()> {
+        let lost = || changes.iter().filter(|change| change.time >= sieve.horizon && !sieve.keeps(change));
+        let Some(first) = lost().map(|change| change.position).min() else { return Ok(()) };
+        let (slot, shard, count) = (first.slot.0, first.shard().0, lost().count());
+        let bytes = table::encode(lost());
+        let name = format!("lost/from-{slot:020}-s{shard}-{:016x}.lost", xxhash_rust::xxh3::xxh3_64(&bytes));
+        self.writer.place.create_alone(&name, &bytes)?;
+        tracing::warn!("the cluster has lost {count} changes, which are moved to {name}");
+        Ok(())
+    }
+}
+
+/// How many of the recent runs the next file has, and whether it is due. One that is large enough is copied as it is, which saves encoding it again.
+fn next_file(manifest: &Manifest, limits: Limits) -> (usize, bool) {
+    let (recent, most) = (manifest.recent(), limits.records as u64);
+    let Some(first) = recent.first().map(|run| run.extent) else { return (0, false) };
+    if first.records >= most / 4 {
+        return (1, true);
+    }
+    let mut total = 0;
+    let fits = |run: &&Entry| {
+        total += run.extent.records;
+        total <= most && day_of(run.extent.times.0) == day_of(first.times.0)
+    };
+    let count = recent.iter().take_while(fits).count();
+    let now = manifest.tracks.iter().map(|track| track.time).fold(first.times.0, UnixTime::max);
+    (count, count < recent.len() || total >= most / 2 || now - first.times.0 >= limits.age)
+}

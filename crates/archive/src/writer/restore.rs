@@ -1,0 +1,212 @@
+//! Making the archive that of a cluster: at its first start, and after a restore.
+
+use client::feed::Sources;
+use place::Place;
+use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
+
+use super::shard::{last_common_slot, starting_at};
+use super::work::Work;
+use super::{Limits, Options, Writer};
+use crate::entry::Span;
+use crate::manifest::{Loss, Manifest, Track};
+use crate::{ArchiveError, BackupHistory, Result, notice};
+
+impl Writer {
+    /// As [`open`](Self::open), but the archive may be that of the cluster from whose backup `cluster` was restored.
+    pub fn open_after_restore(
+        place: Place,
+        cluster: ClusterId,
+        limits: Limits,
+        sources: &Sources,
+    ) -> Result<Self> {
+        Self::open_if(place, cluster, limits, |manifest| {
+            let descends = manifest.is_blank() || manifest.reach_in(origin_of(sources)?.cluster).is_some();
+            if descends { Ok(()) } else { Err(ArchiveError::NotRestored) }
+        })
+    }
+}
+
+impl Work<'_> {
+    /// Sees to it that the archive has a track for each shard of `cluster`.
+    pub fn take_up(&self, cluster: ClusterId, sources: &Sources, options: Options) -> Result<()> {
+        let (before, shards) = (&self.manifest, sources.shards().count());
+        let mut after = Manifest::clone(before);
+        if before.is_blank() {
+            (after.cluster, after.tracks) = (cluster, vec![starting_at(first_slot(sources, options)?)]);
+        } else if before.cluster != cluster {
+            let origin = origin_of(sources)?;
+            let backup = notice::history_of(&self.writer.place, origin)?;
+            let notices = notice::posted(&self.writer.place)?;
+            let mut announced = notices.iter().filter_map(|name| notice::loss_of(name));
+            if !options.accept_gap && !announced.all(|loss| is_known(before, loss, origin, backup.as_ref())) {
+                return Err(ArchiveError::UnknownLoss);
+            }
+            cross_restore(&mut after, cluster, origin, backup.as_ref())?;
+        } else if before.tracks.len() == shards {
+            return Ok(());
+        }
+        match after.tracks[..] {
+            [track] if track.lineage.newest().is_none() => after.tracks = vec![track; shards],
+            _ => return Err(ArchiveError::OtherShards(after.tracks.len())),
+        }
+        self.commit(|manifest| {
+            if (manifest.cluster, &manifest.tracks) != (before.cluster, &before.tracks) {
+                return Err(ArchiveError::Overtaken);
+            }
+            if manifest.cluster != cluster {
+                manifest.archivers.clear();
+            }
+            let Manifest { tracks, origins, given_up, generation, losses, .. } = after.clone();
+            (manifest.cluster, manifest.tracks, manifest.term) = (cluster, tracks, manifest.term + 1);
+            (manifest.origins, manifest.given_up) = (origins, given_up);
+            (manifest.generation, manifest.losses) = (generation, losses);
+            Ok(true)
+        })
+        .map(drop)
+    }
+}
+
+/// Where a blank archive begins.
+///
+/// Nodes that wait for the archiver drop only what it has confirmed. If they lack the start, this place may be an empty mount
+/// point, and confirming more would leave a gap in the real archive.
+fn first_slot(sources: &Sources, options: Options) -> Result<Slot> {
+    let oldest = sources.oldest()?.slot;
+    if options.confirms && !options.accept_gap {
+        let before_start = sources.lineage(ShardId(0))?.origin.map_or(Slot(0), |origin| origin.slot);
+        if oldest > before_start.next() {
+            return Err(ArchiveError::StartIsGone(oldest));
+        }
+    }
+    if oldest > Slot(1) {
+        tracing::warn!("the archive lacks any changes before slot {oldest}");
+    }
+    Ok(oldest)
+}
+
+fn origin_of(sources: &Sources) -> Result<Origin> {
+    let origins = sources.lineages()?.into_iter().filter_map(|lineage| lineage.origin);
+    origins.max_by_key(|origin| origin.settled).ok_or(ArchiveError::NotRestored)
+}
+
+/// Makes `manifest` that of `cluster`, which was restored from `origin`. The old cluster is not there to be asked, so only the restore's
+/// notice can tell which history the `backup` has.
+///
+/// The new cluster may have other shards. So one track is left for all of them, which promises only what every old one did.
+pub(super) fn cross_restore(
+    manifest: &mut Manifest,
+    cluster: ClusterId,
+    origin: Origin,
+    backup: Option<&BackupHistory>,
+) -> Result<()> {
+    let reached = manifest.reach_in(origin.cluster).ok_or(ArchiveError::NotRestored)?;
+    tracing::info!("cluster {cluster} was restored from a backup at slot {}", origin.slot);
+    let is_own = origin.cluster == manifest.cluster;
+    let read: Vec<_> =
+        manifest.tracks.iter().map(|it| it.lineage).filter(|it| it.newest().is_some()).collect();
+    // A backup from just before an accepted loss has changes that the archive has given up.
+    let is_given_up = manifest.given_up.iter().any(|slots| slots.contains(origin.slot))
+        || (is_own && may_part_before(&read, origin, reached));
+    let is_level = is_own
+        && reached < origin.slot
+        && backup.is_some_and(|it| lacks_nothing_of(&read, reached, origin, it));
+    let has_gap = (reached < origin.slot && !is_level) || is_given_up;
+    if has_gap {
+        tracing::warn!(
+            "the archive lacks changes that the backup has, or may have, up to slot {}",
+            origin.slot
+        );
+    }
+    // Some of its own shards may have got further than others.
+    let kept = if is_own { origin.slot } else { reached.min(origin.slot) };
+    let losses = if is_own { losses_before(manifest, origin, backup) } else { Vec::new() };
+    losses.into_iter().chain([Loss { shard: None, kept }]).for_each(|loss| manifest.give_up(loss));
+    let forebears = manifest.origins.iter().take_while(|it| it.cluster != origin.cluster);
+    manifest.origins = forebears.copied().chain([origin]).collect();
+    manifest.given_up.retain(|slots| slots.0 <= origin.slot);
+    if is_level && reached < origin.settled {
+        // Another backup from these slots may have changes that were lost before this one was taken.
+        manifest.given_up.push(Span(reached.next(), Slot(origin.slot.0 - 1)));
+    }
+    // A branch that began in the gap may have followed a loss, of which the archive has never heard. And the history
+    // that came after a loss may have committed entries that one which was given up had dropped.
+    let is_confirmed = (origin.settled <= reached || is_level) && !is_given_up;
+    let unconfirmed =
+        |track: &Track| if is_confirmed { track.unconfirmed_through } else { track.slot }.min(kept);
+    let gapless =
+        manifest.tracks.iter().try_fold(UnixTime(0), |since, track| Some(since.max(track.gapless_since?)));
+    let track = Track {
+        slot: origin.slot,
+        gapless_since: gapless.filter(|_| !has_gap),
+        unconfirmed_through: manifest.tracks.iter().map(unconfirmed).max().unwrap_or_default(),
+        ..Track::default()
+    };
+    (manifest.cluster, manifest.tracks) = (cluster, vec![track]);
+    Ok(())
+}
+
+/// Whether an archive that has `read` these lineages is known to have every change of the backup, although some shard has its `end` before that.
+///
+/// A backup sends reads of its own, so its slot is always beyond the end of an archiver that was stopped first.
+fn lacks_nothing_of(read: &[Lineage], end: Slot, origin: Origin, backup: &BackupHistory) -> bool {
+    let is_same_history = if read.is_empty() || backup.lineages.is_empty() {
+        origin.settled <= end
+    } else {
+        let agree = |(read, theirs): (&Lineage, &Lineage)| {
+            let needed = theirs.newest().map_or(end, |newest| newest.through.min(end));
+            read.last_common_slot(theirs).is_some_and(|common| needed <= common)
+        };
+        read.len() == backup.lineages.len() && read.iter().zip(&backup.lineages).all(agree)
+    };
+    is_same_history && backup.unchanged_after.is_some_and(|slot| slot <= end)
+}
+
+/// Each shard and its track, with the slot up to which the `backup` has what the archive has read of it.
+fn common_slots<'a>(
+    manifest: &'a Manifest,
+    backup: Option<&'a BackupHistory>,
+) -> impl Iterator<Item = (ShardId, &'a Track, Option<Slot>)> {
+    manifest.tracks.iter().zip((0..).map(ShardId)).map(move |(track, shard)| {
+        let theirs = track.lineage.newest().and(backup).and_then(|it| it.lineages.get(shard.index()));
+        (shard, track, theirs.and_then(|theirs| last_common_slot(track, theirs)))
+    })
+}
+
+/// What the archive has from before the backup at `origin`, and that backup is known to lack.
+fn losses_before(manifest: &Manifest, origin: Origin, backup: Option<&BackupHistory>) -> Vec<Loss> {
+    let loss = |(shard, track, kept): (ShardId, &Track, Option<Slot>)| {
+        let (kept, end) = (kept?, track.slot.min(origin.slot));
+        let has_more = track.lineage.branches().any(|it| kept < it.through && it.first.slot <= end);
+        (kept < end && has_more).then_some(Loss { shard: Some(shard), kept })
+    };
+    common_slots(manifest, backup).filter_map(loss).collect()
+}
+
+/// Whether anything tells if the backup at `origin` has the changes of a `loss` that was announced. That may never have come, or only
+/// after the backup.
+fn is_known(manifest: &Manifest, loss: Loss, origin: Origin, backup: Option<&BackupHistory>) -> bool {
+    let mut concerned =
+        common_slots(manifest, backup).filter(|it| loss.shard.is_none_or(|shard| shard == it.0));
+    origin.cluster != manifest.cluster
+        || concerned.all(|(_, track, common)| {
+            origin.settled <= track.slot || track.slot <= loss.kept || common.is_some()
+        })
+}
+
+/// Whether the backup at `origin` may be of another history than the one that has been `read` of its cluster, up to slot `reached`.
+///
+/// A shard may have lost changes without a record of it, as after its configuration was rebuilt, or in slots that it has used again. But
+/// every shard was serving just before the backup's slot, and the branch that began last before it must be one that was read.
+fn may_part_before(read: &[Lineage], origin: Origin, reached: Slot) -> bool {
+    let was_between_epochs = |lineage: &Lineage| {
+        let mut pairs = lineage.branches().zip(lineage.branches().skip(1));
+        pairs.any(|(one, next)| one.through < origin.slot && origin.slot < next.first.slot)
+    };
+    let firsts = |lineage: &Lineage| lineage.branches().map(|branch| branch.first.slot);
+    let can_tell = |lineage| firsts(lineage).next().is_some_and(|oldest| oldest <= origin.settled);
+    let lacks_branch = origin.settled <= reached
+        && !read.is_empty()
+        && read.iter().all(can_tell)
+        && !read.iter().flat_map(firsts).any(|first| first == origin.settled);
+    lacks_branch || read.iter().any(was_between_epochs)
+}

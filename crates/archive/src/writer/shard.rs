@@ -1,0 +1,264 @@
+//! Following one shard, and keeping the archive to the one history that it has.
+//!
+//! A shard that accepts a loss goes back to some entry, and then on in another way, perhaps in the same slots. The archive gives up what it has of that
+//! shard after that entry, and reads on from there. No other shard is concerned.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+use std::{mem, thread};
+
+use client::feed::{FeedError, ShardReader, Sources};
+use crossbeam_channel::Sender;
+use types::feed::{Block, BlockHeader};
+use types::{Ended, Epoch, Lineage, ShardId, Slot, UnixTime};
+
+use super::batch::Step;
+use super::follower::wait_out;
+use super::{Options, Writer};
+use crate::entry::Span;
+use crate::manifest::{Loss, Manifest, Track};
+use crate::timing::{BETWEEN_FLUSHES, BETWEEN_LOOKS};
+use crate::{ArchiveError, Result};
+
+/// A step ends with the slot in which it gets this many changes, or an eighth of a file.
+const STEP_RECORDS: usize = 8_192;
+
+pub(super) struct ShardFollower {
+    writer: Arc<Writer>,
+    term: u64,
+    shard: ShardId,
+    sources: Sources,
+    options: Options,
+    /// What the archive will have of the shard once every step so far is committed.
+    track: Track,
+}
+
+/// Whether a shard still has what the archive has read of it.
+pub(super) enum Standing {
+    Same,
+    /// Both have the same up to slot `kept`. The lineage is the shard's own.
+    Parted {
+        kept: Slot,
+        lineage: Lineage,
+    },
+    /// Too many epochs have passed to tell.
+    Unknown,
+}
+
+impl ShardFollower {
+    pub fn new(
+        writer: Arc<Writer>,
+        manifest: &Manifest,
+        shard: ShardId,
+        sources: &Sources,
+        options: Options,
+    ) -> Self {
+        let track = manifest.tracks[shard.index()];
+        Self { writer, term: manifest.term, shard, sources: sources.clone(), options, track }
+    }
+
+    /// Sends the shard's feed in `steps`, until it has passed the `end` or the term `is_over`.
+    pub fn follow(mut self, end: Option<Slot>, steps: &Sender<Step>, is_over: &AtomicBool) -> Result<()> {
+        loop {
+            // A lost payment may be made again, and no query may find both.
+            self.wait_until(is_over, |manifest| manifest.repaired == manifest.generation)?;
+            let mended = match self.read(end, steps, is_over) {
+                Err(ArchiveError::Feed(FeedError::OtherHistory(_))) => self.rejoin(None, is_over),
+                Err(ArchiveError::Feed(FeedError::Behind { oldest, .. })) => {
+                    self.rejoin(Some(oldest), is_over)
+                }
+                Ok(()) => return Ok(()),
+                failed => failed,
+            };
+            mended.or_else(|error| wait_out(error, self.options))?;
+        }
+    }
+
+    fn wait_until(&self, is_over: &AtomicBool, is_met: impl Fn(&Manifest) -> bool) -> Result<()> {
+        while !is_over.load(Ordering::Relaxed) {
+            if is_met(&self.writer.head()) {
+                return Ok(());
+            }
+            thread::sleep(BETWEEN_LOOKS);
+        }
+        Err(ArchiveError::Overtaken)
+    }
+
+    /// Reads with one reader, until that fails. After a loss no replica goes on from what it has read, and the next reader finds out why.
+    fn read(&mut self, end: Option<Slot>, steps: &Sender<Step>, is_over: &AtomicBool) -> Result<()> {
+        // The first entry from the archive's last slot on is the one that vouches for all that it has.
+        let mut expected = self.track.lineage.newest().map(|branch| branch.first);
+        let first = if expected.is_some() { self.track.slot } else { self.track.slot.next() };
+        let mut reader = ShardReader::start(&self.sources, self.shard, first);
+        let (mut needed, mut asked_at) = (end.unwrap_or(self.track.slot.next()), Instant::now());
+        let step_records = STEP_RECORDS.min(self.writer.limits.records / 8);
+        while !is_over.load(Ordering::Relaxed) {
+            // Only an entry says how far a shard has got, so an idle one is asked for one before each flush (Rule 15).
+            if asked_at.elapsed() >= BETWEEN_FLUSHES {
+                (needed, asked_at) = (needed.max(self.track.slot.next()), Instant::now());
+            }
+            let (blocks, mut step) = (reader.read(needed)?, self.next_step());
+            for (index, block) in blocks.iter().enumerate() {
+                if expected.take().is_some_and(|first| first != block.head.branch_first) {
+                    return Err(FeedError::OtherHistory(self.shard).into());
+                }
+                self.take(block, &mut step)?;
+                if step.changes.len() > step_records || index + 1 == blocks.len() {
+                    self.track = step.tracks[1];
+                    steps.send(mem::replace(&mut step, self.next_step())).or(Err(ArchiveError::Overtaken))?;
+                }
+            }
+            if expected.is_none() && end.is_some_and(|end| self.track.slot >= end) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn next_step(&self) -> Step {
+        Step { shard: self.shard, changes: Vec::new(), tracks: [self.track; 2], given_up: Vec::new() }
+    }
+
+    fn take(&self, block: &Block, step: &mut Step) -> Result<()> {
+        let (head, track) = (block.head, &mut step.tracks[1]);
+        // A backup may have changes between an accepted loss and the next entry, which the archive has never seen. A change of epoch counts as a
+        // loss unless the shard still knows that it was none.
+        if track.lineage.newest().is_some_and(|newest| newest.first != head.branch_first)
+            && !was_ordinary(&self.sources.ended(self.shard).unwrap_or_default(), head.after.slot)
+        {
+            step.given_up.push(Span(head.after.slot.next(), Slot(head.point.slot.0 - 1)));
+        }
+        if head.point.slot > track.slot {
+            block.decode(&mut step.changes).map_err(FeedError::from)?;
+        }
+        track.lineage.reach(head.branch());
+        (track.slot, track.time) = (head.point.slot, head.time);
+        track.gapless_since.get_or_insert(head.time);
+        Ok(())
+    }
+
+    /// Gives up what the shard has given up, and lets the next reader begin where it can. The feed may reach back only to the slot `oldest`.
+    fn rejoin(&mut self, oldest: Option<Slot>, is_over: &AtomicBool) -> Result<()> {
+        let (shard, before) = (self.shard, self.track);
+        self.wait_until(is_over, |manifest| manifest.tracks.get(shard.index()) == Some(&before))?;
+        let (mut after, mut given_up) = (before, None);
+        match (standing(&before, shard, &self.sources)?, oldest) {
+            (Standing::Parted { kept, lineage }, _) if kept < before.slot => {
+                let resumed =
+                    head_from(&self.sources, shard, before.slot.next())?.map(|head| head.point.slot);
+                given_up = Some((kept, resumed.map_or_else(|| self.sources.barrier(shard), Ok)?));
+                after = Track { slot: kept, time: UnixTime(0), lineage: up_to(&lineage, kept), ..before };
+                tracing::warn!("shard {} has given up its changes after slot {kept}", shard.0);
+            }
+            (Standing::Parted { lineage, .. }, None) => after.lineage = up_to(&lineage, before.slot),
+            (Standing::Same, None) => return Ok(()),
+            (_, Some(oldest)) if !self.options.accept_gap => {
+                return Err(ArchiveError::Behind { shard: shard.0, complete: before.slot, oldest });
+            }
+            (Standing::Unknown, None) if !self.options.accept_gap => {
+                return Err(ArchiveError::OtherHistory(shard));
+            }
+            (standing, oldest) => {
+                if matches!(standing, Standing::Unknown) {
+                    tracing::warn!(
+                        "late requests of shard {} will not be settled with anything up to slot {}",
+                        shard.0,
+                        before.slot
+                    );
+                    after.unconfirmed_through = before.slot;
+                }
+                let first = oldest.unwrap_or_default().max(before.slot.next());
+                tracing::warn!(
+                    "the archive lacks any changes of shard {} after slot {} and before {first}",
+                    shard.0,
+                    before.slot
+                );
+                after = Track { unconfirmed_through: after.unconfirmed_through, ..starting_at(first) };
+            }
+        }
+        self.writer.commit(self.term, |manifest| {
+            let track = manifest.tracks.get_mut(shard.index()).filter(|track| **track == before);
+            *track.ok_or(ArchiveError::Overtaken)? = after;
+            if let Some((kept, resumed)) = given_up {
+                manifest.given_up.push(Span(kept.next(), resumed));
+                manifest.give_up(Loss { shard: Some(shard), kept });
+            }
+            Ok(true)
+        })?;
+        self.track = after;
+        Ok(())
+    }
+}
+
+/// The track of a shard whose changes before the slot `first` the archive will never get.
+pub(super) fn starting_at(first: Slot) -> Track {
+    let slot = Slot(first.0.saturating_sub(1));
+    Track { slot, gapless_since: (slot == Slot(0)).then_some(UnixTime(0)), ..Track::default() }
+}
+
+/// The branches of `lineage` up to the one that vouches for `slot`.
+fn up_to(lineage: &Lineage, slot: Slot) -> Lineage {
+    let count = lineage.branches().take_while(|branch| branch.through < slot).count();
+    lineage.branches().take(count + 1).collect()
+}
+
+pub(super) fn standing(track: &Track, shard: ShardId, sources: &Sources) -> Result<Standing> {
+    let Some(newest) = track.lineage.newest() else { return Ok(Standing::Same) };
+    if head_from(sources, shard, track.slot)?.is_some_and(|head| head.branch_first == newest.first) {
+        return Ok(Standing::Same);
+    }
+    let lineage = sources.lineage(shard)?;
+    Ok(last_common_slot(track, &lineage).map_or(Standing::Unknown, |kept| Standing::Parted { kept, lineage }))
+}
+
+/// The slot up to which `other` has what the archive has read of a shard, if that can be told.
+pub(super) fn last_common_slot(track: &Track, other: &Lineage) -> Option<Slot> {
+    // Two logs that are both known from their start, and have no branch in common, part at that start.
+    let is_whole = |it: &Lineage| it.branches().count() < Lineage::BRANCHES;
+    let are_whole = is_whole(&track.lineage) && is_whole(other) && track.gapless_since == Some(UnixTime(0));
+    let start = other.origin.map_or(Slot(0), |origin| origin.slot);
+    track.lineage.last_common_slot(other).or(are_whole.then_some(start))
+}
+
+/// Whether the epochs that have `ended` show that no loss came between the entry in slot `kept` and the next.
+///
+/// An idle shard ends many epochs with one cut. So the list must also have the one before those, or the loss may just have dropped out of it.
+fn was_ordinary(ended: &[Ended], kept: Slot) -> bool {
+    let mut at_cut = ended.iter().filter(|it| it.cut.slot == kept).peekable();
+    let is_after_listed = |first: &Ended| ended.iter().any(|it| it.epoch.next() == first.epoch);
+    at_cut.peek().is_some_and(|first| first.epoch == Epoch(0) || is_after_listed(first))
+        && at_cut.all(|it| it.loss.is_none())
+}
+
+/// The shard's first entry from `slot` on. `None` if the feed no longer reaches back to `slot`.
+fn head_from(sources: &Sources, shard: ShardId, slot: Slot) -> Result<Option<BlockHeader>> {
+    match sources.entry_from(shard, slot) {
+        Err(FeedError::Behind { .. }) => Ok(None),
+        head => Ok(Some(head?)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{Digest, Point};
+
+    use super::*;
+
+    #[test]
+    fn a_loss_that_has_dropped_out_of_the_list_is_not_taken_for_the_idle_epochs_after_it() {
+        let loss = Some(types::Loss::MembersStopped);
+        let epochs =
+            [(0, 0, None), (1, 10, loss), (2, 20, None), (3, 30, loss), (4, 30, None), (5, 40, None)];
+        let [genesis, first_loss, ordinary, second_loss, idle, last] = epochs.map(|(epoch, slot, loss)| {
+            Ended { epoch: Epoch(epoch), cut: Point { slot: Slot(slot), digest: Digest(1) }, loss }
+        });
+        let verdicts = |ended: &[Ended]| [10, 20, 30, 40].map(|slot| was_ordinary(ended, Slot(slot)));
+        let aged = [first_loss.clone(), idle.clone(), last.clone()];
+        assert_eq!(
+            verdicts(&[genesis, first_loss, ordinary, second_loss, idle, last]),
+            [false, true, false, true]
+        );
+        assert_eq!(verdicts(&aged), [false, false, false, true]);
+    }
+}

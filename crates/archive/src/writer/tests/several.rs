@@ -1,0 +1,97 @@
+//! Several writers, of which any may be frozen between any two of its steps.
+
+use std::sync::atomic::AtomicBool;
+
+use super::*;
+
+#[test]
+fn of_two_writers_that_have_read_the_same_changes_only_one_commits_them() {
+    let mut rig = Rig::new(10, 60_000);
+    let (other, step) = (rig.another_writer(), rig.step(ShardId(0), 5));
+    rig.expected.clone_from(&step.changes);
+    let again = Step { changes: step.changes.clone(), given_up: Vec::new(), ..step };
+    let (ours, theirs) = (rig.work(), Work::new(&other, other.head()));
+    let staged = stage(&ours, [again]);
+    theirs.add(stage(&theirs, [step])).unwrap();
+    assert!(matches!(ours.add(staged), Err(ArchiveError::Overtaken)));
+    rig.feed(1);
+    rig.check_closed();
+}
+
+#[test]
+fn a_frozen_writer_whose_number_is_free_again_does_not_take_its_commit_for_made() {
+    let mut rig = Rig::new(10, 60_000);
+    let (frozen, step) = (rig.another_writer(), rig.step(ShardId(0), 5));
+    let work = Work::new(&frozen, frozen.head());
+    let staged = stage(&work, [step]);
+    (0..commits::KEPT).for_each(|_| rig.feed(2));
+    assert!(rig.place().read(&commits::name_of(frozen.head().number + 1)).unwrap().is_none());
+    assert!(matches!(work.add(staged), Err(ArchiveError::Overtaken)));
+    frozen.close().unwrap();
+    rig.check_closed();
+}
+
+#[test]
+fn a_frozen_keeper_publishes_nothing_twice_and_brings_nothing_lost_back() {
+    for steps_before in 0..2 {
+        let mut rig = Rig::new(1_000, 0);
+        (0..3).for_each(|_| rig.add(&SHARDS, 3));
+        let frozen = rig.another_writer();
+        (0..steps_before).for_each(|_| assert!(Work::new(&frozen, frozen.head()).publish_next().unwrap()));
+        let work = Work::new(&frozen, frozen.head());
+        rig.feed(3);
+        rig.give_up(None, Slot(FIRST_SLOT));
+        rig.work().repair().unwrap();
+        rig.feed(3);
+        work.publish_next().unwrap();
+        rig.check_closed();
+    }
+}
+
+#[test]
+fn files_of_a_term_that_has_ended_are_removed_and_can_no_longer_be_committed() {
+    let mut rig = Rig::new(10, 60_000);
+    let (slow, step) = (rig.another_writer(), rig.step(ShardId(0), 5));
+    let work = Work::new(&slow, slow.head());
+    let staged = stage(&work, [step]);
+    rig.work().sweep().unwrap();
+    assert!(!rig.place().list(PRIVATE).unwrap().is_empty());
+    rig.restart();
+    assert!(rig.place().list(PRIVATE).unwrap().is_empty());
+    assert!(matches!(work.add(staged), Err(ArchiveError::Overtaken)));
+}
+
+#[test]
+fn archivers_divide_the_shards_and_one_that_leaves_hands_its_own_over() {
+    let rig = Rig::new(10, 60_000);
+    let shards = || Vec::from_iter(rig.archive().status().unwrap().archivers.into_iter().map(|it| it.shards));
+    let [first, second, third] = [(); 3].map(|()| rig.another_writer());
+    assert_eq!(shards(), [&SHARDS[..1], &SHARDS[1..], &[]]);
+    [first, third].iter().for_each(|writer| writer.close().unwrap());
+    assert_eq!((shards(), second.rank_in(&second.refresh().unwrap())), (vec![SHARDS.to_vec()], Some(0)));
+}
+
+#[test]
+fn keepers_that_race_each_other_and_a_sweep_lose_nothing() {
+    let mut rig = Rig { ages: SOME_LATE, ..Rig::new(64, 100) };
+    let (keepers, is_done) = ([(); 2].map(|()| rig.another_writer()), AtomicBool::new(false));
+    thread::scope(|scope| {
+        for keeper in &keepers {
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    keeper.tidy().unwrap();
+                }
+            });
+        }
+        for round in 1..=100 {
+            rig.add(&SHARDS[round % 2..][..1], 6);
+            if round % 20 == 0 {
+                rig.writer = rig.another_writer();
+                // It gives up if a page is merged away meanwhile.
+                _ = rig.work().sweep();
+            }
+        }
+        is_done.store(true, Ordering::Relaxed);
+    });
+    rig.check_closed();
+}
