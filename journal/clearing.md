@@ -1,5 +1,7 @@
 # Posting a clearing file exactly once
 
+**Replaced on 2027-01-08** by [clearing by events](clearing-by-events.md), which took the second option below, once rows had IDs and the archive an index.
+
 A clearing file may be interrupted and resumed a day later, or sent twice, and the ledger remembers an ID for two minutes. So `clear` keeps each batch's time in the ledger itself, for good, and derives every ID from that and the file.
 Only a batch that was interrupted needs the archive.
 

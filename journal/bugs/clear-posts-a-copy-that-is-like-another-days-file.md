@@ -1,6 +1,8 @@
 # A copy of a clearing file is posted again if it is like another day's file
 
-Severity: wrong money. Status: open.
+**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_rows_are_posted_once_however_their_file_is_copied_sorted_or_respelled`. What follows describes the old design.
+
+Severity: wrong money. Status: closed.
 
 It is what is left of [a wider bug](clear-posts-a-rewritten-file-again.md), and there is a proof below.
 

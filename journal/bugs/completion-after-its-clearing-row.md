@@ -1,6 +1,8 @@
 # A 0220 that arrives after its clearing row is posted again
 
-Severity: wrong money. Status: open.
+**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_a_purchase_stands_at_its_rows_amount_and_holds_nothing_in_any_order`. What follows describes the old design.
+
+Severity: wrong money. Status: closed.
 
 It is fixed wherever a name links the 0220 to its row. What is left is below.
 

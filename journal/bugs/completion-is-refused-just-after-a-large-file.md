@@ -1,6 +1,8 @@
 # Without an archive, completions of open holds are refused just after a large file
 
-Severity: stall. Status: open.
+**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_a_completion_that_arrives_while_its_file_is_being_cleared_is_posted_once`. What follows describes the old design.
+
+Severity: stall. Status: closed.
 
 **How it shows.** A file makes a shard forget so many rows that it drops their names. For a minute after a card's last such row, its completions get `94` from an edge without an archive, even for holds that are open and untouched.
 A 0220's money then moves with its row. A tester of `clear` found it on real processes, with 220 rows on each of 100 cards.

@@ -1,6 +1,8 @@
 # A hold stays if the message that its row has named comes later and is declined
 
-Severity: wrong money. Status: open.
+**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_a_purchase_stands_at_its_rows_amount_and_holds_nothing_in_any_order`. What follows describes the old design.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A row names a completion or an increment that has yet to come, and so finds no hold. That message then gets `94`, or `13` if it is a 0200 that exceeds the hold.
 The purchase is debited once, and its hold stays until it expires or is reversed. A pending refund stays likewise. A tester's fuzzer found it on real processes.

@@ -1,6 +1,8 @@
 # A hold stays if its row may be another purchase's, or one shipment's
 
-Severity: wrong money. Status: open.
+**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_a_purchase_stands_at_its_rows_amount_and_holds_nothing_in_any_order`. What follows describes the old design.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** The purchase is debited once, and its hold stays until it expires. Testers of `clear` found both forms on real processes.
 

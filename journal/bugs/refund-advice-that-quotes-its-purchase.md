@@ -1,6 +1,8 @@
 # A refund is credited by its row and by its 0220, if that quotes the purchase
 
-Severity: wrong money. Status: open.
+**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_a_purchase_stands_at_its_rows_amount_and_holds_nothing_in_any_order`. What follows describes the old design.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A purchase of 10.00 has a refund of 3.00. The refund's 0100 and its 0220 both quote the purchase in field 90, and have its retrieval number. The row names the refund's 0100.
 The row and the 0220 each credit 3.00, in either order, with no fault and no lost message. The 0220 gets `00`, and `clear` exits with 0. It is credited once if the 0220 quotes the refund's 0100, as [iso8583.md](../../docs/iso8583.md#messages) asks.

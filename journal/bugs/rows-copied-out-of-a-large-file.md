@@ -1,6 +1,8 @@
 # A few rows that are copied out of a large clearing file are posted again
 
-Severity: wrong money. Status: open.
+**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_rows_are_posted_once_however_their_file_is_copied_sorted_or_respelled`. What follows describes the old design.
+
+Severity: wrong money. Status: closed.
 
 It is fixed wherever the feed or an archive has the earlier file, and for short files. For the rest there is a proof below.
 

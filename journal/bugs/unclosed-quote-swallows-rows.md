@@ -8,6 +8,6 @@ Severity: lost data. Status: fixed.
 
 **Fix.** A line break within a field is an error that names the line, whatever `--skip-errors` says.
 
-**Test.** `clear/rows.rs`.
+**Test.** `bulk/records.rs`.
 
 **Cost.** A note can no longer have a line break.

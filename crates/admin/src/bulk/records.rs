@@ -106,7 +106,7 @@ impl<R: Read> Records<R> {
         while self.read_line()? {
             ensure!(
                 self.fields.split(&self.text),
-                "line {} does not end; look for a missing quote",
+                "line {} does not end; look for a missing quote, or a line break in a field",
                 self.line.0
             );
             if !self.fields.is_blank() && self.text.trim_ascii() != self.header_text {

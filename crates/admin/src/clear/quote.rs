@@ -66,6 +66,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_quote_gives_the_ids_that_the_last_release_gave_its_messages() {
+        let quote = Quote { sent_at: 108_130_959, trace: 1, acquirer: 4711, terminal: "TILL 1".into() };
+        let hold = quote.id(UnixTime(1_800_000_000_000_000_000)).unwrap();
+        assert_eq!(hold, RequestId(0x01a2f56b9858e4a6480c3f7f445f3f78));
+        assert_eq!(quote.other_ids(hold)[0], RequestId(0x01a2f56b985885aab7ea5955fe821da9));
+    }
+
+    #[test]
     fn a_quote_is_of_the_last_year_and_survives_its_note() {
         const NEW_YEAR_2028: UnixTime = UnixTime(1_830_297_600_000_000_000);
         for (sent_at, days) in [(601_000_000, -214), (110_000_000, -356), (102_000_000, 1)] {
