@@ -4,6 +4,7 @@
 //!
 //! The rate is in ledger time, 1,000,000 unless given, and only decides how the files are cut. Every change is an event with a reference. The late
 //! ones, half unless given, are the rows of purchases from anywhere earlier in the archive. If FOLDER has an archive, it only times the lookups.
+//! With `ROWS=N` in the environment it prints a clearing file instead, for so many of the purchases that have had no row. The archive is cluster 1's.
 
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
@@ -19,7 +20,7 @@ use types::{
 };
 
 const ACCOUNTS: u64 = 80_000_000;
-const FIRST_SLOT: u64 = 1_800_000_000_000;
+const FIRST_SLOT: u64 = 1_799_000_000_000;
 const LOOKUPS: usize = 2_000;
 const BATCH_KEYS: usize = 16_384;
 const BATCHES: usize = 60;
@@ -41,6 +42,9 @@ fn main() {
     let place = Place::at(&words[1]).unwrap();
     if place.is_empty().unwrap() {
         write(&place, shape);
+    }
+    if let Ok(rows) = env::var("ROWS") {
+        return print_rows(&place, shape, rows.parse().expect("a number"));
     }
     println!("{} sequences of late changes", Archive::at(place.clone()).status().unwrap().late_runs);
     time_single(&place, shape);
@@ -134,6 +138,20 @@ fn write(place: &Place, shape: Shape) {
         "written in {:.0?}, {rate:.0} for a second of CPU with their making; published {published}, private {private}",
         began.elapsed()
     );
+}
+
+fn print_rows(place: &Place, shape: Shape, rows: usize) {
+    let (archive, mut seen) = (Archive::at(place.clone()), std::collections::HashSet::new());
+    println!("account,amount,currency,life_cycle,step,reference");
+    while seen.len() < rows {
+        let keys =
+            Vec::from_iter((0..BATCH_KEYS).map(|_| any_purchase(shape.slots, shape, &mut rand::rng())));
+        for (&(account, id), record) in keys.iter().zip(archive.read(|view| view.records(&keys)).unwrap()) {
+            if record.len() == 1 && seen.len() < rows && seen.insert(id) {
+                println!("{},{},978,{:032x},P01,74{:021}", account.0, record[0].amount, id.0, seen.len());
+            }
+        }
+    }
 }
 
 /// As an edge does it; as the command line does, which has nothing in its memory; and with no file in the page cache either, if that can be.
