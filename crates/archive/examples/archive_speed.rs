@@ -131,9 +131,7 @@ fn write(place: &Place, shape: Shape) {
             names.iter().map(|name| fs::metadata(format!("{place}/{name}")).unwrap().len()).sum();
         format!("{} files of {:.1} bytes a record", names.len(), bytes as f64 / records)
     });
-    let busy: Duration =
-        rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap();
-    let rate = records / busy.as_secs_f64();
+    let rate = records / cpu_time().as_secs_f64();
     println!(
         "written in {:.0?}, {rate:.0} for a second of CPU with their making; published {published}, private {private}",
         began.elapsed()
@@ -152,6 +150,10 @@ fn print_rows(place: &Place, shape: Shape, rows: usize) {
             }
         }
     }
+}
+
+fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap()
 }
 
 /// As an edge does it; as the command line does, which has nothing in its memory; and with no file in the page cache either, if that can be.
@@ -179,12 +181,11 @@ fn time_single(place: &Place, shape: Shape) {
 fn time_batches(place: &Place, shape: Shape) {
     let keys =
         Vec::from_iter((0..BATCHES * BATCH_KEYS).map(|_| any_purchase(shape.slots, shape, &mut rand::rng())));
-    let (archive, began) = (Archive::at(place.clone()), Instant::now());
+    let (archive, began, busy) = (Archive::at(place.clone()), Instant::now(), cpu_time());
     for batch in keys.chunks(BATCH_KEYS) {
         assert!(archive.read(|view| view.records(batch)).unwrap().iter().all(|record| !record.is_empty()));
     }
-    println!(
-        "batches of {BATCH_KEYS}: {:.0} keys a second",
-        keys.len() as f64 / began.elapsed().as_secs_f64()
-    );
+    let (rate, cost) =
+        (keys.len() as f64 / began.elapsed().as_secs_f64(), (cpu_time() - busy) / keys.len() as u32);
+    println!("batches of {BATCH_KEYS}: {rate:.0} keys a second, and {cost:.1?} of CPU for each");
 }

@@ -11,13 +11,15 @@ mod file;
 mod merge;
 mod row;
 
+use std::ops::Range;
+
 use client::feed::Change;
 use types::{AccountId, Kind, RequestId, UnixTime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::file::{Builder, IndexFile, Store};
 pub use self::merge::merge;
-use self::row::Row;
+use self::row::{Head, Row};
 use crate::Result;
 use crate::entry::Entry;
 use crate::manifest::List;
@@ -58,23 +60,28 @@ pub fn write<'a>(
     newest: UnixTime,
 ) -> Result<Vec<(List, Vec<Entry>)>> {
     let timely_millis = newest.millis().saturating_sub(TIMELY_MILLIS)..=newest.millis() + EARLY_MILLIS;
-    let (mut timely, mut late, mut exceptions) = (Vec::new(), Vec::new(), Vec::new());
+    let mut lists = [List::Timely, List::Late, List::Exceptions].map(|list| (list, Vec::new()));
+    // The bodies are made in the order in which the changes lie in memory, so that sorting costs one cache miss for each.
+    let mut bodies = Vec::new();
     for change in changes {
-        if !is_recorded(change) {
-            exceptions.push((Key::of(change.account, change.id), change));
-            continue;
-        }
-        for id in ids_of(change) {
-            let list = if timely_millis.contains(&id.millis()) { &mut timely } else { &mut late };
-            list.push((Key::of(change.account, id), change));
+        let is_recorded = is_recorded(change);
+        for id in ids_of(change).take(if is_recorded { 2 } else { 1 }) {
+            let [(_, timely), (_, late), (_, exceptions)] = &mut lists;
+            let rows = match is_recorded {
+                true if timely_millis.contains(&id.millis()) => timely,
+                true => late,
+                false => exceptions,
+            };
+            let (key, start) = (Key::of(change.account, id), bodies.len());
+            let head = Head::of(key, change, &mut bodies);
+            rows.push((head, start..bodies.len()));
         }
     }
-    let write_list = |(list, mut rows): (List, Vec<(Key, &Change)>)| {
-        rows.sort_unstable_by_key(|&(key, _)| key);
-        let (mut builder, mut body) = (Builder::new(store), Vec::new());
-        rows.into_iter().try_for_each(|(key, change)| builder.push(Row::of(key, change, &mut body)))?;
+    let write_list = |(list, mut rows): (List, Vec<(Head, Range<usize>)>)| {
+        rows.sort_unstable_by_key(|(head, _)| head.key);
+        let mut builder = Builder::new(store);
+        rows.into_iter().try_for_each(|(head, body)| builder.push(Row { head, body: &bodies[body] }))?;
         Ok((list, builder.finish()?))
     };
-    let lists = [(List::Timely, timely), (List::Late, late), (List::Exceptions, exceptions)];
     lists.into_iter().filter(|(_, rows)| !rows.is_empty()).map(write_list).collect()
 }

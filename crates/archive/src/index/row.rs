@@ -48,10 +48,9 @@ impl Head {
     pub fn position(&self) -> FeedPosition {
         FeedPosition { slot: self.slot, place: self.place }
     }
-}
 
-impl<'a> Row<'a> {
-    pub fn of(key: Key, change: &Change, body: &'a mut Vec<u8>) -> Self {
+    /// That of the row of `change`, whose body is appended to `body`.
+    pub fn of(key: Key, change: &Change, body: &mut Vec<u8>) -> Self {
         let &Change { position, time, id, kind, outcome, amount, .. } = change;
         let money = [change.available_change, change.posted_change, change.arrears_change];
         let is_usual = (kind, outcome, money) == usual(amount);
@@ -62,7 +61,6 @@ impl<'a> Row<'a> {
             | flag(HAS_TERMS, change.terms | change.cap_day != 0)
             | flag(HAS_ANNOTATIONS, !change.annotations.as_bytes().is_empty())
             | flag(HAS_DETAIL, change.detail.is_some());
-        body.clear();
         body.push(flags);
         put(body, change.account.0);
         body.extend_from_slice(&id.0.to_le_bytes()[..UNIQUE_BYTES]);
@@ -80,9 +78,11 @@ impl<'a> Row<'a> {
         }
         body.extend_from_slice(change.annotations.as_bytes());
         change.detail.iter().for_each(|detail| detail.encode(body));
-        Self { head: Head { key, slot: position.slot, time, place: position.place }, body }
+        Self { key, slot: position.slot, time, place: position.place }
     }
+}
 
+impl<'a> Row<'a> {
     pub fn change(&self) -> Result<Change, Malformed> {
         let reader = &mut Reader::new(self.body);
         let (flags, account) = (reader.u8()?, AccountId(varint(reader)?));

@@ -101,7 +101,7 @@ impl<'r, 'a> Value<'r, 'a> {
 }
 
 /// Seven bits in each byte, the lowest first.
-#[inline]
+#[inline(always)]
 pub fn varint(reader: &mut Reader) -> Result<u64, Malformed> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
