@@ -14,7 +14,7 @@ const MAGIC: [u8; 4] = *b"CWNT";
 
 /// Covers all that nodes, the arbiter and tools say to each other. Frames need keys from a call, so it covers them
 /// too. Releases with the same version can run in one cluster.
-pub const VERSION: u16 = 13;
+pub const VERSION: u16 = 14;
 
 /// What a port is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
