@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use rcgen::ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{CrlSign, DigitalSignature, KeyCertSign};
 use rcgen::{BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer};
 use rcgen::{KeyIdMethod, KeyPair, RevokedCertParams, SerialNumber};
@@ -73,19 +73,9 @@ impl Signer {
             Role::Gateway if !hosts.is_empty() => vec![ClientAuth, ServerAuth],
             Role::Gateway | Role::Operator | Role::Backup | Role::Settlement => vec![ClientAuth],
         };
-        self.sign(identity.name(), [&[identity.dns_name()], hosts].concat(), usages, expires)
-    }
-
-    /// The same for any `hosts`, which are DNS names or IP addresses.
-    pub(super) fn sign(
-        &self,
-        common_name: &str,
-        hosts: Vec<String>,
-        usages: Vec<ExtendedKeyUsagePurpose>,
-        expires: SystemTime,
-    ) -> Result<(CertificateDer<'static>, String), TrustError> {
-        let mut params = params(common_name, expires);
-        params.subject_alt_names = CertificateParams::new(hosts)?.subject_alt_names;
+        let mut params = params(identity.name(), expires);
+        params.subject_alt_names =
+            CertificateParams::new([&[identity.dns_name()], hosts].concat())?.subject_alt_names;
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![DigitalSignature];
