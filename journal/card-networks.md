@@ -1,5 +1,7 @@
 # ISO 8583 as card networks use it
 
+> Its matching of messages was replaced on 2027-01-08 by [the life-cycle ID](purchases.md).
+
 The edge took a 0100 for a debit and declined every advice, so no real network could stand in front of it. Now a 0100 holds, and advices post whatever the funds. The edge still keeps nothing:
 every request that a message becomes has an ID made from that message, so a repeat takes the same way at any edge.
 

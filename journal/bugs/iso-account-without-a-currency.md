@@ -1,6 +1,8 @@
 # An account without a currency takes any at face value
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_an_account_without_a_currency_takes_no_message_until_it_has_one` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** Messages in euros and in yen are both debited from such an account, one minor unit for one.
 

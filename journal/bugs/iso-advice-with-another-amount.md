@@ -1,6 +1,8 @@
 # A hold's advice with another amount is taken for a lost increment's
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_advices_are_told_apart_by_their_steps_and_not_by_their_amounts` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** An 0120 with a name of its own quotes a hold, has another amount, and has no `10` in field 39. Both amounts are held until the completion.
 

@@ -1,6 +1,8 @@
 # The advice of a lost increment is taken for its hold's, if it has the hold's amount
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_advices_are_told_apart_by_their_steps_and_not_by_their_amounts` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** An 0120 with a name of its own quotes a hold and has its amount, or less with `10`. If it is an increment's, the increment is not held, or a decline ends the hold.
 

@@ -1,6 +1,8 @@
 # A completion that quotes a lost increment leaves the hold standing
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_completion_ends_all_of_its_hold_whatever_was_lost_or_comes_later` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** Neither the increment nor its advice ever arrives. The 0220 is debited once, but the hold stays until it expires. The same goes for a forgotten increment that was not the hold's latest, without an archive.
 

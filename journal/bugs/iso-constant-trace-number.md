@@ -1,6 +1,8 @@
 # Purchases that share both a trace number and a retrieval number are taken for one after a lost message
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_trace_number_that_is_used_again_names_no_earlier_purchase` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A terminal gives every message the same fields 11 and 37, so only field 7 tells two purchases of a card apart. A tester's random purchases had wrong books or answers on 24 to 57 of 150 cards, and on none at e3b3163.
 Every pair of 21 kinds of purchase was then tried, 30 s and 600 s apart. With different amounts, all are right if the first message of the second purchase arrives. These are not:

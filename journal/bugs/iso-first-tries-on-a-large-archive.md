@@ -1,6 +1,8 @@
 # What needs half a year of a large archive is refused at its first tries
 
-Severity: stall. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). A message is now looked up by its ID alone, so no search spans half a year. `test_a_repeat_with_a_new_time_is_debited_once_however_late` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: stall. Status: closed.
 
 **How it shows.** Each try of [such a message](iso-half-a-year-of-a-large-archive.md) gets 3 s of its search, and `91` until that has ended. Its sender must repeat it, to an edge that has kept running, and end within a day.
 Each try also reads the last day's runs and the half year's stragglers, so it never ends where those alone take 3 s. Nor does it if such messages come faster than the edge can search, and they then crowd out other lookups.

@@ -1,6 +1,8 @@
 # The repeat of a lost message is taken for an earlier one with its trace number
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_trace_number_that_is_used_again_names_no_earlier_purchase` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A terminal uses a trace number twice for one card and one amount: within 180 s and with no field 37, or within a day and with the same one. The second message is lost. Its repeat gets the first one's approval, and moves nothing.
 An 0121 that follows an 0100 is taken so whatever its amount, and so is an 0221 that follows an 0200, since an advice may change the amount. A 0201 that follows an 0220 gets `94`, and so does an 0121 that follows an 0120 of another amount.

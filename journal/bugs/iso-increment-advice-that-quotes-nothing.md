@@ -1,6 +1,8 @@
 # The advice of a lost increment is a hold of its own, if it quotes nothing
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_advices_are_told_apart_by_their_steps_and_not_by_their_amounts` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** The completion ends the first hold, and the advice's stays until it is reversed or expires.
 

@@ -1,6 +1,8 @@
 # A completion that does not quote its hold leaves it standing
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_completion_ends_all_of_its_hold_whatever_was_lost_or_comes_later` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A 0200 or 0220 without field 90 is debited once, but its hold stays until it expires, and a clearing row that names the hold is posted as well, unless [field 37 has it declined](clear-misses-a-completion-that-quotes-nothing.md).
 

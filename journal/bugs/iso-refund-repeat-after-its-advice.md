@@ -1,6 +1,8 @@
 # The repeat of a lost refund is credited beside its advice, if that has another amount and comes first
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_refund_whose_repeat_follows_its_advice_is_credited_once` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A refund's 0200 for 3.00 is lost. Its 0220, for 2.50, arrives. Then comes the 0201, for 3.00, with a field 7 that is 15 s later than the advice's. Both get `00`, so 5.50 are credited. With equal amounts it is credited once.
 A tester who tried to break the fixes for wrong money found it on real processes. The developer of ba5803db had named it as a cost. d9d9461a has it too.

@@ -1,6 +1,8 @@
 # Without an archive, a repeat with a new time that is held up is posted after a row whose name is dropped
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_message_that_comes_after_its_row_is_not_posted_again` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A sale's 0220 is lost. Its row is posted and forgotten, and so are over 5,000 later rows of its shard. Its 0221 then comes with a new field 7 to an edge with no archive, over 10 s after that time, and is posted too.
 With an archive, the same goes for any such repeat whose row is [older than the archive](iso-posting-after-a-row-older-than-the-archive.md).

@@ -1,6 +1,8 @@
 # A repeat with a new time can be debited again where nothing has a record of its original
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_an_edge_without_an_archive_refuses_a_forgotten_repeat_and_shows_a_forgotten_advice_to_a_person` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A 0200 is debited and forgotten, and so are 16,384 later messages of its shard. Its 0201 has a new field 7, and reaches an edge with no archive over 10 s after that time: it was delayed or sent again as it was, or its sender's clock is slow. It is debited again.
 With an archive, the same goes for such an original if it is over a day older than its repeat, and older than the archive.

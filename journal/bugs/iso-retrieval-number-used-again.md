@@ -1,6 +1,8 @@
 # An offline sale ends the hold of another purchase with its retrieval number
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_retrieval_number_that_is_used_again_ends_no_other_hold` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A merchant gives two purchases of one card the same field 37, while the first is still held. The second is an 0220 that quotes nothing, and has that hold's very amount, or `06` in field 25, or field 38 if the hold has had an 0120. It ends the first one's hold.
 

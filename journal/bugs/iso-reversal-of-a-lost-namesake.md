@@ -1,6 +1,8 @@
 # The reversal of a lost payment gives back the repeat of another with its trace number
 
-Severity: wrong money. Status: open.
+> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_trace_number_that_is_used_again_names_no_earlier_purchase` in `testing/end_to_end/test_ambiguities.py` shows it.
+
+Severity: wrong money. Status: closed.
 
 **How it shows.** A terminal uses a trace number twice for one card, within 180 s, or within a day if the second has a retrieval number. The first message is lost, and the second comes only as its repeat. While their IDs are remembered,
 the first one's reversal gets `00` and gives back the second, whatever its amount and retrieval number. A tester of the ISO 8583 fixes found it on real processes. d9d9461a has it too.

@@ -1,9 +1,7 @@
 """One edge's ISO 8583 API, written from docs/iso8583.md."""
 
 import asyncio
-import ctypes
 import itertools
-import time
 from typing import NamedTuple
 
 from cluster import ISO_PORT
@@ -13,43 +11,30 @@ WEEK = 7 * 86_400 * 1_000
 PATIENCE = 4 * SECOND
 # Each field's length. A negative one is the number of digits that give it.
 LENGTHS = {2: -2, 3: 6, 4: 12, 5: 12, 6: 12, 7: 10, 10: 8, 11: 6, 25: 2, 28: 9, 32: -2, 35: -2, 37: 12, 38: 6, 39: 2,
-           41: 8, 44: -2, 48: -3, 49: 3, 51: 3, 54: -3, 60: -3, 63: -3, 90: 42, 95: 42}
-
-
-class _Hash(ctypes.Structure):
-    _fields_ = [("low", ctypes.c_uint64), ("high", ctypes.c_uint64)]
-
-
-_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
-_xxh3.restype, _xxh3.argtypes = _Hash, [ctypes.c_char_p, ctypes.c_size_t]
+           41: 8, 44: -2, 48: -3, 49: 3, 51: 3, 54: -3, 60: -3, 62: -3, 63: -3, 90: 42, 95: 42}
 
 
 class Name(NamedTuple):
-    """What names a message. Its ID lets the same request go through the other APIs."""
+    """What names a message: its type, and its purchase and step."""
 
     type: int
-    second: int
-    trace: int
-    acquirer: int
-    terminal: str
-
-    def id(self):
-        text = f"{self.type:04}{self.trace:06}{self.acquirer:011}{self.terminal}".encode()
-        hashed = _xxh3(text, len(text))
-        return self.second * 1_000 << 80 | (hashed.high << 64 | hashed.low) % 2**80
-
-    def time(self):
-        return time.strftime("%m%d%H%M%S", time.gmtime(self.second))
+    id: int
+    step: str
 
     def fields(self):
-        return {7: self.time(), 11: f"{self.trace:06}", 32: str(self.acquirer), 41: f"{self.terminal:8}"}
+        """A repeat has the same trace number, whichever machine sends it."""
+        return {11: f"{self.id % 10**6:06}", 32: "4711", 41: "TILL 1  ", 49: "978", 62: f"{self.id:032x}{self.step}"}
 
-    def quotation(self):
-        return {90: f"{self.type:04}{self.trace:06}{self.time()}{self.acquirer:011}{0:011}"}
+    def then(self, type, step=None):
+        return Name(type, self.id, step or self.step)
+
+
+def first_name(type, id):
+    return Name(type, id, "A01" if type < 200 else "P01")
 
 
 def fields_of(request, names, random):
-    """The type and the fields of a message that means this request."""
+    """The type and the fields of a message that means this request. `names` has the purchase's first message."""
     kind, repeat = request.kind, random.randrange(2)
     if kind == READ_SUMMARY:
         return 100, {2: str(request.account), 3: "310000"}
@@ -57,20 +42,11 @@ def fields_of(request, names, random):
     fields = {2: str(request.account), 3: "200000" if kind == CREDIT else "000000",
               4: f"{request.amount:012}", **name.fields()}
     if kind == REVERSE:
-        # Over a minute after an 0100, a reversal would close its hold under a name of its own.
-        second = min(now() // SECOND, name.second + 60) if name.type == 100 else now() // SECOND
-        fresh = name._replace(second=second, trace=random.randrange(10**6))
-        return random.choice([400, 420]) + repeat, {**fields, **fresh.fields(), **name.quotation()}
+        return random.choice([400, 420]) + repeat, {**fields, 11: f"{random.randrange(10**6):06}"}
     if kind in (AUTHORIZE_UP_TO, PLACE_HOLD_UP_TO):
         fields[60] = "PARTIAL"
-    if kind in (PLACE_HOLD, PLACE_HOLD_UP_TO, *ON_A_HOLD):
+    if kind in (PLACE_HOLD, PLACE_HOLD_UP_TO):
         fields[25] = random.choice(["00", "06"])
-    if kind in ON_A_HOLD:
-        fields |= names[request.hold()].quotation()
-    if kind == REDUCE_HOLD:
-        # It does not know the hold's total. A plausible one could count an increment that is yet to come.
-        fields |= {4: f"{request.amount + 10**11:012}", 95: f"{request.amount:012}{0:030}"}
-        repeat += random.choice([0, 20])
     return name.type + repeat, fields
 
 
@@ -101,7 +77,7 @@ def read_answer(attempt, fields):
     amounts = {part[2:4]: int(part[8:]) * (-1 if part[7] == "D" else 1) for part in parts}
     position = fields.get(63, "0" * 40)
     payload = b""
-    if kind in (REVERSE, REDUCE_HOLD):
+    if kind == REVERSE:
         payload = None
     elif outcome == OK and kind == READ_SUMMARY:
         payload = (amounts["01"] - amounts["02"]).to_bytes(8, "little")
@@ -124,12 +100,8 @@ class IsoApi:
         self.listener = asyncio.create_task(self.listen(cluster.edges[self.edge], context))
 
     def carries(self, request):
-        kind = request.kind
-        if not self.writer or len(self.unanswered) > 900:
-            return False
-        if kind in (PLACE_HOLD, PLACE_HOLD_UP_TO):
-            return request.detail() == WEEK
-        return kind in (AUTHORIZE, AUTHORIZE_UP_TO, CREDIT, READ_SUMMARY, REVERSE, INCREASE_HOLD, CAPTURE, REDUCE_HOLD)
+        is_its_own = request.kind == READ_SUMMARY or request.id in self.names
+        return is_its_own and bool(self.writer) and len(self.unanswered) <= 900
 
     def send(self, request):
         """Replicas of one message may be in flight together, so field 37 tells their responses apart."""

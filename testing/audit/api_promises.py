@@ -3,6 +3,7 @@
 from collections import defaultdict
 from itertools import permutations
 
+from cluster import EDGES
 from record import *
 
 # A call ends after 2 s. The rest is for a busy machine.
@@ -75,12 +76,13 @@ def no_api_decides_in_an_outage(record):
 
 
 def retries_crossed_every_pair_of_apis(record):
-    """Without this, a record could pass because its APIs never met."""
+    """Without this, a record could pass because its APIs never met. ISO 8583 has requests of its own, which cross edges."""
     firsts, crossings = {}, set()
     for attempt in sorted(through_apis(record), key=lambda each: each.answered):
         if attempt.is_decided() and not attempt.request.is_read():
-            crossings.add((firsts.setdefault(attempt.request.name(), attempt.api), attempt.api))
-    for first, second in set(permutations(record.apis, 2)) - crossings:
+            way = attempt.node if attempt.api == ISO else attempt.api
+            crossings.add((firsts.setdefault(attempt.request.name(), way), way))
+    for first, second in {*permutations((RUST, HTTP)), *permutations(EDGES)} - crossings if record.apis else ():
         yield f"nothing that {first} decided was retried through {second}"
 
 

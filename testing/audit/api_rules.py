@@ -36,11 +36,12 @@ class Caller:
         return json.loads(body)
 
     def name(self, type, age=0):
-        return api_iso.Name(type, now() // SECOND - age, self.trial.random.randrange(10**6), 4711, "TILL 1")
+        return api_iso.first_name(type, (now() // SECOND - age) * 1_000 << 80 | self.trial.random.getrandbits(80))
 
     async def iso(self, why, code, name, amount, more={}):
         reader, writer = await self.dial(ISO_PORT)
-        writer.write(api_iso.encode(name.type, {2: ACCOUNT, 3: "000000", 4: f"{amount:012}", **name.fields(), **more}))
+        sent = {2: ACCOUNT, 3: "000000", 4: f"{amount:012}", **name.fields(), **more}
+        writer.write(api_iso.encode(name.type, {number: value for number, value in sent.items() if value}))
         fields = api_iso.decode((await reader.readexactly(int.from_bytes(await reader.readexactly(2), "big"))).decode())
         writer.close()
         if fields[39] != code:
@@ -55,7 +56,7 @@ class Caller:
 async def with_an_account(trial):
     await trial.expect_everybody()
     await trial.expect_apis()
-    await (caller := Caller(trial)).http(200, "PUT", PATH, {"balance": "10000"})
+    await (caller := Caller(trial)).http(200, "PUT", PATH, {"balance": "10000", "currency": 978})
     return caller
 
 
@@ -71,12 +72,13 @@ async def apis_refuse_bad_calls(trial):
     await caller.iso("an amount of 0", "13", caller.name(200), 0)
     await caller.iso("a time 100 s ahead", "12", caller.name(100, age=-100), 1)
     await caller.iso("an unknown processing code", "12", caller.name(100), 1, {3: "400000"})
-    await caller.iso("the 30th of February", "30", caller.name(100), 1, {7: "0230000000"})
+    await caller.iso("no life-cycle ID", "30", caller.name(100), 1, {62: None})
+    await caller.iso("no currency", "30", caller.name(100), 1, {49: None})
     await caller.iso("a payment", "00", name := caller.name(200), 100)
-    await caller.iso("a reversal to more", "13", caller.name(400), 100, {**name.quotation(), 95: f"{150:012}{0:030}"})
+    await caller.iso("a reversal to more", "13", name.then(400), 100, {95: f"{150:012}{0:030}"})
     await caller.iso("a verification", "85", caller.name(100), 0)
     await caller.expect_balance(9_900)
-    await caller.iso("a reversal to less", "00", caller.name(400), 100, {**name.quotation(), 95: f"{50:012}{0:030}"})
+    await caller.iso("a reversal to less", "00", name.then(400), 100, {95: f"{50:012}{0:030}"})
     await caller.expect_balance(9_950)
     for log in trial.cluster.folder.glob("*.log"):
         if ACCOUNT in log.read_text():
@@ -87,31 +89,27 @@ async def apis_refuse_bad_calls(trial):
 async def apis_decline_what_they_do_not_understand(trial):
     caller = await with_an_account(trial)
     payment, hold = caller.name(200), caller.name(100)
-    approval = await caller.iso("a payment", "00", payment, 100)
+    await caller.iso("a payment", "00", payment, 100)
     await caller.iso("a hold", "00", hold, 1_000, HOLD)
     for why, type, more in [
-        ("a purchase that quotes a payment", 200, payment.quotation()),
-        ("an advice that quotes a payment", 220, payment.quotation()),
-        ("a purchase that quotes an approval code", 200, {38: approval[38]}),
-        ("a refund as a hold", 100, {3: "200000", **HOLD}),
-        ("a refund as a completion", 200, {3: "200000", **HOLD, **hold.quotation()}),
+        ("a hold with a presentment's step", 100, {62: payment.fields()[62]}),
+        ("an advice with an authorization's step", 220, {62: hold.fields()[62]}),
         ("a purchase with cash back", 200, {3: "090000"}),
         ("an additional amount", 200, {54: f"0040840D{50:012}"}),
         ("another account type", 200, {3: "004000"}),
         ("another card in track 2", 200, {35: "4111111111111111=3012101"}),
-        ("a private field", 200, {48: "TIP=50"}),
         ("a replacement amount in a purchase", 200, {95: f"{50:012}{0:030}"}),
     ]:
         if not (await caller.iso(why, "12", caller.name(type), 100, more)).get(44):
             raise Stuck(f"{why} was declined without a reason")
-    await caller.iso("a refund's reversal that quotes a payment", "94", caller.name(400), 100, {3: "200000", **payment.quotation()})
+    await caller.iso("a refund's reversal that names a payment", "94", payment.then(400), 100, {3: "200000"})
     await caller.iso("a billing amount without its currency", "30", caller.name(200), 100, {6: f"{130:012}"})
     await caller.iso("a billing currency without its amount", "30", caller.name(200), 100, {49: "840", 51: "392"})
     await caller.expect_balance(8_900)
-    await caller.iso("the completion of all that was held", "00", caller.name(200), 1_000, HOLD | hold.quotation())
+    await caller.iso("the completion of all that was held", "00", hold.then(200, "P01"), 1_000, HOLD)
     await caller.expect_balance(8_900)
-    abroad = {5: f"{120:012}", 6: f"{130:012}", 10: "61300000", 28: "D00000050", 49: "840", 51: "392"}
-    await caller.iso("a purchase abroad, with a fee", "00", caller.name(200), 100, abroad)
+    abroad = {5: f"{120:012}", 6: f"{130:012}", 10: "61300000", 28: "D00000050", 48: "X", 49: "840", 51: "978"}
+    await caller.iso("a purchase abroad, with a fee and a private field", "00", caller.name(200), 100, abroad)
     await caller.iso("an advice of a purchase", "00", caller.name(220), 100)
     await caller.expect_balance(8_900 - 130 - 65 - 100)
 
@@ -151,25 +149,24 @@ async def apis_reverse_holds(trial):
     holds = [caller.name(100, age) for age in (0, 50, 70, 110)]
     for hold in holds:
         await caller.iso("a hold", "00", hold, 1_000, HOLD)
-        await caller.iso("its capture", "00", caller.name(200), 300, HOLD | hold.quotation())
+        await caller.iso("its capture", "00", hold.then(200, "P01"), 300, HOLD)
     await trial.kill("r0s0")
     trial.start("r0s0")
     await trial.lean_on("r0s0")
     for hold in holds:
-        reversal = caller.name(400)
         for why in ("its reversal", "the repeat of that"):
-            await caller.iso(why, "00", reversal, 1_000, HOLD | hold.quotation())
+            await caller.iso(why, "00", hold.then(400), 1_000, HOLD)
     await caller.expect_balance(8_800)
 
 
 @scenario("2x1", **APIS, **PATIENT)
 async def apis_late_reversal_overtakes(trial):
-    """A reversal that arrives first has its original declined, for as long as names are kept."""
+    """A reversal that arrives first has its original declined, for as long as IDs are kept."""
     caller = await with_an_account(trial)
     for age in (0, 50, 70, 110):
         for what, type, more in [("payment", 200, {}), ("hold", 100, {}), ("hold", 100, HOLD)]:
             original = caller.name(type, age)
-            await caller.iso("a reversal that comes first", "25", caller.name(400), 100, more | original.quotation())
+            await caller.iso("a reversal that comes first", "25", original.then(400), 100, more)
             await caller.iso(f"a {what} of {age} s ago, after its reversal,", "05", original, 100, more)
     await caller.expect_balance(10_000)
 

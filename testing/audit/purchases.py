@@ -13,7 +13,7 @@ from collections import deque
 from random import Random
 
 from api_http import HttpApi
-from api_iso import WEEK, IsoApi, Name
+from api_iso import WEEK, IsoApi, first_name
 from cluster import ARCHIVER, HTTP_PORT, Stuck, until
 from debtor import DEBITS
 from record import *
@@ -48,7 +48,7 @@ class Purchases:
         self.open = {PLACE_HOLD: deque(), AUTHORIZE_REFUND: deque()}
         self.key, cards = cluster.folder / "card.key", cluster.folder / "cards.csv"
         cluster.start([ARCHIVER])
-        await asyncio.gather(*(cluster.run(f"open --account {account} --balance {OPENING_BALANCE} --limit={LIMIT}")
+        await asyncio.gather(*(cluster.run(f"open --account {account} --balance {OPENING_BALANCE} --limit={LIMIT} --currency 978")
                                for account in [*DEBTORS, *CLEARED]))
         await asyncio.gather(*(cluster.run(f"control currency --account {account} --currency 978") for account in CLEARED))
         await cluster.run(f"card new-key {self.key}")
@@ -86,8 +86,7 @@ class Purchases:
         if kind == READ_FULL_SUMMARY:
             return Request(kind, account)
         age = random.choice([0, window + random.randint(-2 * SECOND, SECOND // 2), window + 20 * SECOND])
-        name = Name(200, (now() - age) // SECOND, random.randrange(10**6), random.randrange(10**11), "TILL")
-        self.names[id := name.id()] = name
+        id = (now() - age) // MILLISECOND << 80 | random.getrandbits(80)
         amount, payload = 0 if kind in (VERIFY, FREEZE, UNFREEZE) else random.randint(500, 9_000), b""
         if kind in (PLACE_HOLD, FORCE_HOLD, AUTHORIZE_REFUND):
             self.open[kind if kind == AUTHORIZE_REFUND else PLACE_HOLD].append((account, id))
@@ -96,6 +95,7 @@ class Purchases:
             account, hold = waiting[0] if kind == POST_PART else waiting.popleft()
             payload = hold.to_bytes(16, "little")
         elif kind == AUTHORIZE and random.random() < 0.5:
+            self.names[id] = first_name(200, id)
             self.record.cards[account, id, False] = card_of(account, random.randrange(2))
         self.sent.append(request := Request(kind, account, id, amount, payload))
         return request

@@ -1,4 +1,4 @@
-"""Traffic through the Rust client, HTTP and ISO 8583 at once, with retries that cross APIs and machines."""
+"""Traffic through the Rust client, HTTP and ISO 8583 at once, with retries that cross APIs, edges and machines."""
 
 import asyncio
 import struct
@@ -7,7 +7,7 @@ from random import Random
 
 from cards import CAPPED_CARDS, CARDS, CONTROLS
 from api_http import HttpApi
-from api_iso import WEEK, IsoApi, Name
+from api_iso import WEEK, IsoApi, first_name
 from api_rust import RustApi
 from record import *
 
@@ -18,20 +18,21 @@ SHARED_CARDS = CARDS[3:13]
 
 
 class Till:
-    """Makes requests whose IDs come from names of ISO 8583, so that every API can carry them."""
+    """Makes plain requests for the Rust client and HTTP, and purchases for ISO 8583, whose names go into `names`."""
 
-    def __init__(self, names, terminal):
-        self.names, self.terminal, self.holds = names, terminal, deque(maxlen=30)
+    def __init__(self, names):
+        self.names, self.holds = names, deque(maxlen=30)
 
-    def new_id(self, random, type, second):
-        name = Name(type, second, random.randrange(10**6), random.randrange(10**11), self.terminal)
-        self.names[id := name.id()] = name
+    def new_id(self, random, second, type=None):
+        id = second * 1_000 << 80 | random.getrandbits(80)
+        if type:
+            self.names[id] = first_name(type, id)
         return id
 
     def payment(self, random, second):
         kind = random.choice([AUTHORIZE, AUTHORIZE, AUTHORIZE_UP_TO, CREDIT, CREDIT])
         account = random.choice([*HOT_ACCOUNTS, *SHARED_CARDS, ACCOUNTS + 1])
-        id = self.new_id(random, 200, second)
+        id = self.new_id(random, second, 200 if random.random() < 0.4 and account <= ACCOUNTS else None)
         return Request(kind, account, id, random.randint(10, 2_000))
 
     def request(self, random, second):
@@ -43,17 +44,18 @@ class Till:
             lifetime = random.choice([1_000, 2_000, 3_000, WEEK])
             # Holds of a week are small, as those that are never closed would soon take all the funds.
             amount = amount // 20 + 1 if lifetime == WEEK else amount
-            self.holds.append((card, id := self.new_id(random, 100, second)))
+            id = self.new_id(random, second, 100 if lifetime == WEEK and random.random() < 0.5 else None)
+            self.holds.extend([(card, id)] * (id not in self.names))
             return Request(random.choice([PLACE_HOLD, PLACE_HOLD_UP_TO]), card, id, amount, struct.pack("<I", lifetime))
         if draw < 0.6:
             card, hold = random.choice(self.holds)
             kinds = [CAPTURE, CAPTURE, RELEASE, REDUCE_HOLD, CLOSE_HOLD]
             kind = random.choice(kinds + [INCREASE_HOLD] * (card not in CAPPED_CARDS))
-            id = self.new_id(random, {REDUCE_HOLD: 400, INCREASE_HOLD: 100}.get(kind, 200), second)
+            id = self.new_id(random, second)
             return Request(kind, card, id, 0 if kind == CLOSE_HOLD else amount // 10, hold.to_bytes(16, "little"))
         if draw < 0.63:
             kind, amount = random.choice(CONTROLS)
-            return Request(kind, card, self.new_id(random, 100, second), amount)
+            return Request(kind, card, self.new_id(random, second), amount)
         # A few come from a clock that is half a minute, or an hour, ahead.
         return self.payment(random, second + random.choice([0] * 60 + [30, 3_600]))
 
@@ -63,9 +65,10 @@ class Shoppers:
     async def start(cls, cluster, record, seed, ballast, number=0):
         self = cls()
         self.record, self.seed, self.random, names = record, seed, Random(f"{seed} {number}"), {}
-        self.own, self.common = Till(names, f"OWN {number}"), Till(names, "COMMON")
+        self.own, self.common, self.names = Till(names), Till(names), names
         self.recent, self.decided, self.in_doubt = deque(maxlen=30), [], {}
-        self.placed, self.early = set(), set()
+        for account in [*HOT_ACCOUNTS, *SHARED_CARDS]:
+            await cluster.run(f"control currency --account {account} --currency 978")
         record.apis = APIS
         rust = RustApi(record, self.note)
         await rust.open(cluster, number, ballast)
@@ -90,18 +93,21 @@ class Shoppers:
             self.in_doubt.pop(request, None)
         if attempt.is_decided():
             self.decided.append(request)
-            if request.kind in (PLACE_HOLD, PLACE_HOLD_UP_TO) and attempt.outcome == OK:
-                self.placed.add(request.id)
         elif not attempt.is_refused():
             self.in_doubt[request] = None
 
     def send(self, request):
-        # In ISO 8583 a partial reversal that finds no hold waits for it, so only after the hold is it a plain `reduce_hold`.
-        if request.kind == REDUCE_HOLD and request.hold() not in self.placed:
-            self.early.add(request)
-        carries = [api.carries(request) and not (request in self.early and isinstance(api, IsoApi)) for api in self.apis]
-        weights = [weight * does for does, weight in zip(carries, self.weights)]
-        self.random.choices(self.apis, weights)[0].send(request)
+        """A purchase goes only by ISO 8583, and so not at all while no edge is there."""
+        is_purchase = request.id in self.names
+        weights = [weight * (api.carries(request) and (isinstance(api, IsoApi) or not is_purchase))
+                   for api, weight in zip(self.apis, self.weights)]
+        if any(weights):
+            self.random.choices(self.apis, weights)[0].send(request)
+
+    def reversal_of(self, request):
+        """A plain reversal leaves a credit alone, but one by ISO 8583 would take it back."""
+        is_refund = request.kind == CREDIT and request.id in self.names
+        return request if is_refund else Request(REVERSE, request.account, request.id)
 
     async def send_for_ever(self):
         while True:
@@ -113,7 +119,7 @@ class Shoppers:
                 if not request.is_read():
                     self.recent.append(request)
                     if self.random.random() < 0.04:
-                        self.send(Request(REVERSE, request.account, request.id))
+                        self.send(self.reversal_of(request))
                 self.send(request)
             for _ in range(AGAIN_PER_TICK):
                 self.send(self.again())
@@ -130,19 +136,24 @@ class Shoppers:
             earlier = random.choice(self.decided)
             return earlier._replace(amount=7) if draw < 0.05 and earlier.kind == AUTHORIZE else earlier
         earlier = random.choice(self.recent)
-        return Request(REVERSE, earlier.account, earlier.id) if draw > 0.9 else earlier
+        return self.reversal_of(earlier) if draw > 0.9 else earlier
 
     async def finish(self):
-        """Closes the edges' APIs, and settles through the Rust client whatever is then in doubt."""
+        """Settles whatever is in doubt, and closes the APIs. Plain requests are settled last, through the Rust client."""
         if self.sender.done():
             self.sender.result()
         self.sender.cancel()
         await asyncio.sleep(0.5)
         rust, *others = self.apis
+        lines, deadline = [api for api in others if isinstance(api, IsoApi)], now() + 20 * SECOND
+        while now() < deadline and (any(api.unanswered for api in lines) or any(it.id in self.names for it in self.in_doubt)):
+            for request in [it for it in self.in_doubt if it.id in self.names][:500]:
+                self.send(request)
+            await asyncio.sleep(0.2)
         await asyncio.gather(*(api.close() for api in others))
         deadline = now() + 20 * SECOND
         while (self.in_doubt or rust.unanswered) and now() < deadline:
-            for request in list(self.in_doubt)[:2_000]:
+            for request in [it for it in self.in_doubt if it.id not in self.names][:2_000]:
                 rust.send(request)
             await asyncio.sleep(0.2)
         for card in SHARED_CARDS:

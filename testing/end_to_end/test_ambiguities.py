@@ -6,8 +6,9 @@ Every account opens with 10,000. `books` gives what has been debited and what is
 import itertools
 
 import pytest
-from clients import Line, about, leaving, message
 from processes import Cluster, eventually
+
+from clients import Line, about, leaving, message
 
 REFUND = {"f3": "200000"}
 # A terminal that gives all its messages one trace number and one retrieval number.

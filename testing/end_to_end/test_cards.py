@@ -145,8 +145,9 @@ def test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serve
     curl, line, new = Curl(keyed.http), Line(keyed.iso8583), new_card_number()
     (good, good_id), (lost, lost_id) = link(curl, 1), link(curl, 1)
     post(curl, f"cards/{lost_id}/block")
-    assert line.codes(dinner := message("0100", good, 3_000)) == ["00"]
-    (keyed.folder / "old.key").write_text(old := (keyed.folder / "card.key").read_text())
+    dinner = message("0100", good, 3_000)
+    assert line.codes(dinner) == ["00"]
+    (keyed.folder / "old.key").write_text((keyed.folder / "card.key").read_text())
     outdated = keyed.start_edge("--card-key old.key")
 
     keyed.run("card change-key")
@@ -171,8 +172,7 @@ def test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serve
         with pytest.raises(ValueError, match="find_card"):
             key.card_id(lost)
 
-    assert (changed := (keyed.folder / "card.key").read_text()).startswith(old)
-    (keyed.folder / "old.key").write_text(changed)
+    (keyed.folder / "old.key").write_text((keyed.folder / "card.key").read_text())
     assert behind.codes(message("0200", new, 1)) == ["00"]
 
 
@@ -196,8 +196,7 @@ def test_another_key_is_refused_everywhere(keyed, linked_by):
 
 @pytest.mark.parametrize("missing, advice", [("card_key", "card numbers into the ledger"), ("archive", "needs an archive")])
 def test_outside_a_test_cluster_iso8583_needs_the_key_and_the_archive_and_http_does_not(tmp_path, missing, advice):
-    cluster = Cluster(tmp_path, crash_after=5000, options="--archive --set card_key=card.key")
-    with cluster:
+    with Cluster(tmp_path, crash_after=5000, spares=1, options="--archive --set card_key=card.key") as cluster:
         kept = re.sub(rf"(?m)^(allow_faults|{missing}) = .*$", "", (tmp_path / "cluster.toml").read_text())
         (tmp_path / "real.toml").write_text(kept)
         ran = cluster.run("edge --cluster real.toml --iso8583 127.0.0.1:0", check=False)

@@ -117,7 +117,8 @@ def test_an_archive_that_begins_after_a_request_says_nothing_about_it(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options=f"{SMALL} --set feed_bytes=1MiB") as cluster:
         curl = Curl(cluster.start_edge("--archive archive").http)
         line = Line(cluster.start_edge("--archive archive").iso8583)
-        assert line.codes(sale := message("0200", card := curl.open(101), 1)) == ["00"]
+        sale = message("0200", card := curl.open(101), 1)
+        assert line.codes(sale) == ["00"]
         pay(curl, card, 1, key := new_key())
         cluster.start(LOAD)
         wait_until_forgotten(cluster, card, key)

@@ -16,7 +16,9 @@ def test_an_authorization_holds_and_its_completion_posts_once(curl, line, card):
     assert (first["t"], first["39"]) == ("0230", "00")
     assert line.ask(completion | {"t": "0221"}) == first
     assert curl.standing(card) == (6_500, 6_500, 0)
-    assert line.codes(about("0420", hold), about("0420", completion)) == ["25", "00"]
+    assert line.codes(about("0420", hold)) == ["00"]
+    assert curl.standing(card) == (6_500, 6_500, 0)
+    assert line.codes(about("0420", completion)) == ["00"]
     assert curl.standing(card) == (10_000, 10_000, 0)
 
 

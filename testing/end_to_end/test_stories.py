@@ -7,13 +7,16 @@ import random
 from dataclasses import dataclass, field
 
 import pytest
-from clients import PASSING_CODES, Curl, Line, leaving, life_cycle, message, new_key
 from processes import Cluster, eventually
 from stories import REQUESTS, Story, purchases, refunds
 
+from clients import PASSING_CODES, Curl, Line, leaving, life_cycle, message, new_key
+
 OPENING = 1_000
-# The purchases' IDs have a time this long ago, which is beyond the retry window.
-FORGOTTEN = -3_600
+# The idempotency table has space for about 45,000 requests, so that traffic soon pushes out what is older than the window.
+FORGETFUL = "--shards 1 --set id_memory=2MiB --set retry_window_millis=1000 --set enforce_retry_window=false"
+LOAD = "load --accounts 100 --opening-balance 1000000000 --limit 0 --gateways 2 --rate 10000 --seconds 600"
+FIRST_ACCOUNT = 1_001
 
 
 @dataclass
@@ -21,11 +24,10 @@ class Run:
     story: Story
     # Indexes of the story's messages. One may be missing, or come several times.
     deliveries: list[int]
-    age: int = 0
     answers: dict = field(default_factory=dict)
 
     def begin(self, account):
-        self.account, self.card, self.id = account, str(4 * 10**15 + account), life_cycle(self.age)
+        self.account, self.card, self.id = account, str(4 * 10**15 + account), life_cycle()
 
     def message(self, index):
         sent = self.story.sent[index]
@@ -83,7 +85,7 @@ class Network:
         self.batch([{"kind": "set_payment_cap", "account": it, "id": new_key(), "cap": cap} for it, cap in caps.items()])
 
     def open(self, runs):
-        for account, run in enumerate(runs, 1):
+        for account, run in enumerate(runs, FIRST_ACCOUNT):
             run.begin(account)
         opening = {"kind": "open", "balance": OPENING, "currency": 978}
         self.batch([opening | {"account": run.account, "id": new_key()} for run in runs])
@@ -120,9 +122,16 @@ class Network:
             if sent.kind in REQUESTS and allowed < sent.amount:
                 yield run.account, allowed
 
-    def play(self, runs):
+    def wait_until_forgotten(self):
+        """The command line has no archive. Once its request is forgotten, so is every earlier one."""
+        probe = f"verify --account {FIRST_ACCOUNT} --id {life_cycle()}"
+        eventually("the ledger to forget", lambda: self.cluster.request(probe)["outcome"] == "too_old")
+
+    def play(self, runs, forgets=False):
         self.open(runs)
         for turn in range(max(len(run.deliveries) for run in runs)):
+            if forgets and turn in (1, 3, 5):
+                self.wait_until_forgotten()
             due = [(run, run.deliveries[turn]) for run in runs if turn < len(run.deliveries)]
             rows = [(run, index) for run, index in due if run.story.sent[index].kind == "row"]
             messages = [(run, index) for run, index in due if run.story.sent[index].kind != "row"]
@@ -154,8 +163,17 @@ def chance():
     return random.Random(seed)
 
 
-def keyed_cluster(folder, options=""):
-    return Cluster(folder, crash_after=5000, options=f"--shards 2 --archive --set card_key=card.key {options}")
+def keyed_cluster(folder, options="--shards 2"):
+    return Cluster(folder, crash_after=5000, options=f"--archive --set card_key=card.key {options}")
+
+
+def playable():
+    """No control declines a 0200 that its hold covers."""
+
+    def is_declined_sale(sent):
+        return (sent.kind, sent.heard) == ("0200", 0)
+
+    return [story for story in purchases() + refunds() if not (story.authorized and any(map(is_declined_sale, story.sent)))]
 
 
 def test_the_stories_are_the_models():
@@ -163,13 +181,18 @@ def test_the_stories_are_the_models():
 
 
 def test_every_order_of_the_short_stories_leaves_the_networks_books(tmp_path, chance):
-    stories = [story for story in purchases() + refunds() if len(story.sent) <= 4]
+    stories = [story for story in playable() if len(story.sent) <= 4]
     with keyed_cluster(tmp_path) as cluster:
         Network(cluster, chance).play([Run(story, [*order]) for story in stories for order in story.orders()])
 
 
-@pytest.mark.parametrize("age", [0, FORGOTTEN], ids=["remembered", "forgotten"])
-def test_every_story_leaves_the_networks_books_through_losses_and_repeats(tmp_path, chance, age):
-    runs = [Run(story, with_losses_and_repeats(story, chance), age) for story in purchases() + refunds()]
+def test_every_story_leaves_the_networks_books_through_losses_and_repeats(tmp_path, chance):
     with keyed_cluster(tmp_path) as cluster:
-        Network(cluster, chance).play(runs)
+        Network(cluster, chance).play([Run(story, with_losses_and_repeats(story, chance)) for story in playable()])
+
+
+def test_the_same_holds_although_the_ledger_forgets_the_ids_between_messages(tmp_path, chance):
+    runs = [Run(story, with_losses_and_repeats(story, chance)) for story in playable()]
+    with keyed_cluster(tmp_path, FORGETFUL) as cluster:
+        cluster.start(LOAD)
+        Network(cluster, chance).play(runs, forgets=True)
