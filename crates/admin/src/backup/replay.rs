@@ -112,7 +112,13 @@ impl Backup {
         (settings.account_memory, settings.id_memory) = (2 * settings.account_memory, 2 * settings.id_memory);
         // Both ledgers are in memory for a moment.
         files.check_memory(2 * net::host::resident_memory())?;
-        let terms = Terms { shard, settings: &settings, hash_key: *hash_key, memory: &Memory::default() };
+        let terms = Terms {
+            shard,
+            settings: &settings,
+            hash_key: *hash_key,
+            memory: &Memory::default(),
+            currency: None,
+        };
         records::ledger(&old, &terms, *time)?.map_err(|misfit| BackupError::Misfit(shard, misfit))
     }
 }

@@ -6,8 +6,8 @@
 //! empty, and never from another backup. A node whose folder is empty copies from its peer, and the shard answers
 //! nothing until it has.
 //!
-//! The folders have the configuration of epoch 1. That is newer than an empty cluster's, so they refuse such an
-//! arbiter. And it is older than the real one, so they take the arbiter's word for the cuts, and not their own.
+//! The folders have the configuration of epoch 1. That is newer than an empty cluster's, so they refuse voters that
+//! have that. And it is older than the real one, so they take the voters' word for the cuts, and not their own.
 //!
 //! The configurations and the folders are functions of the backup and the cluster file alone. So each machine can
 //! restore its own node, in any order.
@@ -17,7 +17,9 @@ use std::sync::Arc;
 use config::Cluster;
 use ledger::{Ledger, Resharder};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, Recovery, Store};
-use types::{Configuration, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId, ShardMap};
+use types::{
+    Configuration, Currency, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId, ShardMap,
+};
 
 use crate::backup::{Backup, BackupError, Rebuilt, Summary};
 
@@ -67,8 +69,14 @@ impl Summary {
 }
 
 impl Backup {
-    /// Fills the data folders of `nodes`, which are on this machine. One shard is in memory at a time.
-    pub fn restore(&self, cluster: &Cluster, nodes: NodeSet) -> Result<Vec<Rebuilt>, BackupError> {
+    /// Fills the data folders of `nodes`, which are on this machine. One shard is in memory at a time. Accounts that have no
+    /// currency get the one that is given.
+    pub fn restore(
+        &self,
+        cluster: &Cluster,
+        nodes: NodeSet,
+        currency: Option<Currency>,
+    ) -> Result<Vec<Rebuilt>, BackupError> {
         let mut restored = Vec::new();
         for shard in cluster.grid.shard_ids() {
             let replicas = nodes & cluster.grid.replicas_of(shard);
@@ -78,7 +86,7 @@ impl Backup {
             let configuration = self.summary().configuration_of(FOLDERS_EPOCH, cluster, shard)?;
             let folders = replicas.iter().map(|node| self.blank_folder(cluster, node));
             let folders = folders.collect::<Result<Vec<_>, _>>()?;
-            let mut ledger = self.reshard(&configuration, shard)?;
+            let mut ledger = self.reshard(&configuration, currency)?;
             restored.push(Rebuilt { shard, stats: ledger.stats() });
             tracing::info!("writing the new shard {}", shard.0);
             let checkpoint = Arc::new(Checkpoint::first_of(
@@ -120,8 +128,9 @@ impl Backup {
     pub(crate) fn reshard(
         &self,
         configuration: &Configuration,
-        shard: ShardId,
+        currency: Option<Currency>,
     ) -> Result<Ledger, BackupError> {
+        let shard = configuration.shard;
         let (map, cut, summary) = (configuration.shard_map(), configuration.last_cut(), self.summary());
         let mut resharder = Resharder::new(
             shard,
@@ -131,6 +140,9 @@ impl Backup {
             cut,
             summary.time,
         )?;
+        if let Some(currency) = currency {
+            resharder = resharder.with_currency(currency);
+        }
         for old in map.overlap(shard, &ShardMap::new(summary.hash_key, summary.settings.shards)).iter() {
             resharder
                 .take_from(self.replay(old)?, |account| map.shard_for(account) == shard)

@@ -13,9 +13,9 @@ use config::{Address, Cluster, Draft, Override};
 use ledger::{Ledger, Memory};
 use storage::Checkpoint;
 use types::{
-    AccountId, Annotations, CardId, CardRequest, ClusterId, Currency, Entry, Epoch, Grid, HashKey,
-    Instruction, Kind, Point, Position, ReplicaId, Request, RequestId, Results, Settings, ShardId, ShardMap,
-    Slot, UnixTime,
+    AccountId, Annotations, CardId, CardRequest, ClusterId, Currency, Entry, Epoch, Event, EventClass, Grid,
+    HashKey, Instruction, Kind, Point, Position, ReplicaId, Request, RequestId, Results, Settings, ShardId,
+    ShardMap, Slot, Step, UnixTime,
 };
 
 use crate::backup::files::Writer;
@@ -96,7 +96,7 @@ fn restores(format: u32) {
     let backup = &Backup::open(place(format)).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let cluster = new_cluster(folder.path());
-    let shards = backup.restore(&cluster, GRID.nodes()).unwrap();
+    let shards = backup.restore(&cluster, GRID.nodes(), None).unwrap();
     assert_eq!(shards.iter().map(|shard| shard.stats.accounts).sum::<u64>(), ACCOUNTS);
     assert!(shards.iter().all(|shard| shard.stats.holds > 0 && shard.stats.idempotency_entries > 0));
 
@@ -104,7 +104,7 @@ fn restores(format: u32) {
     assert!(configurations.iter().all(|configuration| configuration.is_plausible()));
     for account in (1..=ACCOUNTS).map(AccountId) {
         let configuration = &configurations[configurations[0].shard_map().shard_for(account).index()];
-        let mut ledger = backup.reshard(configuration, configuration.shard).unwrap();
+        let mut ledger = backup.reshard(configuration, None).unwrap();
         let mut body = Vec::new();
         Entry::push_frame(&mut body, ReplicaId(0), &life_of(account, time_of(account.0), format));
         let retries = Entry::new(
@@ -247,6 +247,9 @@ fn life_of(account: AccountId, time: UnixTime, format: u32) -> Vec<u8> {
     if format > 1 {
         add_clearing(account, time, &mut commands);
     }
+    if format > 8 {
+        add_events(account, time, &mut commands);
+    }
     commands
 }
 
@@ -277,4 +280,21 @@ fn add_clearing(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
     }
     // The account has taken this card's key, which keeps the request on the account's shard.
     CardRequest::Link(account).request(CardId(account.0.into()), id(51), &mut [0; 8]).encode(commands);
+}
+
+/// What came with format 9: a purchase whose hold stays open with its record, and one that is posted and partly reversed.
+fn add_events(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
+    let annotations = Annotations { currency: Currency::new(978), author: "bank", ..Annotations::default() };
+    for (purchase, step, class, amount) in [
+        (60, Step::A01, EventClass::Request, 80),
+        (60, Step::A01, EventClass::Advice, 80),
+        (60, Step::P01, EventClass::Row, 30),
+        (61, Step::P01, EventClass::Advice, 50),
+        (61, Step::P01, EventClass::Reversal, 20),
+    ] {
+        Event::new(step, class, amount)
+            .request(account, RequestId::new(time.millis(), purchase), &mut [0; Event::BYTES])
+            .annotate(&annotations, &mut Vec::new())
+            .encode(commands);
+    }
 }

@@ -15,6 +15,8 @@
 mod error;
 pub(crate) mod records;
 mod shard;
+#[cfg(test)]
+mod tests;
 
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
@@ -26,7 +28,7 @@ use config::Cluster;
 pub use error::MigrateError;
 use serde::Serialize;
 use storage::{Disk, FileDisk, StoreError};
-use types::{Configuration, Epoch, ShardId, Slot};
+use types::{Configuration, Currency, Epoch, ShardId, Slot};
 
 use self::shard::Shard;
 
@@ -54,15 +56,16 @@ impl Migrated {
     }
 }
 
-/// Converts the folders of `cluster`, which are all on this machine, and fills those of its voters. Returns the shards that were not
-/// finished before.
-pub fn migrate(cluster: &Cluster) -> Result<Vec<Migrated>, MigrateError> {
+/// Converts the folders of `cluster`, which are all on this machine, and fills those of its voters. Accounts that have no currency
+/// get the one that is given. Returns the shards that were not finished before.
+pub fn migrate(cluster: &Cluster, currency: Option<Currency>) -> Result<Vec<Migrated>, MigrateError> {
     net::host::raise_descriptor_limit();
-    migrate_on(cluster, |path| Ok(FileDisk::open(path)?.reserving_space(cluster.reserve_disk)))
+    migrate_on(cluster, currency, |path| Ok(FileDisk::open(path)?.reserving_space(cluster.reserve_disk)))
 }
 
 fn migrate_on<D: Disk>(
     cluster: &Cluster,
+    currency: Option<Currency>,
     open: impl Fn(&Path) -> Result<D, StoreError> + Sync,
 ) -> Result<Vec<Migrated>, MigrateError> {
     let disks = cluster.grid.with_disks().iter().map(|it| cluster.node(it));
@@ -73,7 +76,7 @@ fn migrate_on<D: Disk>(
         data_dirs: disks.map(|it| (it.name.clone(), it.data_dir.clone())).collect(),
     };
     let folders = (0..old.shards).flat_map(|shard| old.folders_of(shard));
-    let locks = folders.map(|it| lock(&it)).collect::<Result<Vec<_>, _>>()?;
+    let locks = folders.map(|it| lock(&it.join("lock"))).collect::<Result<Vec<_>, _>>()?;
     let shards = cluster.grid.shard_ids().collect();
     let shards =
         in_parallel(net::host::usable_cores(), shards, |shard| Shard::examine(cluster, &old, shard))?;
@@ -84,7 +87,7 @@ fn migrate_on<D: Disk>(
     let shards = shards.into_iter().map(|shard| shard.open(&open)).collect::<Result<Vec<_>, _>>()?;
     let fitting = net::host::usable_memory() / cluster.budgets.total().saturating_mul(BUDGETS_FOR_A_SHARD);
     let threads = net::host::usable_cores().min(fitting as usize);
-    let shards = in_parallel(threads, shards, |shard| shard.prepare())?;
+    let shards = in_parallel(threads, shards, |shard| shard.prepare(currency))?;
     let switched = in_parallel(threads, shards, |shard| shard.switch(&open))?;
 
     let (configurations, replicas): (Vec<_>, Vec<_>) = switched.into_iter().flatten().unzip();
@@ -95,16 +98,16 @@ fn migrate_on<D: Disk>(
     Ok(configurations.iter().map(Migrated::of).collect())
 }
 
-/// Takes the lock that a process holds on its `folder` while it runs, if it has ever run there. This makes no file.
-pub fn lock(folder: &Path) -> Result<Option<File>, MigrateError> {
-    let unreadable = |cause| MigrateError::Unreadable(folder.into(), cause);
-    let file = match File::open(folder.join("lock")) {
+/// Takes the lock that a running process holds on this file or folder, unless there is none. This makes no file.
+pub fn lock(path: &Path) -> Result<Option<File>, MigrateError> {
+    let unreadable = |cause| MigrateError::Unreadable(path.into(), cause);
+    let file = match File::open(path) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
         other => other.map_err(unreadable)?,
     };
     match file.try_lock() {
         Ok(()) => Ok(Some(file)),
-        Err(TryLockError::WouldBlock) => Err(MigrateError::Running(folder.into())),
+        Err(TryLockError::WouldBlock) => Err(MigrateError::Running(path.into())),
         Err(TryLockError::Error(cause)) => Err(unreadable(cause)),
     }
 }

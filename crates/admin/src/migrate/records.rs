@@ -15,6 +15,8 @@ pub(crate) struct Terms<'a> {
     pub settings: &'a Settings,
     pub hash_key: HashKey,
     pub memory: &'a Memory,
+    /// For the accounts that have none.
+    pub currency: Option<Currency>,
 }
 
 /// A ledger with all that `old` has, which is at ledger time `time`.
@@ -35,16 +37,16 @@ pub(crate) fn ledger(
         upgraded_millis: time.millis(),
     };
     let mut builder = Builder::new(terms.shard, terms.settings, terms.hash_key, terms.memory, start)?;
-    Ok(fill(&mut builder, old).map(|()| builder.finish()))
+    Ok(fill(&mut builder, old, terms.currency).map(|()| builder.finish()))
 }
 
-fn fill(builder: &mut Builder, old: &legacy::Ledger) -> Result<(), Misfit> {
-    old.accounts().try_for_each(|it| builder.add_account(account(it)))?;
+fn fill(builder: &mut Builder, old: &legacy::Ledger, currency: Option<Currency>) -> Result<(), Misfit> {
+    old.accounts().try_for_each(|it| builder.add_account(account(it, currency)))?;
     old.cards().try_for_each(|it| builder.add_card(CardId(it.id), AccountId(it.account), it.is_blocked))?;
     old.remembered().try_for_each(|it| builder.add_answer(answer(it)))
 }
 
-fn account(old: legacy::Account) -> AccountRecord {
+fn account(old: legacy::Account, usual_currency: Option<Currency>) -> AccountRecord {
     let legacy::Account { number, balance, limit, arrears, currency, is_closed, controls, holds, profile } =
         old;
     let controls = controls.map(|it| {
@@ -63,7 +65,7 @@ fn account(old: legacy::Account) -> AccountRecord {
         let legacy::Hold { id, remaining, captured, expires_millis, day, counted, is_refund, author } = it;
         HoldRecord { id: RequestId(id), remaining, captured, expires_millis, day, counted, is_refund, author }
     });
-    let (account, currency) = (AccountId(number), currency.and_then(Currency::new));
+    let (account, currency) = (AccountId(number), currency.and_then(Currency::new).or(usual_currency));
     AccountRecord {
         account,
         balance,

@@ -8,7 +8,9 @@ use config::Cluster;
 use ledger::Memory;
 use storage::conversion::{self, Conversion, Record, Stage};
 use storage::{Checkpoint, Disk, Identity, StoreError};
-use types::{Configuration, Ended, Epoch, HashKey, Incarnation, MemberId, ReplicaId, ShardId, Slot};
+use types::{
+    Configuration, Currency, Ended, Epoch, HashKey, Incarnation, MemberId, ReplicaId, ShardId, Slot,
+};
 
 use super::MigrateError;
 use super::records::{self, Terms};
@@ -87,7 +89,7 @@ impl<'a> Shard<'a> {
 
 impl<D: Disk> Shard<'_, Replicas<D>> {
     /// Gives every replica the feed up to the cut, the new checkpoint's parts, and the record of both.
-    pub fn prepare(self) -> Result<Self, MigrateError> {
+    pub fn prepare(self, currency: Option<Currency>) -> Result<Self, MigrateError> {
         let Work::Convert(settled, configuration) = &self.work else { return Ok(self) };
         let each = |step: &dyn Fn(&Conversion<D>) -> Result<(), StoreError>| {
             self.replicas.iter().try_for_each(|(_, it)| step(it))
@@ -107,10 +109,18 @@ impl<D: Disk> Shard<'_, Replicas<D>> {
         }
 
         let (settings, hash_key) = (&configuration.settings, configuration.hash_key);
-        let terms = Terms { shard: self.id, settings, hash_key, memory: &Memory::default() };
+        let terms = Terms { shard: self.id, settings, hash_key, memory: &Memory::default(), currency };
         let time = configuration.schedule().time_of(configuration.last_slot_before());
         let mut ledger =
             records::ledger(&old, &terms, time)?.map_err(|misfit| MigrateError::Misfit(self.id.0, misfit))?;
+        let without_currency =
+            old.accounts().filter(|it| it.currency.is_none() && currency.is_none()).count();
+        if without_currency > 0 {
+            tracing::warn!(
+                "{without_currency} accounts of shard {} have no currency, and refuse any request that names one until they are given one",
+                self.id.0
+            );
+        }
         drop(old);
         let part_bytes = self.cluster.tuning.part_bytes as usize;
         let checkpoint = Checkpoint::first_of(&mut ledger, part_bytes, |id, part| {

@@ -11,7 +11,9 @@ use admin::migrate::Migrated;
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, Draft, NodeConfig, Override, VoterConfig};
 use serde_json::json;
+use types::Currency;
 
+use super::request::parse_currency;
 use crate::cluster_file::ClusterFile;
 use crate::hosts::{FIRST_PORT, addresses_on, for_voter, hosts_for_voters};
 use crate::output::{MOST_LISTED, say, table};
@@ -44,6 +46,9 @@ pub struct Args {
     /// A host for each voter: at least 2f+1 for f+1 replicas [default: up to 4f+1 of the cluster's hosts, evenly from every zone]
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     arbiter: Vec<String>,
+    /// Give this currency to every account that has none, such as 978 for the euro. Such an account refuses ISO 8583 and clearing
+    #[arg(long, value_parser = parse_currency)]
+    currency: Option<Currency>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -62,17 +67,23 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         ),
     }
     let cluster = draft.check(path)?;
-    let beside = path.parent().unwrap_or(path);
-    let _lock = old.as_ref().map(|old| admin::migrate::lock(&beside.join(old.folder()))).transpose()?;
+    // `dev` locks the folder of the cluster file, and the old arbiter its own.
+    let beside = std::path::absolute(path)?.with_file_name("");
+    let folders = iter::once(beside.clone()).chain(old.iter().map(|old| beside.join(old.folder())));
+    let _locks = folders.map(|it| admin::migrate::lock(&it)).collect::<Result<Vec<_>, _>>()?;
     let migrated = match &args.gathered {
-        Some(folder) => admin::migrate::migrate(&gathered_in(folder, &cluster)?)?,
-        None if is_on_one_host(&cluster) => admin::migrate::migrate(&cluster)?,
-        None => admin::migrate::migrate(&stopped(&cluster)?).map_err(|error| {
+        Some(folder) => admin::migrate::migrate(&gathered_in(folder, &cluster)?, args.currency)?,
+        None if is_on_one_host(&cluster) => admin::migrate::migrate(&cluster, args.currency)?,
+        None => admin::migrate::migrate(&stopped(&cluster)?, args.currency).map_err(|error| {
             anyhow::anyhow!(
                 "{error}. This cluster has several hosts, so its folders may have to be --gathered"
             )
         })?,
     };
+    ensure!(
+        args.currency.is_none() || !migrated.is_empty() || old.is_some(),
+        "the cluster has been migrated already, so no account got a currency; use `clockwork control currency`"
+    );
     // Until the file has changed, no process of this release starts.
     if old.is_some() {
         draft.write(path)?;
@@ -228,7 +239,7 @@ impl Args {
 
 /// What a `draft` that has yet to get its voters says of everything else.
 fn without_voters(draft: &Draft, path: &Path) -> anyhow::Result<Cluster> {
-    let stand_ins = addresses_on(["a.invalid", "b.invalid", "c.invalid"], FIRST_PORT)?;
+    let stand_ins = addresses_on(["voter0.invalid", "voter1.invalid", "voter2.invalid"], FIRST_PORT)?;
     let draft = (0..)
         .zip(&stand_ins)
         .fold(draft.clone(), |draft, (number, it)| draft.with_voter(number, &for_voter(it)));
@@ -286,4 +297,63 @@ fn gathered_in(folder: &Path, cluster: &Cluster) -> anyhow::Result<Cluster> {
     cluster.nodes.iter_mut().chain(&mut cluster.spares).for_each(|it| it.data_dir = folder.join(&it.name));
     cluster.voters.iter_mut().for_each(|it| it.data_dir = folder.join(&it.name));
     Ok(cluster)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        args: Args,
+    }
+
+    /// The cluster that an old file of two nodes and a spare becomes, if it has this `arbiter`. No host is looked up.
+    fn migrated(arbiter: &str, options: &[&str]) -> anyhow::Result<Cluster> {
+        let folder = tempfile::tempdir()?;
+        let path = folder.path().join(config::FILE_NAME);
+        let mut text = format!("id = '00000000000000a1'\n[arbiter]\n{arbiter}\n");
+        for (table, host) in [("nodes.r0s0", "a"), ("nodes.r1s0", "b"), ("spares.spare0", "c")] {
+            text += &format!("[{table}]\n");
+            for (key, port) in ["frames", "gateways", "transfer", "admin", "metrics"].into_iter().zip(7400..)
+            {
+                text += &format!("{key} = '{host}.invalid:{port}'\n");
+            }
+        }
+        fs::write(&path, text)?;
+        let line = [&["migrate", "--cluster", path.to_str().unwrap()], options].concat();
+        let old = OldArbiter::of(&path)?.unwrap();
+        Ok(Line::parse_from(line)
+            .args
+            .with_voters(Draft::read(&path)?.without("arbiter"), &old)?
+            .check(&path)?)
+    }
+
+    fn addresses(cluster: &Cluster) -> Vec<String> {
+        cluster.voters.iter().map(|it| it.address.to_string()).collect()
+    }
+
+    #[test]
+    fn voters_go_to_separate_hosts_with_folders_beside_the_old_arbiters_and_spares_keep_their_zone() {
+        let old = "address = 'c.invalid:7410'\ndata_dir = '/var/lib/clockwork/arbiter'\nzone = 'third'";
+        let cluster = migrated(old, &[]).unwrap();
+        assert_eq!(addresses(&cluster), ["a.invalid:7410", "b.invalid:7410", "c.invalid:7410"]);
+        assert_eq!(cluster.voters[1].data_dir, Path::new("/var/lib/clockwork/arbiter1"));
+        assert_eq!(cluster.spares[0].zone, "third");
+    }
+
+    #[test]
+    fn voters_leave_an_etcd_its_ports_and_are_never_too_few() {
+        let old = "etcd = ['https://a.invalid:7410', 'https://x.invalid:2379']\nkey = 'etcd.key'";
+        assert_eq!(
+            addresses(&migrated(old, &[]).unwrap()),
+            ["c.invalid:7410", "a.invalid:7420", "b.invalid:7410"]
+        );
+        let named = migrated(old, &["--arbiter", "x.invalid,y.invalid,c.invalid"]).unwrap();
+        assert_eq!(addresses(&named), ["x.invalid:7400", "y.invalid:7400", "c.invalid:7410"]);
+        assert!(migrated(old, &["--arbiter", "x.invalid"]).unwrap_err().to_string().contains("need from 3"));
+    }
 }

@@ -11,9 +11,10 @@ use config::{Cluster, Override};
 use harness::{Layout, LocalCluster};
 use place::Place;
 use tls::Role;
-use types::{Configuration, Epoch, Slot};
+use types::{Configuration, Currency, Epoch, Slot};
 
 use super::backup::report;
+use super::request::parse_currency;
 use crate::archive_notice::ArchiveNotice;
 use crate::cluster_file::{ClusterFile, names, select};
 
@@ -22,9 +23,9 @@ On one machine:
   clockwork restore --from PLACE --dir D [--shards P]
   clockwork dev --dir D
 On several:
-  clockwork init --no-configuration --hosts ... --arbiter HOST
+  clockwork init --no-configuration --hosts ...
   clockwork restore --from PLACE --name r0s0    on each node's host, before that node starts
-  clockwork restore --from PLACE --configuration       once, when the arbiter runs
+  clockwork restore --from PLACE --configuration       once, when all voters run
 
 Whatever the old cluster did after the backup is not in the new one. Stop the old one first.";
 
@@ -52,9 +53,12 @@ pub struct Args {
     /// Fill the data folders of these nodes of the new cluster in --cluster. They are on this machine
     #[arg(long, value_name = "NODES", value_delimiter = ',', group = "task")]
     name: Vec<String>,
-    /// Create the configurations of the new cluster in --cluster, on its running arbiter
+    /// Create the configurations of the new cluster in --cluster, on its voters, which must all run
     #[arg(long, group = "task")]
     configuration: bool,
+    /// Give this currency to every account that has none, such as 978 for the euro. With --name, give every node the same
+    #[arg(long, value_parser = parse_currency, conflicts_with = "configuration")]
+    currency: Option<Currency>,
     #[command(flatten)]
     cluster: ClusterFile,
     #[command(flatten)]
@@ -83,7 +87,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let nodes = select(&cluster, args.name.iter().map(String::as_str))? & cluster.grid.nodes();
         ensure!(!nodes.is_empty(), "a spare starts with an empty folder; name a node");
         (
-            backup.restore(&cluster, nodes)?,
+            backup.restore(&cluster, nodes, args.currency)?,
             format!("Restored {}, which can now start.", names(&cluster, nodes)),
         )
     };
@@ -108,7 +112,7 @@ impl Args {
             .without_configuration();
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
-        let rebuilt = backup.restore(cluster, grid.nodes())?;
+        let rebuilt = backup.restore(cluster, grid.nodes(), self.currency)?;
         self.notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
         arbiter::initialize_with(cluster, &backup.summary().configurations_for(cluster)?)?;
         Ok(rebuilt)
@@ -164,7 +168,7 @@ fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNoti
 /// The offset depends on the backup's time, so it tells one backup's configurations from another's.
 fn ensure_is_restored(found: &Configuration, slot_offset: u64) -> anyhow::Result<()> {
     const ADVICE: &str = "start again from `clockwork init --no-configuration`";
-    ensure!(found.epoch > Epoch(0), "the arbiter has the configuration of an empty cluster; {ADVICE}");
+    ensure!(found.epoch > Epoch(0), "the voters have the configuration of an empty cluster; {ADVICE}");
     ensure!(
         found.slot_offset == slot_offset,
         "this cluster is not new, and was not restored from this backup; {ADVICE}"

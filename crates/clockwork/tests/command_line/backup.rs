@@ -166,6 +166,8 @@ fn verifying_finds_every_file_that_is_altered_missing_or_swapped() {
     let files: Vec<_> = fs::read_dir(&saved).unwrap().map(|file| file.unwrap().path()).collect();
     let mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
     assert!(files.len() > 4 && mode(&saved) == 0o700 && files.iter().all(|file| mode(file) == 0o600));
+    // The claim only keeps a second backup out of the place.
+    let files: Vec<_> = files.iter().filter(|file| !file.ends_with("claim")).collect();
     for (file, other) in files.iter().zip(files.iter().cycle().skip(1)) {
         let whole = fs::read(file).unwrap();
         let mut flipped = whole.clone();

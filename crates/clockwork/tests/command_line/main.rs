@@ -20,6 +20,7 @@ mod large_clusters;
 mod layouts;
 mod logs;
 mod losses;
+mod migration;
 mod monitoring;
 mod operating;
 mod parts;

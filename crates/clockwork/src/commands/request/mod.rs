@@ -236,7 +236,7 @@ impl Described {
     }
 }
 
-fn parse_currency(text: &str) -> Result<Currency, &'static str> {
+pub fn parse_currency(text: &str) -> Result<Currency, &'static str> {
     text.parse().ok().and_then(Currency::new).ok_or("give its number in ISO 4217, such as 978 for the euro")
 }
 
