@@ -107,10 +107,13 @@ fn it_has_a_card_key_an_archiver_and_an_edge_that_status_watches() {
         clockwork(folder, "lookup --archive archive --account 7").stdout.contains("open").then_some(())
     });
     status_when(folder, "the edge", |status| status["edges"][0]["state"] == "serving");
+    status_when(folder, "the archiver", |status| status["archivers"][0]["state"] == "serving");
 
     let table = dev.wait_for("PROCESS");
-    let pid = table.lines().find_map(|line| line.strip_prefix("edge ")?.split_whitespace().next());
-    signal(pid.unwrap().parse().unwrap(), Signal::KILL);
-    status_when(folder, "the edge's end", |status| status["edges"][0]["state"] == "down");
-    clockwork(folder, "status").says("edge: cannot reach it");
+    for name in ["edge ", "archiver "] {
+        let pid = table.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next());
+        signal(pid.unwrap().parse().unwrap(), Signal::KILL);
+    }
+    status_when(folder, "the archiver's end", |status| status["archivers"][0]["state"] == "down");
+    clockwork(folder, "status").says("edge: cannot reach it").says("no archiver runs");
 }

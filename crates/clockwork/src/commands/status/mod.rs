@@ -1,6 +1,7 @@
 //! `clockwork status`. It prints whatever it finds, and succeeds only if every shard serves, gateways have a router, and the
 //! voters have a quorum.
 
+mod archivers;
 mod copies;
 mod edges;
 mod extremes;
@@ -19,6 +20,7 @@ use server::admin::{self, AdminError, Lineup, ProcessReport};
 use tls::{Credentials, Role};
 use types::{MemberId, NodeId, NodeSet, ShardId, ShardSet};
 
+use self::archivers::Archiving;
 use self::edges::Edge;
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::{MOST_LISTED, count, say, size, table};
@@ -67,6 +69,7 @@ struct Overview<'a> {
     arbiter: Result<Vec<Report>, ArbiterError>,
     voters: Vec<VoterStatus>,
     edges: Vec<Edge<'a>>,
+    archiving: Option<Archiving>,
     /// The processes that have a replica, or should have.
     nodes: Vec<(NodeId, Found)>,
     routers: Vec<(NodeId, Found)>,
@@ -85,6 +88,7 @@ impl<'a> Overview<'a> {
                 scope.spawn(|| arbiter::connect(cluster, operator.clone()).report_all(cluster.grid));
             let voters = scope.spawn(|| arbiter::connect(cluster, operator.clone()).survey());
             let edges: Vec<_> = cluster.edges.iter().map(|edge| scope.spawn(|| Edge::ask(edge))).collect();
+            let archiving = scope.spawn(|| Archiving::look(cluster));
             let found = survey_patiently(cluster.grid.processes(), |process, timeout| {
                 admin::Line::with_timeout(cluster, process, timeout)?.process_status()
             });
@@ -97,7 +101,8 @@ impl<'a> Overview<'a> {
             let edges =
                 edges.into_iter().map(|it| it.join().expect("asking an edge does not panic")).collect();
             let voters = voters.join().expect("asking the voters does not panic");
-            Self { cluster, arbiter, voters, edges, nodes, routers, spares, lineups, shards }
+            let archiving = archiving.join().expect("reading the archive does not panic");
+            Self { cluster, arbiter, voters, archiving, edges, nodes, routers, spares, lineups, shards }
         })
     }
 
@@ -187,6 +192,7 @@ impl<'a> Overview<'a> {
             "spares": spares,
             "voters": self.voters_to_json(),
             "edges": self.edges.iter().map(Edge::to_json).collect::<Vec<_>>(),
+            "archivers": self.archiving.as_ref().map(Archiving::to_json).unwrap_or_default(),
             "notes": self.notes(),
         })
     }
@@ -272,7 +278,7 @@ impl<'a> Overview<'a> {
         format!("{} accounts.", count(accounts.sum()))
     }
 
-    /// A row for each of the `listed` processes, and for each voter and edge.
+    /// A row for each of the `listed` processes, and for each voter, edge and archiver.
     fn table(&self, listed: NodeSet) -> String {
         // A shard's replicas stand together, as their epochs, slots and digests are to be compared.
         let mut nodes: Vec<_> = self.nodes.iter().collect();
@@ -315,7 +321,9 @@ impl<'a> Overview<'a> {
         let header =
             ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG", "VERSION"];
         let edges = self.edges.iter().map(|edge| row([edge.config.name.clone(), edge.state.into()]));
-        table(header, nodes.chain(voters).chain(edges))
+        let archivers = self.archiving.iter().flat_map(Archiving::archivers);
+        let archivers = archivers.map(|(it, state)| row([format!("archiver {}", it.name), state.into()]));
+        table(header, nodes.chain(voters).chain(edges).chain(archivers))
     }
 
     /// A line for each thing that is out of the ordinary.
@@ -339,6 +347,7 @@ impl<'a> Overview<'a> {
         notes.extend(
             self.edges.iter().filter_map(|it| Some(format!("{}: {}", it.config.name, it.trouble.as_ref()?))),
         );
+        notes.extend(self.archiving.iter().flat_map(Archiving::notes));
         notes
     }
 
