@@ -28,8 +28,18 @@ def pages(cluster, card):
 
 
 @pytest.fixture
-def metrics(pages):
-    return "".join(pages)
+def metrics(pages, cluster):
+    """Those and a voter's."""
+    return "".join(pages) + urlopen(cluster.status()["voters"][0]["metrics_url"]).read().decode()
+
+
+@pytest.fixture
+def other_metrics(cluster, card, tmp_path):
+    """An edge's, once it has answered a request, and an archiver's."""
+    archiver = cluster.start(f"archive --to {tmp_path} --metrics 127.0.0.1:0")
+    urls = cluster.status()["edges"][0]["metrics_url"], archiver.wait_for(r"metrics at (\S+)\n")[1]
+    yield "".join(urlopen(url).read().decode() for url in urls)
+    archiver.kill()
 
 
 def test_the_metrics_follow_prometheus_conventions(pages):
@@ -50,7 +60,8 @@ def test_every_alert_is_seen_both_firing_and_silent():
     assert [name for name, _ in groupby(firing)] == ALERTS
 
 
-def test_every_metric_and_label_in_a_rule_is_exported(metrics):
+def test_every_metric_and_label_in_a_rule_is_exported(metrics, other_metrics):
+    metrics += other_metrics
     for name, label, values in re.findall(r'\b(clockwork_\w+)(?:\{(\w+)=~?"(.*?)"\})?', RULES):
         for value in values.split("|"):
             labels = rf'\{{.*\b{label}="{value}"' if label else "[ {]"

@@ -29,7 +29,8 @@ class Cluster:
         hosts = lambda names, first: ','.join(f'127.0.0.{first + n}' for n in range(len(names)))
         s.cli('init', '--hosts', hosts(s.nodes, 10), *(['--arbiter', hosts(range(voters), 2)] if voters else []), '--replicas', replicas, '--port', port,
               *(['--spares', hosts(s.spares, 100)] if spares else []), *(['--routers', hosts(s.routers, 150)] if routers else []),
-              *([] if init else ['--no-configuration']), *[x for k, v in sets.items() for x in ('--set', f'{k}={v}')], check=True)
+              *([] if init else ['--no-configuration']), *(['--no-archive'] if sets['allow_faults'] == 'false' else []),
+              *[x for k, v in sets.items() for x in ('--set', f'{k}={v}')], check=True)
         s.text = open(s.file).read(); s.id = int(re.search(r'^id = "(\w+)"', s.text, re.M)[1], 16)
         s.voters = ['arbiter'] if voters == 1 else re.findall(r'^\[voters\.(\w+)\]', s.text, re.M)
     def address(s, name, what):

@@ -31,7 +31,7 @@ scenarios! {
         harness.expect_service()?;
         harness.kill("r1s0");
         harness.start("arbiter")?;
-        harness.expect_log("r0s0", "the arbiter has no configuration")?;
+        harness.expect_log("r0s0", "it has lost its disk")?;
         harness.expect_no_service("r0s0")?;
         ensure!(harness.operate(&["recover", "rebuild-configuration"]).is_err(), "a configuration was rebuilt without r1s0");
         harness.start("r1s0")?;

@@ -79,6 +79,9 @@ scenarios! {
         }
         ["till-7", "issuer", "r1s0", "arbiter"].iter().try_for_each(|name| expect_no_operator(harness, name))?;
         ["till-7", "issuer", "operator", "arbiter"].iter().try_for_each(|name| expect_no_node(harness, name))?;
+        // The voters' own key may propose any record, as they finish the rounds that others leave.
+        ["till-7", "issuer", "r1s0"].iter().try_for_each(|name| expect_no_rebuild(harness, name))?;
+        ["till-7", "issuer", "operator"].iter().try_for_each(|name| expect_no_swap(harness, name))?;
         harness.expect_undisturbed(before)
     }
 
@@ -215,7 +218,7 @@ fn expect_only_payments(harness: &mut Harness, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// The holder can neither inject a fault nor create the configuration.
+/// The holder cannot inject a fault.
 fn expect_no_operator(harness: &mut Harness, name: &str) -> Result<()> {
     let cluster =
         harness.cluster().clone().speaking_as(Some(harness.cluster().certificates.folder.holder(name)));
@@ -223,24 +226,30 @@ fn expect_no_operator(harness: &mut Harness, name: &str) -> Result<()> {
         let outcome = admin::set_disk_fault(&cluster, NodeId(0), storage::DiskFault::FailSync);
         ensure!(outcome.is_err(), "{name} injected a fault");
         Ok(matches!(outcome, Err(admin::AdminError::Unreachable { cause: NetError::WrongRole(_), .. })))
-    })?;
+    })
+}
+
+fn expect_no_rebuild(harness: &mut Harness, name: &str) -> Result<()> {
     let stored = configuration(harness)?;
     let forged = Configuration { epoch: stored.epoch.next(), ..stored };
-    let created = arbiter::connect(&cluster, credentials(harness, name)?).rebuild(&[forged]);
+    let created = arbiter::connect(harness.cluster(), credentials(harness, name)?).rebuild(&[forged]);
     ensure!(created.is_err(), "the arbiter took a configuration from {name}");
     Ok(())
 }
 
-/// The holder can neither call a node for keys or state, nor swap the configuration.
+/// The holder cannot call a node for keys or state.
 fn expect_no_node(harness: &mut Harness, name: &str) -> Result<()> {
     let (cluster, holder) = (harness.cluster().clone(), credentials(harness, name)?);
     let (address, server) = (cluster.node(NodeId(0)).transfer.resolve()?, cluster.identity_of(NodeId(0)));
     let dialled = Connection::dial(address, &server, server::PEER_TERMS, &holder);
     ensure!(matches!(dialled, Err(NetError::WrongRole(_))), "{name} called a node: {dialled:?}");
+    Ok(())
+}
 
+fn expect_no_swap(harness: &mut Harness, name: &str) -> Result<()> {
     let stored = configuration(harness)?;
     let swap = ArbiterRequest::Swap(Configuration { epoch: stored.epoch.next(), ..stored.clone() });
-    let reply = arbiter::connect(&cluster, holder).ask(&swap);
+    let reply = arbiter::connect(harness.cluster(), credentials(harness, name)?).ask(&swap);
     ensure!(reply.is_err() && configuration(harness)? == stored, "{name} swapped the configuration");
     Ok(())
 }
