@@ -23,7 +23,7 @@ pub(super) fn get(path: &str, store: &Store, shards: u16, credentials: &Credenti
                 "In how many of them the latest record names this run of the voter",
                 named,
             );
-            page.counter("voter_syncs_total", "How often the voter has synced its log", store.syncs());
+            page.counter("voter_syncs", "How often the voter has synced its log", store.syncs());
             let expires =
                 credentials.certificate().expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
             page.gauge(
