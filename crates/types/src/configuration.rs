@@ -53,7 +53,7 @@ pub struct Configuration {
     pub slot_offset: u64,
     /// The latest epochs that ended, oldest first, with no gaps.
     pub ended: Vec<Ended>,
-    /// The first of the epochs before those that ended in a loss. Only readers of the feed go by it.
+    /// The first of the epochs before those that ended in a loss. Only the archiver and readers of the feed go by it.
     pub first_old_loss: Option<Ended>,
     /// The fingerprints of the configurations that it comes from, oldest first, up to that of the last epoch.
     pub lineage: Vec<Fingerprint>,

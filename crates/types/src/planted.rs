@@ -56,8 +56,8 @@ pub enum Bug {
     TrustArrivalWhileListening,
     /// Rule 14: a shard keeps its lag although another has been set to the wall clocks.
     StayBehindAnotherShardsStep,
-    /// Rule 14: a shard without voters steps to its wall clocks as early as the voters do.
-    StepBeforeVoters,
+    /// Rule 14: a shard without pacers steps to its wall clocks as early as the pacers do.
+    StepBeforePacers,
     /// Rule 5: a witness never asks the arbiter for the time.
     WitnessNeverAsksTime,
     /// Rule 6: joiners alone may make up a shard's new replicas.

@@ -27,7 +27,7 @@ const WRONG_BEHIND: Duration = Duration::from_secs(1);
 /// The same for one that is ahead. This is more, because a clock that is set back closes no slot until it has
 /// made up the step, and a leap second should not cause that.
 const WRONG_AHEAD: Duration = Duration::from_secs(3);
-/// Within this time every voter has heard of a step, and has been heard again.
+/// Within this time every pacer has heard of a step, and has been heard again.
 const STEP_SPREADS_IN: Duration = Duration::from_secs(1);
 
 /// A clock that gives way to other shards in a tie runs slower by one part in this many.
@@ -35,7 +35,7 @@ const GIVE_WAY_BY: u32 = 8;
 
 /// The slot clocks that a node steers by, one for each machine. Its own may be among them.
 #[derive(Clone, Copy)]
-pub struct Voters<'a> {
+pub struct Pacers<'a> {
     /// Those that all shards steer by.
     pub all: &'a [Estimate],
     /// Those of its own shard's members.
@@ -66,29 +66,29 @@ impl SlotClock {
     }
 
     /// Corrects the clock, once in each `period`.
-    pub fn steer(&mut self, now: Moment, period: Duration, voters: Voters<'_>, walls: Estimate) {
+    pub fn steer(&mut self, now: Moment, period: Duration, pacers: Pacers<'_>, walls: Estimate) {
         let own = self.time(now);
-        let longest_lag = self.longest_lag(now, voters, walls);
+        let longest_lag = self.longest_lag(now, pacers, walls);
         let is_plausible =
             |time: UnixTime| walls.earliest - time <= longest_lag && time - walls.latest <= WRONG_AHEAD;
         if Bug::FollowFastestClock.is_planted() && is_plausible(own) {
-            return self.set(now, voters.all.iter().map(|it| it.nearest(own)).fold(own, UnixTime::max));
+            return self.set(now, pacers.all.iter().map(|it| it.nearest(own)).fold(own, UnixTime::max));
         }
         // A reading that may have been delayed pulls only as far as the delay cannot explain.
         let middle_of = |clocks: &[Estimate]| {
             middle(clocks.iter().map(|it| it.nearest(own)).filter(|&time| is_plausible(time)))
         };
-        let here = middle_of(voters.own_shard).map(|middle| choose(middle, walls));
-        let median = if voters.include_other_shards {
-            middle_of(voters.all).map(|all| give_way(all, here, period))
+        let here = middle_of(pacers.own_shard).map(|middle| choose(middle, walls));
+        let median = if pacers.include_other_shards {
+            middle_of(pacers.all).map(|all| give_way(all, here, period))
         } else {
-            middle_of(voters.all).map(|all| choose(all, walls))
+            middle_of(pacers.all).map(|all| choose(all, walls))
         };
         let Some(median) = median.or(is_plausible(own).then_some(own)) else {
             return self.set(now, walls.earliest);
         };
-        let is_shared = voters.include_other_shards
-            || (voters.has_other_shards && !Bug::HurryWhenOtherShardsAreSilent.is_planted());
+        let is_shared = pacers.include_other_shards
+            || (pacers.has_other_shards && !Bug::HurryWhenOtherShardsAreSilent.is_planted());
         let gap = difference(walls.nearest(median).0, median.0);
         self.set(now, shifted(median, pull(gap, period, is_shared)));
     }
@@ -96,19 +96,19 @@ impl SlotClock {
     /// How far a slot clock may be behind the wall clocks.
     ///
     /// Each shard hears other wall clocks, so a lag near [`WRONG_BEHIND`] is too long for only some. If those stepped alone,
-    /// the shards would be a second apart until the rest had crept up. So the voters step first, and one takes all with it.
-    fn longest_lag(&mut self, now: Moment, voters: Voters<'_>, walls: Estimate) -> Duration {
-        if !voters.include_other_shards {
+    /// the shards would be a second apart until the rest had crept up. So the pacers step first, and one takes all with it.
+    fn longest_lag(&mut self, now: Moment, pacers: Pacers<'_>, walls: Estimate) -> Duration {
+        if !pacers.include_other_shards {
             return WRONG_BEHIND;
         }
         let nearly_wrong = WRONG_BEHIND - TOLERANCE;
-        let has_voter_stepped = voters.all.iter().any(|it| walls.agrees_with(it.earliest));
-        if has_voter_stepped && walls.earliest - self.time(now) > nearly_wrong {
+        let has_pacer_stepped = pacers.all.iter().any(|it| walls.agrees_with(it.earliest));
+        if has_pacer_stepped && walls.earliest - self.time(now) > nearly_wrong {
             self.steps_until = now + STEP_SPREADS_IN;
         }
         if now < self.steps_until && !Bug::StayBehindAnotherShardsStep.is_planted() {
             nearly_wrong
-        } else if voters.include_own_shard || Bug::StepBeforeVoters.is_planted() {
+        } else if pacers.include_own_shard || Bug::StepBeforePacers.is_planted() {
             WRONG_BEHIND
         } else {
             WRONG_BEHIND + TOLERANCE
@@ -144,7 +144,7 @@ fn pull(gap: i64, period: Duration, is_shared: bool) -> i64 {
 }
 
 /// Between the middle two of `all` shards' clocks, every shard takes the earlier, whatever its own wall clocks say. But
-/// half of the voters may be one shard that is wrong, and a step back from `here` would stall this one. So it only slows.
+/// half of the pacers may be one shard that is wrong, and a step back from `here` would stall this one. So it only slows.
 fn give_way(all: Estimate, here: Option<UnixTime>, period: Duration) -> UnixTime {
     let slowed = here.map(|here| shifted(all.nearest(here), -((period / GIVE_WAY_BY).as_nanos() as i64)));
     slowed
@@ -178,8 +178,8 @@ mod tests {
         shifted(NOON, millis * 1_000_000)
     }
 
-    fn only_shard(all: &[Estimate]) -> Voters<'_> {
-        Voters {
+    fn only_shard(all: &[Estimate]) -> Pacers<'_> {
+        Pacers {
             all,
             own_shard: all,
             include_other_shards: false,

@@ -21,7 +21,7 @@ use types::{Configuration, Moment, ReplicaId, Slot, UnixTime};
 
 use super::wall_clocks::RECENT_FOR;
 use super::{Node, Role, ShardState};
-use crate::clock::{Estimate, Reading, VOTERS, Vote, Voters, difference, shifted, time_to_part};
+use crate::clock::{Estimate, PACERS, Pacers, Reading, Vote, difference, shifted, time_to_part};
 use crate::{Now, Timing};
 
 /// A node whose own wall clock is further than this ahead of its slot clock is in doubt.
@@ -167,26 +167,26 @@ impl Node {
             heard.extend(&self.other_clocks);
         }
         heard.sort_unstable_by_key(|vote| (!vote.is_member, vote.shard, self.cx.grid().rank_of(vote.node)));
-        let count = heard.iter().filter(|vote| vote.is_member).count().clamp(1, VOTERS);
-        let mut voters: Vec<_> = heard.iter().take(count).map(estimate).collect();
+        let count = heard.iter().filter(|vote| vote.is_member).count().clamp(1, PACERS);
+        let mut pacers: Vec<_> = heard.iter().take(count).map(estimate).collect();
         let include_other_shards = heard.iter().take(count).any(|vote| vote.shard != self.shard());
         let include_own_shard = heard.iter().take(count).any(|vote| vote.shard == self.shard());
         let walls = self.walls(now);
         if heard.first().is_some_and(|first| !first.is_member && first.node == self.cx.config.me) {
             self.clock.catch_up(now.monotonic, walls);
-            voters.clear();
+            pacers.clear();
         }
         if Bug::TrustOneClock.is_planted() {
             self.clock.set(now.monotonic, now.wall);
         } else if !self.report.standing.is_member() && Bug::JoinerClockNeverStepsBack.is_planted() {
             let own = self.clock.time(now.monotonic);
-            self.clock.set(now.monotonic, voters.first().map_or(own, |first| own.max(first.earliest)));
+            self.clock.set(now.monotonic, pacers.first().map_or(own, |first| own.max(first.earliest)));
         } else {
             self.clock.steer(
                 now.monotonic,
                 self.cx.timing.slot,
-                Voters {
-                    all: &voters,
+                Pacers {
+                    all: &pacers,
                     own_shard: &own_shard,
                     include_other_shards,
                     include_own_shard,
@@ -259,11 +259,11 @@ impl Node {
             && !Bug::WaitForClosedSlots.is_planted()
     }
 
-    /// How many nanoseconds the farthest slot clock is ahead of this one, among its peers' and the voters' of other shards.
+    /// How many nanoseconds the farthest slot clock is ahead of this one, among its peers' and the pacers' of other shards.
     /// A reading counts only for what its time on the way cannot explain.
     pub(super) fn worst_skew(&self, now: Now) -> i64 {
-        let (own, voters) = (self.clock_reading(now), self.other_clocks.iter().filter(|vote| vote.is_member));
-        let skews = voters.map(|vote| difference(vote.reading.estimate(now.monotonic).nearest(own).0, own.0));
+        let (own, pacers) = (self.clock_reading(now), self.other_clocks.iter().filter(|vote| vote.is_member));
+        let skews = pacers.map(|vote| difference(vote.reading.estimate(now.monotonic).nearest(own).0, own.0));
         skews.chain([self.peers.worst_skew()]).max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
     }
 

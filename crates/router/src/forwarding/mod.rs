@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use protocol::clock::{CANDIDATES, VOTERS, Vote, median_time};
+use protocol::clock::{CANDIDATES, PACERS, Vote, median_time};
 use protocol::transport::session::{DialId, SessionHeader};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
 use serde::{Deserialize, Serialize};
@@ -301,9 +301,9 @@ impl Forwarder {
 
     /// Goes through the first nodes, in the [order](Grid::rank_of) that all processes share, until enough have a vote.
     fn choose_clock_sources(&mut self) {
-        let (routes, mut candidates, mut voters) = (self.candidate_routes(), CANDIDATES, VOTERS);
+        let (routes, mut candidates, mut pacers) = (self.candidate_routes(), CANDIDATES, PACERS);
         for route in &mut self.routes[routes] {
-            route.choose_clock_sources(&mut self.cx, &mut candidates, &mut voters);
+            route.choose_clock_sources(&mut self.cx, &mut candidates, &mut pacers);
         }
     }
 
@@ -366,7 +366,7 @@ impl Forwarder {
     pub fn slot_clocks(&self) -> impl Iterator<Item = Vote> {
         let heard =
             || self.routes[self.candidate_routes()].iter().flat_map(|route| route.slot_clocks(&self.cx));
-        let mut members = heard().filter(|vote| vote.is_member).take(VOTERS).peekable();
+        let mut members = heard().filter(|vote| vote.is_member).take(PACERS).peekable();
         let first = if members.peek().is_none() { heard().next() } else { None };
         members.chain(first)
     }

@@ -217,10 +217,10 @@ impl Route {
         self.targets.iter().find(|it| it.is_local()).and_then(Target::top_senders).unwrap_or_default()
     }
 
-    /// Takes clock sources from its first replicas, while `candidates` and `voters` are still wanted, and counts those down.
+    /// Takes clock sources from its first replicas, while `candidates` and `pacers` are still wanted, and counts those down.
     ///
-    /// Shards part if they count different voters. So no other target, such as one that was once probed, takes a holder's turn.
-    pub fn choose_clock_sources(&mut self, cx: &mut Context, candidates: &mut usize, voters: &mut usize) {
+    /// Shards part if they count different pacers. So no other target, such as one that was once probed, takes a holder's turn.
+    pub fn choose_clock_sources(&mut self, cx: &mut Context, candidates: &mut usize, pacers: &mut usize) {
         let holders = match Bug::ProbeCrowdsOutAClock.is_planted() {
             true => self.targets.iter().take(cx.config.grid.replicas.into()).map(|it| it.id).collect(),
             false => self.holders(cx),
@@ -228,10 +228,10 @@ impl Route {
         self.clock_sources = ReplicaSet::EMPTY;
         for index in 0..self.targets.len() {
             let id = self.targets[index].id;
-            if holders.contains(id) && (*candidates).min(*voters) > 0 {
+            if holders.contains(id) && (*candidates).min(*pacers) > 0 {
                 self.activate(cx);
                 *candidates -= 1;
-                *voters -= usize::from(self.targets[index].may_vote(cx, self.members.contains(id)));
+                *pacers -= usize::from(self.targets[index].may_vote(cx, self.members.contains(id)));
                 self.clock_sources = self.clock_sources.with(id);
             }
         }
@@ -421,19 +421,19 @@ impl Route {
         let is_local = choice.is_some_and(|index| self.targets[index].is_local());
         let is_check_due = std::mem::take(&mut self.is_check_due);
         for (index, target) in self.targets.iter_mut().enumerate() {
-            let is_voter = self.clock_sources.contains(target.id);
+            let is_pacer = self.clock_sources.contains(target.id);
             let ping_every = if is_local && !Bug::PingPeers.is_planted() {
                 // The path to a peer is left to the frames. Among other datagrams, K losses in a row could take them all.
                 Duration::MAX
             } else if !holders.contains(target.id) {
                 // A replica whose set has been removed is only waited for, and a probe is asked only once.
                 Duration::MAX
-            } else if is_voter && cx.is_setting_clock {
+            } else if is_pacer && cx.is_setting_clock {
                 timing.ping_for_clock
             } else if choice.is_none() && !Bug::WaitForNews.is_planted() {
                 // A replica tells of a change only once, and that datagram may be lost.
                 timing.ping_again
-            } else if is_voter || is_check_due {
+            } else if is_pacer || is_check_due {
                 timing.ping
             } else {
                 Duration::MAX

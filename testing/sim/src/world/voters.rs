@@ -157,7 +157,7 @@ impl Parameters {
 
     /// How many voters may be behind at once.
     pub fn voter_faults(&self) -> u8 {
-        register::tolerance(self.voters.len(), self.settings.min_copies)
+        register::tolerance(self.voters.len(), self.grid.replicas)
     }
 }
 
