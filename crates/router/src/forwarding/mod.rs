@@ -229,7 +229,8 @@ impl Forwarder {
     /// Takes a request for `shard`. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).
     #[inline]
     pub fn handle_request(&mut self, shard: ShardId, ticket: Ticket, request: Request<'_>) {
-        if request.id.millis() < self.oldest_id_millis && !request.kind.is_read() && !request.kind.is_late() {
+        if request.id.millis() < self.oldest_id_millis && request.takes_id_memory() && !request.kind.is_late()
+        {
             return self.refused.push((ticket, Outcome::TOO_OLD));
         }
         if let Err(refusal) = self.routes[shard.index()].accept(&mut self.cx, ticket, request) {
