@@ -1,8 +1,12 @@
 //! Seeing, restarting, adding, replacing and removing the voters of a running cluster.
 
+use std::time::Duration;
+
 use harness::Layout;
 use harness::rig::Harness;
+use protocol::Holdup;
 use serde_json::{Value, json};
+use types::Grid;
 
 use crate::support::{Background, CommandLine, PAIR, R1S0, eventually, status_when};
 
@@ -83,4 +87,27 @@ fn a_shard_fails_over_with_voters_none_of_which_it_began_with() {
     drop(added);
     harness.kill(R1S0);
     assert_eq!(harness.decide("authorize --account 1 --amount 1").exits(0).json()["balance"], 999);
+}
+
+#[test]
+fn without_voters_a_whole_shard_serves_on_and_one_with_a_replica_away_stops() {
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("replace_after_millis", 600_000);
+    let mut harness = Harness::started(&layout.set("crash_after", 700).set("skew_bound_micros", 100_000));
+    let (voters, pay) = (["arbiter0", "arbiter1", "arbiter2"], "authorize --account 1 --amount 1");
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness.run("wait --seconds 90").exits(0);
+
+    harness.kill_together(voters);
+    std::thread::sleep(Duration::from_secs(6));
+    harness.decide(pay).exits(0);
+
+    harness.start_all().unwrap();
+    harness.kill("r1s0");
+    harness.decide(pay).exits(0);
+    harness.kill_together(voters);
+    harness.wait_until("r0s0", "its lease to end", |it| it.holdup == Some(Holdup::Lease)).unwrap();
+    assert!(matches!(harness.run(pay).code, Some(4 | 5)));
+
+    voters.into_iter().for_each(|voter| harness.start(voter).unwrap());
+    harness.decide(pay).exits(0);
 }

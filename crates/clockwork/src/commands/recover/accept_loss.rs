@@ -213,8 +213,8 @@ fn explain_refusal(
         ),
         LossRefusal::Unlisted(replicas) => anyhow!(
             "shard {number} cannot go on from the folder of {}, which it stopped counting on while it had all its replicas; its members \
-             need no lease, so they may still be answering out of reach. Nothing was changed; start one of them with its data folder, \
-             however old, or restore a backup",
+             need no lease, so they may still be answering out of reach. Nothing was changed; turn them off, and then start one of \
+             them with its data folder, however old, or restore a backup",
             names(cluster, cluster.grid.nodes_of(shard, replicas))
         ),
         LossRefusal::NoLog => {

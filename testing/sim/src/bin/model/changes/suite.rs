@@ -31,13 +31,13 @@ const WALKED_FILES: [&[File]; 14] = [
 
 /// Those for which every run is tried.
 pub const SEARCHED: [Bounds; 7] = [
-    Bounds::least(SPARE_ADDED),
-    Bounds::least(SPARE_REMOVED),
+    Bounds { epochs: 4, ..Bounds::least(SPARE_ADDED) },
+    Bounds { epochs: 4, ..Bounds::least(SPARE_REMOVED) },
     Bounds::least(REPLICA_ADDED),
     Bounds::least(REPLICA_REMOVED),
     Bounds { losses: 1, gives_up: true, ..Bounds::least(SPARE_ADDED) },
     Bounds { restarts: 1, losses: 1, replaces: true, ..Bounds::least(ONE_SPARE) },
-    Bounds { epochs: 5, replaces: true, ..Bounds::least(TWO_SPARES) },
+    Bounds { epochs: 5, replaces: true, ..Bounds::least(ONE_SPARE) },
 ];
 
 /// Those that are only walked through.
