@@ -47,8 +47,6 @@ A former replica's folder leaves the list in the very swap that makes the shard 
 The model of doubts is deleted. The model of changes now checks Rule 20: it runs the shipped `plan` and `lease`, each member's lease is part of its state, and the operator accepts a loss without turning anything off.
 The old model took a silent member to be off. It takes the arbiter to be one register, which is what the voters' own model checks. It has no clocks, so it assumes that a fence outlasts a lease.
 
-MODEL
-
 The tests demand that walks catch members that answer without a lease, new members that do not wait, and a loss from an unlisted folder.
 
     cargo xtask model --only "Rule 20"
@@ -60,8 +58,6 @@ The simulator runs the shipped `Voter`, `Steward` and `Proposer` over its own ne
 The scenarios of Rules 20 and 21 were ported, and keep their names. Where one put the arbiter back, it now cuts one voter off for a while, puts a second back and cuts off the third, so that the two which are heard are a majority that
 knows nothing. 31 of them fail if a plain majority is taken for a quorum, among them those of the four ways to lose answers. Three scenarios changed their promise: `rule-20-payments-outlast-the-arbiter` holds only for whole shards,
 `rule-20-former-replica-keeps-its-folder` now expects a refusal, and `replaced-replica-gives-its-last-copy` needs a member's old disk.
-
-CAMPAIGN
 
 The machine was shared and busy, and the rates are of four or five of its cores.
 
