@@ -20,6 +20,8 @@ from processes import BINARY, Cluster, eventually
 
 ACCOUNTS, OPENING = 200, 10**6
 DAY = 86_400
+# A ledger with memory to spare otherwise forgets no ID, however old.
+FORGETS = "--set enforce_retry_window=true"
 
 
 def write(path, rows):
@@ -55,7 +57,7 @@ def archived(tmp_path_factory):
 @pytest.fixture(scope="module")
 def forgetful(tmp_path_factory):
     """Its ledger needs the archive for every ID that is over 4 s old."""
-    options = "--shards 2 --archive --set retry_window_millis=4000 --set enforce_retry_window=true"
+    options = f"--shards 2 --archive --set retry_window_millis=4000 {FORGETS}"
     with Cluster(tmp_path_factory.mktemp("forgetful"), crash_after=5000, options=options) as cluster:
         yield cluster
 
@@ -344,13 +346,13 @@ def test_rows_from_before_the_upgrade_reach_a_person_and_the_plain_ones_are_sett
 
 
 def test_a_row_from_before_the_archive_begins_is_an_exception_and_is_not_posted_again(tmp_path):
-    with Cluster(tmp_path, crash_after=5000, options="--archive") as old:
+    with Cluster(tmp_path, crash_after=5000, options=f"--archive {FORGETS}") as old:
         ada = Holder(old)
         assert ada.clear(row := ada.row(life_cycle(-DAY), 250)) == ["no_hold"]
         old.run("backup --to backup")
     sizes = ["--set=log_bytes=16MiB", "--set=account_memory=16MiB", "--set=id_memory=32MiB"]
     subprocess.run([BINARY, "restore", "--from", "backup", "--dir", "new", *sizes], cwd=tmp_path, check=True)
-    with Cluster(tmp_path / "new", crash_after=5000, options="--archive", spares=1) as ada.cluster:
+    with Cluster(tmp_path / "new", crash_after=5000, options=f"--archive {FORGETS}", spares=1) as ada.cluster:
         ada.curl = Curl(ada.cluster.http)
         # The ledger may still have its mark.
         assert ada.clear(row)[0] in ("too_old", "done_before")
@@ -360,7 +362,7 @@ def test_a_row_from_before_the_archive_begins_is_an_exception_and_is_not_posted_
 
 @pytest.mark.parametrize("age", [0, DAY])
 def test_each_row_is_posted_once_across_kills_a_rival_and_a_failover(tmp_path, age):
-    with Cluster(tmp_path, crash_after=300, options="--shards 2 --archive") as cluster:
+    with Cluster(tmp_path, crash_after=300, options=f"--shards 2 --archive {FORGETS}") as cluster:
         accounts = [{"number": number, "balance": OPENING, "limit": 0, "currency": 978} for number in range(ACCOUNTS)]
         cluster.run(f"import {write(tmp_path / 'accounts.csv', accounts)}")
         names = [{"life_cycle": life_cycle(-age), "step": "P01", "reference": row} for row in range(16_000)]

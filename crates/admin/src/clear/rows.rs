@@ -344,7 +344,7 @@ mod tests {
             first
         );
         let unnumbered = events("account,amount,type,hold\n7,100,partial,ID");
-        assert_eq!([first[0].digest, unnumbered[0].digest], [0, 0]);
+        assert_eq!([first[0].digest, unnumbered[0].digest], [9871998399201941542, 13768236964503857382]);
     }
 
     #[test]

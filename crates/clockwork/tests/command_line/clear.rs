@@ -24,7 +24,8 @@ fn write(harness: &Harness, name: &str, text: impl AsRef<str>) {
 
 /// A cluster with these accounts, and its archiver.
 fn started(layout: Layout, accounts: u64) -> (Harness, Background) {
-    let harness = Harness::started(&layout.with_feed().set("archive", "archive"));
+    let harness =
+        Harness::started(&layout.with_feed().set("archive", "archive").set("enforce_retry_window", true));
     let rows: String = (1..=accounts).map(|number| format!("{number},{OPENING},0,978\n")).collect();
     write(&harness, "accounts.csv", format!("number,balance,limit,currency\n{rows}"));
     harness.run("import accounts.csv").exits(0);
