@@ -17,7 +17,9 @@ const LONGEST_BURST: Duration = Duration::from_millis(1);
 /// This much of a profile counts as one more request.
 const BYTES_FOR_A_REQUEST: usize = 128;
 
-const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+/// The pause between two rounds of attempts doubles from the first of these to the second. Only then is it worth a warning.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
 /// How a request ended.
 #[derive(Debug)]
@@ -49,6 +51,7 @@ pub struct Sender {
     between_requests: Duration,
     next_due: Arc<Mutex<Instant>>,
     age_of_ids: Duration,
+    most_in_flight: usize,
 }
 
 impl Sender {
@@ -59,12 +62,23 @@ impl Sender {
     pub fn new(client: Client, rate: NonZero<u32>, retry_window: Duration) -> Self {
         let between_requests = Duration::from_secs(1) / rate.get();
         let age_of_ids = retry_window * 7 / 8;
-        Self { client, between_requests, next_due: Arc::new(Mutex::new(Instant::now())), age_of_ids }
+        Self {
+            client,
+            between_requests,
+            next_due: Arc::new(Mutex::new(Instant::now())),
+            age_of_ids,
+            most_in_flight: MOST_IN_FLIGHT,
+        }
     }
 
     /// Its gateway, for requests that are not paced.
     pub(crate) fn client(&self) -> &Client {
         &self.client
+    }
+
+    /// One of `count` that send side by side, and together press the cluster no harder than this one.
+    pub(crate) fn one_of(&self, count: usize) -> Self {
+        Self { most_in_flight: self.most_in_flight / count, ..self.clone() }
     }
 
     /// The time for an ID that need not be remembered for long. See [`Self::settle`].
@@ -134,6 +148,7 @@ impl Sender {
             !matches!(request.reply, Reply::Decided(_)) && !is_final(request.reply.outcome())
         };
         let (mut is_first, mut fewest_left, mut gained_at) = (true, usize::MAX, Instant::now());
+        let mut pause = SHORTEST_PAUSE;
         loop {
             let open = requests.iter_mut().filter(|request| is_open(request));
             self.attempt(open, &profile_bytes, |client, row| send(client, row, is_first));
@@ -145,9 +160,11 @@ impl Sender {
                 (fewest_left, gained_at) = (left.len(), Instant::now());
             }
             check_for_hope(outcome, gained_at.elapsed())?;
-            tracing::warn!("trying {} requests again after `{outcome}`", left.len());
-            thread::sleep(BETWEEN_ROUNDS);
-            is_first = false;
+            if pause == LONGEST_PAUSE {
+                tracing::warn!("trying {} requests again after `{outcome}`", left.len());
+            }
+            thread::sleep(pause);
+            (is_first, pause) = (false, LONGEST_PAUSE.min(2 * pause));
         }
     }
 
@@ -161,7 +178,7 @@ impl Sender {
         let mut in_flight = VecDeque::<(Instant, Pending, &mut Request<T>)>::new();
         for request in requests {
             let now = self.await_pace(profile_bytes(request.row));
-            while let is_full = in_flight.len() >= MOST_IN_FLIGHT
+            while let is_full = in_flight.len() >= self.most_in_flight
                 && let Some((_, pending, oldest)) =
                     in_flight.pop_front_if(|(sent, ..)| is_full || now - *sent > LONGEST_LEAD)
             {

@@ -8,6 +8,7 @@ use client::{CardKey, Reply};
 use types::{AccountId, CardId, Exception, ExceptionKey, Outcome, Position};
 
 use super::Row;
+use super::passes::BATCHES_IN_FLIGHT;
 use super::report::{Answer, Entry, Verdict};
 use crate::bulk::{Sender, deliver};
 use crate::exceptions::{self, Sent};
@@ -38,7 +39,7 @@ impl<'a> Poster<'a> {
 
     /// Gives each entry its verdict. A dry run changes nothing.
     pub(super) fn post(&self, entries: &mut [Entry], is_dry_run: bool) -> anyhow::Result<()> {
-        let sender = &mut self.sender.clone();
+        let sender = &mut self.sender.one_of(BATCHES_IN_FLIGHT);
         let mut jobs = self.find_accounts(entries, sender)?;
         jobs.iter_mut().for_each(|job| self.screen(job));
         let mut ready: Vec<_> = jobs.iter_mut().filter(|job| job.entry.verdict == Verdict::Ready).collect();

@@ -12,8 +12,8 @@ use crate::bulk::{Branches, History, Observer, Pass, Sender, Source, wall_clock}
 use crate::exceptions::explain;
 
 const BATCH_ROWS: usize = 8_192;
-/// While some wait for the ledger, others look in the archive. Their requests together stay within what a gateway takes.
-const BATCHES_IN_FLIGHT: usize = 6;
+/// While some wait for the ledger, others look in the archive.
+pub const BATCHES_IN_FLIGHT: usize = 6;
 
 /// A file whose rows have been checked, each by itself.
 pub struct Clearing<'a, O> {
