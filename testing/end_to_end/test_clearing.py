@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
+
 from clients import Curl, Line, life_cycle, message, new_key
 from documents import blocks
 from processes import BINARY, Cluster, eventually
@@ -78,7 +79,8 @@ class Holder:
 
     def plain(self, path, amount, **body):
         """Returns the request's ID."""
-        assert self.curl.decide("POST", self.account, path, {"amount": amount} | body, key := new_key())["outcome"] == "ok"
+        key = new_key()
+        assert self.curl.decide("POST", self.account, path, {"amount": amount} | body, key)["outcome"] == "ok"
         return key
 
     def clear(self, *rows):
@@ -237,7 +239,8 @@ def test_a_plain_hold_is_cleared_by_its_id_and_a_capture_is_not_posted_again(req
 def conflict(ada, purchase):
     """Posts 100, and makes an exception of 250 under the same ID and step. Returns its row and its key."""
     ada.clear(ada.row(purchase, 100))
-    assert ada.clear(row := ada.row(purchase, 250)) == ["id_conflict"]
+    row = ada.row(purchase, 250)
+    assert ada.clear(row) == ["id_conflict"]
     return row, ada.keys[0]
 
 
@@ -259,7 +262,8 @@ def test_an_exception_is_listed_once_with_its_copies_and_two_operators_post_it_o
 
 def test_a_dismissed_row_is_never_posted_although_its_cause_is_mended(archived):
     ada = Holder(archived, currency=None)
-    assert ada.clear(row := ada.row(life_cycle(), 250)) == ["no_currency"]
+    row = ada.row(life_cycle(), 250)
+    assert ada.clear(row) == ["no_currency"]
     assert ada.resolve(f"{ada.keys[0]} --dismiss").returncode == 0
     assert ada.curl.decide("PUT", ada.account, "/currency", {"currency": 978})["outcome"] == "ok"
     assert (ada.clear(row), ada.listed(), ada.books()) == (["resolved"], [], (0, 0))
@@ -268,7 +272,8 @@ def test_a_dismissed_row_is_never_posted_although_its_cause_is_mended(archived):
 @pytest.mark.parametrize("is_resolved", [False, True])
 def test_a_row_is_posted_once_when_its_account_has_been_opened(ada, is_resolved):
     ada.account = str(secrets.randbelow(10**15))
-    assert ada.clear(row := ada.row(life_cycle(), 250)) == ["no_account"]
+    row = ada.row(life_cycle(), 250)
+    assert ada.clear(row) == ["no_account"]
     [key] = ada.keys
     assert "no such account" in ada.resolve(f"{key} --new").stderr
     ada.curl.decide("PUT", ada.account, body={"balance": 10_000, "currency": 978})
@@ -305,7 +310,8 @@ def test_a_resolution_that_was_interrupted_stays_open_until_it_is_run_again(tmp_
 
 
 def test_an_advice_without_an_id_reaches_a_person_who_gives_it_its_purchase(ada):
-    assert ada.send("0100", purchase := life_cycle(), "A01", 900) == "00"
+    purchase = life_cycle()
+    assert ada.send("0100", purchase, "A01", 900) == "00"
     assert ada.line.ask(message("0220", ada.account, 800, f62=None))["39"] == "30"
     [listed] = ada.listed()
     assert "only a row" in ada.resolve(f"{listed['key']} --new").stderr
@@ -348,7 +354,8 @@ def test_rows_from_before_the_upgrade_reach_a_person_and_the_plain_ones_are_sett
 def test_a_row_from_before_the_archive_begins_is_an_exception_and_is_not_posted_again(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options=f"--archive {FORGETS}") as old:
         ada = Holder(old)
-        assert ada.clear(row := ada.row(life_cycle(-DAY), 250)) == ["no_hold"]
+        row = ada.row(life_cycle(-DAY), 250)
+        assert ada.clear(row) == ["no_hold"]
         old.run("backup --to backup")
     sizes = ["--set=log_bytes=16MiB", "--set=account_memory=16MiB", "--set=id_memory=32MiB"]
     subprocess.run([BINARY, "restore", "--from", "backup", "--dir", "new", *sizes], cwd=tmp_path, check=True)
