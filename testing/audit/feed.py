@@ -114,28 +114,41 @@ class Reader:
 
 
 class ParquetReader(Reader):
-    """Its files are taken away whenever it is restarted."""
+    """Its files are taken away whenever it is restarted. Each time, each shard's must go on where they had ended."""
 
     def __init__(self, cluster, record):
-        self.taken = cluster.folder / "feed-taken"
+        self.taken, self.files, self.ends = cluster.folder / "feed-taken", {}, {}
         self.taken.mkdir()
+        self.command = f"archive --to {cluster.folder}/feed-parquet --file-records 3000 --file-seconds 1"
         super().__init__(cluster, record, "parquet")
 
     def take_files(self):
+        changes = []
         for path in self.path.glob("changes/*/from-*.parquet"):
-            if (self.taken / path.name).exists():
-                self.record.incidents.append(f"{path.name} appeared twice")
+            # One that is taken just after a kill may be written again, as the guide says.
+            if path.name not in self.files:
+                self.files[path.name] = from_parquet(path)
+                changes += self.files[path.name]
+            elif path.read_bytes() != (self.taken / path.name).read_bytes():
+                self.record.incidents.append(f"{path.name} appeared twice, with other contents")
             path.rename(self.taken / path.name)
-        return sorted(self.taken.iterdir())
-
-    def tail(self):
-        files = self.take_files()
-        return 0, max((change.position for path in files[-1:] for change in from_parquet(path)), default=None)
+        for position in sorted(change.position for change in changes):
+            shard = position[1] >> 32 & 0xFFFF
+            if position <= self.ends.get(shard, (0, 0)):
+                self.record.incidents.append(f"{position} was published twice, or after a later change of its shard")
+            self.ends[shard] = position
 
     def start(self):
         self.take_files()
-        options = f"--to {self.path} --file-records 3000 --file-seconds 1"
-        self.program = self.cluster.launch("feed", f"archive {options}")
+        self.program = self.cluster.launch("feed", self.command)
+
+    async def wait_for(self, last):
+        """Each shard has its own progress, so only a second archiver that ends can tell that all have got so far."""
+        self.last = last
+        if await asyncio.to_thread(self.cluster.launch("feed", f"{self.command} --until-now").wait):
+            raise Stuck("the archive did not get level: see feed.log")
 
     def changes(self):
-        return (change for path in self.take_files() for change in from_parquet(path))
+        self.take_files()
+        changes = (change for file in self.files.values() for change in file if change.position <= self.last)
+        return sorted(changes, key=lambda change: change.position)

@@ -55,11 +55,10 @@ def test_python_and_the_edge_agree_that_a_refund_was_reversed(cluster, curl, lin
     assert [line.ask(it)["39"] for it in (refund, about("0420", refund, f3="200000"))] == ["00", "00"]
     archive = clockwork.Archive(cluster.folder / "archive")
 
-    def find_reversal():
-        return [it for it in archive.transactions(int(card)).transactions if it.kind == "reverse_refund"]
-
-    id = eventually("the reversal", find_reversal)[0].id
-    assert find(curl, card, id).body["reversed"] and archive.authorization(int(card), id).reversed
+    id = UUID(refund["62"][:32])
+    eventually("the reversal", lambda: find(curl, card, id).body["reversed"])
+    history = archive.authorization(int(card), id)
+    assert history.reversed and [it.posted_change for it in (history.first, *history.reversals)] == [500, -500]
 
 
 def test_transactions_come_in_pages_and_by_time_with_arrears_and_authors(cluster, curl, card):
@@ -130,6 +129,9 @@ def test_after_a_restore_that_names_the_archive_neither_a_query_nor_python_shows
     for condition in ("true", "date >= '2000-01-01'", "date < '2999-01-01' AND account = 1"):
         with pytest.raises(duckdb.Error):
             duckdb.sql(f"SELECT sum(amount) FROM '{tmp_path}/out/changes/*/*.parquet' WHERE {condition}").fetchall()
+    (day,) = tmp_path.glob("out/changes/date=*")
+    with pytest.raises(duckdb.Error):
+        duckdb.sql(f"SELECT sum(amount) FROM '{day}/*.parquet'").fetchall()
     with pytest.raises(clockwork.ArchiveError, match="may have given up"):
         clockwork.Archive(tmp_path / "out").transactions(1)
 
@@ -178,15 +180,6 @@ class Bucket:
             (path := self.folder / file.key).parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(file.get()["Body"].read())
         return self.folder / "feed"
-
-
-def test_in_a_bucket_a_second_archiver_takes_over_from_the_first(cluster):
-    bucket = Bucket(cluster)
-    first = cluster.start(f"archive --to {bucket.place}", through=bucket.keys)
-    first.wait_for("archiving the feed")
-    # The first may replace the manifest just as the second has read it.
-    eventually("a takeover", lambda: cluster.start(f"archive --to {bucket.place} --until-now", through=bucket.keys).process.wait() == 0)
-    first.wait_for("another process writes")
 
 
 def test_in_a_bucket_a_restores_notice_stops_lookups_until_the_new_clusters_archiver_has_run(tmp_path):

@@ -50,26 +50,27 @@ def once(is_wanted, then):
     return hook
 
 
-def test_a_conflict_on_a_copy_loses_no_file(cluster, bucket):
-    bucket.before = once(lambda _, action, __: action == "COPY", lambda: error(409, "OperationAborted"))
+def test_a_conflict_on_publishing_loses_no_file(cluster, bucket):
+    bucket.before = once(lambda _, action, name: action == "PUT" and "/changes/" in name, lambda: error(409, "OperationAborted"))
     finish(cluster, bucket, ARCHIVE)
     assert bucket.before.was_met.is_set() and published_amounts(cluster, bucket) == [100]
 
 
 def test_a_lost_reply_to_the_manifests_write_is_not_taken_for_another_writer(cluster, bucket):
-    is_manifest = lambda _, action, name: action == "PUT" and name.endswith("_manifest.jsonl")
+    is_manifest = lambda _, action, name: action == "PUT" and name.endswith("3.jsonl")
     bucket.after = once(is_manifest, lambda: error(503, "SlowDown"))
     finish(cluster, bucket, ARCHIVE)
     assert bucket.after.was_met.is_set() and published_amounts(cluster, bucket) == [100]
 
 
-def test_a_replaced_archiver_that_was_taking_out_a_loss_leaves_its_successors_files_alone(cluster, bucket, tmp_path):
+def test_an_archiver_that_stalls_as_it_takes_out_a_loss_leaves_anothers_files_alone(cluster, bucket, tmp_path):
     cluster.run("backup --to saved")
     finish(cluster, bucket, ARCHIVE)
     sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB"
     cluster.run(f"restore --from saved --dir {tmp_path}/new --spares 1 {sizes}")
     with Cluster(tmp_path / "new", crash_after=5000, spares=1) as restored:
-        is_repairing = lambda: json.loads(bucket.objects["feed/_manifest.jsonl"].splitlines()[0])["loss"]
+        latest = lambda: bucket.objects[max(name for name in list(bucket.objects) if name.endswith("jsonl") and "_commits" in name)]
+        is_repairing = lambda: json.loads(latest().splitlines()[0])["losses"]
         is_slow = lambda *call: call == ("first", "LIST", "feed/changes/") and is_repairing()
         may_go = threading.Event()
         bucket.before = once(is_slow, lambda: may_go.wait(TIMEOUT) and None)
@@ -78,7 +79,7 @@ def test_a_replaced_archiver_that_was_taking_out_a_loss_leaves_its_successors_fi
         restored.request("credit --account 7 --amount 5")
         finish(restored, bucket, ARCHIVE, "second")
         may_go.set()
-        assert first.process.wait() != 0
+        assert first.process.wait() == 0, first.output.read_text()
         assert published_amounts(restored, bucket) == [100, 5]
 
 

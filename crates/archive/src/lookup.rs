@@ -6,7 +6,9 @@ use std::time::Duration;
 use client::feed::{Change, FeedError, Progress, Sources};
 use place::Place;
 use rayon::prelude::*;
-use types::{AccountId, Branch, ClusterId, Kind, Lineage, Outcome, RequestId, ShardId, UnixTime};
+use types::{
+    AccountId, Branch, ClusterId, EventClass, Fact, Kind, Lineage, Outcome, RequestId, ShardId, UnixTime,
+};
 
 use crate::cache::Cache;
 use crate::commits::Commits;
@@ -59,23 +61,37 @@ impl History {
         Self { changes: record, coverage }
     }
 
-    /// The request's own first decision, or that of the card network's advice that overruled it.
+    /// The request's own first decision, or a purchase's first event. In an earlier release, a card network's advice may have overruled it.
     pub fn original(&self) -> Option<&Change> {
-        self.changes.iter().rfind(|change| match change.kind {
-            Kind::OVERRULE_DEBIT | Kind::OVERRULE_HOLD => change.outcome == Outcome::OK,
-            kind => !kind.is_reversal() && !kind.is_follow_up(),
-        })
+        let overrules = |it: &&Change| {
+            matches!(it.kind, Kind::OVERRULE_DEBIT | Kind::OVERRULE_HOLD) && it.outcome == Outcome::OK
+        };
+        let is_own = |it: &&Change| !is_reversal(it) && !it.kind.is_follow_up();
+        self.changes.iter().rfind(overrules).or_else(|| self.changes.iter().find(is_own))
     }
 
     /// Its reversals, in part or in full, with those that were declined.
     pub fn reversals(&self) -> impl Iterator<Item = &Change> {
-        self.changes.iter().filter(|change| change.kind.is_reversal() || change.kind == Kind::REVERSE_REFUND)
+        self.changes.iter().filter(|change| is_reversal(change))
     }
 
-    /// Whether a reversal has given the request back in full.
+    /// Whether a reversal has given the request back in full. That of a purchase's later step has not.
     pub fn is_reversed(&self) -> bool {
-        self.reversals().any(|change| change.kind != Kind::REVERSE_PART && change.outcome == Outcome::OK)
+        let step = self.original().and_then(Change::fact).map(|first| first.event.step);
+        let is_full = |reversal: &Change| match reversal.fact() {
+            Some(Fact { event, .. }) => {
+                event.is_full_reversal() && step.is_none_or(|step| step == event.step)
+            }
+            None => reversal.kind != Kind::REVERSE_PART,
+        };
+        self.reversals().any(|change| is_full(change) && change.outcome == Outcome::OK)
     }
+}
+
+fn is_reversal(change: &Change) -> bool {
+    change.kind.is_reversal()
+        || change.kind == Kind::REVERSE_REFUND
+        || change.fact().is_some_and(|fact| fact.event.class == EventClass::Reversal)
 }
 
 /// The time of which the archive had every change: of one shard's accounts, or of all.

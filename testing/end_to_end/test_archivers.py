@@ -1,0 +1,120 @@
+"""Several archivers, shards that are down, and an archive whose old changes are removed."""
+
+import json
+import os
+import signal
+from datetime import datetime
+
+import clockwork
+import duckdb
+import pytest
+from clients import Curl, new_key
+from processes import Cluster, eventually
+from test_archive import LOAD, Bucket, Folder, find
+
+
+def shard_of(answer):
+    return int(answer["place"]) >> 32
+
+
+def positions(files):
+    return duckdb.sql(f"SELECT slot, place FROM '{files}/changes/*/*.parquet' ORDER BY ALL").fetchall()
+
+
+@pytest.mark.parametrize("kind", [Folder, Bucket])
+def test_archivers_divide_the_shards_and_one_that_is_frozen_is_replaced_and_publishes_nothing_twice(tmp_path, kind):
+    with Cluster(tmp_path, crash_after=5000, options="--shards 2") as cluster:
+        store = kind(cluster)
+        command = f"archive --to {store.place} --file-records 2000 --file-seconds 1"
+        load = cluster.start(f"{LOAD} --seconds 600")
+        load.wait_for("load started")
+        first = cluster.start(command, through=store.keys)
+        first.wait_for(r"shards \[0, 1\]")
+        second = cluster.start(command, through=store.keys)
+        first.wait_for(r"shards \[1\]")
+        second.wait_for(r"shards \[0\]")
+
+        def publishes():
+            before = len(store.published())
+            eventually("more files", lambda: len(store.published()) > before + 2)
+
+        # Each is the one that publishes when it is frozen, as the last to join is.
+        for frozen, other in [(second, first), (second, first), (first, second)]:
+            publishes()
+            terms = other.output.read_text().count("shards [0, 1]")
+            frozen.process.send_signal(signal.SIGSTOP)
+            eventually("a takeover", lambda: other.output.read_text().count("shards [0, 1]") > terms)  # noqa: B023
+            publishes()
+            frozen.process.send_signal(signal.SIGCONT)
+            eventually("its return", lambda: "shards [1]" in other.output.read_text().rsplit("shards [0, 1]", 1)[1])  # noqa: B023
+        load.kill()
+        last = cluster.start(f"{command} --until-now", through=store.keys)
+        assert last.process.wait() == 0, last.output.read_text()
+        for archiver in first, second:
+            archiver.process.terminate()
+            assert archiver.process.wait() == 0, archiver.output.read_text()
+        feed, published = cluster.changes(), positions(store.download())
+    # Holds go on expiring, and each shard's files may end at another of those.
+    in_order = sorted((line["slot"], line["place"]) for line in feed)
+    end = max((line["slot"], line["place"]) for line in feed if line["kind"] != "expire_hold")
+    assert [it for it in published if it <= end] == [it for it in in_order if it <= end]
+    assert len(set(published)) == len(published) > 10_000
+
+
+def test_a_shard_that_is_down_stops_neither_the_payments_nor_the_lookups_nor_the_late_requests_of_another(tmp_path):
+    small = "--set feed_bytes=1MiB --set id_memory=1MiB --set retry_window_millis=2000"
+    with Cluster(tmp_path, crash_after=5000, options=f"--archive --shards 2 {small}") as cluster:
+        curl, cards = Curl(cluster.http), {}
+        while len(cards) < 2:
+            card = curl.open(10**9)
+            cards[shard_of(curl.decide("POST", card, "/authorizations", {"amount": 1}))] = card
+        assert find(curl, cards[1], new_key()).status == 404
+        for node in cluster.nodes_once_serving():
+            if node["shard"] == 1:
+                os.kill(node["pid"], signal.SIGKILL)
+        answer = curl.decide("POST", cards[0], "/authorizations", {"amount": 7}, key := new_key())
+        gateway = clockwork.Client.connect(clockwork.Endpoints.from_cluster_file(cluster.folder / "cluster.toml"))
+
+        # More than the feed has space for, so it must have dropped some. That also has the ledger forget the key.
+        approved = 0
+
+        def has_paid_enough():
+            nonlocal approved
+            sent = [gateway.submit_authorize(int(cards[0]), 1) for _ in range(500)]
+            approved += sum(it.result().outcome == "ok" for it in sent)
+            return approved > 80_000
+
+        eventually("the payments", has_paid_enough)
+        assert find(curl, cards[0], key).body["slot"] == answer["slot"]
+        assert find(curl, cards[0], new_key()).status == 404
+        reversal = curl.decide("POST", cards[0], "/reversals", {"id": key})
+        assert reversal["outcome"] == "ok"
+        assert eventually("its record", lambda: find(curl, cards[0], key).body["reversals"])[0]["author"] == "issuer", "it came late"
+
+
+def test_every_reader_stops_at_what_has_expired_and_a_missing_file_is_an_error_that_says_so(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--shards 2 --set archive=out") as cluster:
+        cluster.start("archive --file-seconds 0").wait_for("archiving the feed")
+        card = (curl := Curl(cluster.http)).open(100)
+        old, new = new_key(), new_key()
+        for amount, key in enumerate((old, new), 1):
+            curl.decide("POST", card, "/authorizations", {"amount": amount}, key)
+        horizon = find(curl, card, new).body["time"]
+        assert "give --before no later" in cluster.run("archive expire --before 2999-01-01", check=False).stderr
+        eventually("the expiry", lambda: cluster.run(f"archive expire --before {horizon}", check=False).returncode == 0)
+
+        assert "may lack earlier ones" in find(curl, card, old).body["detail"]
+        page = curl.call("GET", f"/v1/accounts/{card}/transactions").body
+        assert ([it["id"] for it in page["transactions"]], page["archive"]["gapless_since"]) == ([new], horizon)
+        page = clockwork.Archive(tmp_path / "out").transactions(int(card))
+        assert len(page.transactions) == 1 and page.coverage.since == datetime.fromisoformat(horizon)
+        page = json.loads(cluster.run(f"lookup --archive out --account {card} --json").stdout)
+        assert [it["id"] for it in page["changes"]] == [new] and page["next"] is None
+        assert duckdb.sql(f"SELECT amount FROM '{tmp_path}/out/changes/*/*.parquet'").fetchall() == [(2,)]
+
+        for file in [*tmp_path.glob("out/changes/*/*.parquet"), *tmp_path.glob("out/_lookup/*.index")]:
+            file.unlink()
+        for path in "transactions", f"authorizations/{new}":
+            answer = curl.once("GET", f"/v1/accounts/{card}/{path}")
+            assert answer.status == 500 and "missing" in answer.body["detail"], answer.body
+        assert "is missing; put it back" in cluster.run(f"lookup --archive out --account {card}", check=False).stderr
