@@ -1,5 +1,6 @@
 """Several archivers, shards that are down, and an archive whose old changes are removed."""
 
+import asyncio
 import json
 import os
 import signal
@@ -9,7 +10,7 @@ import clockwork
 import duckdb
 import pytest
 from clients import Curl, new_key
-from processes import Cluster, eventually
+from processes import TIMEOUT, Cluster, eventually
 from test_archive import LOAD, Bucket, Folder, find
 
 
@@ -61,6 +62,16 @@ def test_archivers_divide_the_shards_and_one_that_is_frozen_is_replaced_and_publ
     assert len(set(published)) == len(published) > 10_000
 
 
+async def pay_often(cluster, account, count):
+    endpoints = clockwork.Endpoints.from_cluster_file(cluster.folder / "cluster.toml")
+    async with await clockwork.AsyncClient.connect(endpoints) as gateway:
+        while count > 0:
+            payments = (gateway.authorize(account, clockwork.new_id(), 1) for _ in range(500))
+            replies = await asyncio.gather(*payments, return_exceptions=True)
+            count -= sum(isinstance(reply, clockwork.Decision) and reply.ok for reply in replies)
+            await asyncio.sleep(0.02)
+
+
 def test_a_shard_that_is_down_stops_neither_the_payments_nor_the_lookups_nor_the_late_requests_of_another(tmp_path):
     small = "--set feed_bytes=1MiB --set id_memory=1MiB --set retry_window_millis=2000"
     with Cluster(tmp_path, crash_after=5000, options=f"--archive --shards 2 {small}") as cluster:
@@ -73,18 +84,8 @@ def test_a_shard_that_is_down_stops_neither_the_payments_nor_the_lookups_nor_the
             if node["shard"] == 1:
                 os.kill(node["pid"], signal.SIGKILL)
         answer = curl.decide("POST", cards[0], "/authorizations", {"amount": 7}, key := new_key())
-        gateway = clockwork.Client.connect(clockwork.Endpoints.from_cluster_file(cluster.folder / "cluster.toml"))
-
         # More than the feed has space for, so it must have dropped some. That also has the ledger forget the key.
-        approved = 0
-
-        def has_paid_enough():
-            nonlocal approved
-            sent = [gateway.submit_authorize(int(cards[0]), 1) for _ in range(500)]
-            approved += sum(it.result().outcome == "ok" for it in sent)
-            return approved > 80_000
-
-        eventually("the payments", has_paid_enough)
+        asyncio.run(asyncio.wait_for(pay_often(cluster, int(cards[0]), 80_000), TIMEOUT))
         assert find(curl, cards[0], key).body["slot"] == answer["slot"]
         assert find(curl, cards[0], new_key()).status == 404
         reversal = curl.decide("POST", cards[0], "/reversals", {"id": key})

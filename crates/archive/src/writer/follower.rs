@@ -128,10 +128,12 @@ impl<F: Fn() -> bool> Follower<'_, F> {
     fn finish(&self, notices: &[String]) -> Result<()> {
         let Self { writer, sources, .. } = self;
         if let Some(end) = self.end {
-            // An archiver that is only ever run like this has no other time for its upkeep.
             writer.insist(|work| work.repair_returned_files())?;
             writer.insist(|work| work.publish_all())?;
-            writer.tidy()?;
+            // An archiver that is only ever run like this has no other time for its merges.
+            if writer.head().archivers.len() == 1 {
+                writer.tidy()?;
+            }
             notice::spread(&writer.place, [])?;
             for name in notices {
                 let barriers: Vec<_> = shards_of(name, sources).map(|shard| (shard, end)).collect();

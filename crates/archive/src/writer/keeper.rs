@@ -1,6 +1,6 @@
 //! The upkeep that one archiver does for all: publishing, repairs, merges, notices, and removing what nothing lists.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use client::feed::Sources;
 use types::{ShardId, Slot};
 
-use super::merges::Merge;
+use super::merges::{Merge, Taken};
 use super::shard::{Standing, standing};
 use super::work::Work;
 use super::{Writer, joined};
@@ -26,18 +26,16 @@ impl Work<'_> {
             scope.spawn(|| {
                 self.sweep().unwrap_or_else(|error| tracing::warn!("unused files are left: {error}"))
             });
-            let (mut busy, mut merges) =
-                (HashSet::new(), Vec::<ScopedJoinHandle<(Merge, Result<()>)>>::new());
+            let (mut taken, mut merges) =
+                (Taken::default(), Vec::<ScopedJoinHandle<(Merge, Result<()>)>>::new());
             let mut step = || {
                 for merge in merges.extract_if(.., |merge| merge.is_finished()) {
                     let (merge, ending) = joined(merge.join());
-                    if is_merged(ending)? {
-                        merge.entries.iter().for_each(|entry| _ = busy.remove(&entry.name));
-                    }
+                    taken.end(merge, ending)?;
                 }
                 let work = self.next()?;
-                while let Some(merge) = work.next_merge(&busy).filter(|_| merges.len() < MERGES_AT_ONCE) {
-                    busy.extend(merge.entries.iter().map(|entry| entry.name.clone()));
+                while let Some(merge) = work.next_merge(&taken).filter(|_| merges.len() < MERGES_AT_ONCE) {
+                    taken.begin(&merge);
                     let work = work.clone();
                     merges.push(scope.spawn(move || {
                         let ending = work.merge(&merge);
@@ -81,29 +79,17 @@ impl Work<'_> {
     }
 }
 
-/// False if a file cannot be read. Somebody may take published files away, and have no use for lookups. New changes matter more.
-fn is_merged(ending: Result<()>) -> Result<bool> {
-    match ending {
-        Err(error) if error.is_lasting() || matches!(error, ArchiveError::TooLong(_)) => {
-            tracing::warn!("some files are left unmerged: {error}");
-            Ok(false)
-        }
-        ending => ending.map(|()| true),
-    }
-}
-
 impl Writer {
     /// Does all the upkeep that is due, on the caller's thread.
     pub fn tidy(&self) -> Result<()> {
-        let mut unmergeable = HashSet::new();
+        let mut taken = Taken::default();
         self.insist(|work| {
             while work.next()?.publish_next()? {}
             loop {
                 let work = work.next()?;
-                let Some(merge) = work.next_merge(&unmergeable) else { return Ok(()) };
-                if !is_merged(work.merge(&merge))? {
-                    unmergeable.extend(merge.entries.into_iter().map(|entry| entry.name));
-                }
+                let Some(merge) = work.next_merge(&taken) else { return Ok(()) };
+                let ending = work.merge(&merge);
+                taken.end(merge, ending)?;
             }
         })?;
         self.remove_superseded(Duration::ZERO)

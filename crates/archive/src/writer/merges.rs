@@ -8,10 +8,10 @@ use std::cmp::Reverse;
 use std::collections::HashSet;
 
 use super::work::Work;
-use crate::Result;
 use crate::entry::{Entry, PAGE_ENTRIES, Role};
 use crate::index::{self, Store};
 use crate::manifest::List;
+use crate::{ArchiveError, Result};
 
 /// Small neighbours are merged once there are this many of about one size.
 const FEWEST_TO_MERGE: usize = 8;
@@ -21,14 +21,47 @@ const MOST_SEQUENCES: usize = 16;
 /// Some entries of one list, which are to become fewer.
 pub(super) struct Merge {
     list: List,
-    pub entries: Vec<Entry>,
+    entries: Vec<Entry>,
     makes_page: bool,
 }
 
+/// The names of the entries that no new merge may have.
+#[derive(Default)]
+pub(super) struct Taken {
+    busy: HashSet<String>,
+    /// A page may still list these, or the manifest would grow for ever.
+    unreadable: HashSet<String>,
+}
+
+impl Taken {
+    pub fn begin(&mut self, merge: &Merge) {
+        self.busy.extend(merge.entries.iter().map(|entry| entry.name.clone()));
+    }
+
+    /// Passes over a file that cannot be read. Somebody may take published files away, and have no use for lookups. New changes matter more.
+    pub fn end(&mut self, merge: Merge, ending: Result<()>) -> Result<()> {
+        for entry in &merge.entries {
+            self.busy.remove(&entry.name);
+            self.unreadable.remove(&entry.name);
+        }
+        match ending {
+            Err(error)
+                if !merge.makes_page && (error.is_lasting() || matches!(error, ArchiveError::TooLong(_))) =>
+            {
+                tracing::warn!("some files are left unmerged: {error}");
+                self.unreadable.extend(merge.entries.into_iter().map(|entry| entry.name));
+                Ok(())
+            }
+            ending => ending,
+        }
+    }
+}
+
 impl Work<'_> {
-    /// The most urgent merge that needs none of the entries that are `busy`.
-    pub fn next_merge(&self, busy: &HashSet<String>) -> Option<Merge> {
-        let is_free = |entry: &Entry| entry.is_settled() && !busy.contains(&entry.name);
+    /// The most urgent merge that needs none of the entries that are taken.
+    pub fn next_merge(&self, Taken { busy, unreadable }: &Taken) -> Option<Merge> {
+        let is_idle = |entry: &Entry| entry.is_settled() && !busy.contains(&entry.name);
+        let is_free = |entry: &Entry| is_idle(entry) && !unreadable.contains(&entry.name);
         let of_sequences = |list| {
             let free = self.manifest.list(list).iter().filter(|it| is_free(it)).cloned().collect();
             Some(Merge { list, entries: choose_sequences(free, self.file_rows() / 16)?, makes_page: false })
@@ -38,7 +71,7 @@ impl Work<'_> {
                 (self.manifest.list(list), |it: &Entry| is_free(it) && it.level() == 0);
             let mut stretches = entries.split(|it| !is_free_file(it));
             let page = choose_page(entries).map(|some| (some, true));
-            let (some, makes_page) = (page.filter(|(some, _)| some.iter().all(is_free)))
+            let (some, makes_page) = (page.filter(|(some, _)| some.iter().all(is_idle)))
                 .or_else(|| Some((stretches.find_map(|it| choose_neighbours(it, full))?, false)))?;
             Some(Merge { list, entries: some.into(), makes_page })
         };

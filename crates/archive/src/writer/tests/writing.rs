@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::index::Key;
+use crate::writer::merges::Taken;
 
 #[test]
 fn queries_and_lookups_find_each_change_once_through_merges_restarts_and_a_midnight() {
@@ -45,6 +46,21 @@ fn a_long_archive_keeps_a_short_manifest_and_a_page_of_transactions_reads_only_s
     let page = rig.archive().transactions(AccountId(2), &Query::new(None, None, None, None).unwrap());
     assert!(page.is_ok_and(|page| page.changes.is_empty() && page.next.is_some()));
     rig.check_closed();
+}
+
+#[test]
+fn the_manifest_stays_short_although_every_published_file_is_taken_away() {
+    let (mut rig, mut taken) = (Rig::new(1_000, 0), Taken::default());
+    for _ in 0..140 {
+        rig.add(&SHARDS, 1);
+        rig.work().publish_all().unwrap();
+        fs::remove_dir_all(rig.path().join(published::FOLDER)).unwrap();
+        while let Some(merge) = rig.work().next_merge(&taken) {
+            let ending = rig.work().merge(&merge);
+            taken.end(merge, ending).unwrap();
+        }
+    }
+    assert!(rig.writer.head().runs.len() < 128);
 }
 
 #[test]
