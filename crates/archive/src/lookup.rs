@@ -147,6 +147,8 @@ impl Archive {
     }
 
     /// Shows `look` the archive as it is now. It is called again if a writer has removed a file that it was about to read.
+    ///
+    /// The index is merged all the time, and a file stays for only some seconds after that. So a lookup during a long scan takes a view of its own.
     pub fn read<T>(&self, mut look: impl FnMut(&View) -> Result<T>) -> Result<T> {
         // A writer removes a notice after it has committed the loss, so the manifest is read second.
         if self.heeds_notices {

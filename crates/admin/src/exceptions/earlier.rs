@@ -92,7 +92,8 @@ impl Resolver<'_> {
                     .filter_map(|id| row_of.get(&(change.account, id)));
                 linked.extend(rows.map(|&row| ((change.account, change.id), row)));
             })?;
-            let records = view.records(&Vec::from_iter(linked.iter().map(|&(name, _)| name)))?;
+            let names = Vec::from_iter(linked.iter().map(|&(name, _)| name));
+            let records = self.archive.read(|view| view.records(&names))?;
             let mut histories = vec![BTreeMap::new(); rows.len()];
             for (&(_, row), record) in linked.iter().zip(records) {
                 histories[row].extend(record.into_iter().map(|change| (change.position, change)));

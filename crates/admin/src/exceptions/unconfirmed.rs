@@ -40,19 +40,24 @@ pub fn unconfirmed(archive: &Archive, times: Range<UnixTime>) -> anyhow::Result<
             );
             if batch.len() == BATCH_KEYS {
                 let batch = std::mem::take(&mut batch);
-                result =
-                    std::mem::replace(&mut result, Ok(())).and_then(|()| examine(view, &batch, &mut found));
+                result = std::mem::replace(&mut result, Ok(()))
+                    .and_then(|()| examine(archive, &batch, &mut found));
             }
         })?;
-        result.and_then(|()| examine(view, &batch, &mut found)).map(|()| found)
+        result.and_then(|()| examine(archive, &batch, &mut found)).map(|()| found)
     };
     let mut found = Vec::from_iter(patiently(|| archive.read(gather))?.into_values());
     found.sort_by_key(|posting| posting.time);
     Ok(found)
 }
 
-fn examine(view: &View, names: &[Name], found: &mut BTreeMap<Name, Unconfirmed>) -> Result<(), ArchiveError> {
-    let records = view.records(&Vec::from_iter(names.iter().map(|&(account, id, _)| (account, id))))?;
+fn examine(
+    archive: &Archive,
+    names: &[Name],
+    found: &mut BTreeMap<Name, Unconfirmed>,
+) -> Result<(), ArchiveError> {
+    let keys = Vec::from_iter(names.iter().map(|&(account, id, _)| (account, id)));
+    let records = archive.read(|view| view.records(&keys))?;
     found.extend(
         names.iter().zip(records).filter_map(|(&name, record)| Some((name, standing(name, &record)?))),
     );
