@@ -7,8 +7,8 @@ from subprocess import PIPE
 from cluster import Stuck
 from record import *
 
-# The client's statements end with the arrears, pending refunds, currency and closing, which no account here has.
-EMPTY_TRAILER = bytes(19)
+# The client's statements end with the arrears, pending refunds, currency and closing. Accounts here have only the currency.
+EURO_TRAILER = bytes(16) + (978).to_bytes(2, "little") + bytes(1)
 
 
 class RustApi:
@@ -46,7 +46,7 @@ class RustApi:
             outcome, slot, place, balance = map(int, fields[1:5])
             payload = bytes.fromhex(fields[5][1:])
             if request.kind in STATEMENTS:
-                payload = payload.removesuffix(EMPTY_TRAILER)
+                payload = payload.removesuffix(EURO_TRAILER)
             self.note(Attempt(request, None, sent, now(), outcome, (slot, place), balance,
                               payload, RUST, wording=(fields[0],), took=int(number)))
 

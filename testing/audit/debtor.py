@@ -31,7 +31,9 @@ class Debtor:
             # `blocked_cards_pay_nothing` says when it is due. ISO 8583 gives no balance with it.
             yield self
             return
-        outcomes, payload = self.apply(attempt.request)
+        # A message is declined after any reversal of its step, and a plain request only after a full one.
+        is_overtaken = attempt.api == ISO and attempt.request.id in self.leaving
+        outcomes, payload = ([ALREADY_REVERSED], None) if is_overtaken else self.apply(attempt.request)
         if attempt.outcome in outcomes and attempt.balance in (None, max(self.funds, LIMIT)) and payload in (None, attempt.payload):
             yield self
 
