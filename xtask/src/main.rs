@@ -32,7 +32,9 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         args: Vec<String>,
     },
-    /// Checks every run of the protocol's rules at small bounds, and random runs at larger ones.
+    /// Checks every run of the protocol's rules at small bounds, random runs at larger ones, and every order of a purchase's messages.
+    ///
+    /// `model purchases ...` runs only the last. Any other arguments are for the protocol's model alone.
     #[command(disable_help_flag = true)]
     Model {
         /// Passed on to it.
@@ -51,14 +53,22 @@ fn main() -> anyhow::Result<ExitCode> {
         Task::Sim { args } => {
             finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))
         }
-        Task::Model { args } => finish(
-            cargo()
-                .args(["run", "--release", "--package", "clockwork-sim", "--bin", "model", "--"])
-                .args(args),
-        ),
+        Task::Model { args } => model(&args),
         Task::Fuzz(args) => fuzz::run(&args),
     }?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn model(args: &[String]) -> anyhow::Result<()> {
+    let run = |package, program, args: &[String]| {
+        finish(cargo().args(["run", "--release", "--package", package, "--bin", program, "--"]).args(args))
+    };
+    let purchases = |args| run("clockwork-purchases", "purchase-model", args);
+    match args {
+        [first, rest @ ..] if first == "purchases" => purchases(rest),
+        [] => run("clockwork-sim", "model", args).and_then(|()| purchases(args)),
+        _ => run("clockwork-sim", "model", args),
+    }
 }
 
 /// The root of the workspace.

@@ -58,6 +58,8 @@ pub struct Notes {
     pub reduced: Vec<(Position, i64)>,
     /// For each reversal of a capture, in order, the capture's hold.
     pub reversed_holds: Vec<(Position, RequestId)>,
+    /// For each exception, in order, the available balance.
+    pub exceptions: Vec<(Position, i64)>,
     /// One for each event that was decided, with whether its hold was open before it or is after it.
     pub events: Vec<(Fact, Balances, bool)>,
 }
@@ -153,8 +155,12 @@ impl Trail {
                         sink(self.event(request, &answer, events.next().expect("it is noted")))
                     }
                     (Kind::EVENT, false) | (Kind::EXCEPTION, true) => {
-                        let answer = Answer { position: position(index), ..answer };
-                        self.exception(request, &answer).into_iter().for_each(&mut sink);
+                        if let Some(balance) = noted_at(&self.notes.exceptions, position(index)) {
+                            sink(self.exception(
+                                request,
+                                &Answer { position: position(index), balance, ..answer },
+                            ));
+                        }
                     }
                     (Kind::RAISE_BUDGETS, _) | (_, false) => {}
                     (kind, true) if kind.is_read() => {}
@@ -169,12 +175,8 @@ impl Trail {
     #[inline]
     fn authorization(&self, request: &Request, answer: &Answer) -> Change {
         let amount = request.amount.cast_signed();
-        let change =
-            match self.notes.reduced.binary_search_by_key(&answer.position, |&(position, _)| position) {
-                Ok(index) => self.notes.reduced[index].1,
-                Err(_) if answer.outcome == Outcome::OK => amount.wrapping_neg(),
-                Err(_) => 0,
-            };
+        let usual = if answer.outcome == Outcome::OK { amount.wrapping_neg() } else { 0 };
+        let change = noted_at(&self.notes.reduced, answer.position).unwrap_or(usual);
         Change {
             position: answer.position.into(),
             time: self.entry.time,
@@ -197,8 +199,7 @@ impl Trail {
 
     #[inline]
     fn cap_day_of(&self, position: Position) -> Day {
-        let days = &self.notes.cap_days;
-        days.binary_search_by_key(&position, |&(it, _)| it).map_or(Day::UNCOUNTED, |index| days[index].1)
+        noted_at(&self.notes.cap_days, position).unwrap_or(Day::UNCOUNTED)
     }
 
     /// The request without its wrappings, and its change as far as the answer tells it.
@@ -221,18 +222,17 @@ impl Trail {
     }
 
     /// The exception that a sender has recorded, or that the refusal of an event is.
-    fn exception(&self, request: Request, answer: &Answer) -> Option<Change> {
-        let (request, usual) = self.annotated(request, answer)?;
-        let refused = Event::parse(&request).filter(|event| event.is_exception(answer.outcome));
-        let exception =
-            Exception::parse(&request).or(refused.map(|event| Exception::new(event, answer.outcome)))?;
-        Some(Change {
+    fn exception(&self, request: Request, answer: &Answer) -> Change {
+        let (request, usual) = self.annotated(request, answer).expect("it is valid");
+        let refused = || Event::parse(&request).map(|event| Exception::new(event, answer.outcome));
+        let exception = Exception::parse(&request).or_else(refused).expect("it is one or the other");
+        Change {
             kind: Kind::EXCEPTION,
             outcome: exception.reason,
             amount: exception.event.amount,
             detail: Some(Box::new(Detail::Exception(exception))),
             ..with_effect(usual, Balances::default())
-        })
+        }
     }
 
     fn any_decision(
@@ -242,9 +242,6 @@ impl Trail {
         effects: &mut impl Iterator<Item = Balances>,
     ) -> Change {
         let (request, usual) = self.annotated(request, answer).expect("it was decided");
-        let holds = &self.notes.reversed_holds;
-        let reversed_hold =
-            holds.binary_search_by_key(&answer.position, |&(it, _)| it).ok().map(|index| holds[index].1);
         let effect = match (answer.outcome, request.kind) {
             (_, Kind::AUTHORIZE) => return usual,
             (Outcome::OK, _) => effects.next().unwrap_or_default(),
@@ -253,7 +250,7 @@ impl Trail {
         let given_back = || answer.payload.try_into().map_or(effect.posted, i64::from_le_bytes);
         Change {
             amount: if request.kind.names_no_amount() { given_back() } else { usual.amount },
-            hold: request.hold().or(reversed_hold),
+            hold: request.hold().or(noted_at(&self.notes.reversed_holds, answer.position)),
             detail: Resolution::parse(&request).map(|it| Box::new(Detail::Resolution(it))),
             terms: match ProfileKey::hides(request.kind) {
                 true => ProfileKey::of(&self.hash_key, request.account).terms_of(&request),
@@ -262,6 +259,12 @@ impl Trail {
             ..with_effect(usual, effect)
         }
     }
+}
+
+/// `notes` are in the order of their positions.
+#[inline]
+fn noted_at<T: Copy>(notes: &[(Position, T)], position: Position) -> Option<T> {
+    notes.binary_search_by_key(&position, |&(it, _)| it).ok().map(|index| notes[index].1)
 }
 
 fn with_effect(change: Change, Balances { available, posted, arrears }: Balances) -> Change {

@@ -172,7 +172,8 @@ impl Record {
 
     /// Whether its account needs more than the rules of plain payments.
     pub(crate) fn uses_cards(&self) -> bool {
-        (!self.kind.is_plain() || self.has(Self::WITH_BLOCKED_CARD)) && self.may_have_landed()
+        (!self.kind.is_plain() || self.has(Self::WITH_BLOCKED_CARD) || self.currency().is_some())
+            && self.may_have_landed()
     }
 
     pub(crate) fn is_declined_hold(&self) -> bool {
@@ -363,5 +364,6 @@ named_byte! {
         ID_CONFLICT = 67, "id_conflict";
         INVALID = 68, "invalid";
         ARCHIVE_BEHIND = 70, "archive_behind";
+        NO_CURRENCY = 74, "no_currency";
     }
 }

@@ -109,6 +109,8 @@ pub enum Probe {
     ArchiveBehind,
     AnsweredFromArchive,
     ReversedLate,
+    EventWasLate,
+    EventBecameException,
 
     WitnessStoodIn,
     AnsweredWithWitness,

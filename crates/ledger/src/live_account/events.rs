@@ -80,9 +80,16 @@ impl LiveAccount<'_> {
             let counted = counted.min(remaining);
             self.annexes.set_hold(self.account, id, Hold { remaining, captured, day, counted, ..hold });
         }
-        let finds_nothing =
-            event.class == EventClass::Reversal && record.standing(event.step) <= 0 && movement.growth == 0;
-        Ok((if finds_nothing { Outcome::NOTHING_TO_REVERSE } else { Outcome::OK }, fact))
+        let wants_hold = || record.movement(fact, HoldNow { has_room: true, ..now }).held > 0;
+        let outcome = match (event.class, room) {
+            (EventClass::Reversal, _) if record.standing(event.step) <= 0 && movement.growth == 0 => {
+                Outcome::NOTHING_TO_REVERSE
+            }
+            // It counts all the same, but its sender must not think that the money is held.
+            (EventClass::Advice, Err(no_room)) if !event.step.is_presentment() && wants_hold() => no_room,
+            _ => Outcome::OK,
+        };
+        Ok((outcome, fact))
     }
 
     /// How much of a request is approved. What its purchase's hold covers was approved before, and meets no control again.

@@ -366,7 +366,7 @@ impl State {
                 Answer::undecided(Outcome::INVALID)
             };
         } else if command.request.kind.base() == Kind::EXCEPTION {
-            self.exceptions += 1;
+            self.note_exception(command, position, now_millis);
             return carried_out;
         }
         match self.change_once(command, framed, now_millis) {
@@ -452,13 +452,23 @@ impl State {
         };
         if let Change::Event(event) = change {
             let taken = self.take_event(&valid, event);
-            self.exceptions += u64::from(taken.is_err_and(|refusal| event.is_exception(refusal)));
+            if taken.is_err_and(|refusal| event.is_exception(refusal)) {
+                self.note_exception(&command, self.position(framed), now_millis);
+            }
             return taken;
         }
         match (self.change_in_time(&valid), &valid.late) {
             (Err(Outcome::TOO_OLD), Some(late)) => self.change_late(&valid, late),
             (answered, _) => answered,
         }
+    }
+
+    /// Its record in the feed has the account's balance, as every other has.
+    fn note_exception(&mut self, command: &Command, position: Position, now_millis: u64) {
+        self.exceptions += 1;
+        let balance =
+            self.find_account(command).map_or(0, |row| self.live(row, now_millis).balances().available);
+        self.notes.iter_mut().for_each(|notes| notes.exceptions.push((position, balance)));
     }
 
     fn change_in_time(&mut self, valid: &Valid) -> Result<StoredResponse, Outcome> {

@@ -1,8 +1,12 @@
 //! Dealing the accounts of some shards out to others.
 
 use clockwork_ledger::{Memory, Misfit, Resharder};
-use types::{Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId, Slot, UnixTime};
+use types::{
+    Currency, Event, EventClass, Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId, Slot, Step,
+    UnixTime,
+};
 
+use crate::purchases::event_of;
 use crate::support::{Ask, HASH_KEY, START_MILLIS, Shard, tiny};
 
 const CUT: Slot = Slot(1_000_000);
@@ -43,6 +47,9 @@ fn life_of(account: u64) -> Vec<Ask> {
         Ask::new(Kind::REVERSE, account, id(9), 0),
         Ask::new(Kind::AUTHORIZE, account, id(10), 3),
         Ask::new(Kind::REVERSE, account, id(10), 0),
+        Ask::instruct(account, id(12), Instruction::SetCurrency(Currency::new(978).unwrap())),
+        event_of(account, id(13), Event::new(Step::A01, EventClass::Request, 9), 978),
+        event_of(account, id(14), Event::new(Step::P01, EventClass::Advice, 2), 978),
     ]
 }
 
@@ -64,6 +71,8 @@ fn a_moved_account_repeats_its_first_answers_and_goes_on_as_if_it_had_stayed() {
         Ask::new(Kind::REVERSE, 1, id(3), 0),
         Ask::new(Kind::REVERSE, 2, id(6), 0),
         Ask::new(Kind::AUTHORIZE, 2, id(11), 650),
+        event_of(1, id(13), Event::new(Step::P01, EventClass::Row, 4), 978),
+        event_of(1, id(14), Event::new(Step::P01, EventClass::Row, 3), 978),
         Ask::new(Kind::READ_PROFILE, 2, id(0), 0),
         Ask::new(Kind::READ_STATEMENT, 1, id(0), 0),
         Ask::new(Kind::READ_STATEMENT, 2, id(0), 0),

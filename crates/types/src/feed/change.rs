@@ -131,6 +131,11 @@ impl Change {
         !self.is_expiry() && self.kind != Kind::EXCEPTION
     }
 
+    /// Its hold as the JSON and the binary form give it, in which a reversal has none.
+    pub fn named_hold(&self) -> Option<RequestId> {
+        self.hold.filter(|_| !self.kind.is_reversal())
+    }
+
     /// What it adds to its purchase's record, if it is an event.
     pub fn fact(&self) -> Option<Fact> {
         let &Detail::Event { event, approved, counted } = self.detail.as_deref()? else { return None };
@@ -166,7 +171,7 @@ impl Change {
     /// The binary form, for programs that read a pipe. `docs/feed.md` lists its fields.
     #[inline]
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
-        let (id, hold) = (self.id.0, self.hold.unwrap_or_default().0);
+        let (id, hold) = (self.id.0, self.named_hold().unwrap_or_default().0);
         let words = [
             self.position.slot.0,
             self.position.place.cast_unsigned(),
@@ -180,7 +185,16 @@ impl Change {
             self.available_change.cast_unsigned(),
             self.posted_change.cast_unsigned(),
             self.balance.cast_unsigned(),
-            u64::from_le_bytes([self.kind.0, self.outcome.0, self.hold.is_some().into(), 0, 0, 0, 0, 0]),
+            u64::from_le_bytes([
+                self.kind.0,
+                self.outcome.0,
+                self.named_hold().is_some().into(),
+                0,
+                0,
+                0,
+                0,
+                0,
+            ]),
         ];
         words.map(u64::to_le_bytes).as_flattened().try_into().expect("thirteen words")
     }

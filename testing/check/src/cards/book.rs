@@ -72,6 +72,7 @@ impl Book {
         };
         let arrears = contents.arrears();
         let mut decided = match (record.kind, earlier) {
+            _ if contents.lacks_currency_for(record) => Err(Outcome::NO_CURRENCY),
             (kind, Some(_)) if kind.is_reversible() => Err(Outcome::ALREADY_REVERSED),
             (kind, _) if kind != Kind::REVERSE && contents.has_other_currency(record.currency()) => {
                 Err(Outcome::WRONG_CURRENCY)

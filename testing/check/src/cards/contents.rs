@@ -87,6 +87,20 @@ impl Contents {
         named.is_some() && self.currency.is_some() && named != self.currency
     }
 
+    /// Whether `record` names an amount in a currency, although the account has none. It must then be refused.
+    pub fn lacks_currency_for(&self, record: &Record) -> bool {
+        let names_no_amount = matches!(
+            record.kind,
+            Kind::REVERSE
+                | Kind::CLOSE_HOLD
+                | Kind::FREEZE
+                | Kind::UNFREEZE
+                | Kind::CLOSE_ACCOUNT
+                | Kind::SET_CURRENCY
+        );
+        record.currency().is_some() && self.currency.is_none() && !names_no_amount && !record.kind.is_read()
+    }
+
     /// Every expiry, and the first midnight after `millis`.
     pub fn deadlines(&self, millis: u64) -> impl Iterator<Item = u64> {
         let holds = self.holds.values().map(|hold| hold.expires_millis);

@@ -3,18 +3,19 @@
 //! Payments go to accounts 1 to N, each once it is known to be open, or to accounts that are never opened. That
 //! is the ledger that the history checker knows. Opens and profiles also go to a few accounts with sparse
 //! numbers, and may race each other freely. In some runs, two accounts in three see holds and controls too,
-//! and in half of those runs clearing.
+//! and in half of those runs clearing. Those runs have events too, on accounts of their own.
 
 mod cards;
 mod clearing;
+mod purchases;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 
 use rand::{Rng, RngCore};
 use types::{
-    AccountId, EncodedAnnotations, Kind, Late, Outcome, Request, RequestId, ShardId, ShardMap, UnixTime,
-    Unwrapped,
+    AccountId, EncodedAnnotations, Event, Kind, Late, Outcome, Request, RequestId, ShardId, ShardMap,
+    UnixTime, Unwrapped,
 };
 
 use crate::parameters::{Parameters, Traffic};
@@ -65,7 +66,12 @@ impl Ask {
 
     /// What all attempts at one request have in common. The ledger ignores a reversal's amount.
     pub fn identity(&self) -> (AccountId, RequestId, u8, u64) {
-        (self.account, self.id, self.kind.0, if self.kind == Kind::REVERSE { 0 } else { self.amount })
+        let terms = match self.kind {
+            Kind::REVERSE => 0,
+            Kind::EVENT => Event::digest_of(&[&self.amount.to_le_bytes(), &self.payload]),
+            _ => self.amount,
+        };
+        (self.account, self.id, self.kind.0, terms)
     }
 
     fn reversal(self) -> Self {
@@ -199,6 +205,9 @@ impl Workload {
                 self.reverse_part().unwrap_or(fresh)
             }
             Move::ReadProfile if self.traffic.has_clearing && self.rng.one_in(2) => self.linked_card(fresh),
+            Move::Authorize | Move::Read if self.traffic.has_clearing && self.rng.one_in(3) => {
+                self.event(fresh)
+            }
             Move::Authorize if is_card => self.card(fresh, wall),
             Move::Authorize => authorize,
             Move::Credit if self.rng.one_in(200) => {

@@ -243,6 +243,10 @@ impl World {
             _ if ask.late.is_some() && (ask.kind, outcome) == (Kind::REVERSE, Outcome::OK) => {
                 self.tally.reach(Probe::ReversedLate)
             }
+            _ if ask.late.is_some() && (ask.kind, outcome) == (Kind::EVENT, Outcome::OK) => {
+                self.tally.reach(Probe::EventWasLate)
+            }
+            _ if outcome == Outcome::AFTER_ROW => self.tally.reach(Probe::EventBecameException),
             _ => {}
         }
         Ok(())

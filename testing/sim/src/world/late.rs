@@ -41,10 +41,9 @@ impl World {
         let shard = ShardMap::new(HASH_KEY, self.grid().shards).shard_for(ask.account);
         let lineage = self.reader.lineages[shard.index()];
         let Some(branch) = lineage.at(slot) else { return Ok(()) };
-        let mut found: Vec<_> =
-            archive.iter().filter(|it| (it.account, it.id) == (ask.account, ask.id)).cloned().collect();
+        let mut found: Vec<_> = archive.iter().filter(|it| it.account == ask.account).cloned().collect();
         ProfileKey::of(&HASH_KEY, ask.account).reveal(&ask.request(), &mut found);
-        match LateStep::of(&ask.request(), &found, end, branch) {
+        match ask.wrapped(|request| LateStep::of(&request, &found, end, branch)) {
             LateStep::Answered { change, payload } => {
                 self.tally.reach(Probe::AnsweredFromArchive);
                 let position =

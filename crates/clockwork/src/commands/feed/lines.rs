@@ -4,7 +4,9 @@ use std::io::{self, Write};
 
 use client::feed::{Bookmark, Change};
 use serde::Serialize;
-use types::{Annotations, Currency, RequestId};
+use serde_json::json;
+use types::feed::Detail;
+use types::{Annotations, Choice, Currency, Event, RequestId};
 
 #[derive(Serialize)]
 struct Line<'a> {
@@ -45,6 +47,8 @@ struct Line<'a> {
     cap_day: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     repeat: Option<u8>,
+    #[serde(flatten)]
+    detail: Option<serde_json::Value>,
 }
 
 pub fn write(change: &Change, bookmark: Option<Bookmark>, out: &mut impl Write) -> io::Result<()> {
@@ -66,7 +70,7 @@ pub fn write(change: &Change, bookmark: Option<Bookmark>, out: &mut impl Write) 
         available_change: change.available_change,
         posted_change: change.posted_change,
         balance: change.balance,
-        hold: change.hold.map(|it| digits(it, &mut hold)),
+        hold: change.named_hold().map(|it| digits(it, &mut hold)),
         arrears_change: Some(change.arrears_change).filter(|&it| it != 0),
         currency: currency.map(Currency::code),
         retrieval_number,
@@ -77,9 +81,37 @@ pub fn write(change: &Change, bookmark: Option<Bookmark>, out: &mut impl Write) 
         terms: Some(change.terms).filter(|&it| it != 0),
         cap_day: Some(change.cap_day).filter(|&it| it != 0),
         repeat: change.annotations().is_repeat.then_some(1),
+        detail: change.detail.as_deref().map(|detail| fields_of(change, detail)),
     };
     serde_json::to_writer(&mut *out, &line)?;
     out.write_all(b"\n")
+}
+
+/// What an event, an exception or a resolution adds to its line.
+fn fields_of(change: &Change, detail: &Detail) -> serde_json::Value {
+    let of_event = |&Event { step, class, is_refund, fee, is_final, digest, .. }: &Event,
+                    (name, value): (&str, _)| {
+        json!({
+            "step": step.to_string(), "class": class.name(), "refund": is_refund, "fee": fee, "final": is_final,
+            "digest": format!("{digest:016x}"), name: value,
+        })
+    };
+    match detail {
+        Detail::Event { event, approved, .. } => of_event(event, ("approved", json!(approved))),
+        Detail::Exception(exception) => {
+            of_event(&exception.event, ("key", json!(change.exception_key().map(|key| key.to_string()))))
+        }
+        Detail::Resolution(resolution) => {
+            let (choice, purchase, step) = match resolution.choice {
+                Choice::Dismiss => ("dismiss", None, None),
+                Choice::Purchase(purchase, step) => ("purchase", Some(purchase), Some(step.to_string())),
+                Choice::New(purchase) => ("new", Some(purchase), None),
+                Choice::Earlier => ("earlier", None, None),
+            };
+            let purchase = purchase.map(|id| format!("{:032x}", id.0));
+            json!({ "key": resolution.key.to_string(), "choice": choice, "purchase": purchase, "step": step })
+        }
+    }
 }
 
 /// The same object, to be part of another.
