@@ -501,11 +501,6 @@ impl Ledger {
         self.state.idempotency_table.refusals
     }
 
-    /// How many exceptions it has written since it was loaded. Those of an entry that is applied again count again.
-    pub fn exceptions(&self) -> u64 {
-        self.state.exceptions
-    }
-
     /// The digest of the state, with whatever is applied speculatively: that of a snapshot there. It takes a pass
     /// over the accounts and the stored responses.
     pub fn state_digest(&self) -> Digest {

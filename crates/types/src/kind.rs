@@ -106,8 +106,6 @@ impl Kind {
     pub const OVERRULE_DEBIT: Self = Self(46);
     /// Likewise, of a hold.
     pub const OVERRULE_HOLD: Self = Self(47);
-    /// One that looked for a repeat's original.
-    pub const FIND_ORIGINAL: Self = Self(52);
     /// One that took a refund back.
     pub const REVERSE_REFUND: Self = Self(48);
 

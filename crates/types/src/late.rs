@@ -20,10 +20,6 @@ pub struct Late {
     pub branch: Branch,
     /// Whether it has a reversal in full, with whatever outcome.
     pub is_reversed: bool,
-    /// Never set.
-    pub is_ambiguous: bool,
-    /// Never set.
-    pub is_young: bool,
     /// The plain request that a reversal would undo, if that was approved.
     pub approval: Option<Approval>,
     /// The approval's [`Change::cap_day`].
@@ -218,7 +214,6 @@ impl<'a> LateStep<'a> {
             cap_day: own.original().map_or(0, |it| it.cap_day),
             leaving: own.leaving().filter(|_| request.kind.is_debit()).unwrap_or(0),
             record: purchase.map(|purchase| (purchase, Facts::of(purchase, changes))),
-            ..Late::default()
         })
     }
 }

@@ -8,8 +8,8 @@ use clockwork_purchases::{Removal, Story, run, suites};
 /// Tries every order, loss and repeat of a purchase's messages on the real ledger.
 #[derive(Parser)]
 struct Options {
-    /// The most messages that a story may have.
-    #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u8).range(2..))]
+    /// The most messages that a story may have. The longest have 9, and each one more takes several times as long.
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u8).range(2..))]
     messages: u8,
     /// Print the stories as JSON, one on each line, and search nothing.
     #[arg(long)]

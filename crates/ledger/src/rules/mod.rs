@@ -141,8 +141,6 @@ pub struct State {
     pub notes: Option<Notes>,
     /// See [`Start::upgraded_millis`](crate::Start::upgraded_millis). No command changes it.
     pub upgraded_millis: u64,
-    /// How many exceptions it has written. This is no part of the state, and is never undone.
-    pub exceptions: u64,
     /// As of the entry that is being applied. It is set as each begins, and so needs no undoing.
     pub lineage: Lineage,
     /// Lent to the latest answer.
@@ -170,7 +168,6 @@ impl State {
             idempotency_table: IdempotencyTable::new(settings, memory)?,
             notes: None,
             upgraded_millis: 0,
-            exceptions: 0,
             lineage: Lineage::default(),
             payload: Vec::new(),
         };
@@ -214,7 +211,6 @@ impl State {
             first_budgets: _,
             notes: _,
             upgraded_millis: _,
-            exceptions: _,
             lineage: _,
             payload: _,
         } = self;
@@ -465,7 +461,6 @@ impl State {
 
     /// Its record in the feed has the account's balance, as every other has.
     fn note_exception(&mut self, command: &Command, position: Position, now_millis: u64) {
-        self.exceptions += 1;
         let balance =
             self.find_account(command).map_or(0, |row| self.live(row, now_millis).balances().available);
         self.notes.iter_mut().for_each(|notes| notes.exceptions.push((position, balance)));

@@ -169,7 +169,7 @@ fn what_is_refused_for_good_is_written_to_the_feed_and_takes_no_memory() {
     ];
     let reasons = refused.each_ref().map(|&(_, reason)| reason);
     assert_eq!(refused.map(|(ask, _)| shard.ask(&ask).outcome), reasons);
-    assert_eq!((exceptions(shard), shard.ledger.exceptions()), (reasons.into(), 7));
+    assert_eq!(exceptions(shard), reasons);
     assert_eq!((shard.ledger.stats(), statement(shard).posted), (before, 81));
 }
 

@@ -27,12 +27,12 @@ impl Workload {
         // Copies of an event agree, but for a few that are in conflict.
         let dice =
             Event::digest_of(&[&id.0.to_le_bytes(), &[step.code(), class as u8, self.rng.one_in(16).into()]]);
-        let is_void = class != EventClass::Request && dice % 3 == 0;
+        let is_void = class != EventClass::Request && dice.is_multiple_of(3);
         let event = Event {
-            is_refund: id.0 % 4 == 0,
+            is_refund: id.0.is_multiple_of(4),
             is_final: step.is_presentment()
                 && matches!(class, EventClass::Advice | EventClass::Row)
-                && dice % 4 == 0,
+                && dice.is_multiple_of(4),
             ..Event::new(step, class, if is_void { 0 } else { (dice % 97 + 1).cast_signed() })
         };
         let is_foreign = class != EventClass::Request && !event.is_full_reversal() && self.rng.one_in(32);
