@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use clockwork_register::{Call, Found, VoterId};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, index};
 use types::UnixTime;
+use types::planted::{Bug, plant};
 use world::{REPLACE_AFTER, TIMEOUT, World, count_in, count_on};
 
 /// A few surveys, which is what stewards need.
@@ -35,42 +36,55 @@ fn swap_works(world: &mut World) -> bool {
 
 #[test]
 fn after_any_faults_within_f_every_voter_is_named_and_swaps_work() {
-    each_seed(|seed| {
-        let (voters, replicas) = SIZES[seed as usize % SIZES.len()];
-        let world = &mut World::begun(seed, voters, replicas);
-        let callers: Vec<_> = (0..4).map(|_| world.add_caller()).collect();
-        let mut images: Vec<_> = world.machines.iter().map(|it| vec![it.disk.clone()]).collect();
-        world.trouble = *[0.0, 0.05, 0.3].choose(&mut world.random).unwrap();
-        for _ in 0..300 {
-            let (voter, caller) =
-                (world.random.random_range(0..voters), *callers.choose(&mut world.random).unwrap());
-            let others_behind =
-                world.machines.iter().enumerate().filter(|it| it.0 != voter && it.1.is_behind).count();
-            match world.random.random_range(0..20) {
-                0 => world.kill(voter),
-                1 => world.start(voter),
-                2 | 3 if others_behind < world.f.into() => {
-                    let image = images[voter].choose(&mut world.random).cloned();
-                    let image = image.filter(|_| world.random.random_bool(0.7));
-                    world.swap_disk(voter, image);
-                    world.start(voter);
-                }
-                4 => images[voter].push(world.machines[voter].disk.clone()),
-                5..9 if !world.is_running(voter) => world.start(voter),
-                _ if world.is_calling(caller) => {}
-                9..13 => world.start_call(caller, Call::Read),
-                _ => world.start_call(caller, count_on(world.count_of(caller), caller)),
+    each_seed(run_with_faults);
+}
+
+#[test]
+#[should_panic(expected = "failed")]
+fn those_faults_break_plain_majorities() {
+    plant(Some(Bug::TrustRestartedVoters));
+    each_seed(run_with_faults);
+}
+
+fn run_with_faults(seed: u64) {
+    let (voters, replicas) = SIZES[seed as usize % SIZES.len()];
+    let world = &mut World::begun(seed, voters, replicas);
+    let callers: Vec<_> = (0..4).map(|_| world.add_caller()).collect();
+    let mut images: Vec<_> = world.machines.iter().map(|it| vec![it.disk.clone()]).collect();
+    world.trouble = *[0.0, 0.05, 0.3].choose(&mut world.random).unwrap();
+    for _ in 0..300 {
+        let (voter, caller) =
+            (world.random.random_range(0..voters), *callers.choose(&mut world.random).unwrap());
+        let others_behind =
+            world.machines.iter().enumerate().filter(|it| it.0 != voter && it.1.is_behind).count();
+        match world.random.random_range(0..20) {
+            0 => world.kill(voter),
+            1 => world.start(voter),
+            2 | 3 if others_behind < world.f.into() => {
+                let image = images[voter].choose(&mut world.random).cloned();
+                let image = image.filter(|_| world.random.random_bool(0.7));
+                world.swap_disk(voter, image);
+                world.start(voter);
             }
-            let micros = *[0, 300, 1_000, 1_000, 5_000, 50_000, 700_000].choose(&mut world.random).unwrap();
-            world.run_for(Duration::from_micros(micros));
+            4 => images[voter].push(world.machines[voter].disk.clone()),
+            5..9 if !world.is_running(voter) => world.start(voter),
+            5..9 => {
+                let count = world.random.random_range(0..=voters / 2);
+                world.cut_off = index::sample(&mut world.random, voters, count).into_vec();
+            }
+            _ if world.is_calling(caller) => {}
+            9..13 => world.start_call(caller, Call::Read),
+            _ => world.start_call(caller, count_on(world.count_of(caller), caller)),
         }
-        world.trouble = 0.0;
-        let dead: Vec<_> = (0..voters).filter(|&it| !world.is_running(it)).collect();
-        dead.into_iter().for_each(|voter| world.start(voter));
-        world.run_for(SETTLE);
-        assert!(world.names_exactly(&world.directory) && world.machines.iter().all(|it| !it.is_behind));
-        assert!(swap_works(world));
-    });
+        let micros = *[0, 300, 1_000, 1_000, 5_000, 50_000, 700_000].choose(&mut world.random).unwrap();
+        world.run_for(Duration::from_micros(micros));
+    }
+    (world.trouble, world.cut_off) = (0.0, Vec::new());
+    let dead: Vec<_> = (0..voters).filter(|&it| !world.is_running(it)).collect();
+    dead.into_iter().for_each(|voter| world.start(voter));
+    world.run_for(SETTLE);
+    assert!(world.names_exactly(&world.directory) && world.machines.iter().all(|it| !it.is_behind));
+    assert!(swap_works(world));
 }
 
 /// With `--nocapture`, this shows how long they took.

@@ -53,6 +53,8 @@ pub struct World {
     pub delay: Duration,
     /// How often a message is lost, and how often it also comes much later.
     pub trouble: f64,
+    /// The voters that no request reaches.
+    pub cut_off: Vec<usize>,
     callers: Vec<Caller>,
     network: BTreeMap<(Moment, u64), Message>,
     /// By generation and version, every record that a voter has stored or a call has found.
@@ -84,6 +86,7 @@ impl World {
             f: tolerance(voters, replicas),
             delay: Duration::from_millis(1),
             trouble: 0.0,
+            cut_off: Vec::new(),
             callers: Vec::new(),
             network: BTreeMap::new(),
             chosen: BTreeMap::new(),
@@ -214,6 +217,7 @@ impl World {
     fn deliver(&mut self, message: Message) {
         let (asker, to, request) = match message {
             Message::Reply(asker, reply) => return self.wake(asker, Some(reply)),
+            Message::Request(_, to, _) if self.cut_off.contains(&to) => return,
             Message::Request(asker, to, request) => (asker, to, request),
         };
         let Machine { disk, running: Some((voter, _)), is_behind } = &mut self.machines[to] else { return };

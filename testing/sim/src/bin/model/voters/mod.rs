@@ -155,6 +155,12 @@ impl Bounds {
             Disk::Emptied => (Some(own).filter(|&it| it != DiskId(0))?, None),
         };
         state.voters[voter] = Shared::new(Voter::new(seat(voter, state.restarts, id), stored));
+        // A steward dies with its voter.
+        for (caller, &wish) in state.callers.iter_mut().zip(self.wishes) {
+            if wish == Wish::Name(voter) && *caller != Caller::Waiting {
+                *caller = Caller::Done;
+            }
+        }
         state.behind.extend((disk != Disk::Sound).then_some(voter));
         (state.behind.len() <= self.behind).then_some(())
     }
