@@ -16,4 +16,6 @@ Severity: wrong answer. Status: fixed on 2027-01-08.
 
 **Fix.** The query joins by account and `coalesce(hold, id)`. So a row that respells its merchant stays with its purchase too. It keeps its two columns, since programs read them, and fails rather than add two currencies.
 
+**A wrong guess.** One join seemed enough, and passed the test. On an archive of the last release it gave TAXI 40 and no merchant -40, because there the reversal of a capture does not name its hold. So the query first finds the hold by the change's ID.
+
 **Test.** `test_the_settlement_query_gives_each_merchant_what_stands_also_across_days` runs the page's own text in DuckDB.

@@ -434,7 +434,8 @@ def test_the_settlement_query_gives_each_merchant_what_stands_also_across_days(t
     common = {("HOTEL", None): 4_200, ("SHOP", 392): 5_000, (None, None): 7}
     assert settle(tmp_path / "archive") == common | {("BAKERY", None): 0, ("TAXI", None): 0, ("SHOP", 978): 330}
     # The same changes, as if those up to `midnight` were from before the first day that the query asks for.
+    # In the files of the last release, the reversal of a capture does not name its hold.
     day = f"CASE WHEN slot <= {midnight} THEN '2026-12-31' ELSE '2027-01-01' END::DATE"
     (tmp_path / "days").mkdir()
-    duckdb.sql(f"COPY (SELECT * REPLACE ({day} AS date) FROM {published}) TO '{tmp_path}/days/changes' (FORMAT parquet, PARTITION_BY date)")
+    duckdb.sql(f"COPY (SELECT * REPLACE ({day} AS date, if(kind = 'reverse', NULL, hold) AS hold) FROM {published}) TO '{tmp_path}/days/changes' (FORMAT parquet, PARTITION_BY date)")
     assert settle(tmp_path / "days") == common | {("BAKERY", None): -1_250, ("TAXI", None): -800, ("SHOP", 978): 30}
