@@ -15,7 +15,7 @@ ROWS=$rows archive_speed archive "$records" > old.csv
 clockwork dev --dir . --shards "${SHARDS:-1}" --spares 0 --crash-after 5000 --set hung_after=30000 --set id=0000000000000001 \
     --set enforce_retry_window=true --set id_memory=4GiB --set account_memory=1GiB --set log_bytes=2GiB --set feed_bytes=2GiB > dev.out 2>&1 &
 trap 'kill $!; wait; rm -r "$work"' EXIT
-until grep -q 'Every node is serving' dev.out; do kill -0 $!; sleep 0.2; done
+until grep -qs 'Every node is serving' dev.out; do kill -0 $!; sleep 0.2; done
 clockwork import accounts.csv --rate 1000000
 
 # The same rows under IDs of this moment need no lookup.
