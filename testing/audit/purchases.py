@@ -8,6 +8,7 @@ import asyncio
 import json
 import struct
 import subprocess
+import urllib.error
 import urllib.request
 from collections import deque
 from random import Random
@@ -158,6 +159,14 @@ class Purchases:
         found = json.load(opener.open(url, timeout=10))
         return OUTCOMES[found["outcome"]], (int(found["slot"]), int(found["place"])), int(found["balance"])
 
+    def await_archive(self, account):
+        try:
+            self.look_up(Request(AUTHORIZE, account, now() // MILLISECOND << 80))
+        except urllib.error.HTTPError as error:
+            if error.code == 404:
+                return
+        raise Stuck("the archive did not catch up, or has a request that nobody sent")
+
     async def finish(self):
         """Repeats every request until it is decided, and then reads, looks up and searches."""
         if self.sender.done():
@@ -176,6 +185,8 @@ class Purchases:
 
         await until("every purchase is settled", are_settled)
         await asyncio.gather(*(api.close() for api in self.http + self.iso))
+        # A lookup of an old key says only what the archive has so far. One of a new key waits until the archive is current.
+        await asyncio.gather(*(asyncio.to_thread(self.await_archive, account) for account in DEBTORS))
         for request in looked_up:
             self.record.lookups[request.name()] = await asyncio.to_thread(self.look_up, request)
         await self.cluster.run(f"backup --to {self.cluster.folder / 'backup'}")
