@@ -4,7 +4,9 @@ import asyncio
 import json
 import os
 import signal
+import time
 from datetime import datetime
+from uuid import UUID
 
 import clockwork
 import duckdb
@@ -26,7 +28,7 @@ def positions(files):
 def test_archivers_divide_the_shards_and_one_that_is_frozen_is_replaced_and_publishes_nothing_twice(tmp_path, kind):
     with Cluster(tmp_path, crash_after=5000, options="--shards 2") as cluster:
         store = kind(cluster)
-        command = f"archive --to {store.place} --file-records 2000 --file-seconds 1"
+        command = f"archive --to {store.place} --file-seconds 1"
         load = cluster.start(f"{LOAD} --seconds 600")
         load.wait_for("load started")
         first = cluster.start(command, through=store.keys)
@@ -37,7 +39,7 @@ def test_archivers_divide_the_shards_and_one_that_is_frozen_is_replaced_and_publ
 
         def publishes():
             before = len(store.published())
-            eventually("more files", lambda: len(store.published()) > before + 2)
+            eventually("more files", lambda: time.sleep(0.2) or len(store.published()) > before + 1)
 
         # Each is the one that publishes when it is frozen, as the last to join is.
         for frozen, other in [(second, first), (second, first), (first, second)]:
@@ -97,7 +99,7 @@ def test_every_reader_stops_at_what_has_expired_and_a_missing_file_is_an_error_t
     with Cluster(tmp_path, crash_after=5000, options="--shards 2 --set archive=out") as cluster:
         cluster.start("archive --file-seconds 0").wait_for("archiving the feed")
         card = (curl := Curl(cluster.http)).open(100)
-        old, new = new_key(), new_key()
+        old, new = (UUID(new_key()).hex for _ in range(2))
         for amount, key in enumerate((old, new), 1):
             curl.decide("POST", card, "/authorizations", {"amount": amount}, key)
         horizon = find(curl, card, new).body["time"]

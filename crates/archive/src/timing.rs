@@ -12,6 +12,8 @@ pub const SILENCE: Duration = Duration::from_secs(5);
 pub const CUT_OFF: Duration = Duration::from_secs(3);
 /// How often an archiver reads the other archivers' commits.
 pub const BETWEEN_REFRESHES: Duration = Duration::from_millis(250);
+/// The longest that a writer waits after a commit, to let others make theirs.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How often a thread looks whether another has done something.
 pub const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 /// How long a file stays after the manifest has ceased to list it, for the lookups that are under way.

@@ -2,7 +2,7 @@
 //!
 //! A quiet feed publishes a small file every minute. Those stay as they are for queries, and lookups get a *merged* copy. Small timely files of
 //! the index are merged in the same way, and old entries of both lists move into pages. The sequences of late changes all overlap, so they are merged
-//! whenever there are three of about one size. Their number then grows with the logarithm of the changes.
+//! until each is larger than all smaller ones together. Their number then grows with the logarithm of the changes.
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -64,7 +64,7 @@ impl Work<'_> {
         let is_free = |entry: &Entry| is_idle(entry) && !unreadable.contains(&entry.name);
         let of_sequences = |list| {
             let free = self.manifest.list(list).iter().filter(|it| is_free(it)).cloned().collect();
-            Some(Merge { list, entries: choose_sequences(free, self.file_rows() / 16)?, makes_page: false })
+            Some(Merge { list, entries: choose_sequences(free, self.file_rows() / 128)?, makes_page: false })
         };
         let of_neighbours = |list, full| {
             let (entries, is_free_file) =
@@ -116,11 +116,11 @@ pub fn choose_neighbours(files: &[Entry], full: u64) -> Option<&[Entry]> {
     })
 }
 
-/// The most sequences of which the largest is at most a third. One of fewer than `least` rows counts as that many.
+/// The most sequences of which the largest is at most half. One of fewer than `least` rows counts as that many.
 fn choose_sequences(mut sequences: Vec<Entry>, least: u64) -> Option<Vec<Entry>> {
     sequences.sort_by_key(|it| Reverse(it.extent.records));
     let size = |it: &Entry| it.extent.records.max(least);
-    let is_even = |some: &[Entry]| some.iter().map(size).sum::<u64>() >= 3 * size(&some[0]);
+    let is_even = |some: &[Entry]| some.iter().map(size).sum::<u64>() >= 2 * size(&some[0]);
     let starts = sequences.len().saturating_sub(MOST_SEQUENCES)..sequences.len();
     starts.map(|start| &sequences[start..]).find(|some| is_even(some)).map(Vec::from)
 }
@@ -179,7 +179,7 @@ mod tests {
         const LEAST: u64 = 1 << 16;
         for size in [LEAST, 600_000, FULL] {
             let check = |entries: &[Entry], total: u64| {
-                assert!(entries.len() as u32 <= 2 * (total / size).ilog(3) + 2, "{entries:?}");
+                assert!(entries.len() as u32 <= (total / size).ilog2() + 1, "{entries:?}");
             };
             assert!(grow(size, |it| choose_sequences(it.into(), LEAST), check) <= 7, "{size}");
         }

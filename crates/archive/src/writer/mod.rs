@@ -34,7 +34,12 @@ use crate::commits::{self, Commits, Created};
 use crate::entry::Role;
 use crate::manifest::{self, Manifest};
 use crate::published::{self, Published};
+use crate::timing::LONGEST_PAUSE;
 use crate::{ArchiveError, Result};
+
+/// A writer that has lost a commit must read the winner's before it tries again, so a busy one would always win. It therefore pauses this often, for
+/// long enough that another gets its turn.
+const COMMITS_IN_A_ROW: u64 = 6;
 
 /// When a file is published.
 #[derive(Clone, Copy, Debug)]
@@ -163,10 +168,15 @@ impl Writer {
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 (member.last_commit, member.seen) = (next.number, UnixTime(0) + now);
             }
+            let began = Instant::now();
             match self.commits.create(&next)? {
                 Created::Yes => {
+                    let gives_way = next.archivers.len() > 1 && next.number.is_multiple_of(COMMITS_IN_A_ROW);
                     self.adopt(Arc::new(next));
                     *committed_at = Instant::now();
+                    if gives_way {
+                        thread::sleep(LONGEST_PAUSE.min(began.elapsed() * 2));
+                    }
                     return Ok(true);
                 }
                 Created::No => drop(self.refresh()?),
