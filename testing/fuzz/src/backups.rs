@@ -13,11 +13,19 @@ use crate::cluster::START;
 use crate::edit::{Edit, edited, edited_message};
 use crate::files::CLUSTER_FILE;
 
+const OLD_MANIFESTS: [&[u8]; 3] = [
+    include_bytes!("../../../crates/admin/samples/format-1/manifest"),
+    include_bytes!("../../../crates/admin/samples/format-4/manifest"),
+    include_bytes!("../../../crates/admin/samples/format-8/manifest"),
+];
+
 #[derive(Arbitrary, Debug)]
 pub enum File {
     /// Edits under a checksum that is put right, and edits to the whole file.
     Manifest(Vec<Edit>, Vec<Edit>),
     Segment(Vec<Edit>),
+    /// Edits to the manifest of a sample of an earlier format, under a checksum that is put right.
+    OldManifest(u8, Vec<Edit>),
 }
 
 pub fn read(file: File) {
@@ -40,6 +48,14 @@ pub fn read(file: File) {
             let file = edited_message(&honest, &inner).map(|manifest| edited(&manifest.encode(), &outer));
             if let Some(Ok(manifest)) = file.map(|file| Manifest::decode(&file)) {
                 believe(&manifest);
+            }
+        }
+        File::OldManifest(which, edits) => {
+            let rest =
+                edited(&OLD_MANIFESTS[usize::from(which) % OLD_MANIFESTS.len()][size_of::<u64>()..], &edits);
+            let file = [&Digest::default().then(&rest).0.to_le_bytes(), &rest[..]].concat();
+            if let Some(backup) = legacy::Backup::decode(&file) {
+                assert!(backup.slot < Slot::NEVER.0, "its {} bytes end far from an overflow", backup.bytes());
             }
         }
         File::Segment(edits) => {

@@ -35,6 +35,8 @@ pub enum MigrateError {
         .0.display()
     )]
     LeftBehind(PathBuf),
+    #[error("{} is not empty, and a voter of the migrated cluster must begin on an empty folder; move it away", .0.display())]
+    UsedVoter(PathBuf),
     #[error("cannot convert shard {0}: {1}")]
     Misfit(u16, Misfit),
     #[error("{0}; check that disk, and run this again")]

@@ -80,8 +80,13 @@ fn migrate_on<D: Disk>(
     let shards = cluster.grid.shard_ids().collect();
     let shards =
         in_parallel(net::host::usable_cores(), shards, |shard| Shard::examine(cluster, &old, shard))?;
-    // A shard loses its records only after the voters have every chain.
-    let needs_voters = !shards.iter().any(Shard::is_finished);
+    // The voters get their chains only once every shard is switched, so until then any that they have are of another history.
+    let is_used = |folder: &Path| folder.read_dir().is_ok_and(|mut files| files.next().is_some());
+    if let Some(voter) = cluster.voters.iter().find(|it| is_used(&it.data_dir))
+        && shards.iter().any(Shard::is_unconverted)
+    {
+        return Err(MigrateError::UsedVoter(voter.data_dir.clone()));
+    }
 
     drop(locks);
     let shards = shards.into_iter().map(|shard| shard.open(&open)).collect::<Result<Vec<_>, _>>()?;
@@ -91,7 +96,7 @@ fn migrate_on<D: Disk>(
     let switched = in_parallel(threads, shards, |shard| shard.switch(&open))?;
 
     let (configurations, replicas): (Vec<_>, Vec<_>) = switched.into_iter().flatten().unzip();
-    if needs_voters {
+    if !configurations.is_empty() {
         arbiter::initialize_with(cluster, &configurations)?;
     }
     replicas.iter().flatten().try_for_each(|(_, replica)| replica.finish())?;

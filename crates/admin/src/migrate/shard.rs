@@ -40,15 +40,21 @@ type Replicas<D> = Vec<(PathBuf, Conversion<D>)>;
 impl<'a> Shard<'a> {
     /// Finds out how far the shard has come, and settles its cut if that is still open. This changes nothing.
     pub fn examine(cluster: &'a Cluster, old: &legacy::Cluster, id: ShardId) -> Result<Self, MigrateError> {
-        let (mut old_folders, mut has_switched, mut record) = (Vec::new(), false, None);
+        let (mut old_folders, mut has_switched, mut has_fresh, mut record) = (Vec::new(), false, false, None);
         for folder in old.folders_of(id.0) {
-            match conversion::examine(&folder)? {
-                (Stage::Old, _) => old_folders.push(folder),
-                (Stage::Switching | Stage::New, found) => (has_switched, record) = (true, record.or(found)),
-                (Stage::Unclaimed, _) => {}
+            let found = conversion::examine(&folder)?;
+            if found.identity.is_some_and(|it| (it.cluster, it.shard) != (cluster.id, id)) {
+                return Err(legacy::Refusal::Foreign(folder).into());
+            }
+            match found.stage {
+                Stage::Old => old_folders.push(folder),
+                Stage::Switching | Stage::New => (has_switched, record) = (true, record.or(found.record)),
+                Stage::Fresh => has_fresh = true,
+                Stage::Unclaimed => {}
             }
         }
         let work = match (has_switched, record) {
+            (false, _) if has_fresh && old_folders.is_empty() => Work::Nothing,
             (false, _) => settle(cluster, old, id)?,
             (true, None) => old_folders
                 .first()
@@ -62,8 +68,8 @@ impl<'a> Shard<'a> {
         Ok(Self { cluster, id, work, old_folders, replicas: () })
     }
 
-    pub fn is_finished(&self) -> bool {
-        matches!(self.work, Work::Nothing)
+    pub fn is_unconverted(&self) -> bool {
+        matches!(self.work, Work::Convert(..))
     }
 
     pub fn open<D: Disk>(
@@ -144,7 +150,7 @@ impl<D: Disk> Shard<'_, Replicas<D>> {
         let Work::Switch(record) = self.work else { return Ok(None) };
         tracing::info!("switching the folders of shard {}", self.id.0);
         for (path, replica) in &self.replicas {
-            if conversion::examine(path)?.0 != Stage::New {
+            if conversion::examine(path)?.stage != Stage::New {
                 // The old program removes the new parts if it is started on a prepared folder.
                 let others = self.replicas.iter().filter(|(other, _)| other != path);
                 replica

@@ -14,10 +14,12 @@ use bytes::Bytes;
 use config::{Address, Cluster, Draft, Override};
 use serde_json::{Value, json};
 use storage::inspect::{self, Verify};
-use storage::{Access, Disk, DiskFile, FileDisk};
+use storage::{Access, Disk, DiskFile, FileDisk, Identity, Store};
 use tempfile::TempDir;
 use types::feed::{Block, Change};
-use types::{AccountId, Entry, Kind, MemberId, Position, ReplicaId, Request, RequestId, Results, Statement};
+use types::{
+    AccountId, Entry, Kind, MemberId, Position, ReplicaId, Request, RequestId, Results, ShardId, Statement,
+};
 
 use super::{MigrateError, Migrated, migrate, migrate_on};
 
@@ -335,6 +337,21 @@ fn an_old_folder_that_turns_up_afterwards_is_named_and_left_alone() {
     migrate(&sample.cluster, None).unwrap();
     fs::rename(sample.path("away"), sample.path("spare0")).unwrap();
     sample.is_refused_with("s0-witness has the old format");
+}
+
+#[test]
+fn a_process_that_was_started_too_early_does_not_make_its_shard_look_migrated() {
+    let sample = Sample::new("witness");
+    fs::remove_dir_all(sample.path("r1s0")).unwrap();
+    let Cluster { id: cluster, settings, tuning, .. } = sample.cluster;
+    let identity = Identity { cluster, shard: ShardId(0), replica: ReplicaId(1) };
+    Store::open(FileDisk::open(sample.path("r1s0")).unwrap(), identity, settings, tuning, Default::default())
+        .unwrap();
+    fs::create_dir(sample.path("arbiter0")).unwrap();
+    fs::write(sample.path("arbiter0/log"), "of an earlier attempt").unwrap();
+    sample.is_refused_with("arbiter0 is not empty");
+    fs::remove_dir_all(sample.path("arbiter0")).unwrap();
+    sample.is_whole(&migrate(&sample.cluster, None).unwrap());
 }
 
 /// A disk whose process dies after so many changes, to this folder or any other. Its syncs do nothing, as the machine stays up.

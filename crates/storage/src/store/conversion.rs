@@ -35,31 +35,49 @@ pub struct Record {
 /// Which format a folder has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// It has no manifest that can be read, and nothing says that it is of this format.
+    /// It has no file that says.
     Unclaimed,
     /// The earlier one.
     Old,
+    /// This one, but it has no state from any epoch. A process of this release leaves that wherever it starts on an empty folder.
+    Fresh,
     /// Its switch has begun, and has not ended.
     Switching,
     /// This one.
     New,
 }
 
-/// Says how far the folder at `path` has come, and what it was prepared for. This changes nothing.
-pub fn examine(path: &Path) -> Result<(Stage, Option<Record>), StoreError> {
+/// How far a folder has come.
+#[derive(Debug)]
+pub struct Examined {
+    /// Its format.
+    pub stage: Stage,
+    /// Whose it is, if it has this format.
+    pub identity: Option<Identity>,
+    /// What it was prepared for.
+    pub record: Option<Record>,
+}
+
+/// Reads the folder at `path`, and changes nothing.
+pub fn examine(path: &Path) -> Result<Examined, StoreError> {
+    /// The inner error says that the file is of the earlier format.
+    fn unless_old<T>(read: Result<T, StoreError>) -> Result<Result<T, ()>, StoreError> {
+        if let Err(StoreError::NotMigrated { .. }) = read { Ok(Err(())) } else { read.map(Ok) }
+    }
     let folder = Folder::new(FileDisk::read_only(path));
-    let is_new = |read: Result<bool, StoreError>| match read {
-        Err(StoreError::NotMigrated { .. }) => Ok(Some(false)),
-        other => other.map(|is_there| is_there.then_some(true)),
+    let manifest = unless_old(survive(Manifest::read(&folder)).map(|it| it.ok().flatten()))?;
+    let (written, record) =
+        (unless_old(Identity::read(&folder))?, survive(checked::read(&folder, RECORD))?.ok());
+    let has_state = |it: &Manifest| it.published.as_ref().is_some_and(|it| it.configuration.epoch > Epoch(0));
+    let stage = match (&manifest, written) {
+        (Ok(Some(manifest)), Ok(Some(_))) if has_state(manifest) => Stage::New,
+        (Ok(Some(manifest)), _) if has_state(manifest) || record.is_some() => Stage::Switching,
+        (Err(()), _) | (_, Err(())) => Stage::Old,
+        (Ok(None), Ok(None)) => Stage::Unclaimed,
+        _ => Stage::Fresh,
     };
-    let manifest = is_new(survive(Manifest::read(&folder)).map(|it| matches!(it, Ok(Some(_)))))?;
-    let stage = match (manifest, is_new(Identity::read(&folder).map(|it| it.is_some()))?) {
-        (Some(false), _) | (None, Some(false)) => Stage::Old,
-        (_, Some(true)) => Stage::New,
-        (Some(true), _) => Stage::Switching,
-        (None, None) => Stage::Unclaimed,
-    };
-    Ok((stage, survive(checked::read(&folder, RECORD))?.ok()))
+    let identity = manifest.ok().flatten().map(|it| it.identity).or(written.ok().flatten());
+    Ok(Examined { stage, identity, record })
 }
 
 /// A replica's folder that is being converted.

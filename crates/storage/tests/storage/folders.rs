@@ -10,7 +10,7 @@ use storage::inspect::{self, Verify};
 use storage::{
     Checkpoint, DiskFault, FileDisk, FileKind, Identity, Job, MemoryDisk, Recovery, Store, StoreError,
 };
-use types::{ClusterId, ReplicaId, Settings, Slot, Tuning};
+use types::{ClusterId, Entry, Epoch, ReplicaId, RulesVersion, Settings, Slot, Tuning, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rig::{IDENTITY, LOG_BYTES, Rig, configuration, intact, open, recover, settings};
@@ -139,4 +139,17 @@ fn a_hung_sync_waits_until_the_fault_is_changed() {
     assert!(!sync.is_finished());
     faults.set(DiskFault::Slow { micros: 100 });
     sync.join().unwrap().unwrap();
+}
+
+#[test]
+fn an_entry_under_unknown_rules_stops_the_node_and_is_no_damage() {
+    let (disk, mut rig) = Rig::new();
+    let (last, later) = (rig.state.log.end(), RulesVersion(RulesVersion::CURRENT.0 + 1));
+    let entry =
+        |rules| Entry::under(rules, last.digest, Epoch(1), last.slot.next(), UnixTime(0), Default::default());
+    assert_ne!(entry(later).point, entry(RulesVersion::CURRENT).point, "the digest covers the rules");
+    rig.state.log.append_entry(&entry(later));
+    rig.store.run(Job::Append(rig.state.log.poll_batch().unwrap())).unwrap();
+    let recovered = open(disk, LOG_BYTES).unwrap().run(Job::Recover);
+    assert!(matches!(recovered, Err(StoreError::UnknownRules { found, .. }) if found == later));
 }
