@@ -88,8 +88,11 @@ impl Port {
         }
         let reply = match tagged::decode(bytes).ok()? {
             ToVoter::Requests(requests) if requests.len() <= MOST_REQUESTS => {
-                let replies =
-                    self.store.handle(&requests, |request, own| self.guard.allows(caller, request, own));
+                let replies = self.store.handle(
+                    &requests,
+                    |request, own| self.guard.allows(caller, request, own),
+                    store::announce,
+                );
                 FromVoter::Replies(replies.map_err(|error| _ = self.ends.try_send(Err(error))).ok()?)
             }
             ToVoter::Time => FromVoter::Time(self.store.clock()),

@@ -70,11 +70,13 @@ impl Store {
         self.state().writes_synced
     }
 
-    /// Answers the requests that `allows` lets through, which is also given the voter's record of that chain.
+    /// Answers the requests that `allows` lets through, which is also given the voter's record of that chain. Once a later
+    /// record is durable, `tell` is given the earlier and that one.
     pub fn handle(
         &self,
         requests: &[Request],
         allows: impl Fn(&Request, Option<&Record>) -> bool,
+        tell: fn(Option<&Record>, &Record),
     ) -> Result<Vec<Reply>, ArbiterError> {
         let (mut replies, mut learned) = (Vec::new(), Vec::new());
         for request in requests {
@@ -97,7 +99,7 @@ impl Store {
             }
         }
         self.wait_for_disk()?;
-        learned.iter().for_each(|(before, record)| announce(before.as_ref(), record));
+        learned.iter().for_each(|(before, record)| tell(before.as_ref(), record));
         Ok(replies)
     }
 
@@ -133,7 +135,7 @@ impl Store {
 }
 
 /// All chains name their voters alike, so the cluster's speaks for them. That one is dropped is rare, and always said.
-fn announce(before: Option<&Record>, record: &Record) {
+pub(super) fn announce(before: Option<&Record>, record: &Record) {
     for dropped in before.iter().flat_map(|it| &it.seats).filter(|it| record.seat(it.peer.id).is_none()) {
         tracing::info!("the record of {} no longer lists {}", record.chain, dropped.peer.id);
     }
@@ -173,7 +175,7 @@ mod tests {
 
     fn ask(store: &Store, shard: u16, ask: Ask) -> Result<Vec<Reply>, ArbiterError> {
         let (tag, chain) = (Tag { asker: Incarnation(1), step: 1 }, Chain::Shard(ShardId(shard)));
-        store.handle(&[Request { tag, chain, base: None, shown: None, ask }], |_, _| true)
+        store.handle(&[Request { tag, chain, base: None, shown: None, ask }], |_, _| true, |_, _| {})
     }
 
     const PREPARE: Ask = Ask::Prepare(Ballot { counter: 1, proposer: Incarnation(1) });
