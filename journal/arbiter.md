@@ -1,5 +1,7 @@
 # Why there is an arbiter
 
+**Replaced in part** on 2027-01-08: the arbiter is now a few [voters](voters.md). The reasons for having one still hold.
+
 ## The problem
 
 Two replicas must survive one crash. When one stops hearing the other, the other may be dead, paused for 40 ms, or

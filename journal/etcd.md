@@ -1,6 +1,6 @@
 # The record in etcd
 
-**Replaced** on 2027-01-08: etcd is no longer an arbiter. See [running-voters.md](running-voters.md).
+**Replaced** on 2027-01-08: etcd is no longer an arbiter. See [voters.md](voters.md) and [running-voters.md](running-voters.md).
 
 Three replicas outlive two machines only if the arbiter outlives one. The hard part is *when* it is asked: just after a
 failure, which may have taken etcd's leader too. All figures are from one 32-core machine, over loopback, with Debian's
