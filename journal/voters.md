@@ -81,7 +81,7 @@ Each rule is needed:
     cargo xtask model --only " voters, "
     cargo nextest run -p clockwork-sim --bin model voters --no-capture
 
-**Progress** is checked by seeded runs with stewards, four callers, 3 to 9 voters, and lost, late and repeated messages. In SEEDS_RESULT, every voter was named and a swap worked within 3 s of the last fault.
+**Progress** is checked by seeded runs with stewards, four callers, 3 to 9 voters, and lost, late and repeated messages. In each of 10,000 seeds, every voter was named and a swap worked within 3 s of the last fault.
 When rivals all propose at the same instant, the last of them knows the winner after this long, in simulated time with no time for syncs:
 
 | Rivals | One way | Median | Longest of 10,000 |
@@ -134,4 +134,5 @@ The old arbiter's swap took 1.8 to 8 ms on a busy machine, and etcd's 2.5 to 16 
 - A voter that is dropped or removed while it is behind stays behind, for a process that still has the old record. Only more than f of those at once can mislead it.
 - Damage to a voter's very last write looks like a torn write. It counts as an old disk, within f.
 - No voter tries a write while it is idle. If the disks of a whole quorum hang at once, reads go on until the first swap, and a shard may seal in vain.
+- The fuzz target `voters` has run for only 455,000 inputs, and found nothing.
 - Nothing ran on separate machines.

@@ -13,7 +13,11 @@ use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, eventually};
 
 /// The status code and the body, if the node answers.
 fn get(harness: &Harness, node: NodeId, path: &str) -> Option<(u16, String)> {
-    let mut stream = TcpStream::connect(&harness.cluster().node(node).metrics).ok()?;
+    get_at(&harness.cluster().node(node).metrics, path)
+}
+
+fn get_at(address: &config::Address, path: &str) -> Option<(u16, String)> {
+    let mut stream = TcpStream::connect(address).ok()?;
     write!(stream, "GET {path} HTTP/1.1\r\nHost: test\r\n\r\n").ok()?;
     let mut response = String::new();
     stream.read_to_string(&mut response).ok()?;
@@ -199,4 +203,21 @@ fn a_log_that_nobody_reads_holds_up_neither_a_node_nor_the_arbiter() {
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
     harness.kill(R1S0);
     harness.decide("open --account 1 --balance 1000").exits(0);
+}
+
+#[test]
+fn a_voter_is_ready_only_once_every_record_names_it() {
+    let mut harness = Harness::laid_out(&harness::Layout::small(types::Grid::new(2, 2)));
+    let address = &harness.cluster().voters[0].metrics.clone();
+    harness.start("arbiter0").unwrap();
+    assert_eq!(eventually("its port", || get_at(address, "/healthz")).0, 200);
+    assert_eq!(get_at(address, "/readyz").unwrap().0, 503);
+    assert!(get_at(address, "/metrics").unwrap().1.contains("\nclockwork_voter_chains_named 0\n"));
+
+    harness.start("arbiter").unwrap();
+    eventually("it is ready", || get_at(address, "/readyz").filter(|page| page.0 == 200));
+    let page = get_at(address, "/metrics").unwrap().1;
+    assert!(
+        page.contains("\nclockwork_voter_chains 3\n") && page.contains("\nclockwork_voter_chains_named 3\n")
+    );
 }
