@@ -248,7 +248,9 @@ fn expect_no_node(harness: &mut Harness, name: &str) -> Result<()> {
 
 fn expect_no_swap(harness: &mut Harness, name: &str) -> Result<()> {
     let stored = configuration(harness)?;
-    let swap = ArbiterRequest::Swap(Configuration { epoch: stored.epoch.next(), ..stored.clone() });
+    let next = Configuration { epoch: stored.epoch.next(), lineage: stored.next_lineage(), ..stored.clone() };
+    ensure!(next.succeeds(&stored), "a swap that could not win is only a read");
+    let swap = ArbiterRequest::Swap(next);
     let reply = arbiter::connect(harness.cluster(), credentials(harness, name)?).ask(&swap);
     ensure!(reply.is_err() && configuration(harness)? == stored, "{name} swapped the configuration");
     Ok(())
