@@ -8,8 +8,8 @@ use crate::Record;
 /// What a record says to an event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
-    /// It has this very event, which gets its first answer.
-    Repeat,
+    /// It is a repeat of this event, and gets its answer.
+    Repeat(Event),
     /// It joins the record. If it is a request, funds and controls decide how much is approved.
     New,
     /// It is a request, and joins the record with nothing approved.
@@ -23,7 +23,11 @@ impl Record {
     pub fn admit(&self, event: &Event, is_expired: bool) -> Admission {
         if let Some(first) = self.events().find(|other| has_one_identity(event, other)) {
             let is_same = first == event || Bug::IgnoreContent.is_planted();
-            return if is_same { Admission::Repeat } else { Admission::Refused(Outcome::ID_CONFLICT) };
+            return if is_same {
+                Admission::Repeat(*first)
+            } else {
+                Admission::Refused(Outcome::ID_CONFLICT)
+            };
         }
         let refusals = [
             (self.is_anothers(event), Outcome::ID_CONFLICT),

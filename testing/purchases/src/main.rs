@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use clockwork_purchases::{Removal, Story, run, suites};
+use clockwork_purchases::{Story, run, suites};
 
 /// Tries every order, loss and repeat of a purchase's messages on the real ledger.
 #[derive(Parser)]
@@ -38,11 +38,6 @@ fn main() -> ExitCode {
         );
         totals.breaches.iter().min_by_key(|breach| breach.len()).inspect(|breach| println!("    {breach}"));
         is_right &= wrong == 0;
-    }
-    for removal in Removal::ALL {
-        let breach = removal.breach();
-        println!("without {removal:?}:\n    {}", breach.as_deref().unwrap_or("NOTHING FAILS"));
-        is_right &= breach.is_some();
     }
     if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

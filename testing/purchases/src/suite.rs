@@ -1,7 +1,7 @@
 //! Which stories are searched, and without which rules.
 
 use rayon::prelude::*;
-use types::planted::{Bug, plant};
+use types::planted::Bug;
 use types::{EventClass, Step};
 
 use crate::search::search;
@@ -11,7 +11,7 @@ use crate::story::Story;
 /// A rule that is left out, to show that it is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Removal {
-    /// One of the ledger's or of `cards`.
+    /// One of the ledger's or of `cards`. The caller plants it, on its own thread.
     Planted(Bug),
     /// Each increment and shipment has a step of its own.
     StepNumbers,
@@ -45,9 +45,14 @@ impl Removal {
         Self::RefusingGaps,
     ];
 
-    /// The first breach without this rule, in stories of up to five messages.
+    /// The first breach without this rule, in the short stories that can show it.
     pub fn breach(self) -> Option<String> {
-        let mut stories = Vec::from_iter(suites(5).into_iter().flat_map(|(_, stories)| stories));
+        let wanted = match self {
+            Self::Planted(Bug::IgnoreContent) => "one ID for two purchases",
+            Self::Planted(Bug::PostLargestPresentment | Bug::OverlookCaptures) => "plain requests",
+            _ => "one purchase",
+        };
+        let (_, mut stories) = suites(4).into_iter().find(|&(name, _)| name == wanted)?;
         stories.sort_by_key(|story| story.messages.len());
         stories.into_iter().find_map(|story| self.search(story))
     }
@@ -60,10 +65,7 @@ impl Removal {
             }
             _ => {}
         });
-        plant(if let Self::Planted(bug) = self { Some(bug) } else { None });
-        let breach = search(&story, Some(self)).breach;
-        plant(None);
-        breach
+        search(&story, Some(self)).breach
     }
 }
 

@@ -1,6 +1,7 @@
 //! The model at bounds that take seconds.
 
 use clockwork_purchases::{Removal, run, suites};
+use types::planted::plant;
 
 #[test]
 fn no_order_loss_or_repeat_of_a_short_story_moves_wrong_money() {
@@ -14,6 +15,8 @@ fn no_order_loss_or_repeat_of_a_short_story_moves_wrong_money() {
 #[test]
 fn each_rule_is_needed() {
     for removal in Removal::ALL {
-        assert!(removal.breach().is_some(), "nothing fails without {removal:?}");
+        plant(if let Removal::Planted(bug) = removal { Some(bug) } else { None });
+        let breach = removal.breach().unwrap_or_else(|| panic!("nothing fails without {removal:?}"));
+        println!("without {removal:?}:\n    {breach}");
     }
 }

@@ -32,7 +32,7 @@ impl State {
         };
         let record = purchase.record();
         let admission = record.admit(&event, id.millis() + HOLD_LIFETIME_MILLIS <= valid.now_millis);
-        if admission == Admission::Repeat {
+        if let Admission::Repeat(event) = admission {
             let first = purchase.answer_to(&event).or_else(|| self.marked(valid, &event));
             return self.answer_again(valid, first.ok_or_else(|| unanswered(valid, &event))?);
         }
@@ -157,6 +157,6 @@ impl State {
 fn unanswered(valid: &Valid, event: &Event) -> Outcome {
     let Some(late) = &valid.late else { return Outcome::TOO_OLD };
     let archived = late.facts_of(valid.command.request.id).map(|facts| Record::new(facts.clone()));
-    let has_it = archived.is_some_and(|record| record.admit(event, false) == Admission::Repeat);
+    let has_it = archived.is_some_and(|record| record.admit(event, false) == Admission::Repeat(*event));
     if has_it { Outcome::ID_CONFLICT } else { Outcome::ARCHIVE_BEHIND }
 }
