@@ -1,5 +1,7 @@
 # Backup and restore
 
+Backups of earlier formats are now read by a frozen crate, and those that were never released are refused: see [migration.md](migration.md).
+
 Options are only reasoned about unless they have a figure.
 
 ## Taking it without slowing anybody
