@@ -38,9 +38,12 @@ One leak was avoided that no search would find. A clearing file's digest reaches
 
 An edge without a key wrote card numbers into the log, the feed, backups and the archive, and the shipped unit had no key. The cluster file now names the key, `init` writes it, and an edge refuses ISO 8583
 without it unless the cluster is for tests. So every real message pays the second round trip. The edge's short path for a message without a card to look up, which spared it a task, served only tests and is deleted.
+`clockwork bench-edge --listener iso8583 --rate 10000 --seconds 5 --cores 1`, which uses no key, then took 0.38 cores in the tests' profile, against 0.34 for the release build of `c86cc828`. That is one run of each
+on a shared and busy machine, so it shows only that the cost is not large.
 
 An advice that cannot be read now becomes an exception, which was a new way to leak. If a length before field 35 is wrong, the card's number lands in the fields that follow, and those reach the feed. So the exception
-of a message whose fields do not add up keeps none of them. The test that searches every file sends two such messages.
+of a message whose fields do not add up keeps none of them. The test that searches every file sends two such messages. At first it passed even without that rule, because
+field 37 takes only 12 of the 16 digits and the test searched for all 16. It now searches for 12, and fails without the rule.
 
 ## Changing the key
 

@@ -205,9 +205,9 @@ def test_outside_a_test_cluster_iso8583_needs_the_key_and_the_archive_and_http_d
 
 
 def spellings(number):
-    """As text, in ISO 8583's packed digits, and as an integer in either byte order or in hexadecimal."""
+    """As text, of which field 37 would hold 12 digits, in ISO 8583's packed digits, and as an integer in either byte order or in hexadecimal."""
     value = int(number)
-    return [number.encode(), bytes.fromhex(number), value.to_bytes(7, "little"), value.to_bytes(7), b"%x" % value]
+    return [number[:12].encode(), bytes.fromhex(number), value.to_bytes(7, "little"), value.to_bytes(7), b"%x" % value]
 
 
 def files_with(number, folder):

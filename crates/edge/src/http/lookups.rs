@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 use tokio::time::{Instant, sleep};
-use types::{AccountId, Annotations, Kind, Outcome, RequestId, UnixTime};
+use types::{AccountId, Annotations, Kind, Outcome, RequestId, Slot, UnixTime};
 use utoipa::openapi::schema::{AnyOf, KnownFormat, Object, Schema, SchemaFormat, Type};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -21,7 +21,7 @@ use utoipa_axum::routes;
 
 use super::answer::{Integer, integer};
 use super::input::{NoBody, QueryText, from_path};
-use super::value::{Account, Balance, Cap};
+use super::value::{Account, Balance, Bounds};
 use super::{Id, Problem};
 use crate::archived::{Archived, Unanswered};
 use crate::caller::Caller;
@@ -204,7 +204,8 @@ fn time_schema() -> Schema {
 }
 
 fn position_schema() -> Object {
-    let pattern = format!(r"^{}(\.{})?$", Cap::BOUNDS.pattern(), Balance::BOUNDS.pattern());
+    let slots = Bounds(0..=i128::from(Slot::NEVER.0) - 1);
+    let pattern = format!(r"^{}(\.{})?$", slots.pattern(), Balance::BOUNDS.pattern());
     Object::builder().schema_type(Type::String).pattern(Some(pattern)).build()
 }
 

@@ -80,7 +80,7 @@ impl From<CurrencyCode> for Currency {
 }
 
 /// The integers that a field takes. The least is at most 1.
-pub struct Bounds(RangeInclusive<i128>);
+pub struct Bounds(pub RangeInclusive<i128>);
 
 impl Bounds {
     /// The schema of those integers as strings.
