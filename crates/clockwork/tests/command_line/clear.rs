@@ -23,7 +23,7 @@ fn write(harness: &Harness, name: &str, text: impl AsRef<str>) {
 }
 
 /// A cluster with these accounts, and its archiver.
-fn started(layout: Layout, accounts: u64) -> (Harness, Background) {
+pub fn started(layout: Layout, accounts: u64) -> (Harness, Background) {
     let harness =
         Harness::started(&layout.with_feed().set("archive", "archive").set("enforce_retry_window", true));
     let rows: String = (1..=accounts).map(|number| format!("{number},{OPENING},0,978\n")).collect();
@@ -39,7 +39,7 @@ fn taken(harness: &Harness, account: u64) -> i64 {
 }
 
 /// Each row takes one minor unit, from each of the `accounts` in turn.
-fn sales(rows: Range<u64>, accounts: u64, age: Duration) -> String {
+pub fn sales(rows: Range<u64>, accounts: u64, age: Duration) -> String {
     let millis = (UNIX_EPOCH.elapsed().unwrap() - age).as_millis() as u64;
     let row = |row: u64| {
         format!("{},1,978,{:032x},P01,{row}\n", 1 + row % accounts, RequestId::new(millis, row.into()).0)

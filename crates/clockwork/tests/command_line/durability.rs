@@ -2,19 +2,21 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::Duration;
 
 use harness::Layout;
 use harness::rig::Harness;
 
 use crate::backup::SMALL;
+use crate::clear::{sales, started};
 use crate::support::{CommandLine, PAIR, clockwork_with, command};
 
 /// A test cannot cut the power, but each sync of a name is logged.
 #[test]
 fn commands_sync_the_names_of_the_files_and_folders_that_they_make() {
-    let harness = Harness::serving();
+    let (harness, _archiver) = started(Layout::small(PAIR), 1);
     harness.run("backup --to backup").exits(0);
-    fs::write(harness.path().join("day.csv"), "account,amount\n1,5\n").unwrap();
+    fs::write(harness.path().join("day.csv"), sales(0..1, 1, Duration::ZERO)).unwrap();
     fs::create_dir(harness.path().join("new")).unwrap();
     let init = "init --cluster new/cluster.toml --hosts 192.0.2.1,192.0.2.2 --no-archive --spares 192.0.2.4";
     for (line, names) in [

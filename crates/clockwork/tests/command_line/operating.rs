@@ -8,7 +8,9 @@ use harness::rig::Harness;
 use serde_json::{Value, json};
 use types::{Grid, NodeId, NodeSet, ShardId};
 
-use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, eventually, states, status_when};
+use crate::support::{
+    CommandLine, PAIR, R0S0, R1S0, clockwork, eventually, states, status_when, voters_run_without_quorum,
+};
 
 fn has_note(status: &Value, words: &str) -> bool {
     status["notes"].to_string().contains(words)
@@ -250,7 +252,7 @@ fn going_on_without_a_lost_replica_takes_a_stuck_shard_and_explicit_consent() {
 }
 
 #[test]
-fn a_loss_is_accepted_for_the_shards_that_are_named_or_else_for_all_that_wait() {
+fn a_loss_is_accepted_for_the_shards_that_are_named_and_for_no_other() {
     let grid = Grid::new(2, 4);
     let mut harness = Harness::started(&Layout::small(grid));
     harness.run("recover accept-loss").fails_with("no shard that answers is waiting");
@@ -269,7 +271,8 @@ fn a_loss_is_accepted_for_the_shards_that_are_named_or_else_for_all_that_wait() 
     let both = harness.run("recover accept-loss --shard 0,1 --lose-acknowledged-answers");
     both.says("Shard 1 waits no longer").fails_with("shard 0 is not waiting");
     harness.run("recover accept-loss").fails_with("add --shard 2,3 --lose");
-    harness.run("recover accept-loss --lose-acknowledged-answers").exits(0);
+    harness.run("recover accept-loss --lose-acknowledged-answers").exits(2);
+    harness.run("recover accept-loss --shard 2,3 --lose-acknowledged-answers").exits(0);
     harness.wait_until_in_service(survivors).unwrap();
 }
 
@@ -350,7 +353,7 @@ fn each_shards_configuration_is_rebuilt_alone_and_one_that_the_arbiter_has_is_le
     harness.wipe("arbiter").unwrap();
     harness.kill(NodeId(2));
     harness.start("arbiter").unwrap();
-    status_when(harness.path(), "the arbiter", |status| status["arbiter_state"] == "no configuration");
+    status_when(harness.path(), "the voters", voters_run_without_quorum);
     harness.run("recover rebuild-configuration").fails_with("--risk-lost-answers-without r1s0");
     eventually("shard 1's configuration", || harness.configuration_of(types::ShardId(1)));
     assert_eq!(harness.configuration(), None);

@@ -9,7 +9,7 @@ use harness::rig::Harness;
 use serde_json::{Value, json};
 use types::{Grid, NodeId};
 
-use crate::support::{Background, CommandLine, PAIR, eventually, status_when};
+use crate::support::{Background, CommandLine, PAIR, eventually, status_when, voters_run_without_quorum};
 
 /// Two replicas and a spare, with one account. A replica that is silent for this long is replaced.
 fn cluster(replace_after_millis: u32) -> Harness {
@@ -107,7 +107,7 @@ fn a_node_that_has_become_a_spare_still_shows_that_the_cluster_is_not_new() {
     harness.kill_together(["r0s0", "spare0"]);
     harness.wipe("arbiter").unwrap();
     harness.start("arbiter").unwrap();
-    status_when(harness.path(), "an empty arbiter", |status| status["arbiter_state"] == "no configuration");
+    status_when(harness.path(), "the voters", voters_run_without_quorum);
     harness.run("init --configuration").fails_with("this cluster is not new");
 }
 

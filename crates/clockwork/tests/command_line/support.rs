@@ -136,6 +136,12 @@ pub fn status_when(folder: &Path, what: &str, holds: impl Fn(&Value) -> bool) ->
     })
 }
 
+/// Voters that have lost their disks stay empty only until a running node shows them its record, and count in neither case.
+pub fn voters_run_without_quorum(status: &Value) -> bool {
+    status["quorum"] == false
+        && status["voters"].as_array().unwrap().iter().all(|voter| voter["pid"].is_u64())
+}
+
 pub fn states(status: &Value) -> Vec<&str> {
     status["nodes"].as_array().unwrap().iter().map(|node| node["state"].as_str().unwrap()).collect()
 }

@@ -43,7 +43,9 @@ impl Overview<'_> {
     pub(super) fn notes_on_voters(&self) -> Vec<String> {
         match &self.arbiter {
             // It names each voter's trouble.
-            Err(error) => return vec![format!("no shard can fail over: {error}")],
+            Err(error) => return vec![
+format!("no shard can fail over: {error}"),
+"if too many voters have lost their disks or are gone for good, follow \"The quorum is lost\" in docs/runbook.md".into()],
             Ok(_) if self.has_quorum() => {}
             Ok(_) => {
                 return vec![
