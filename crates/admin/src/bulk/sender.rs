@@ -19,7 +19,8 @@ const BYTES_FOR_A_REQUEST: usize = 128;
 
 /// The pause between two rounds of attempts doubles from the first of these to the second. Only then is it worth a warning.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
 /// How a request ended.
 #[derive(Debug)]
@@ -52,6 +53,8 @@ pub struct Sender {
     next_due: Arc<Mutex<Instant>>,
     age_of_ids: Duration,
     most_in_flight: usize,
+    /// A ledger whose memory for IDs is full takes more only once it may forget some.
+    time_to_make_room: Duration,
 }
 
 impl Sender {
@@ -68,6 +71,7 @@ impl Sender {
             next_due: Arc::new(Mutex::new(Instant::now())),
             age_of_ids,
             most_in_flight: MOST_IN_FLIGHT,
+            time_to_make_room: Self::TIMEOUT + 2 * retry_window,
         }
     }
 
@@ -148,7 +152,7 @@ impl Sender {
             !matches!(request.reply, Reply::Decided(_)) && !is_final(request.reply.outcome())
         };
         let (mut is_first, mut fewest_left, mut gained_at) = (true, usize::MAX, Instant::now());
-        let mut pause = SHORTEST_PAUSE;
+        let (mut pause, mut warned_at) = (SHORTEST_PAUSE, None);
         loop {
             let open = requests.iter_mut().filter(|request| is_open(request));
             self.attempt(open, &profile_bytes, |client, row| send(client, row, is_first));
@@ -159,8 +163,12 @@ impl Sender {
             if left.len() < fewest_left {
                 (fewest_left, gained_at) = (left.len(), Instant::now());
             }
-            check_for_hope(outcome, gained_at.elapsed())?;
-            if pause == LONGEST_PAUSE {
+            let patience =
+                if outcome == Outcome::OVERLOADED { self.time_to_make_room } else { Self::TIMEOUT };
+            check_for_hope(outcome, gained_at.elapsed(), patience)?;
+            if pause == LONGEST_PAUSE && warned_at.is_none_or(|it: Instant| it.elapsed() >= BETWEEN_WARNINGS)
+            {
+                warned_at = Some(Instant::now());
                 tracing::warn!("trying {} requests again after `{outcome}`", left.len());
             }
             thread::sleep(pause);
@@ -207,14 +215,13 @@ fn dated_back(id: RequestId, age: Duration) -> RequestId {
     RequestId::new(id.millis().saturating_sub(age.as_millis() as u64), id.0)
 }
 
-fn check_for_hope(outcome: Outcome, waited: Duration) -> anyhow::Result<()> {
+fn check_for_hope(outcome: Outcome, waited: Duration, patience: Duration) -> anyhow::Result<()> {
     match outcome {
         Outcome::FORBIDDEN => bail!("only an issuer may do this; give its certificate with --identity"),
         Outcome::INVALID => bail!("the cluster finds the requests' IDs too new; set this machine's clock"),
         _ => ensure!(
-            waited < Sender::TIMEOUT,
-            "requests have ended as `{outcome}` for {:?}; see `clockwork status`, and run this again",
-            Sender::TIMEOUT
+            waited < patience,
+            "requests have ended as `{outcome}` for {patience:?}; see `clockwork status`, and run this again"
         ),
     }
     Ok(())

@@ -1,0 +1,68 @@
+# How is a clearing file posted once, with no state and no guess?
+
+Each row is one event under its purchase's life-cycle ID, and the ledger counts an event once. What cannot be applied is an exception, and a person's choice for it is written once, before any money moves.
+Decided on 2027-01-08. It stands, and replaces [markers for each batch](clearing.md). The target of 200,000 rows a second with look-ups was **not shown**: three cores gave 40,000.
+
+## The problem
+
+Rows had no identity. So `clear` gave them IDs from their file, kept markers in the ledger, sampled fingerprints, and read the whole archive to guess which rows were copies or had been posted by a message.
+Eight of its bugs stayed open, most with a proof that the bytes were ambiguous. [The purchase's record](purchases.md) gives rows an identity. This entry has the decisions that were left to the sender.
+
+## Options
+
+Only the chosen options were built.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| When is the archive asked? | For every row; or after `too_old`. | After `too_old`. A row whose hold is open then takes one request, and does not wait for the archiver. An old row takes three. |
+| Which step has a `partial` row of a plain hold, which never had one? | Refuse it; hash it to one of 98 steps; take the first step that is free in the archive; or a step `P00`, whose rows differ by their digest. | `P00`. Refusing breaks documented files. Hashing makes an exception of one pair in 98. A free step depends on how far the archive lags, so two runs could post twice. |
+| What of a reference that has lost its zeros? | Demand 23 digits; or ignore leading zeros. | Ignore them. The row is then the same event, and other networks' references pass. An ID or a terminal that has lost its zeros is refused. |
+| How does a run know that a row is a repeat? | Keep the last report; a flag in the answer; or the answer's position. | The position, compared with a read that each batch makes first. A repeat must get its very first answer. While shards' clocks are apart this can mislabel a row, but moves no money. |
+| Where is a person's choice kept? | A file in the archive; a card's link, as the old markers were; or a request of its own. | A request. It is restored with the postings, and has room for an ID. |
+
+Three rules came from asking how a resolved row could still be posted twice.
+
+- **The file is run again after the cause is mended.** So `clear` leaves out every row that has a resolution, and `resolve` sends nothing until the archive has its choice.
+- **A run is already under way.** So an exception whose cause can pass, such as an unknown account, can be applied only under its own ID and step. `--new` then sends just that.
+- **A choice fails, and so does the choice for that failure, which leads back to the first.** Both would count as closed. So a choice that would be a known exception is refused.
+
+`resolve --earlier` leaves any old name with more than one row to a person. Otherwise it would take its own posting of one shipment for proof that an equal one had been posted.
+
+## Measured
+
+One shard of two replicas, three voters, an edge, the archiver and `clear` all shared **three cores** of a 32-core machine whose load average was 90 to 190. The build was a release of `e87538b6`, give or take tests, and the files were in memory.
+Each run posts 1,000,000 rows, whose purchases are drawn from all over the archive. The two archives took turns.
+
+    cargo build --release -p clockwork -p clockwork-archive --bin clockwork --example archive_speed
+    export PATH=$PWD/target/release:$PWD/target/release/examples:$PATH
+    archive_speed /dev/shm/past 300000000
+    crates/archive/examples/clear_speed.sh /dev/shm/past 300000000 1000000
+
+| Archive | Rows | Seconds | Rows a second | CPU seconds of `clear`, one node, the archiver | Memory of `clear` |
+| --- | --- | --- | --- | --- | --- |
+| 30 million | each looked up | 17.3, 17.2 | 58,000 | 23.1, 10.2, 6.5 | 244 MB |
+| 300 million | each looked up | 25.3, 24.8 | 40,000 | 29.3, 12.5, 11.1 | 370 MB |
+| 30 million | the same again | 10.7, 13.0 | 77,000 to 93,000 | 20.8, 3.3, 0.3 | 237 MB |
+| 300 million | the same again | 19.0, 19.3 | 52,000 | 29.5, 4.5, 0.6 | 369 MB |
+| either | none looked up | 4.8, 4.8, 5.0, 5.4 | 187,000 to 210,000 | 3.3, 3.6, 2.4 | 69 MB |
+
+CPU and memory are those of each first run. Ten times the archive takes 1.45 times as long, within the target of twice.
+
+The cores were the limit: on 30 million the processes used 50 CPU seconds in 17 s. A looked-up row on 300 million costs 65 µs in all, so 200,000 a second would take about 13 cores, and at 12 µs in a node, at least three shards.
+That is arithmetic, and no such run was made. The index takes roughly half of the CPU of `clear`, in reading and scanning blocks, and the allocator about a sixth. An archive on a disk or in a bucket was not measured.
+
+## What failed
+
+- **Our first figure was false.** It said 135,000 looked-up rows a second. A look-up seemed to cost 0.5 µs, which was too good. A ledger with memory to spare forgets nothing, so no row had been looked up.
+  The script and the tests now set `enforce_retry_window`. That at once showed a bug: under it, routers refused to record the exception of an old purchase.
+- **Six batches each took a whole window of requests.** They were refused as `overloaded`, and slept 200 ms each time. With one window for all, and a pause that begins at 5 ms, the run on 30 million fell from 21.3 s, under the profiler, to 17.3 s.
+- **A file can fill the memory for IDs.** With 32 MiB, `clear` gave up after a minute of `overloaded`, although the ledger may forget nothing for two. It now waits for two retry windows more. 400,000 rows then took 123 s,
+  and six payments that were sent meanwhile were all decided.
+
+## Checked
+
+`test_clearing.py` sends a purchase's messages and its row in every order, to a ledger that remembers the ID and to one that does not. With five rules removed (the archive's gap, leaving out resolved rows, the own ID, one row for a name,
+and the zeros of a reference), the test of each failed.
+
+Once, by hand, the last release took five purchases and a refund over ISO 8583, and cleared one. After `migrate`, all six rows became exceptions. `resolve --earlier` posted the two that were open, dismissed the three that had been posted,
+and left the one whose completion had been reversed. After `--new` for that, the balance was the network's.
