@@ -202,6 +202,8 @@ def test_outside_a_test_cluster_iso8583_needs_the_key_and_the_archive_and_http_d
         ran = cluster.run("edge --cluster real.toml --iso8583 127.0.0.1:0", check=False)
         assert (ran.returncode, advice in ran.stderr) == (1, True), ran
         cluster.start("edge --cluster real.toml --http 127.0.0.1:0").wait_for("Serving HTTP")
+        given = {"card_key": KEY, "archive": "--archive archive"}[missing]
+        cluster.start(f"edge --cluster real.toml --iso8583 127.0.0.1:0 {given}").wait_for("Serving ISO 8583")
 
 
 def spellings(number):
