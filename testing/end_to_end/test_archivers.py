@@ -11,9 +11,10 @@ from uuid import UUID
 import clockwork
 import duckdb
 import pytest
-from clients import Curl, new_key
 from processes import TIMEOUT, Cluster, eventually
 from test_archive import LOAD, Bucket, Folder, find
+
+from clients import Curl, new_key
 
 
 def shard_of(answer):

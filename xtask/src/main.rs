@@ -3,6 +3,7 @@
 mod debian;
 mod dependencies;
 mod fuzz;
+mod lint;
 mod python;
 mod regressions;
 mod seaweedfs;
@@ -21,6 +22,8 @@ use clap::Parser;
 enum Task {
     /// Checks the licences and the sources of all dependencies, and that none is banned.
     Dependencies,
+    /// Runs the linter and the type checker of Python.
+    Lint,
     /// Runs every test, doc tests included. What they need and the machine lacks is fetched from Debian, PyPI and crates.io.
     Test(test::Args),
     /// Runs the scripts that stage past and open bugs on real processes. It needs root.
@@ -48,6 +51,7 @@ enum Task {
 fn main() -> anyhow::Result<ExitCode> {
     match Task::parse() {
         Task::Dependencies => dependencies::run(),
+        Task::Lint => lint::run(),
         Task::Test(args) => return Ok(test::run(&args).exit_code()),
         Task::Regressions(args) => regressions::run(&args),
         Task::Sim { args } => {
