@@ -18,6 +18,7 @@ const GROUPS: &[(&str, &[&str])] = &[
             "balance",
             "profile",
             "hold",
+            "event",
             "control",
             "card",
             "statement",
