@@ -1,5 +1,7 @@
 # The archive
 
+> Partly replaced on 2027-01-08. The Parquet files stand. The one manifest and its one writer gave way to [several archivers](several-archivers.md), and the list of stragglers to [an index](archive-index.md).
+
 The archive is the feed in Parquet files that are sorted by account, with one small manifest as its only commit. The same files serve DuckDB, Spark and
 lookups, so there is no database to run. Changes with old IDs have an index of their own, without which a lookup reads every later file.
 

@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use archive::Place;
 use config::{Cluster, ConfigError, Draft};
 use types::NodeSet;
 
@@ -21,6 +22,13 @@ pub struct ClusterFile {
 impl ClusterFile {
     pub fn load(&self) -> Result<Cluster, ConfigError> {
         Ok(Cluster::load(&self.path)?.speaking_as(self.identity.clone()))
+    }
+
+    /// The archive that is `given` with this `option`, or else the cluster file's.
+    pub fn archive(&self, given: Option<&String>, option: &str) -> anyhow::Result<Place> {
+        let advice = || format!("give {option}, or a cluster file that names its `archive`");
+        let named = || self.load().with_context(advice)?.archive.with_context(advice);
+        Ok(Place::at(&given.cloned().map_or_else(named, Ok)?)?)
     }
 
     /// Replaces the file, and returns the cluster as [`load`](Self::load) would.

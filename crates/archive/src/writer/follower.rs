@@ -237,13 +237,14 @@ impl<F: Fn() -> bool> Follower<'_, F> {
 
 /// Tells the replicas of `shard` how far it has been committed, whenever that changes, until the term `is_over`.
 fn keep_confirming(writer: &Writer, sources: &Sources, shard: ShardId, is_over: &AtomicBool) {
-    let (mut told, mut is_failing) = (Slot(0), false);
+    // The shard may not serve yet, and its next commit is soon enough.
+    let (mut told, mut is_failing) = (None, false);
     loop {
         let (head, was_over) = (writer.head(), is_over.load(Ordering::Relaxed));
         // After a restore, the tracks are another cluster's.
         let track = head.tracks.get(shard.index()).filter(|_| !was_over && writer.rank_in(&head).is_some());
         let Some(slot) = track.map(|track| track.slot) else { return };
-        if mem::replace(&mut told, slot) != slot {
+        if told.replace(slot).is_some_and(|told| told != slot) {
             let has_failed = !confirm(sources, shard, slot);
             if !mem::replace(&mut is_failing, has_failed) && has_failed {
                 let shard = shard.0;

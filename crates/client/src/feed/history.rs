@@ -1,6 +1,5 @@
 //! Which [history](Lineage) a reader has read, and whether a shard still has it.
 
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Instant;
@@ -16,7 +15,7 @@ const MOST_BRANCHES: usize = 1 << 14;
 
 /// The branches that a reader has fetched, by shard. Its clones share them.
 #[derive(Clone, Debug)]
-pub struct Followed(Arc<[Mutex<Vec<Branch>>]>);
+pub(super) struct Followed(Arc<[Mutex<Vec<Branch>>]>);
 
 impl Followed {
     pub(super) fn new(shards: u16, earlier: &[Lineage]) -> Self {
@@ -44,28 +43,6 @@ impl Followed {
             let branches = branches.lock().unwrap();
             let index = branches.partition_point(|branch| branch.through < slot);
             *branches.get(index).expect("a slot comes out only when every shard has got as far")
-        };
-        self.0.iter().map(of_shard).collect()
-    }
-
-    /// Each change of branch that comes after one of these `slots`, which the reader has passed: the shard, its last slot before
-    /// the change, and its first slot after.
-    pub fn changes_of_branch(&self, slots: &Range<Slot>) -> Vec<(ShardId, Slot, Slot)> {
-        let mut changes = Vec::new();
-        for (branches, shard) in self.0.iter().zip((0..).map(ShardId)) {
-            let branches = branches.lock().unwrap();
-            let pairs = branches.windows(2).filter(|pair| slots.contains(&pair[0].through));
-            changes.extend(pairs.map(|pair| (shard, pair[0].through, pair[1].first.slot)));
-        }
-        changes
-    }
-
-    /// By shard, what a later reader needs in order to [resume](super::FeedReader::resume) after `slot`, which this one has passed.
-    pub fn through(&self, slot: Slot) -> Vec<Lineage> {
-        let of_shard = |branches: &Mutex<Vec<Branch>>| {
-            let branches = branches.lock().unwrap();
-            let needed = branches.partition_point(|branch| branch.through < slot) + 1;
-            branches.iter().copied().take(needed).skip(needed.saturating_sub(Lineage::BRANCHES + 1)).collect()
         };
         self.0.iter().map(of_shard).collect()
     }
@@ -195,24 +172,4 @@ impl Sources {
 /// Whether an epoch whose last entry is in slot `kept` is listed as having ended in an accepted loss.
 fn is_loss_after(ended: &[Ended], kept: Slot) -> bool {
     ended.iter().any(|it| it.cut.slot == kept && it.loss.is_some())
-}
-
-#[cfg(test)]
-mod tests {
-    use types::{Digest, Point};
-
-    use super::*;
-
-    #[test]
-    fn what_is_saved_ends_with_the_branch_that_vouches_for_the_slot_however_far_ahead_the_fetching_is() {
-        let branch =
-            |first, through| Branch { first: Point { slot: Slot(first), digest: Digest(1) }, through };
-        let followed = Followed::new(1, &[[branch(10, Slot(11))].into_iter().collect()]);
-        let fetched: Vec<_> = (1..100).map(|number| branch(10 * number, Slot(10 * number + 5))).collect();
-        followed.extend(ShardId(0), &fetched);
-        for (slot, newest) in [(15, 0), (16, 1), (402, 39)] {
-            assert_eq!(followed.through(Slot(slot))[0].newest(), Some(fetched[newest]));
-        }
-        assert_eq!(followed.through(Slot(402))[0].branches().count(), Lineage::BRANCHES);
-    }
 }

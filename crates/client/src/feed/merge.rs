@@ -110,14 +110,13 @@ struct Intake {
 pub struct Merge {
     intakes: Vec<Intake>,
     from: FeedPosition,
-    progress: Progress,
 }
 
 impl Merge {
     /// It gives out nothing before `from`.
     pub fn new(shards: u16, from: FeedPosition) -> Self {
         let intake = |_| Intake { blocks: VecDeque::new(), complete: Cursor::new(from).after };
-        Self { intakes: (0..shards).map(intake).collect(), from, progress: Cursor::new(from).after }
+        Self { intakes: (0..shards).map(intake).collect(), from }
     }
 
     /// Takes the next range of `shard`.
@@ -151,22 +150,15 @@ impl Merge {
         self.complete().min(self.next().map_or(Slot::NEVER, |next| Slot(next.0 - 1)))
     }
 
-    /// The latest entry up to which [`poll_slot`](Self::poll_slot) has given out every change.
-    pub fn progress(&self) -> Progress {
-        self.progress
-    }
-
     /// Appends the changes of the next slot that is whole, and returns whether there was one.
     pub fn poll_slot(&mut self, out: &mut Vec<Change>) -> Result<bool, Malformed> {
         let Some(next) = self.next().filter(|&next| next <= self.complete()) else {
-            self.progress = self.intakes[self.awaited().index()].complete;
             return Ok(false);
         };
         let (start, mut is_in_order) = (out.len(), true);
         for intake in &mut self.intakes {
             if let Some(block) = intake.blocks.pop_front_if(|block| block.head.point.slot == next) {
                 let first = out.len();
-                self.progress = Progress { slot: next, time: block.head.time };
                 block.decode(out)?;
                 is_in_order &= first == start || out[first - 1].position < out[first].position;
             }

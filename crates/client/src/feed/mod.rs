@@ -43,7 +43,7 @@ pub use types::feed::{Change, FeedPosition, Ranges, Reach};
 use types::{Grid, Malformed, NodeId, ShardId, Slot};
 
 pub use self::bookmark::{Bookmark, Bookmarks, HistoryId};
-pub use self::history::Followed;
+use self::history::Followed;
 pub use self::merge::{Cursor, FeedRange, Merge, Progress};
 pub use self::reader::FeedReader;
 pub use self::replicas::Refusal;

@@ -10,9 +10,7 @@ use types::feed::{Call, Change, FeedPosition, Reply};
 use types::{Lineage, Point, ShardId, Slot};
 
 use super::replicas::Replicas;
-use super::{
-    Bookmark, Bookmarks, Cursor, FeedError, FeedRange, Followed, Merge, Progress, Sources, UNFITTING,
-};
+use super::{Bookmark, Bookmarks, Cursor, FeedError, FeedRange, Followed, Merge, Sources, UNFITTING};
 
 /// Pages of each shard that are fetched before they are wanted.
 const PAGES_AHEAD: usize = 4;
@@ -32,7 +30,6 @@ pub struct FeedReader {
     fetched: Vec<Receiver<FeedRange>>,
     /// They come apart from the pages, because the merge may wait for an idle shard for ever and look at no other.
     failures: Receiver<FeedError>,
-    demand: Arc<Demand>,
     followed: Followed,
     batch: Vec<Change>,
     has_failed: bool,
@@ -43,8 +40,6 @@ pub struct FeedReader {
 struct Demand {
     /// Every shard is asked for an entry in this slot or a later one. Each change that is fetched raises it.
     needed: AtomicU64,
-    /// The latest in which any shard has shown an entry, even an empty one.
-    newest: AtomicU64,
 }
 
 impl FeedReader {
@@ -65,10 +60,10 @@ impl FeedReader {
         Self::resume(sources, from.position, &read)
     }
 
-    /// The same for one that takes over from an earlier reader. `read` is what that one had [followed](Followed::through) up to
+    /// The same for one that takes over from an earlier reader. `read` is what that one had followed up to
     /// the position before `from`. If any shard has another history by now, reading fails with [`FeedError::LostInRecovery`] or
     /// [`FeedError::OtherHistory`] before it returns anything.
-    pub fn resume(sources: &Sources, from: FeedPosition, read: &[Lineage]) -> Result<Self, FeedError> {
+    fn resume(sources: &Sources, from: FeedPosition, read: &[Lineage]) -> Result<Self, FeedError> {
         sources.expect_reached(from)?;
         let (shards, demand) = (sources.grid.shards, Arc::<Demand>::default());
         let ((failed, failures), mut fetched) = (bounded(shards.into()), Vec::new());
@@ -95,7 +90,6 @@ impl FeedReader {
             merge: Merge::new(shards, from),
             fetched,
             failures,
-            demand,
             followed,
             batch: Vec::new(),
             has_failed: false,
@@ -104,18 +98,12 @@ impl FeedReader {
 
     /// The next changes, which end with a whole slot. There are none if none came within `wait`, which may be zero.
     pub fn read(&mut self, wait: Duration) -> Result<&[Change], FeedError> {
-        self.read_with_progress(wait).map(|(changes, _)| changes)
-    }
-
-    /// The same, and how far the reader has got with them. Idle shards hold that back, unless they are
-    /// [asked](Self::ask_for_progress).
-    pub fn read_with_progress(&mut self, wait: Duration) -> Result<(&[Change], Progress), FeedError> {
         if self.has_failed {
             return Err(FeedError::Ended);
         }
         // What a failed read had gathered is lost, so a later one would leave a gap.
         self.gather(wait).inspect_err(|_| self.has_failed = true)?;
-        Ok((&self.batch, self.merge.progress()))
+        Ok(&self.batch)
     }
 
     fn gather(&mut self, wait: Duration) -> Result<(), FeedError> {
@@ -143,22 +131,9 @@ impl FeedReader {
         }
     }
 
-    /// Has every shard commit a new entry, an empty one if it is idle. Returns a slot that the reader's
-    /// [progress](Self::read_with_progress) will then reach.
-    pub fn ask_for_progress(&self) -> Slot {
-        let next = self.demand.newest.load(Ordering::Relaxed).max(self.merge.progress().slot.0) + 1;
-        self.demand.needed.fetch_max(next, Ordering::Relaxed);
-        Slot(next)
-    }
-
     /// What makes a bookmark for each change that it returns. A later reader can [start at](Self::start_at) one.
     pub fn bookmarks(&self) -> Bookmarks {
-        Bookmarks::new(self.followed())
-    }
-
-    /// Which history it reads.
-    pub fn followed(&self) -> Followed {
-        self.followed.clone()
+        Bookmarks::new(self.followed.clone())
     }
 
     /// Whether it has returned every change up to `slot`, which is one that [`Sources::answered`] gave.
@@ -212,7 +187,6 @@ impl Fetcher {
                 return Err(self.sources.explain_parting(shard, &self.followed.all_of(shard))?);
             }
             self.followed.extend(shard, range.branches());
-            self.demand.newest.fetch_max(cursor.after().0, Ordering::Relaxed);
             if !self.hand_over(range) {
                 return Ok(());
             }
@@ -266,7 +240,6 @@ mod tests {
                 merge,
                 fetched,
                 failures,
-                demand: Arc::default(),
                 followed: Followed::new(2, &[]),
                 batch: Vec::new(),
                 has_failed: false,

@@ -90,18 +90,8 @@ struct Expire {
 }
 
 impl Args {
-    fn place(&self, given: Option<&String>, option: &str) -> anyhow::Result<Place> {
-        let named = || {
-            self.cluster
-                .load()?
-                .archive
-                .with_context(|| format!("the cluster file names no `archive`; give {option}"))
-        };
-        Ok(Place::at(&given.cloned().map_or_else(named, Ok)?)?)
-    }
-
     fn expire(&self, Expire { before, archive, file_records }: &Expire) -> anyhow::Result<ExitCode> {
-        let place = self.place(archive.as_ref(), "--archive")?;
+        let place = self.cluster.archive(archive.as_ref(), "--archive")?;
         let files = archive::expire(place, *before, Limits { records: *file_records, ..Limits::default() })?;
         say!(
             "The archive has nothing from before {} any more. Published files removed: {files}.",
@@ -121,7 +111,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let credentials = cluster.credentials_of_archiver()?.watch()?;
     let patience = if args.until_now { PATIENCE_UNTIL_NOW } else { PATIENCE };
     let sources = Sources::follow(credentials, cluster.follow_feed())?.with_patience(patience);
-    let (place, stop) = (args.place(args.to.as_ref(), "--to")?, Stop::on_signals()?);
+    let (place, stop) = (args.cluster.archive(args.to.as_ref(), "--to")?, Stop::on_signals()?);
     let limits = Limits { records: args.file_records, age: Duration::from_secs(args.file_seconds) };
     let writer = Arc::new(if args.after_restore {
         Writer::open_after_restore(place.clone(), cluster.id, limits, &sources)?

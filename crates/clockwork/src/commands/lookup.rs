@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use archive::{Archive, Change, Coverage, FeedPosition, Place, Query, format_time, parse_time};
+use archive::{Archive, Change, Coverage, FeedPosition, Query, format_time, parse_time};
 use client::feed::Sources;
 use edge::http::Id;
 use serde_json::json;
@@ -23,9 +23,9 @@ use crate::output::{say, table};
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// The folder or s3://BUCKET/PREFIX that `clockwork archive` writes
+    /// The folder or s3://BUCKET/PREFIX that `clockwork archive` writes [default: `archive` in the cluster file]
     #[arg(long, value_name = "DIR", env = "CLOCKWORK_ARCHIVE")]
-    archive: String,
+    archive: Option<String>,
     /// The account's number
     #[arg(long)]
     account: u64,
@@ -50,7 +50,8 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    let (archive, account) = (Archive::at(Place::at(&args.archive)?), AccountId(args.account));
+    let (archive, account) =
+        (Archive::at(args.cluster.archive(args.archive.as_ref(), "--archive")?), AccountId(args.account));
     let asked =
         args.find_cluster().map(|(cluster, sources)| archive.expect_nothing_given_up(cluster, &sources));
     let is_confirmed = asked.unwrap_or(Ok(false))?;

@@ -270,11 +270,18 @@ fn expect_gap_after_restore(old: &Harness) {
     assert!(page["archive"]["gapless_since"].is_string(), "it lacks the payment of 2: {page}");
 }
 
-/// Has shard 0 go on without what `work` did, from old copies of its disks and the arbiter's. That leaves no record of a loss.
+/// Has shard 0 go on without what `work` did, from old copies of its disks and with a rebuilt configuration. That leaves no record of a loss.
 fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
-    while_stopped(harness, "mkdir old && cp -a arbiter? r?s0 old");
+    while_stopped(harness, "mkdir old && cp -a r?s0 old");
     work(harness);
-    while_stopped(harness, "rm -r arbiter? r?s0 && mv old/* .");
+    harness.kill_everything();
+    let put_back =
+        Command::new("sh").args(["-c", "rm -r r?s0 && mv old/* ."]).current_dir(harness.path()).status();
+    assert!(put_back.unwrap().success());
+    harness.wipe("arbiter").unwrap();
+    harness.start_all().unwrap();
+    harness.rebuild_configuration().unwrap();
+    harness.wait_until_in_service(harness.cluster().grid.nodes()).unwrap();
 }
 
 /// Has shard 0 go on without what `work` did, by `--risk-lost-answers-without`.
@@ -517,7 +524,7 @@ fn neither_a_position_nor_a_bookmark_passes_although_the_cluster_has_no_record_o
 fn init_and_dev_name_the_archiver_of_a_cluster_that_has_an_archive() {
     let archiver_in = |folder: &Path| Cluster::load(&folder.join("cluster.toml")).unwrap().archiver;
     let folder = tempfile::tempdir().unwrap();
-    let layout = "--hosts 192.0.2.1,192.0.2.2 --spares 192.0.2.3 --arbiter 192.0.2.9";
+    let layout = "--hosts 192.0.2.1,192.0.2.2 --spares 192.0.2.3 --arbiter 192.0.2.7,192.0.2.8,192.0.2.9";
     clockwork(folder.path(), &format!("init {layout} --archive")).exits(0);
     assert_eq!(archiver_in(folder.path()).as_deref(), Some("archiver"));
     assert!(folder.path().join("certificates/holders/archiver.pem").exists());
