@@ -26,7 +26,7 @@ pub(crate) const THREADS: usize = 16;
 const ATTEMPTS: usize = 3;
 /// The memory for the runs' footers, at about 100 KB each.
 const TABLE_BYTES: usize = 64 << 20;
-/// That for the directories of the index. Half of it has those of 600 million plain payments.
+/// That for the directories of the index. It has those of about 300 million events.
 const INDEX_BYTES: usize = 256 << 20;
 const PAGE_BYTES: usize = 32 << 20;
 
