@@ -1,5 +1,7 @@
 # The model check
 
+Since 2027-01-08 the models of Rule 21 are gone, and the model of changes checks [leases](leases.md#the-model) instead.
+
 **Problem.** An answer could be lost by one rare order of a seal, a restart, a stale report and a swap. The simulator
 samples such orders; a search tries them all, for small numbers. The design's first model described a protocol that we
 did not quite build: since then cuts name entries, joiners fetch uncommitted ones, and records forget.

@@ -72,11 +72,16 @@ pub fn second_clock(world: &mut World) -> Step {
     world.grid().nodes().without(survivor).iter().try_for_each(|node| leave_behind(world, node))?;
     world.run_for(Duration::from_secs(7))?;
     demand_every_shard_decides(world)?;
-    match world.rng.pick(&[None, Some(NodeSet::EMPTY), Some(NodeSet::only(survivor))]) {
+    let set_back = world.rng.pick(&[None, Some(NodeSet::EMPTY), Some(NodeSet::only(survivor))]);
+    match set_back {
         Some(nodes_or_arbiter) => world.step_wall_clocks(nodes_or_arbiter, -HOUR_NANOS),
         None => world.strike_for_good(Fault::ArbiterDown, NodeId(0))?,
     }
     world.run_for(Duration::from_secs(7))?;
+    // Two voters are two clocks, whatever the survivor's own says.
+    if set_back == Some(NodeSet::only(survivor)) && world.parameters.voters.len() > 1 {
+        return demand_every_shard_decides(world);
+    }
     demand!(world.serving().is_empty(), LedgerTime, "a node says that it serves, on one clock's word");
     Ok(())
 }
