@@ -41,6 +41,8 @@ A former replica's folder leaves the list in the very swap that makes the shard 
 - **That any one voter's clock would do for Rule 5.** A lone survivor then stops for a single voter with a wrong clock. The one nearest to the voters' median counts (`rule-5-one-voters-clock-stops-no-lone-survivor`).
   To count them all would let three voters outvote a shard's own machines.
 - **That a call's reply has every voter's clock.** It ends with its quorum, so the slowest voter was never heard, and could not contradict a leap. The client now adds each other voter's last reading.
+- **That such a reading's age can be told from the monotonic clock.** That stands still in a suspended machine. A reading from before 70 s of sleep then spoke for the slot clock, and new IDs were refused as too far in the future.
+  Seed 35 of `long-outage` found it. Only a clock that was read during the call can now do that (`rule-5-voters-clock-from-before-a-suspension`).
 
 ## The model
 

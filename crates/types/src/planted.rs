@@ -50,6 +50,8 @@ pub enum Bug {
     KeepOwnSteadyTime,
     /// Rule 5: the silence of all other clocks ends a member's doubt about its slot clock.
     SilenceEndsDoubt,
+    /// Rule 5: so does a voter's clock that was read before the call, and perhaps before the machine was suspended.
+    EarlierReadingEndsDoubt,
     /// Rule 14: a member goes on by its own slot clock after a long pause.
     TrustClockAfterPause,
     /// Rule 14: a request that arrives while a member sets its clock after a pause is placed by what that clock showed then.

@@ -24,6 +24,8 @@ enum Health {
 struct ArbiterClock {
     /// With their machines, the likeliest first.
     readings: Vec<(u32, Reading)>,
+    /// The machines whose clocks were read before the call. This node may have been suspended since.
+    read_earlier: Vec<u32>,
     came_at: Moment,
     /// This node's wall clock when it asked. Unlike the other clocks, that one shows every kind of pause.
     asked_at: UnixTime,
@@ -64,7 +66,13 @@ impl ArbiterClient {
         self.latest_walls().filter(|&(came_at, _)| cx.since(came_at) < span).map_or(&[], |(_, walls)| walls)
     }
 
-    /// Whether that reading was asked for within `span`, with no longer pause or step of the clock since.
+    /// Whether the clock of this voter's `machine` was read during the last call that brought any.
+    pub fn has_read_in_call(&self, machine: u32) -> bool {
+        self.clock.as_ref().is_some_and(|clock| !clock.read_earlier.contains(&machine))
+            || Bug::EarlierReadingEndsDoubt.is_planted()
+    }
+
+    /// Whether those clocks were asked for within `span`, with no longer pause or step of the clock since.
     pub fn has_told_time_within(&self, now: Now, span: Duration) -> bool {
         self.clock.as_ref().is_some_and(|clock| (clock.asked_at..clock.asked_at + span).contains(&now.wall))
     }
@@ -124,8 +132,11 @@ impl ArbiterClient {
                 let uncertainty = (now.monotonic - asked_at.monotonic) + it.age.min(MachineTime::MAX_AGE);
                 (it.machine, Reading { time: it.time, heard_at: now.monotonic, uncertainty })
             };
-            let readings = likeliest_first(clocks, now.wall).into_iter().map(reading).collect();
-            self.clock = Some(ArbiterClock { readings, came_at: cx.awake, asked_at: asked_at.wall });
+            let clocks = likeliest_first(clocks, now.wall);
+            let read_earlier = clocks.iter().filter(|it| !it.age.is_zero()).map(|it| it.machine).collect();
+            let readings = clocks.into_iter().map(reading).collect();
+            self.clock =
+                Some(ArbiterClock { readings, read_earlier, came_at: cx.awake, asked_at: asked_at.wall });
         }
         let seen = known.map_or(Epoch(0), |known| known.epoch);
         let (health, configuration) = match (reply, request) {

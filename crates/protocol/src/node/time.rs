@@ -223,7 +223,8 @@ impl Node {
         };
         let voters = self.arbiter_client.walls_within(&self.cx, RECENT_FOR);
         let has_told_time = !voters.is_empty() && self.arbiter_client.has_told_time_within(now, RECENT_FOR);
-        if has_told_time && voters.iter().any(|&(_, wall)| agrees(wall)) {
+        let mut fresh = voters.iter().filter(|&&(machine, _)| self.arbiter_client.has_read_in_call(machine));
+        if has_told_time && fresh.any(|&(_, wall)| agrees(wall)) {
             return true;
         }
         let (waited, crash) = (self.cx.since(since), self.cx.timing.crash);

@@ -267,6 +267,8 @@ pub enum Condition {
     Erased { node: String },
     /// The parts of checkpoints on the process's disk take less than this.
     PartsUnder { node: String, size: ByteSize },
+    /// The node has removed its log, to make way for a copy.
+    Cleared { node: String },
     /// Every shard decides a new payment.
     Payment,
     /// Every member replica has the feed from its start, and says that it lacks nothing.

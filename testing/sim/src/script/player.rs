@@ -377,6 +377,7 @@ impl<'a> Player<'a> {
                 .any(|(witness, base)| self.bases.get(witness).is_some_and(|was| was < base)),
             Condition::Erased { node } => self.named(node).iter().all(|node| self.is_erased(node)),
             Condition::PartsUnder { node, size } => self.bytes_used(node, "parts/") < size.0,
+            Condition::Cleared { node } => self.bytes_used(node, "log") == 0,
             Condition::Payment => world.unfinished(Purpose::Proof) == 0,
             Condition::WholeFeed => world.members().iter().all(|node| world.has_whole_feed(node)),
             Condition::Answers => world.unfinished_errands() == 0,
