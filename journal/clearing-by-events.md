@@ -49,7 +49,7 @@ Each run posts 1,000,000 rows, whose purchases are drawn from all over the archi
 CPU and memory are those of each first run. Ten times the archive takes 1.45 times as long, within the target of twice.
 
 The cores were the limit: on 30 million the processes used 50 CPU seconds in 17 s. A looked-up row on 300 million costs 65 µs in all, so 200,000 a second would take about 13 cores, and at 12 µs in a node, at least three shards.
-That is arithmetic, and no such run was made. The index takes roughly half of the CPU of `clear`, in reading and scanning blocks, and the allocator about a sixth. An archive on a disk or in a bucket was not measured.
+That is arithmetic, and no such run was made. The index takes about two fifths of the CPU of `clear`, in reading and scanning blocks, and the allocator about a sixth. An archive on a disk or in a bucket was not measured.
 
 ## What failed
 
