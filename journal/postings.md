@@ -1,5 +1,7 @@
 # Postings, arrears, references and cards
 
+> Since 2027-01-08 an account without a currency refuses an amount in one, and a posting meets its row in [the purchase's record](purchases.md). The rest stands.
+
 A card network moves some money without asking, and the ledger could not record it without breaking its promise that no balance goes below its limit. What does not fit is now booked
 as arrears, in eight bytes that an account's row had spare. References, currencies and cards are paid for only by the requests that use them, so a plain authorization has the same size as before, everywhere.
 

@@ -283,7 +283,8 @@ impl StoredResponse {
         FIXED_BYTES + length
     }
 
-    #[inline]
+    /// Inlining spares a loader the copy of a detail that most do not have.
+    #[inline(always)]
     pub fn decode(origin: Origin, reader: &mut Reader) -> Result<Self, Malformed> {
         let head = u32::from(reader.u16()?) | u32::from(reader.u8()?) << 16;
         let unique = u128::from(reader.u64()?) | u128::from(reader.u16()?) << 64;
