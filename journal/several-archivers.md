@@ -62,7 +62,7 @@ All of this ran on four cores of a shared and very busy machine.
 
 | What | Result | Command |
 | --- | --- | --- |
-| One of two archivers is frozen, three times, under 5,000 requests a second | In a folder the other had its shards 5.4, 5.5 and at most 6.9 s later. It woke and joined again, and the files had each change once, also in a bucket. | `cargo xtask test test_archivers` |
+| One of two archivers is frozen, three times, under 5,000 requests a second | In a folder the other had its shards at most 6.9, 5.4 and 5.5 s later. It woke and joined again, and the files had each change once, also in a bucket. | `cargo xtask test test_archivers` |
 | One of two shards is killed, with 4 MiB of feed | The other approved 400,000 payments and went on, where it had stopped at 173,000. | `cargo xtask regressions one_shard_stops` |
 | Two archivers on two `bindfs` mounts of one folder | 100 rows for 100 payments, where there had been 179. | By hand |
 | An archiver is killed as it publishes, on SeaweedFS, of whose calls every third fails | Each payment once. | `cargo xtask test test_real_bucket` |
