@@ -14,10 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
-
-from clients import Curl, Line, life_cycle, message, new_key
 from documents import blocks
 from processes import BINARY, Cluster, eventually
+
+from clients import Curl, Line, life_cycle, message, new_key
 
 ACCOUNTS, OPENING = 200, 10**6
 DAY = 86_400
