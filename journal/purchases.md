@@ -80,7 +80,7 @@ That is 32.8 million states, at `043bad6d`. It took about 25 minutes on three co
 Each of 17 removals of a rule fails, in about a second together. Thirteen are bugs planted in `cards` and `ledger`, and four change the sender. [data/purchase-model.md](data/purchase-model.md) has the output.
 A story is unfinished if it has heard an answer that this ledger never gives, such as a declined refund.
 
-It does not cover two shards, the upgrade, resolutions, a full table or a second day. The ledger's tests and the simulator cover those, without trying every order. The check of an archive's gaps is the
+It does not cover two shards, the upgrade, resolutions, a full table or a second day of the daily cap. The ledger's tests and the simulator cover all but the last, without trying every order. The check of an archive's gaps is the
 model's own, and not the one in `archive`.
 
 ## What it costs
