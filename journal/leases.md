@@ -5,7 +5,7 @@
 **Answer.** Doubt, vouching, eligibility and the lists of standbys are gone, and with them four ways to lose answers and one to fork. Only a quorum renews a lease, and only a shard with a replica away needs one.
 The price is that such a shard stops 5 s after the quorum is gone, and that a replaced replica's folder is seldom of use to `accept-loss`.
 
-Date: 2027-01-08. Status: built. The design asked for 100,000 seeds, and [far fewer have run](#the-campaign).
+Date: 2027-01-08. Status: built. The design asked for 100,000 seeds, and [7,300 have run](#the-campaign).
 
 ## The problem
 
@@ -49,6 +49,12 @@ A former replica's folder leaves the list in the very swap that makes the shard 
 The model of doubts is deleted. The model of changes now checks Rule 20: it runs the shipped `plan` and `lease`, each member's lease is part of its state, and the operator accepts a loss without turning anything off.
 The old model took a silent member to be off. It takes the arbiter to be one register, which is what the voters' own model checks. It has no clocks, so it assumes that a fence outlasts a lease.
 
+| Check | Bounds | Result |
+| --- | --- | --- |
+| Every run, 7 searches | 3 to 5 epochs, with a spare or a replica added or removed, or a replacement. Five of them reach an accepted loss. | Hold in 5,105,524 states, in 250 s on two threads. |
+| 3,000 walks for each of 98 bounds | 30 epochs and 12 restarts, with lost and old disks | Hold. |
+
+A search of five epochs with two spares and a replacement was stopped after about 13 minutes of CPU, and taken out of the suite.
 The tests demand that walks catch members that answer without a lease, new members that do not wait, and a loss from an unlisted folder.
 
     cargo xtask model --only "Rule 20"
@@ -58,10 +64,18 @@ The tests demand that walks catch members that answer without a lease, new membe
 The simulator runs the shipped `Voter`, `Steward` and `Proposer` over its own network and disks. Its excuse for a shard whose empty arbiter met blank nodes is gone.
 
 The scenarios of Rules 20 and 21 were ported, and keep their names. Where one put the arbiter back, it now cuts one voter off for a while, puts a second back and cuts off the third, so that the two which are heard are a majority that
-knows nothing. 31 of them fail if a plain majority is taken for a quorum, among them those of the four ways to lose answers. Three scenarios changed their promise: `rule-20-payments-outlast-the-arbiter` holds only for whole shards,
+knows nothing. 30 of them fail if a plain majority is taken for a quorum, among them those of the four ways to lose answers. Three scenarios changed their promise: `rule-20-payments-outlast-the-arbiter` holds only for whole shards,
 `rule-20-former-replica-keeps-its-folder` now expects a refusal, and `replaced-replica-gives-its-last-copy` needs a member's old disk.
 
-The machine was shared and busy, and the rates are of four or five of its cores.
+| Profile | Seeds | With an old voter; a blank one | Failed | Seconds, threads |
+| --- | --- | --- | --- | --- |
+| The default mix, before the client added far voters' clocks | 3,000 from 1000000 | 363; 388 | 0 | 517, 4 |
+| The default mix | 1,200 from 4000000 | 153; 144 | 0 | 254, 3 |
+| `old-arbiter` | 400 from 2000000 | not counted | 0 | 361, 2 |
+| `lasting-faults` | 300 from 3000000 | 36; 42 | 0 | 543, 2 |
+| The default mix, after the last fix above | 2,400 from 5000000 | 302; 309 | 0 | 729, 3 |
 
-    cargo xtask sim --from 1000000 --seeds 100000
-    cargo xtask sim --from 2000000 --seeds 10000 --profile old-arbiter
+The machine was shared and busy. At 1.1 to 1.6 seeds a second for each thread, the 100,000 would take about 20 hours of one core.
+
+    cargo xtask sim --from 10000000 --seeds 100000
+    cargo xtask sim --from 20000000 --seeds 5000 --profile old-arbiter
