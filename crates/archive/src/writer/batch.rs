@@ -47,6 +47,11 @@ impl Batch {
         self.parts.extend(Some(changes).filter(|it| !it.is_empty()));
     }
 
+    /// Whether lookups of some shard are refused until it is committed, as at the first start or after a loss.
+    pub fn is_awaited(&self) -> bool {
+        self.tracks.values().any(|[before, _]| before.time == UnixTime(0))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.tracks.is_empty()
     }

@@ -219,6 +219,7 @@ impl<F: Fn() -> bool> Follower<'_, F> {
             let failure = failures.try_recv().ok();
             let is_due = batch.records >= self.writer.limits.records
                 || flushed_at.elapsed() >= BETWEEN_FLUSHES
+                || batch.is_awaited()
                 || is_stopped
                 || (is_idle && self.end.is_some());
             if is_due && !batch.is_empty() && failure.is_none() {
