@@ -55,9 +55,9 @@ impl View<'_> {
             records[index].push(change);
         }
         for record in &mut records {
-            record.sort_by_key(|change: &Change| change.position);
-            // The index and an earlier format's run may both have it.
-            record.dedup();
+            // The index and a run with an earlier format's changes may both have it. Only the index has a reversal's hold.
+            record.sort_by_key(|change: &Change| (change.position, change.hold.is_none()));
+            record.dedup_by_key(|change| change.position);
         }
         Ok(records)
     }

@@ -103,7 +103,7 @@ pub const COLUMNS: &[Column] = &[
     Column {
         name: "hold",
         declaration: "optional fixed_len_byte_array(16) _",
-        field: Field::Id(|it| it.hold, |it, id| it.hold = Some(id)),
+        field: Field::Id(Change::named_hold, |it, id| it.hold = Some(id)),
     },
     Column {
         name: "currency",

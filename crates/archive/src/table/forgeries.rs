@@ -31,7 +31,7 @@ fn changes(count: u64) -> Vec<Change> {
         Change {
             account: AccountId(row / 4),
             id: RequestId(u128::from(number()) << 64 | u128::from(row)),
-            kind: [Kind::AUTHORIZE, Kind::REVERSE][usize::from(has(2, number()))],
+            kind: [Kind::AUTHORIZE, Kind::POST][usize::from(has(2, number()))],
             outcome: Outcome::OK,
             amount: number().cast_signed(),
             balance: [i64::MIN, i64::MAX, 0][number() as usize % 3],

@@ -131,7 +131,7 @@ impl Change {
         !self.is_expiry() && self.kind != Kind::EXCEPTION
     }
 
-    /// Its hold as the JSON and the binary form give it, in which a reversal has none.
+    /// Its hold as the JSON, the binary form and Parquet give it, in which a reversal has none.
     pub fn named_hold(&self) -> Option<RequestId> {
         self.hold.filter(|_| !self.kind.is_reversal())
     }
