@@ -171,6 +171,34 @@ def test_what_the_network_has_declined_or_reversed_is_undone(curl, line, card, k
     assert (books(curl, card), pending(curl, card)) == ((0, 0), 0)
 
 
+@pytest.mark.parametrize("code", ["000000", "200000"])
+def test_an_approved_advice_for_nothing_ends_its_hold(curl, line, code):
+    def messages(card):
+        pump = message("0100", card, 7_500, f3=code)
+        return pump, again("0120", pump, f4="0" * 12, f39="00")
+
+    in_every_order(curl, line, messages, (0, 0))
+    assert (line.codes(*messages(card := curl.open(10_000))), pending(curl, card)) == (["00", "00"], 0)
+
+
+def test_the_advice_of_a_verification_ends_no_hold(curl, line, card):
+    hold = message("0100", card, 3_000)
+    advices = [again("0120", hold, f4="0" * 12, **more) for more in ({"f25": "51"}, {"f39": "85"})]
+    assert (line.codes(hold, *advices, message("0120", card, 0, f62=None)), books(curl, card)) == (["00"] * 4, (0, 3_000))
+
+
+def test_a_partial_reversal_that_has_the_step_of_an_increment_is_a_conflict(curl, line, card):
+    stay = message("0100", card, 3_000)
+    night, bar = about("0100", stay, 5_000, "A02"), about("0100", stay, 500, "A03")
+    assert line.codes(stay, night, about("0420", night, f95=leaving(4_000))) == ["00", "00", "94"]
+    assert books(curl, card) == (0, 8_000)
+    assert line.codes(about("0420", bar, f95=leaving(400)), bar) == ["00", "94"]
+
+
+def test_an_amount_without_a_currency_of_its_own_is_not_taken_for_the_billing_amount(curl, line, card):
+    assert (line.codes(message("0200", card, 2_000, f49=None, f51="978")), books(curl, card)) == (["30"], (0, 0))
+
+
 def test_the_advice_of_a_pending_refund_notes_it_once(curl, line, card):
     refund = message("0100", card, 500, **REFUND)
     assert (line.codes(refund, about("0120", refund, f39="00")), pending(curl, card)) == (["00", "00"], 500)
@@ -214,3 +242,17 @@ def test_what_cannot_be_applied_gets_no_approval_and_is_listed_once_for_a_person
 
     eventually("the archive to have them", lambda: "invalid" in reasons())
     assert reasons() == sorted(refused)
+
+
+@pytest.mark.parametrize("fault", ["garbled", "no ID", "0222", "1220"])
+def test_dismissing_an_advice_that_was_not_understood_hides_no_other(cluster, line, card, fault):
+    def open_after_sending(time):
+        advice = message("0220", card, 150, f7=time, **CONSTANT)
+        others = {"garbled": line.encode(advice) + b"0", "no ID": advice | {"62": ""}}
+        sent = others.get(fault, advice | {"t": fault})
+        assert set(line.codes(sent, sent)) <= {"12", "30"}
+        return [row.split()[0] for row in cluster.run("exceptions", check=False).stdout.splitlines() if card in row]
+
+    [key] = open_after_sending("0101120000")
+    cluster.run(f"resolve {key} --dismiss")
+    assert len(open_after_sending("0101120500")) == 1

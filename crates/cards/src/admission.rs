@@ -30,7 +30,7 @@ impl Record {
             };
         }
         let refusals = [
-            (self.is_anothers(event), Outcome::ID_CONFLICT),
+            (self.is_anothers(event) || self.mixes_up_a_step(event), Outcome::ID_CONFLICT),
             (
                 event.class == EventClass::Reversal && self.has(event.step, EventClass::Row),
                 Outcome::AFTER_ROW,
@@ -58,6 +58,13 @@ impl Record {
         !suits_plain
             || self.is_refund().is_some_and(|is_refund| is_refund != event.is_refund)
             || self.events().any(|other| excludes(event, other) || excludes(other, event))
+    }
+
+    /// What lowers a hold is a step of its own. In a request's step it would stand for that too, and take all of it off the hold.
+    fn mixes_up_a_step(&self, event: &Event) -> bool {
+        let clashes =
+            |lowering: &Event, other: &Event| lowering.amount < 0 && other.class == EventClass::Request;
+        self.of_step(event.step).iter().any(|it| clashes(event, &it.event) || clashes(&it.event, event))
     }
 
     fn decline(&self, event: &Event, is_expired: bool) -> Option<Outcome> {

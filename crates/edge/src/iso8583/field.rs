@@ -26,6 +26,8 @@ impl Field {
     pub const AMOUNT: Self = Self(4);
     /// The same in the cardholder's currency.
     pub const BILLING_AMOUNT: Self = Self(6);
+    /// The transmission time, as month, day, hour, minute and second.
+    pub const SENT_AT: Self = Self(7);
     /// A fee for the cardholder, in the cardholder's currency.
     pub const BILLING_FEE: Self = Self(8);
     /// The system trace audit number.

@@ -1,5 +1,8 @@
 //! What a message asks for.
 
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+
 use types::{Annotations, EncodedAnnotations, Event, EventClass, Exception, Outcome, RequestId, Step};
 
 use super::allowed::{Purpose, Stage, Transaction, VERIFICATION, is_partial};
@@ -56,30 +59,37 @@ pub(super) fn task_of(message: &Message) -> Result<Option<Task>, Objection> {
 
 /// The task that shows a person an advice or a reversal which has met `objection`, with as much of it as can be read.
 ///
-/// Unless its fields were all whole, any of them may hold a part of the card's number, and so none is shown.
-pub(super) fn report_of(message: &Message, objection: Objection, is_whole: bool) -> Option<Task> {
+/// `garbled` has its bytes unless its fields were all whole. Any field may then hold a part of the card's number, so none is shown.
+///
+/// Exceptions that look alike are taken for copies, and are resolved as one for good. So two messages must never look alike.
+pub(super) fn report_of(message: &Message, objection: Objection, garbled: Option<&[u8]>) -> Option<Task> {
+    /// It is kept nowhere, so the hash of a message cannot be searched for the card's number.
+    static SECRET: LazyLock<RandomState> = LazyLock::new(RandomState::new);
     let message_type = message.message_type.without_repeat();
-    let (class, usual_step) = match message_type.0 {
-        120 => (EventClass::Advice, Step::A01),
-        220 => (EventClass::Advice, Step::P01),
-        _ if message_type.is_reversal() => (EventClass::Reversal, Step::P01),
+    // Whatever the version and the origin.
+    let (class, usual_step) = match message_type.0 / 10 % 100 {
+        12 => (EventClass::Advice, Step::A01),
+        22 => (EventClass::Advice, Step::P01),
+        40..50 => (EventClass::Reversal, Step::P01),
         _ => return None,
     };
     let nothing = Message::new(message_type);
-    let shown = if is_whole { message } else { &nothing };
+    let shown = if garbled.is_some() { &nothing } else { message };
     let named = life_cycle(shown).ok();
     let (purchase, step) = named.unwrap_or((RequestId::default(), usual_step));
     let read = Purpose::of(shown).and_then(|purpose| event(shown, purpose, step)).ok();
     let (currency, amount) =
         (billing_currency(shown).ok().flatten(), shown.number(Field::AMOUNT).unwrap_or(0));
     let lacks_only_its_id = named.is_none() && read.is_some() && currency.is_some();
-    let trace = shown.number(Field::TRACE).map(|trace| format!(" with trace number {trace:06}"));
+    let trace = shown.number(Field::TRACE).map(|trace| format!(" with trace number {trace:06}")).ok();
+    let time = shown.number(Field::SENT_AT).ok().filter(|_| named.is_none());
+    let name = String::from_iter(trace.into_iter().chain(time.map(|time| format!(", sent at {time:010}"))));
+    let digest = garbled.map_or_else(|| digest(shown), |bytes| SECRET.hash_one(bytes));
     let exception = Exception {
-        event: read
-            .unwrap_or(Event { digest: digest(shown), ..Event::new(step, class, amount.cast_signed()) }),
+        event: read.unwrap_or(Event { digest, ..Event::new(step, class, amount.cast_signed()) }),
         reason: if lacks_only_its_id { Outcome::NO_PURCHASE_ID } else { Outcome::UNREADABLE },
         card: None,
-        note: format!("{:04}{}: {objection}", message_type.0, trace.unwrap_or_default()),
+        note: format!("{:04}{name}: {objection}", message_type.0),
     };
     let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(shown) });
     Some(Task { card: card(message).ok(), purchase, deed: Deed::Report(exception), annotations })
@@ -108,6 +118,9 @@ fn event(message: &Message, purpose: Purpose, step: Step) -> Result<Event, Objec
         (Stage::Financial, false) => return Err(Objection::Field(Field::LIFE_CYCLE, "not a P step")),
         // Whatever amount it names, and some networks name 0.
         _ if is_declined(message)? => return Ok(event),
+        (Stage::Authorization, _) if purpose.is_advice && message.number(Field::AMOUNT) == Ok(0) => {
+            return refuse_fees(message).map(|()| event);
+        }
         _ => {}
     }
     let (amount, fee) = Price::of(message)?.with_fees(is_refund)?;
@@ -146,8 +159,9 @@ fn is_verification(message: &Message, purpose: Purpose) -> Result<bool, Objectio
         };
     }
     let is_for_a_hold = (purpose.stage, purpose.transaction) == (Stage::Authorization, Transaction::Debit);
-    // The advice of a decline may have an amount of 0 too, and must still undo its request.
-    let undoes = matches!(is_declined(message), Ok(true));
+    // The advice of a decline may have an amount of 0 too, and so may that of a pump which sold nothing. Each undoes its request.
+    let names_a_step = life_cycle(message).is_ok() && billing_currency(message)?.is_some();
+    let undoes = purpose.is_advice && is_declined(message).is_ok_and(|declined| declined || names_a_step);
     Ok(is_for_a_hold && amount == Some(Some(0)) && !undoes)
 }
 

@@ -43,7 +43,9 @@ pub fn receive(bytes: &[u8]) -> Handling {
     };
     let (task, objection) = match soundness.map_err(Into::into).and_then(|()| meaning::task_of(&message)) {
         Ok(task) => (task, None),
-        Err(objection) => (meaning::report_of(&message, objection, soundness.is_ok()), Some(objection)),
+        Err(objection) => {
+            (meaning::report_of(&message, objection, soundness.err().map(|_| bytes)), Some(objection))
+        }
     };
     let Some(draft) = Draft::new(message, task.as_ref(), objection) else { return Handling::Ignore };
     match task {

@@ -29,10 +29,7 @@ impl Price {
         let is_foreign =
             message.get(Field::BILLING_CURRENCY).is_some_and(|it| Some(it) != message.get(Field::CURRENCY));
         // Either of these would have an amount taken for one in another currency.
-        if is_foreign
-            && message.get(Field::CURRENCY).is_some()
-            && message.get(Field::BILLING_AMOUNT).is_none()
-        {
+        if is_foreign && message.get(Field::BILLING_AMOUNT).is_none() {
             return Err(Flaw::Missing(Field::BILLING_AMOUNT).into());
         }
         if billed != amount && message.get(Field::BILLING_CURRENCY).is_none() {

@@ -147,6 +147,7 @@ fn the_cardholder_pays_the_billing_amount_and_the_fees() {
 fn an_amount_whose_currency_is_in_doubt_is_not_debited_at_face_value() {
     assert_refused(200, "P01", &[(6, "000000000008")], "30 field 51: missing");
     assert_refused(200, "P01", &[(51, "392")], "30 field 6: missing");
+    assert_refused(200, "P01", &[(49, ABSENT), (51, "978")], "30 field 6: missing");
     assert_refused(200, "P01", &[(49, "EUR")], "30 field 49: not digits");
     assert_refused(200, "P01", &[(28, "C00001250")], "13 field 28: out of range");
 }
