@@ -11,6 +11,7 @@ import subprocess
 import urllib.error
 import urllib.request
 from collections import deque
+from functools import partial
 from random import Random
 
 from api_http import HttpApi
@@ -159,13 +160,14 @@ class Purchases:
         found = json.load(opener.open(url, timeout=10))
         return OUTCOMES[found["outcome"]], (int(found["slot"]), int(found["place"])), int(found["balance"])
 
-    def await_archive(self, account):
+    def is_archived(self, account):
         try:
             self.look_up(Request(AUTHORIZE, account, now() // MILLISECOND << 80))
         except urllib.error.HTTPError as error:
-            if error.code == 404:
-                return
-        raise Stuck("the archive did not catch up, or has a request that nobody sent")
+            if error.code in (404, 503):
+                return error.code == 404
+            raise
+        raise Stuck("the archive has a request that nobody sent")
 
     async def finish(self):
         """Repeats every request until it is decided, and then reads, looks up and searches."""
@@ -186,7 +188,8 @@ class Purchases:
         await until("every purchase is settled", are_settled)
         await asyncio.gather(*(api.close() for api in self.http + self.iso))
         # A lookup of an old key says only what the archive has so far. One of a new key waits until the archive is current.
-        await asyncio.gather(*(asyncio.to_thread(self.await_archive, account) for account in DEBTORS))
+        await asyncio.gather(*(until("the archive is current", partial(asyncio.to_thread, self.is_archived, account))
+                               for account in DEBTORS))
         for request in looked_up:
             self.record.lookups[request.name()] = await asyncio.to_thread(self.look_up, request)
         await self.cluster.run(f"backup --to {self.cluster.folder / 'backup'}")

@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use types::{AccountId, CardId, Event, EventClass, Exception, Kind, LinkedCard};
+use types::{AccountId, CardId, Currency, Event, EventClass, Exception, Kind, LinkedCard};
 
 use super::{Deed, Ending, Handling, Message, Task, receive};
 use crate::caller::Caller;
@@ -108,18 +108,34 @@ async fn perform(task: &Task, caller: &Caller) -> Ending {
     if let Deed::Report(exception) = &task.deed {
         return exceptions::record(caller, &order, exception.reason).await.into();
     }
-    let (_, reply) = exceptions::send(caller, order).await;
-    let Reply::Decided(decision) = reply else { return reply.into() };
-    if card.is_blocked {
-        return for_blocked_card(&task.deed, decision);
-    } else if task.annotations.get().currency.is_some() || task.deed == Deed::Inquire {
-        return Reply::Decided(decision).into();
+    let currency = match read_currency(task, card.account, caller).await {
+        Ok(currency) => currency,
+        Err(refusal) => return Reply::Refused(refusal).into(),
+    };
+    let ending = match exceptions::send(caller, order).await {
+        (_, Reply::Decided(decision)) if card.is_blocked => for_blocked_card(&task.deed, decision),
+        (_, reply) => reply.into(),
+    };
+    Ending { currency, ..ending }
+}
+
+/// The currency in which the balance must be shown, if the task gives the ledger none to compare with the account's.
+///
+/// It is read first, so that nothing can fail between a decision and its whole response.
+async fn read_currency(
+    task: &Task,
+    account: AccountId,
+    caller: &Caller,
+) -> Result<Option<Currency>, Outcome> {
+    if task.annotations.get().currency.is_some() || task.deed == Deed::Inquire {
+        return Ok(None);
     }
-    // The ledger has had no currency to compare with the account's, in which the balance must be shown.
-    let read = caller.send(Order::read(Kind::READ_FULL_SUMMARY, card.account).request()).await;
-    let statement = if let Reply::Decided(read) = read { read.statement() } else { None };
-    let (hides_balance, currency) = (statement.is_none(), statement.and_then(|it| it.currency));
-    Ending { reply: Reply::Decided(decision), hides_balance, currency }
+    match caller.send(Order::read(Kind::READ_FULL_SUMMARY, account).request()).await {
+        Reply::Decided(read) => Ok(read.statement().and_then(|statement| statement.currency)),
+        Reply::Refused(refusal) => Err(refusal),
+        // The task has not been sent, so it is not in doubt.
+        Reply::Unknown => Err(Outcome::UNAVAILABLE),
+    }
 }
 
 /// Without a card key, which only a test may lack, the card's number is the account's.
