@@ -351,6 +351,15 @@ def test_rows_from_before_the_upgrade_reach_a_person_and_the_plain_ones_are_sett
     assert (Counter(ada.clear(*rows)), ada.books()) == ({"resolved": 4, "no_purchase_id": 3}, (1_450, 600))
 
 
+def test_a_row_from_before_the_upgrade_is_not_taken_for_an_earlier_shipment_of_its_amount(ada):
+    sent_at = time.strftime("%m%d%H%M%S", time.gmtime())
+    ada.clear({"amount": 300, "sent_at": sent_at, "trace": 1, "acquirer": 4711, "terminal": "TILL 1"})
+    assert ada.curl.decide("POST", ada.account, "/holds", {"amount": 600}, ada.ids[0])["outcome"] == "ok"
+    ada.plain("/postings", 300, hold=ada.ids[0], keep_hold=True)
+    ada.resolve("--earlier")
+    assert [it["key"] for it in ada.listed()] == ada.keys
+
+
 def test_a_row_from_before_the_archive_begins_is_an_exception_and_is_not_posted_again(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options=f"--archive {FORGETS}") as old:
         ada = Holder(old)

@@ -50,6 +50,8 @@ pub struct AccountRecord<'a> {
     pub holds: Vec<HoldRecord>,
     /// Its profile.
     pub profile: Option<&'a [u8]>,
+    /// No clearing row has named an ID whose time is after this Unix millisecond. `None` if it has had no row.
+    pub rows_through_millis: Option<u64>,
 }
 
 /// An issuer's controls. A cap that is not set is [`types::NO_CAP`].
@@ -90,6 +92,8 @@ pub struct HoldRecord {
     pub is_refund: bool,
     /// The hash of the name of whoever placed it, or 0.
     pub author: u32,
+    /// Whether a clearing row may have posted some of it.
+    pub may_have_row: bool,
 }
 
 /// A remembered request and its first answer, or a stand-in.
@@ -119,6 +123,8 @@ pub struct AnswerRecord {
     pub to_arrears: u64,
     /// Likewise.
     pub from_hold: u64,
+    /// What a debit costs now, if that may be another amount than its answer says.
+    pub standing: Option<u64>,
 }
 
 /// A ledger that is being filled. After an error it is of no further use.
@@ -152,6 +158,7 @@ impl Builder {
         bare.set_currency(record.currency);
         (bare.arrears, bare.status) =
             (record.arrears, if record.is_closed { Status::CLOSED } else { Status::OPEN });
+        record.rows_through_millis.into_iter().for_each(|millis| bare.note_row_of(RequestId::new(millis, 0)));
         assert!(record.holds.len() <= Statement::MOST_HOLDS.into(), "no account has had so many holds");
         let state = &mut self.ledger.state;
         let row = state
@@ -224,10 +231,15 @@ impl Builder {
             framed,
             detail: detail.if_needed(kind, outcome),
         };
-        state
-            .idempotency_table
-            .adopt(&state.hash_key, &stored, self.time.millis())
-            .or(Err(Misfit::IdempotencyTable))
+        let restated = record.standing.map(|amount| StoredResponse {
+            kind: StoredResponse::RESTATEMENT,
+            terms: 0,
+            outcome: Outcome::OK,
+            detail: Some(Detail { amount, ..Detail::default() }),
+            ..stored
+        });
+        let adopt = |it| state.idempotency_table.adopt(&state.hash_key, &it, self.time.millis());
+        [stored].into_iter().chain(restated).try_for_each(adopt).or(Err(Misfit::IdempotencyTable))
     }
 
     /// The ledger. It has no snapshot yet.
@@ -260,10 +272,10 @@ impl From<ControlsRecord> for Controls {
 }
 
 impl From<HoldRecord> for Hold {
-    fn from(
-        HoldRecord { remaining, captured, expires_millis, day, counted, is_refund, author, .. }: HoldRecord,
-    ) -> Self {
-        let (day, history, author) = (Day(day), History::Captured, Author(author));
+    fn from(record: HoldRecord) -> Self {
+        let HoldRecord { remaining, captured, expires_millis, day, counted, is_refund, author, .. } = record;
+        let history = if record.may_have_row { History::Cleared } else { History::Captured };
+        let (day, author) = (Day(day), Author(author));
         Self { remaining, captured, expires_millis, day, counted, is_refund, history, author }
     }
 }

@@ -24,12 +24,14 @@ impl Earlier {
     pub fn stored(all: &[StoredResponse]) -> Self {
         let reversals = all.iter().filter(|stored| stored.kind.counts_as_reversal(stored.outcome));
         let leaving = reversals.map(|reversal| reversal.terms).min();
-        let approved = all.iter().find(|stored| stored.is_original() && stored.outcome == Outcome::OK);
+        let restated = all.iter().find(|stored| stored.kind == StoredResponse::RESTATEMENT);
+        let stands = |stored: &&StoredResponse| stored.outcome == Outcome::OK || restated.is_some();
+        let approved = all.iter().filter(|stored| stored.is_original()).find(stands);
         let Detail { day, hold, .. } = approved.and_then(|it| it.detail).unwrap_or_default();
         let approval = approved.map(|stored| {
             let is_reduced = stored.kind.is_debit() && !Bug::ForgetPartialReversal.is_planted();
             let most = leaving.filter(|_| is_reduced).unwrap_or(u64::MAX);
-            Approval { kind: stored.kind, amount: stored.amount().min(most), hold }
+            Approval { kind: stored.kind, amount: restated.unwrap_or(stored).amount().min(most), hold }
         });
         let is_reversed = all.iter().any(|stored| stored.kind == Kind::REVERSE);
         Self { is_reversed, approval, day, leaving, is_new: all.is_empty() }

@@ -5,8 +5,9 @@
 
 use types::feed::{BlockHeader, BlockWriter, Change, Detail, FeedPosition};
 use types::{
-    AccountId, Answer, Class, EncodedAnnotations, Entry, Event, Exception, Fact, HashKey, Kind, Outcome,
-    Point, Position, ProfileKey, Request, RequestId, Requests, Resolution, Results, ShardId, Slot, Unwrapped,
+    AccountId, Annotations, Answer, Class, EncodedAnnotations, Entry, Event, Exception, Fact, HashKey, Kind,
+    Outcome, Point, Position, ProfileKey, Request, RequestId, Requests, Resolution, Results, ShardId, Slot,
+    Unwrapped,
 };
 
 use crate::accounts::Account;
@@ -205,7 +206,7 @@ impl Trail {
     /// The request without its wrappings, and its change as far as the answer tells it.
     fn annotated<'a>(&self, request: Request<'a>, answer: &Answer) -> Option<(Request<'a>, Change)> {
         let Unwrapped { request, annotations, .. } = request.unwrapped()?;
-        let annotations = EncodedAnnotations::new(&annotations);
+        let annotations = EncodedAnnotations::new(&Annotations { is_row: false, ..annotations });
         Some((request, Change { annotations, ..self.authorization(&request, answer) }))
     }
 

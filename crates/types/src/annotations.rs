@@ -58,11 +58,16 @@ pub struct Annotations<'a> {
     pub is_retry_only: bool,
     /// Whether a card network's message was marked as a repeat. Nothing heeds it, but an earlier release wrote it to the feed.
     pub is_repeat: bool,
+    /// Whether a posting stands for the clearing row of a hold from before the upgrade, which has no record that could take the row.
+    /// The feed does not have this.
+    pub is_row: bool,
 }
 
 const NUMBERS: usize = 2;
 /// Set in the currency, which may then be 0 for none, since `present` has no bit to spare.
 const IS_REPEAT: u16 = 1 << 11;
+/// Likewise.
+const IS_ROW: u16 = 1 << 10;
 const CARD_IS_BLOCKED: u8 = 1 << (NUMBERS + MOST_TEXT_BYTES.len());
 const RETRY_ONLY: u8 = CARD_IS_BLOCKED << 1;
 /// A currency of zero.
@@ -116,7 +121,8 @@ impl<'a> Annotations<'a> {
         out.push(
             CARD_IS_BLOCKED * u8::from(self.is_card_blocked) + RETRY_ONLY * u8::from(self.is_retry_only),
         );
-        let currency = self.currency.map_or(0, Currency::code) | (IS_REPEAT * u16::from(self.is_repeat));
+        let flags = (IS_REPEAT * u16::from(self.is_repeat)) | (IS_ROW * u16::from(self.is_row));
+        let currency = self.currency.map_or(0, Currency::code) | flags;
         if currency != 0 {
             out[start] |= 1;
             out.extend(currency.to_le_bytes());
@@ -137,8 +143,8 @@ impl<'a> Annotations<'a> {
         const WRONG: Malformed = Malformed("a request's annotations make no sense");
         let present = reader.u8()?;
         let code = (present & 1 == 1).then(|| reader.u16()).transpose()?;
-        let is_repeat = code.is_some_and(|code| code & IS_REPEAT != 0);
-        let code = code.filter(|&code| code != IS_REPEAT).map(|code| code & !IS_REPEAT);
+        let flags = code.unwrap_or(0) & (IS_REPEAT | IS_ROW);
+        let code = code.map(|code| code & !flags).filter(|&code| code != 0 || flags == 0);
         let currency = code.map(|code| Currency::new(code).ok_or(WRONG)).transpose()?;
         let category = (present >> 1 & 1 == 1).then(|| reader.u16()).transpose()?;
         let mut texts = [""; MOST_TEXT_BYTES.len()];
@@ -157,7 +163,8 @@ impl<'a> Annotations<'a> {
             author,
             is_card_blocked,
             is_retry_only,
-            is_repeat,
+            is_repeat: flags & IS_REPEAT != 0,
+            is_row: flags & IS_ROW != 0,
         };
         if annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
     }
@@ -311,6 +318,7 @@ mod tests {
             is_card_blocked: true,
             is_retry_only: true,
             is_repeat: true,
+            is_row: true,
         };
         let (plain, buffer) = (request(Kind::AUTHORIZE), &mut Vec::new());
         let annotated = plain.annotate(&longest, buffer);

@@ -260,8 +260,10 @@ impl<'a> Own<'a> {
     }
 
     fn approval(&self) -> Option<Approval> {
-        let &Change { kind, amount, hold, .. } = self.original().filter(|it| it.outcome == Outcome::OK)?;
         let posted: i128 = self.0.iter().map(|change| i128::from(change.posted_change)).sum();
+        // An earlier release's advice may have posted a debit that was declined.
+        let stands = |it: &&Change| it.outcome == Outcome::OK || (it.kind.is_debit() && posted < 0);
+        let &Change { kind, amount, hold, .. } = self.original().filter(stands)?;
         let amount = if kind.is_debit() { -posted } else { amount.into() };
         Some(Approval {
             kind,

@@ -8,8 +8,8 @@ use archive::Archive;
 use edge::Order;
 use types::feed::{Change, Detail};
 use types::{
-    AccountId, CardId, Choice, Event, EventClass, Exception, ExceptionKey, Instruction, Outcome, RequestId,
-    Step, UnixTime,
+    AccountId, Annotations, CardId, Choice, Event, EventClass, Exception, ExceptionKey, Instruction, Outcome,
+    RequestId, Step, UnixTime,
 };
 
 use super::Sent;
@@ -83,7 +83,8 @@ fn plain_posting(sent: &Sent, hold: Option<RequestId>) -> Order {
         amount if is_refund => Instruction::PostRefund { amount, pending: hold },
         amount => Instruction::Post { amount, hold, is_final: is_final || hold.is_none() },
     };
-    Order::instruct(sent.account, sent.purchase, instruction).annotated(&sent.annotations.get())
+    let annotations = Annotations { is_row: hold.is_some(), ..sent.annotations.get() };
+    Order::instruct(sent.account, sent.purchase, instruction).annotated(&annotations)
 }
 
 impl Remedy {

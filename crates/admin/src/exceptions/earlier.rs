@@ -107,8 +107,8 @@ impl Resolver<'_> {
 fn judge(hold: RequestId, row: &Event, statement: &Statement, history: &[Change]) -> Option<Choice> {
     let credited: i128 = history.iter().map(|change| i128::from(change.posted_change)).sum();
     if credited != 0 {
-        return (credited == i128::from(if row.is_refund { row.amount } else { -row.amount }))
-            .then_some(Choice::Dismiss);
+        let has_its_amount = credited == i128::from(if row.is_refund { row.amount } else { -row.amount });
+        return (has_its_amount && is_one_payment(hold, row, statement, history)).then_some(Choice::Dismiss);
     }
     // A statement does not list the pending refunds.
     let is_open = match history {
@@ -117,4 +117,15 @@ fn judge(hold: RequestId, row: &Event, statement: &Statement, history: &[Change]
         _ => false,
     };
     (is_open && row.amount > 0).then_some(Choice::Earlier)
+}
+
+/// Whether the purchase can have no second payment. Shipments may well be equal, and so may the refunds that name one purchase.
+fn is_one_payment(hold: RequestId, row: &Event, statement: &Statement, history: &[Change]) -> bool {
+    let has = |is_wanted: fn(Kind) -> bool| {
+        history.iter().any(|it| it.outcome == Outcome::OK && is_wanted(it.kind))
+    };
+    if row.is_refund {
+        return !has(|kind| kind.opens_hold() && kind != Kind::AUTHORIZE_REFUND);
+    }
+    row.is_final && !has(|kind| kind == Kind::POST_PART) && statement.holds.iter().all(|open| open.id != hold)
 }

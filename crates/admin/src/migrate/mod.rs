@@ -17,6 +17,8 @@ pub(crate) mod records;
 mod shard;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod under_way;
 
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;

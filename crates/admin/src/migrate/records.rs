@@ -47,8 +47,18 @@ fn fill(builder: &mut Builder, old: &legacy::Ledger, currency: Option<Currency>)
 }
 
 fn account(old: legacy::Account, usual_currency: Option<Currency>) -> AccountRecord {
-    let legacy::Account { number, balance, limit, arrears, currency, is_closed, controls, holds, profile } =
-        old;
+    let legacy::Account {
+        number,
+        balance,
+        limit,
+        arrears,
+        currency,
+        is_closed,
+        controls,
+        holds,
+        profile,
+        rows_through_millis,
+    } = old;
     let controls = controls.map(|it| {
         let legacy::Controls {
             payment_cap,
@@ -62,8 +72,28 @@ fn account(old: legacy::Account, usual_currency: Option<Currency>) -> AccountRec
         ControlsRecord { payment_cap, daily_cap, today, spent_today, day_ends_millis, day_starts, is_frozen }
     });
     let holds = holds.into_iter().map(|it| {
-        let legacy::Hold { id, remaining, captured, expires_millis, day, counted, is_refund, author } = it;
-        HoldRecord { id: RequestId(id), remaining, captured, expires_millis, day, counted, is_refund, author }
+        let legacy::Hold {
+            id,
+            remaining,
+            captured,
+            expires_millis,
+            day,
+            counted,
+            is_refund,
+            author,
+            may_have_row,
+        } = it;
+        HoldRecord {
+            id: RequestId(id),
+            remaining,
+            captured,
+            expires_millis,
+            day,
+            counted,
+            is_refund,
+            author,
+            may_have_row,
+        }
     });
     let (account, currency) = (AccountId(number), currency.and_then(Currency::new).or(usual_currency));
     AccountRecord {
@@ -76,11 +106,12 @@ fn account(old: legacy::Account, usual_currency: Option<Currency>) -> AccountRec
         controls,
         holds: holds.collect(),
         profile,
+        rows_through_millis,
     }
 }
 
 fn answer(old: legacy::Remembered) -> AnswerRecord {
-    let legacy::Remembered { terms, balance, amount, day, to_arrears, from_hold, .. } = old;
+    let legacy::Remembered { terms, balance, amount, day, to_arrears, from_hold, standing, .. } = old;
     AnswerRecord {
         account: AccountId(old.account),
         id: RequestId(old.id),
@@ -94,6 +125,7 @@ fn answer(old: legacy::Remembered) -> AnswerRecord {
         day,
         to_arrears,
         from_hold,
+        standing,
     }
 }
 

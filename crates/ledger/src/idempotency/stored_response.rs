@@ -185,6 +185,8 @@ impl StoredResponse {
     pub const MAX_BYTES: usize = PLAIN_BYTES + DETAIL_BYTES + 2 + EVENT_BYTES;
     /// The kind of a note that a plain request names this ID as its hold.
     pub const NOTE: Kind = Kind(0);
+    /// The kind of what a debit costs since an earlier release's follow-ups have changed that. No request can have it.
+    pub const RESTATEMENT: Kind = Kind(46);
     /// The kind of a stand-in that says only that something was decided.
     pub const MARK: Kind = Kind(Kind::LATE);
 
@@ -217,7 +219,7 @@ impl StoredResponse {
 
     /// Whether it is the plain request that has its ID as its own.
     pub fn is_original(&self) -> bool {
-        !self.is_chained() && !self.kind.is_reversal()
+        !self.is_chained() && !self.kind.is_reversal() && self.kind != Self::RESTATEMENT
     }
 
     /// What a plain request has moved, or what a reversal leaves.

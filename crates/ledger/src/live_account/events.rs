@@ -48,10 +48,16 @@ impl LiveAccount<'_> {
         } else {
             self.post(amount, Some(id), row.is_final)?;
         }
+        self.note_row(id);
+        Ok((Outcome::OK, fact))
+    }
+
+    /// Notes that a row has posted money for this plain hold.
+    pub fn note_row(&mut self, id: RequestId) {
+        self.account.note_row_of(id);
         if let Some(hold) = self.annexes.hold(self.account, id) {
             self.annexes.set_hold(self.account, id, Hold { history: History::Cleared, ..hold });
         }
-        Ok((Outcome::OK, fact))
     }
 
     fn move_by(&mut self, id: RequestId, record: &Record, event: Event) -> Result<(Outcome, Fact), Outcome> {

@@ -6,7 +6,7 @@ use cards::{Admission, Record};
 use types::{Capture, Event, EventClass, Kind, Outcome, Request, RequestId, Step};
 
 use super::{Change, State, Valid};
-use crate::annex::History;
+use crate::annex::{History, Hold};
 use crate::earlier::Earlier;
 use crate::idempotency::Detail;
 use crate::live_account::{Decided, LiveAccount};
@@ -25,6 +25,8 @@ pub enum Beside {
         /// The hold's record, if that may have a row.
         purchase: Option<Purchase>,
     },
+    /// It stands for a row of this hold from before the upgrade.
+    EarlierRow(RequestId),
 }
 
 impl State {
@@ -52,6 +54,9 @@ impl State {
             }
             _ => request.hold().filter(|_| kind.captures()),
         };
+        if let Some(hold) = hold.filter(|&hold| kind.captures() && self.is_before_upgrade(hold)) {
+            return self.check_share(valid).and_then(|()| self.beside_earlier_hold(valid, hold));
+        }
         let Some(hold) = hold.filter(|&hold| hold != id && !self.is_before_upgrade(hold)) else {
             return self.check_share(valid).map(|()| Beside::Nothing);
         };
@@ -65,6 +70,27 @@ impl State {
         self.check_share(valid)?;
         self.note_for_hold(valid, hold)?;
         Ok(Beside::Hold { id: hold, purchase })
+    }
+
+    /// A hold from before the upgrade has no record by which to pair its rows with its postings, so once it may have had either,
+    /// the other is refused.
+    fn beside_earlier_hold(&self, valid: &Valid, id: RequestId) -> Result<Beside, Outcome> {
+        let Request { kind, account, .. } = valid.command.request;
+        let is_its_own =
+            |it: &Hold| it.is_refund == (kind == Kind::POST_REFUND) && it.expires_millis > valid.now_millis;
+        let open = self.accounts.annexes().hold_of(account, id).filter(is_its_own);
+        let row = self.find_account(&valid.command);
+        match open {
+            Some(hold) if valid.is_row && hold.captured == 0 => Ok(Beside::EarlierRow(id)),
+            _ if valid.is_row => Err(Outcome::MAY_BE_CAPTURED),
+            Some(hold) if hold.history == History::Cleared => Err(Outcome::BEFORE_UPGRADE),
+            None if kind != Kind::CAPTURE
+                && row.is_some_and(|row| self.accounts.get(row).may_have_row_of(id)) =>
+            {
+                Err(Outcome::BEFORE_UPGRADE)
+            }
+            _ => Ok(Beside::Nothing),
+        }
     }
 }
 
@@ -84,6 +110,7 @@ impl Beside {
     ) -> Decided {
         let (id, purchase) = match self {
             Self::Nothing => return plainly(live),
+            Self::EarlierRow(hold) => return plainly(live).inspect(|_| live.note_row(*hold)),
             Self::Events(purchase) => return decide_as_event(live, valid.command.request, purchase.clone()),
             Self::Hold { id, purchase } => (*id, purchase),
         };

@@ -120,6 +120,7 @@ struct Valid<'a> {
     currency: Option<Currency>,
     is_card_blocked: bool,
     is_retry_only: bool,
+    is_row: bool,
     /// The name in its sender's certificate, if it records one.
     author: &'a str,
     late: Option<Late>,
@@ -433,7 +434,7 @@ impl State {
         let change =
             Change::parse(&request).filter(|_| is_timely(request.id, now_millis)).ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
-        let Annotations { currency, is_card_blocked, is_retry_only, author, .. } = annotations;
+        let Annotations { currency, is_card_blocked, is_retry_only, is_row, author, .. } = annotations;
         let valid = Valid {
             command,
             change,
@@ -441,6 +442,7 @@ impl State {
             currency,
             is_card_blocked,
             is_retry_only,
+            is_row,
             author,
             late,
             framed,

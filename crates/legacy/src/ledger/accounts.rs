@@ -117,6 +117,10 @@ impl Account {
         self.forgotten_row_second = self.forgotten_row_second.max(second);
     }
 
+    pub fn last_forgotten_row_millis(&self) -> Option<u64> {
+        Some(u64::from(self.forgotten_row_second) * 1_000).filter(|&millis| millis > 0)
+    }
+
     pub fn has_forgotten_row_since(&self, millis: u64) -> bool {
         u64::from(self.forgotten_row_second) * 1_000 > millis
     }

@@ -1,9 +1,12 @@
 //! All that a ledger has of lasting worth, as plain records. What served only to match a card network's messages is left out.
 
+use std::collections::BTreeSet;
+
 use crate::ledger::Ledger;
 use crate::ledger::accounts::Status;
-use crate::ledger::idempotency::StoredResponse;
-use crate::types::{Currency, ShardId};
+use crate::ledger::earlier::Earlier;
+use crate::ledger::idempotency::{RequestKey, StoredResponse};
+use crate::types::{Currency, Kind, RequestId, ShardId};
 
 /// An account.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +29,8 @@ pub struct Account<'a> {
     pub holds: Vec<Hold>,
     /// Its profile, if one was written.
     pub profile: Option<&'a [u8]>,
+    /// No clearing row has named an ID whose time is after this Unix millisecond. `None` if it has had no row.
+    pub rows_through_millis: Option<u64>,
 }
 
 /// An issuer's controls on an account.
@@ -66,6 +71,8 @@ pub struct Hold {
     pub is_refund: bool,
     /// A hash of the name in the certificate that placed it, or 0.
     pub author: u32,
+    /// Whether a clearing row may have posted some of it.
+    pub may_have_row: bool,
 }
 
 /// A card.
@@ -114,6 +121,8 @@ pub struct Remembered {
     pub to_arrears: u64,
     /// What a posting took from its hold.
     pub from_hold: u64,
+    /// What a debit costs now, if a card network's advice or partial reversal may have changed that.
+    pub standing: Option<u64>,
 }
 
 impl Ledger {
@@ -139,7 +148,10 @@ impl Ledger {
                 counted: it.counted,
                 is_refund: it.is_refund,
                 author: it.author.0,
+                may_have_row: it.provenance.has_row || (it.provenance.may_be_completed && it.captured > 0),
             });
+            let cleared = annexes.all_holds(row).filter(|(_, it)| it.is_cleared || it.provenance.has_row);
+            let forgotten = row.last_forgotten_row_millis().map(|it| it + RequestId::MOST_MILLIS_AHEAD);
             Account {
                 number: row.number().0,
                 balance: row.balance,
@@ -149,6 +161,10 @@ impl Ledger {
                 is_closed: row.is_closed(),
                 controls,
                 holds: holds.collect(),
+                rows_through_millis: cleared
+                    .map(|(key, it)| if it.is_cleared { it.name_under(key) } else { key }.millis())
+                    .max()
+                    .max(forgotten),
                 profile: row.profile().map(|profile| self.state.profiles.read(Some(profile))),
             }
         })
@@ -163,11 +179,25 @@ impl Ledger {
         })
     }
 
-    /// What the idempotency table has from the horizon on, in the order of its pages.
+    /// What the idempotency table has from the horizon on, in the order of its pages. A card network's partial reversals are
+    /// left out, and count in their debit's [`Remembered::standing`].
     pub fn remembered(&self) -> impl Iterator<Item = Remembered> {
         let (table, shard) = (&self.state.idempotency_table, self.state.shard);
         let stored = table.pages.stored_responses().filter(|it| it.id.millis() >= table.horizon_millis());
-        stored.map(move |it| self.renumbered(Remembered::of(&it, shard)))
+        let restated: BTreeSet<_> =
+            table.pages.stored_responses().filter(restates_debit).map(|it| (it.account, it.id)).collect();
+        let is_folded = |it: &StoredResponse| it.kind == Kind::REVERSE_PART && restates_debit(it);
+        stored.filter(move |it| !is_folded(it)).map(move |it| {
+            let standing = restated.contains(&(it.account, it.id)).then(|| self.standing_of(&it)).flatten();
+            self.renumbered(Remembered { standing, ..Remembered::of(&it, shard) })
+        })
+    }
+
+    /// What a reversal would give back of `original`, if that is a debit.
+    fn standing_of(&self, original: &StoredResponse) -> Option<u64> {
+        let key = RequestKey::new(&self.state.hash_key, original.account, original.id);
+        let earlier = Earlier::stored(Some(*original), &self.state.idempotency_table.all_under(&key));
+        earlier.standing().filter(|_| original.kind.is_debit()).map(|it| it.amount)
     }
 
     /// The first release numbered a slot's places by node and then by shard, of which it had at most 64. A retry must get the very
@@ -178,6 +208,12 @@ impl Ledger {
             _ => it,
         }
     }
+}
+
+/// Whether it is a card network's advice or partial reversal, which may have changed what its debit costs.
+fn restates_debit(stored: &StoredResponse) -> bool {
+    let names_replaced = stored.detail.is_some_and(|it| (1..u64::MAX).contains(&it.stated));
+    stored.kind == Kind::OVERRULE_DEBIT || (stored.kind == Kind::REVERSE_PART && names_replaced)
 }
 
 impl Remembered {
@@ -200,6 +236,7 @@ impl Remembered {
             hold: detail.hold.0,
             to_arrears: detail.to_arrears,
             from_hold: detail.from_hold,
+            standing: None,
         }
     }
 }

@@ -41,7 +41,7 @@ impl Portion {
 
 impl Hold {
     /// The name that the rows of this cleared hold had, if it is kept under `key`.
-    pub(super) fn name_under(&self, key: RequestId) -> RequestId {
+    pub(crate) fn name_under(&self, key: RequestId) -> RequestId {
         if self.captured > 0 { key_of_parts(key, self.is_refund) } else { key }
     }
 }
