@@ -16,11 +16,14 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [slot-schedule](slot-schedule.md) | One order without a leader or a vote, whatever the clocks do. |
 | [independent-shards](independent-shards.md) | The second design: why no shard waits for another, what that costs, and its two trade-offs. |
 | [arbiter](arbiter.md) | Why two replicas need a third process. |
+| [voters](voters.md) | An arbiter that forgets: what failed, the quorum rule that replaced it, and its cost in availability. [Every run](data/voters.md). |
+| [leases](leases.md) | The shards on a replicated arbiter: who needs a lease, the model and the campaign. |
+| [process-identity](process-identity.md) | Why the processes were not renumbered for splits. |
 | [recover](recover.md) | The operator's two dangerous steps, under the model and without a sleep. |
 | [witnesses](witnesses.md) | Why a false eviction costs no copy, and where the design's rules had to change. |
 | [failover](failover.md) | Power cuts, destroyed machines, the slowest request, replacement, and waiting for a slow replica against standing in. |
 | [running-spares](running-spares.md) | Finding a shard once a name no longer says what a process is. |
-| [etcd](etcd.md) | Keeping the configuration where it outlives a machine. |
+| [etcd](etcd.md) | Keeping the configuration where it outlives a machine. The voters have replaced it. |
 | [loss-handling](loss-handling.md) | What happens at the fourth lost packet. |
 | [masking-losses](masking-losses.md) | Retransmission on request, against repeats ahead of need. |
 | [when-to-apply](when-to-apply.md) | After the commit, against on arrival with undo. |
@@ -39,6 +42,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [one-time-for-all-shards](one-time-for-all-shards.md) | Keeping slot clocks within the skew bound across shards. |
 | [holds](holds.md) | Holds and card controls, at no cost to the main job. |
 | [postings](postings.md) | Money that cannot be declined, references and cards, at no cost to the main job. |
+| [purchases](purchases.md) | One ID and one record for each purchase, what the guessing cost, and the model. |
 | [late-requests](late-requests.md) | Giving money back exactly once, after its ID has been forgotten. |
 | [log-format](log-format.md) | Telling a torn tail from corruption. |
 | [checkpoint-snapshots](checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |
@@ -58,8 +62,8 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [two-of-three](two-of-three.md) | Losing two replicas at once. |
 | [encryption](encryption.md) | TLS and encrypted frames, and their cost. |
 | [edge](edge.md) | HTTP and ISO 8583. |
-| [card-networks](card-networks.md) | Holds, advices and partial reversals over ISO 8583, from an edge that keeps nothing. |
-| [card-key](card-key.md) | Keeping card numbers out of the ledger. |
+| [card-networks](card-networks.md) | Holds, advices and partial reversals over ISO 8583, from an edge that keeps nothing. Life-cycle IDs have replaced its matching. |
+| [card-key](card-key.md) | Keeping card numbers out of the ledger, and changing the key. |
 | [python](python.md) | Wrapping the client. |
 
 ## Speed
@@ -91,10 +95,17 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [feed](feed.md) | Where settlement's outcomes come from. |
 | [feed-across-shards](feed-across-shards.md) | How the feed and backups learn how far an independent shard has got. |
 | [archive](archive.md) | Parquet files that can also answer a lookup, and a late reversal. |
+| [archive-index](archive-index.md) | A lookup by ID when half of all changes come late. |
+| [several-archivers](several-archivers.md) | Progress for each shard, and archivers that take over from each other. |
+| [buckets](buckets.md) | What a writer may assume of a bucket or a shared folder. |
+| [feed-for-an-outage](feed-for-an-outage.md) | How long the archive may be away, and why `init` makes the operator choose. |
+| [running-voters](running-voters.md) | Placing, beginning and changing the voters. |
+| [migration](migration.md) | Bringing a stopped cluster of the previous release over, with a frozen reader. |
 | [feed-integrity](feed-integrity.md) | Where the feed ends, whose a position is, and corruption in its files. |
 | [changing](changing.md) | Drains, moves and the number of replicas. |
 | [import](import.md) | Resuming after IDs are forgotten. |
-| [clearing](clearing.md) | Posting a file exactly once, with its progress kept in the ledger. |
+| [clearing](clearing.md) | Posting a file exactly once, with its progress kept in the ledger. The next entry has replaced it. |
+| [clearing-by-events](clearing-by-events.md) | A `clear` that keeps no state, and exceptions. |
 | [settings](settings.md) | Which settings an operator sees, what `dev` takes, and the production build. |
 | [shipping](shipping.md) | The units, under a real systemd. |
 | [runbook](runbook.md) | Every alert and procedure, followed by a newcomer. |

@@ -77,3 +77,22 @@ Every run decided its 3 million requests a second with no refusal, and every ans
 and 37, 9 and 139 s in the new. So they show no difference. **After a kill the median is 3 to 5 ms higher, and opening accounts takes about a sixth longer.** Neither was traced to a fix.
 
 What each fix costs in availability is in [its own file](bugs/README.md).
+
+## After the voters and the life-cycle IDs
+
+On 2027-01-08, c86cc828 and c5a6871e were timed alternately, four times each, on a virtual machine with 32 cores of an AMD EPYC that ran nothing else. Its host was very busy, so the latencies say little.
+
+    clockwork bench --accounts 10M --gateways 2000 --rate 3M --seconds 12 --scenario steady
+    cargo run --release -p clockwork-ledger --example ledger_speed -- 10000000
+
+| | c86cc828 | c5a6871e |
+| --- | --- | --- |
+| The machine's wait for its host, in a run of about 50 s | 65, 104, 126, 111 s | 94, 87, 90, 92 s |
+| The nodes' cores | 9.9, 9.7, 9.2, 9.2 | 9.7, 9.6, 9.4, 9.5 |
+| p50 | 12.9, 21.5, 20.1, 20.2 ms | 15.4, 14.5, 16.3, 15.7 ms |
+| p99 | 32, 144, 49, 71 ms | 64, 34, 52, 42 ms |
+| Opening the accounts | 5.9, 6.6, 5.9, 6.4 s | 5.5, 5.6, 5.6, 5.6 s |
+| The ledger alone, in millions of payments a second | 7.0, 7.5, 7.1, 7.2 | 6.1, 7.0, 5.8, 8.0 |
+
+Every run had no refusal and no eviction, and all of its 48 million answers were checked. The nodes take the same CPU. The ledger alone was slower in three runs of four and faster in one, and its own runs differ by more than the two builds do.
+So these runs show no cost to a plain authorization, but would not show one of a tenth in the ledger alone. [Its count of instructions](purchases.md) fell by 6%.

@@ -95,7 +95,7 @@ a machine that was shared and very busy:
 
 The change was slower in five pairs of six, but runs of one build differ by more than that. So we counted instructions, with `valgrind --tool=cachegrind --cache-sim=no` on the arguments `200000 0 0 0 1`.
 Valgrind needed three edits to both copies of the example: 1 GiB of `account_memory`, the wall clock, and 2,000 slots of payments. `apply_batch`, which has all of the short way, fell from 9.72 to 9.12 billion
-instructions, and the whole run from 22.6 to 20.6 billion. It has not been timed on a quiet machine.
+instructions, and the whole run from 22.6 to 20.6 billion. [Timed on a machine of its own](cost-of-the-fixes.md#after-the-voters-and-the-life-cycle-ids), the two cannot be told apart.
 
 By its encoding an event takes about 55 bytes of a page, and as much in a hold's copy, where the design had hoped for 32: it keeps its answer too. A capture takes a second entry, for its pointer. Neither was measured under load.
 `ledger` went from 9,391 lines to 7,640, with a builder for the migration, and `cards` has 400.

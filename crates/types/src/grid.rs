@@ -55,7 +55,8 @@ id! {
     ReplicaId(u8)
 }
 id! {
-    /// A process of the cluster. A node, which has a replica and a built-in router, is `replica * shards + shard`.
+    /// A process of the cluster. A node, which has a replica and a built-in router, is `replica * shards + shard`, by the
+    /// shards that the cluster began with. Gateways know these numbers, so they never change.
     /// Routers that run on their own come after all nodes that there can be, and spares after those.
     NodeId(u16)
 }

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use storage::{Done, FileDisk, Job, Log, Store};
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
-use types::{Entry, Epoch, Point, Slot, UnixTime};
+use types::{Entry, Epoch, Point, RulesVersion, Slot, UnixTime};
 
 use super::Types;
 
@@ -256,6 +256,7 @@ impl Writer {
         // The body says everything, and Raft needs no digest.
         let point = point_of(Some(entry.log_id));
         self.log.disk.lock().append_entry(&Entry {
+            rules: RulesVersion::LATEST,
             epoch: Epoch(0),
             point,
             time: UnixTime(0),

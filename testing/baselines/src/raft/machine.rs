@@ -12,7 +12,7 @@ use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMe
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
-use types::{Entry, Epoch, UnixTime};
+use types::{Entry, Epoch, RulesVersion, UnixTime};
 
 use super::Types;
 use super::checkpoints::{Checkpoints, Piece, Published};
@@ -145,15 +145,18 @@ impl Applier {
             EntryPayload::Normal(Proposal { time, body }) => {
                 let point = point_of(Some(entry.log_id));
                 bytes = body.len();
-                self.ledger.apply(&Entry { epoch: Epoch(0), point, time, body }, |sequencer, results| {
-                    if responder.is_some() {
-                        decided.push(Decided {
-                            slot: point.slot,
-                            sequencer,
-                            results: Bytes::copy_from_slice(results),
-                        });
-                    }
-                });
+                self.ledger.apply(
+                    &Entry { epoch: Epoch(0), point, time, rules: RulesVersion::LATEST, body },
+                    |sequencer, results| {
+                        if responder.is_some() {
+                            decided.push(Decided {
+                                slot: point.slot,
+                                sequencer,
+                                results: Bytes::copy_from_slice(results),
+                            });
+                        }
+                    },
+                );
                 self.is_due |= self.ledger.checkpoint_is_due();
             }
         }
