@@ -1,6 +1,6 @@
 # An ordinary export was refused with a message that named no cause
 
-Severity: annoyance. Status: fixed on 2027-01-08.
+Severity: false report. Status: fixed on 2027-01-08.
 
 **How it showed.** Semicolons, tabs, an extra column, a trailing comma and UTF-16 all got "the first line must be `number,balance,limit`", also where it had those very columns.
 

@@ -2,7 +2,7 @@
 
 > Closed on 2027-01-08. A lookup that no cluster has confirmed now says up to when its answer is known to hold, and a notice also lies in each day's folder, where a query of one day passed it by. `a_lookup_in_the_files_alone_says_up_to_when_its_answer_is_known_to_hold` shows the first, and `a_notice_stops_a_query_of_any_one_day_also_of_a_day_that_begins_later` the second. An archive that was not told still shows its files.
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: closed on 2027-01-08.
 
 It is fixed for an archive that the cluster file or the command names. For any other no fix is possible.
 

@@ -1,6 +1,6 @@
 # Dismissing one unreadable advice hid the later ones
 
-Severity: lost exception. Status: fixed on 2027-01-08.
+Severity: wrong money. Status: fixed on 2027-01-08.
 
 **How it showed.** Garbled 0220s for 100 and 200 were listed as two copies of one exception. After that was dismissed, a third for 9,000 was never listed.
 The same happened to a kiosk's advices without an ID, which had one trace number and one price. And a 0222 or a 1220 got `12` and no exception at all.

@@ -2,7 +2,7 @@
 
 > Closed on 2027-01-08 by [a track for each shard](../several-archivers.md). The script holds, and `test_a_shard_that_is_down_stops_neither_the_payments_nor_the_lookups_nor_the_late_requests_of_another` in `testing/end_to_end/test_archivers.py` shows it.
 
-Severity: stall. Status: open.
+Severity: stall. Status: closed on 2027-01-08.
 
 **How it shows.** A tester of the core found it on real processes at d9d9461a, in two runs of two. The cluster file named an `archiver`, which ran. Both replicas of one shard were killed. With 4 MiB of feed,
 the other shard refused every payment after 173,000. That breaks P29. Nothing is lost, and a larger `feed_bytes` gives more time.

@@ -1,6 +1,6 @@
 # A full reversal was answered without its balance at the start of an outage
 
-Severity: a repeat's answer differed from the first. Status: fixed on 2027-01-08.
+Severity: wrong answer. Status: fixed on 2027-01-08.
 
 **How it showed.** The audit's `apis_through_an_outage_2x1` (seed 187794970, rate 3,000, on a busy machine) had a reversal that got `00` after two seconds, without field 54.
 

@@ -256,7 +256,7 @@ impl Writer {
         // The body says everything, and Raft needs no digest.
         let point = point_of(Some(entry.log_id));
         self.log.disk.lock().append_entry(&Entry {
-            rules: RulesVersion::LATEST,
+            rules: RulesVersion::CURRENT,
             epoch: Epoch(0),
             point,
             time: UnixTime(0),
