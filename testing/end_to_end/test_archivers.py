@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import signal
 import time
 from datetime import datetime
@@ -94,6 +95,16 @@ def test_a_shard_that_is_down_stops_neither_the_payments_nor_the_lookups_nor_the
         reversal = curl.decide("POST", cards[0], "/reversals", {"id": key})
         assert reversal["outcome"] == "ok"
         assert eventually("its record", lambda: find(curl, cards[0], key).body["reversals"])[0]["author"] == "issuer", "it came late"
+
+
+def test_an_archiver_that_knows_the_place_by_another_name_does_not_have_its_shards_refuse_payments(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--archive --shards 1 --set feed_bytes=1MiB") as cluster:
+        card = (curl := Curl(cluster.http)).open(10**9)
+        assert find(curl, card, new_key()).status == 404
+        text = (tmp_path / "cluster.toml").read_text()
+        (tmp_path / "other.toml").write_text(re.sub(r"(?m)^archive = .*", 'archive = "another-mount"', text))
+        cluster.start("archive --cluster other.toml --to archive").wait_for(r"(?s)another-mount.*shards \[0\]")
+        asyncio.run(asyncio.wait_for(pay_often(cluster, int(card), 80_000), TIMEOUT))
 
 
 def test_every_reader_stops_at_what_has_expired_and_a_missing_file_is_an_error_that_says_so(tmp_path):

@@ -2,7 +2,7 @@
 //!
 //! A writer commits by creating the next number, which only one can. Old commits are removed, so a writer that was frozen may find its number free
 //! again. It therefore lists the commits afterward. Nobody removes a number until [`KEPT`] later ones exist, so with fewer, its own is the first
-//! of that number. With more it cannot tell, and acts on nothing. Its file is not the highest, and so means nothing to anybody.
+//! of that number. With more it cannot tell, and goes by the latest. Its file is not the highest, and so means nothing to anybody.
 
 use std::sync::{Arc, Mutex};
 
@@ -18,15 +18,6 @@ pub const FOLDER: &str = "_commits";
 pub const KEPT: u64 = 32;
 /// How often the commits are listed again because the highest was gone by the time that it was read.
 const ATTEMPTS: usize = 3;
-
-/// What came of [`Commits::create`].
-#[derive(Debug, PartialEq, Eq)]
-pub enum Created {
-    Yes,
-    /// Another writer has made this number.
-    No,
-    Unknown,
-}
 
 #[derive(Debug)]
 pub struct Commits {
@@ -77,19 +68,21 @@ impl Commits {
         }
     }
 
-    /// Tries to commit `manifest`, which must follow from the one with the number before.
-    pub fn create(&self, manifest: &Manifest) -> Result<Created> {
+    /// Tries to commit `manifest`, which must follow from the one with the number before. Returns whether that is known to have succeeded.
+    ///
+    /// Otherwise it has failed, unless there are [`KEPT`] later ones by now: its own file may then have been removed before it was read back.
+    pub fn create(&self, manifest: &Manifest) -> Result<bool> {
         if self.place.create(&name_of(manifest.number), &to_json(manifest))? == Creation::Taken {
-            return Ok(Created::No);
+            return Ok(false);
         }
         let numbers = self.numbers()?;
         if numbers.last().is_none_or(|&highest| highest >= manifest.number + KEPT) {
-            return Ok(Created::Unknown);
+            return Ok(false);
         }
         for &old in numbers.iter().filter(|&&old| old + KEPT <= manifest.number) {
             self.place.remove(&name_of(old))?;
         }
-        Ok(Created::Yes)
+        Ok(true)
     }
 
     /// In order.

@@ -12,6 +12,8 @@ pub const SILENCE: Duration = Duration::from_secs(5);
 pub const CUT_OFF: Duration = Duration::from_secs(3);
 /// How often an archiver reads the other archivers' commits.
 pub const BETWEEN_REFRESHES: Duration = Duration::from_millis(250);
+/// How often an archiver tells the other archivers' shards how far they are archived. Theirs may have another certificate, or another name for the place.
+pub const BETWEEN_CONFIRMS_FOR_OTHERS: Duration = Duration::from_secs(3);
 /// The longest that a writer waits after a commit, to let others make theirs.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How often a thread looks whether another has done something.

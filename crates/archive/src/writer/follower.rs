@@ -8,7 +8,7 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ScopedJoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use client::feed::{FeedError, Sources};
 use crossbeam_channel::{Receiver, bounded};
@@ -20,7 +20,7 @@ use super::members::{Contact, Watch};
 use super::shard::ShardFollower;
 use super::work::Work;
 use super::{Writer, joined, spawn};
-use crate::timing::{BETWEEN_FLUSHES, BETWEEN_LOOKS};
+use crate::timing::{BETWEEN_CONFIRMS_FOR_OTHERS, BETWEEN_FLUSHES, BETWEEN_LOOKS};
 use crate::{ArchiveError, Result, notice};
 
 /// Batches that wait to be committed. One more is being waited for, and one more waits to get in.
@@ -118,8 +118,10 @@ impl<F: Fn() -> bool> Follower<'_, F> {
                 thread::sleep(BETWEEN_LOOKS);
                 continue;
             }
-            match self.writer.join(cluster).and_then(|()| self.serve_term(&mut watch)) {
-                Err(ArchiveError::Overtaken) => {}
+            self.writer.join(cluster)?;
+            let term = self.writer.head().term;
+            match self.serve_term(&mut watch) {
+                Err(error) if self.writer.is_overtaken(term, &error) => {}
                 ended => return ended,
             }
         }
@@ -164,11 +166,11 @@ impl<F: Fn() -> bool> Follower<'_, F> {
                 ShardFollower::new(self.writer.clone(), &work.manifest, shard, self.sources, self.options);
             let (end, steps, fail, is_over) = (self.end, steps.clone(), fail.clone(), ending.0.clone());
             spawn(move || follower.follow(end, &steps, &is_over).map_err(fail));
-            if self.options.confirms {
-                let (writer, sources, is_over) =
-                    (self.writer.clone(), self.sources.clone(), ending.0.clone());
-                spawn(move || keep_confirming(&writer, &sources, shard, &is_over));
-            }
+        }
+        for shard in self.sources.shards().filter(|_| self.options.confirms) {
+            let (writer, sources, is_over) = (self.writer.clone(), self.sources.clone(), ending.0.clone());
+            let pause = if shards.contains(&shard) { BETWEEN_LOOKS } else { BETWEEN_CONFIRMS_FOR_OTHERS };
+            spawn(move || keep_confirming(&writer, &sources, shard, pause, &is_over));
         }
         if rank == 0 && self.end.is_none() {
             let (writer, sources, fail, is_over) =
@@ -236,8 +238,14 @@ impl<F: Fn() -> bool> Follower<'_, F> {
     }
 }
 
-/// Tells the replicas of `shard` how far it has been committed, whenever that changes, until the term `is_over`.
-fn keep_confirming(writer: &Writer, sources: &Sources, shard: ShardId, is_over: &AtomicBool) {
+/// Tells the replicas of `shard` how far it has been committed, if that has changed after a `pause`, until the term `is_over`.
+fn keep_confirming(
+    writer: &Writer,
+    sources: &Sources,
+    shard: ShardId,
+    pause: Duration,
+    is_over: &AtomicBool,
+) {
     // The shard may not serve yet, and its next commit is soon enough.
     let (mut told, mut is_failing) = (None, false);
     loop {
@@ -254,7 +262,7 @@ fn keep_confirming(writer: &Writer, sources: &Sources, shard: ShardId, is_over: 
                 );
             }
         }
-        thread::sleep(BETWEEN_LOOKS);
+        thread::sleep(pause);
     }
 }
 

@@ -30,7 +30,7 @@ use types::{ClusterId, Slot, UnixTime};
 pub use self::expiry::expire;
 pub use self::follower::{Options, follow};
 use self::work::Work;
-use crate::commits::{self, Commits, Created};
+use crate::commits::{self, Commits};
 use crate::entry::Role;
 use crate::manifest::{self, Manifest};
 use crate::published::{self, Published};
@@ -114,7 +114,7 @@ impl Writer {
             }
             let mut first = Manifest::clone(&head);
             (first.number, first.writer) = (1, id);
-            if commits.create(&first)? == Created::Yes {
+            if commits.create(&first)? {
                 break (is_marked, Arc::new(first));
             }
         };
@@ -153,8 +153,10 @@ impl Writer {
     }
 
     /// Commits what `edit` makes of the latest manifest, unless that returns false. It is called again if another writer commits first.
+    ///
+    /// A try that cannot be told to have failed may have been made, so `edit` must refuse a manifest that has its change. Such a refusal proves nothing.
     fn commit(&self, term: u64, mut edit: impl FnMut(&mut Manifest) -> Result<bool>) -> Result<bool> {
-        let mut committed_at = self.committed_at.lock().unwrap();
+        let (mut committed_at, mut is_in_doubt) = (self.committed_at.lock().unwrap(), false);
         loop {
             let mut next = Manifest::clone(&self.head());
             if next.term != term {
@@ -162,37 +164,40 @@ impl Writer {
             }
             (next.number, next.writer) = (next.number + 1, self.id);
             if !edit(&mut next)? {
-                return Ok(false);
+                return if is_in_doubt { Err(ArchiveError::Overtaken) } else { Ok(false) };
             }
             if let Some(member) = next.archivers.iter_mut().find(|member| member.id == self.id) {
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 (member.last_commit, member.seen) = (next.number, UnixTime(0) + now);
             }
             let began = Instant::now();
-            match self.commits.create(&next)? {
-                Created::Yes => {
-                    let gives_way = next.archivers.len() > 1 && next.number.is_multiple_of(COMMITS_IN_A_ROW);
-                    self.adopt(Arc::new(next));
-                    *committed_at = Instant::now();
-                    if gives_way {
-                        thread::sleep(LONGEST_PAUSE.min(began.elapsed() * 2));
-                    }
-                    return Ok(true);
+            if self.commits.create(&next)? {
+                let gives_way = next.archivers.len() > 1 && next.number.is_multiple_of(COMMITS_IN_A_ROW);
+                self.adopt(Arc::new(next));
+                *committed_at = Instant::now();
+                if gives_way {
+                    thread::sleep(LONGEST_PAUSE.min(began.elapsed() * 2));
                 }
-                Created::No => drop(self.refresh()?),
-                Created::Unknown => return self.refresh().and(Err(ArchiveError::Overtaken)),
+                return Ok(true);
             }
+            is_in_doubt |= self.refresh()?.number >= next.number + commits::KEPT;
         }
     }
 
     /// Does `work` on the latest manifest, and again for as long as other writers overtake it.
     fn insist<T>(&self, mut work: impl FnMut(&Work) -> Result<T>) -> Result<T> {
         loop {
-            match work(&Work::new(self, self.refresh()?)) {
-                Err(ArchiveError::Overtaken) => {}
+            let manifest = self.refresh()?;
+            match work(&Work::new(self, manifest.clone())) {
+                Err(error) if self.is_overtaken(manifest.term, &error) => {}
                 done => return done,
             }
         }
+    }
+
+    /// Whether work of this `term` should begin again after `error`. The next term's keeper removes its files, so it may fail in any way.
+    fn is_overtaken(&self, term: u64, error: &ArchiveError) -> bool {
+        matches!(error, ArchiveError::Overtaken) || self.refresh().is_ok_and(|latest| latest.term != term)
     }
 
     /// Removes the files that have been superseded for at least this long.

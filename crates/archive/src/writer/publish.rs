@@ -103,7 +103,12 @@ impl Work<'_> {
             None if run.generation.is_none() => {}
             None => drop(Table::of(place, run, &Sieve::default())?),
         }
-        self.replace(List::Runs, listed, &[Entry { staged_as: None, ..run.clone() }]).map(|_| true)
+        let replaced = self.replace(List::Runs, listed, &[Entry { staged_as: None, ..run.clone() }]);
+        // Only expiry frees a name, which it may have done while this writer was frozen.
+        if !matches!(replaced, Ok(true)) && self.writer.refresh()?.has_expired(run) {
+            place.remove(&run.name)?;
+        }
+        replaced.map(|_| true)
     }
 
     /// Takes every loss out of every published file, also of those that were away the last time. Each step can be repeated.

@@ -3,6 +3,8 @@
 use std::sync::atomic::AtomicBool;
 
 use super::*;
+use crate::entry::{Entry, Extent};
+use crate::manifest::List;
 
 #[test]
 fn of_two_writers_that_have_read_the_same_changes_only_one_commits_them() {
@@ -93,5 +95,69 @@ fn keepers_that_race_each_other_and_a_sweep_lose_nothing() {
         }
         is_done.store(true, Ordering::Relaxed);
     });
+    rig.check_closed();
+}
+
+/// It was frozen between making its commit and reading that back, and its number has been removed, or used by another frozen writer.
+#[test]
+fn a_writer_that_cannot_tell_whether_its_commit_was_made_removes_none_of_its_files() {
+    let mut rig = Rig::new(1_000, 60_000);
+    rig.add(&SHARDS, 3);
+    let frozen = rig.another_writer();
+    let (work, old) = (Work::new(&frozen, frozen.head()), frozen.head().timely.clone());
+    let new = index::merge(&rig.place(), &work.manifest, &old, &work).unwrap();
+    assert!(rig.work().replace(List::Timely, &old, &new).unwrap());
+    (0..commits::KEPT).for_each(|_| rig.edit(|_| {}));
+    rig.place().write(&commits::name_of(frozen.head().number + 1), &"another's".into()).unwrap();
+    let replaced = work.replace(List::Timely, &old, &new);
+    frozen.close().unwrap();
+    rig.check_closed();
+    assert!(matches!(replaced, Err(ArchiveError::Overtaken)));
+}
+
+/// `expire` may work on one sequence for minutes, and would otherwise never end beside an archiver.
+#[test]
+fn work_is_committed_although_it_has_outlasted_all_commits_that_are_kept() {
+    let mut rig = Rig::new(1_000, 60_000);
+    rig.add(&SHARDS, 3);
+    let slow = rig.another_writer();
+    let (work, old) = (Work::new(&slow, slow.head()), slow.head().timely.clone());
+    let new = index::merge(&rig.place(), &work.manifest, &old, &work).unwrap();
+    (0..=commits::KEPT).for_each(|_| rig.add(&SHARDS, 1));
+    assert!(work.replace(List::Timely, &old, &new).unwrap());
+    rig.check_closed();
+}
+
+#[test]
+fn work_begins_again_if_its_files_are_swept_away_with_its_term() {
+    let mut rig = Rig::new(1_000, 60_000);
+    let (slow, mut terms) = (rig.another_writer(), 0);
+    let read_back = |work: &Work| {
+        let page =
+            work.write_page(&[Entry::new("run".into(), Role::Merged, Extent::at(Slot(1), UnixTime(1)), 0)])?;
+        terms += 1;
+        if terms == 1 {
+            rig.restart();
+        }
+        page.unwrap().read_page(&slow.place)
+    };
+    assert_eq!((slow.insist(read_back).unwrap().len(), terms), (1, 2));
+}
+
+#[test]
+fn a_frozen_keeper_brings_back_no_file_that_has_expired() {
+    let mut rig = Rig::new(1_000, 0);
+    rig.add(&SHARDS, 3);
+    rig.work().publish_next().unwrap();
+    let frozen = rig.another_writer();
+    let (work, staged) =
+        (Work::new(&frozen, frozen.head()), frozen.head().runs[0].staged_as.clone().unwrap());
+    let bytes = rig.place().read(&staged).unwrap().unwrap();
+    (rig.slots, rig.expected) = ([FIRST_SLOT + 20_000; 2], Vec::new());
+    rig.feed(3);
+    expire(rig.place(), UnixTime((FIRST_SLOT + 10_000) * 1_000_000), rig.limits).unwrap();
+    // It had read these before it was frozen.
+    rig.place().write(&staged, &bytes).unwrap();
+    work.publish_next().unwrap();
     rig.check_closed();
 }
