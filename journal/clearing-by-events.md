@@ -15,7 +15,7 @@ Only the chosen options were built.
 | Question | Options | Chosen, and why |
 | --- | --- | --- |
 | When is the archive asked? | For every row; or after `too_old`. | After `too_old`. A row whose hold is open then takes one request, and does not wait for the archiver. An old row takes three. |
-| Which step has a `partial` row of a plain hold, which never had one? | Refuse it; hash it to one of 98 steps; take the first step that is free in the archive; or a step `P00`, whose rows differ by their digest. | `P00`. Refusing breaks documented files. Hashing makes an exception of one pair in 98. A free step depends on how far the archive lags, so two runs could post twice. |
+| Which step has a `partial` row of a plain hold, which never had one? | Refuse it; hash it to one of 98 steps; take the first step that is free in the archive; or a step `P00`, whose rows differ by their digest. | `P00`. Refusing breaks documented files. Hashing makes an exception of one pair in 98. A free step depends on how far the archive lags, so two runs could post twice. The digest was at first the row's content, [which posted edited rows again](bugs/edited-row-without-a-step-is-posted-again.md). |
 | What of a reference that has lost its zeros? | Demand 23 digits; or ignore leading zeros. | Ignore them. The row is then the same event, and other networks' references pass. An ID or a terminal that has lost its zeros is refused. |
 | How does a run know that a row is a repeat? | Keep the last report; a flag in the answer; or the answer's position. | The position, compared with a read that each batch makes first. A repeat must get its very first answer. While shards' clocks are apart this can mislabel a row, but moves no money. |
 | Where is a person's choice kept? | A file in the archive; a card's link, as the old markers were; or a request of its own. | A request. It is restored with the postings, and has room for an ID. |

@@ -104,7 +104,7 @@ By its encoding an event takes about 55 bytes of a page, and as much in a hold's
 
 - The design had six outcomes go. Two stay: a plain posting that comes after its row still needs `already_posted` and `posted_otherwise`.
 - The design applied an advice without its hold if that found no room, and answered `ok`. The network would then count on money that is not held. It now counts, but says `too_many_holds` or `ledger_full`.
-- Rows that name a plain hold have no step, and a hold may have several. They are now told apart by their digests, which is weaker than a step.
+- Rows that name a plain hold have no step, and a hold may have several. They are now told apart by their digests, which is [weaker than a step](bugs/edited-row-without-a-step-is-posted-again.md).
 - The model's first run found that a repeat in another currency got the first answer, if that was `already_reversed`.
 - That one breach also made three removals seem to fail. Once it was fixed, one of them failed nowhere, because its planted bug was masked by a second comparison. A removal now has the stories that can show it.
 - The simulator's first run found that an exception's record had a balance of 0, so that an account's changes did not sum to it.

@@ -12,6 +12,7 @@ Tolerance brought three new ways to be wrong in silence, and each has a rule:
 | `tpye` is passed over, and refunds are debited. | An unused column that resembles an absent one which bears on money stops the command. Other unused columns are named in a warning. |
 | A spreadsheet has sorted the header into the rows, and those above it pass for a title. | A line above the header that looks like a row stops the command. |
 | An unquoted `1,250` moves into a nameless last column. | Nothing may stand to the right of the last named column. |
+| A file has CR endings and one LF at its end, so all its rows are unused columns of the header, and the command succeeds with none. A later review found this. | A line break of another kind within a line stops the command. |
 
 **A wrong guess.** We looked for UTF-16 only when no header was found. But names are compared by their letters alone, so its zero bytes fell out, the header passed, and every row was malformed. A unit test showed it.
 

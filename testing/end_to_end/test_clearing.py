@@ -236,6 +236,31 @@ def test_a_plain_hold_is_cleared_by_its_id_and_a_capture_is_not_posted_again(req
     assert ada.books()[0] == 650 + 250 + 420 + 420 - 30
 
 
+@pytest.mark.parametrize("cluster_name", ["archived", "forgetful"])
+def test_a_row_without_a_step_is_not_posted_again_however_it_is_edited(request, cluster_name):
+    ada = Holder(request.getfixturevalue(cluster_name), currency=None)
+    shipped, ended, halved = (ada.plain("/holds", 600) for _ in range(3))
+    part, last = {"amount": 100, "type": "partial", "hold": shipped, "note": "Monday"}, {"amount": 70, "hold": ended}
+    pair = [part | {"amount": 30, "note": note} for note in "ab"]
+    halves = [{"amount": 300, "hold": halved, "type": it} for it in ("purchase", "partial")]
+    assert "id_conflict" not in ada.clear(part, last, *pair, *halves)
+    if cluster_name == "forgetful":
+        probe = new_key()
+        eventually("the ledger to forget", lambda: ada.cluster.request(f"reverse --account 0 --id {probe}")["outcome"] == "too_old")
+    assert set(ada.clear(*reversed([part, last, *pair, *halves]))) == {"done_before"}
+
+    edits = [{"note": "monday"}, {"note": ""}, {"reference": "74"}, {"retrieval_number": "R1"}, {"step": "P02"}]
+    for row in [*(part | edit for edit in edits), last | {"type": "partial"}, last | {"step": "P03"}, pair[1]]:
+        assert (ada.clear(row), ada.books()) == (["id_conflict"], (830, 440)), row
+
+    # A person knows that Tuesday's is another shipment. One with another amount needs nobody, and nor does the last.
+    tuesday = part | {"note": "Tuesday"}
+    assert ada.clear(tuesday, part | {"amount": 5}) == ["id_conflict", "matched"]
+    assert ada.resolve(f"{ada.keys[0]} --purchase {shipped} --step P02").returncode == 0
+    assert (ada.clear(tuesday), ada.books()) == (["resolved"], (935, 335))
+    assert (ada.clear(part | {"type": "purchase"}), ada.books()) == (["matched"], (1_035, 0))
+
+
 def conflict(ada, purchase):
     """Posts 100, and makes an exception of 250 under the same ID and step. Returns its row and its key."""
     ada.clear(ada.row(purchase, 100))
@@ -296,7 +321,7 @@ def test_a_choice_that_fails_leaves_another_exception(ada):
 def test_a_resolution_that_was_interrupted_stays_open_until_it_is_run_again(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
         ada = Holder(cluster)
-        _, key = conflict(ada, life_cycle())
+        row, key = conflict(ada, life_cycle())
         ada.listed()
         # The command sends nothing but its choice until the archive has that.
         os.kill(archiver := int(cluster.dev.wait_for(r"\narchiver +(\d+)")[1]), signal.SIGSTOP)
@@ -305,6 +330,7 @@ def test_a_resolution_that_was_interrupted_stays_open_until_it_is_run_again(tmp_
         run.kill()
         os.kill(archiver, signal.SIGCONT)
         assert ([it["unfinished"] for it in ada.listed()], ada.books()) == (["--new"], (100, 0))
+        assert clear(cluster, str(write(tmp_path / "day.csv", [row])))[0] == 1
         assert [ada.resolve(f"{key} --new").returncode for _ in range(2)] == [0, 0]
         assert (ada.listed(), ada.books()) == ([], (350, 0))
 

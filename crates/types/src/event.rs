@@ -22,8 +22,8 @@ impl Step {
     pub const A01: Self = Self(1);
     /// The first presentment.
     pub const P01: Self = Self(PRESENTMENTS + 1);
-    /// That of a row which names a plain hold, and which only its digest tells from the hold's other rows. It is written `P00`, but
-    /// is not parsed.
+    /// That of a row which names a plain hold, and which only its [digest](Part) tells from the hold's other rows. It is written
+    /// `P00`, but is not parsed.
     pub const UNNUMBERED: Self = Self(PRESENTMENTS);
 
     /// `None` unless the number is from 1 to 99.
@@ -273,6 +273,38 @@ impl Event {
     /// Takes what `encode` wrote.
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         Self::from_payload(reader.i64()?, reader.array()?)
+    }
+}
+
+/// The digest of a row that has no step. All that shows two equal shipments of a hold to be two is that one file has both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// Stands for all its file's rows that have no step, and have its hold and amount. The digest keeps the lowest 39 bits.
+    pub group: u64,
+    /// Whether its file also has a final row with its hold and amount.
+    pub has_final: bool,
+    /// Which of its group it is, below [`Self::MOST`].
+    pub ordinal: u32,
+}
+
+const ORDINAL_BITS: u32 = 24;
+
+impl Part {
+    /// How many a group can have.
+    pub const MOST: u32 = 1 << ORDINAL_BITS;
+
+    /// `None` if the event has a step.
+    pub fn of(event: &Event) -> Option<Self> {
+        (event.step == Step::UNNUMBERED).then_some(Self {
+            group: event.digest >> (ORDINAL_BITS + 1),
+            has_final: event.digest >> ORDINAL_BITS & 1 == 1,
+            ordinal: event.digest as u32 % Self::MOST,
+        })
+    }
+
+    /// Its fields, from the highest bits down.
+    pub fn digest(self) -> u64 {
+        (self.group << 1 | u64::from(self.has_final)) << ORDINAL_BITS | u64::from(self.ordinal % Self::MOST)
     }
 }
 

@@ -45,7 +45,7 @@ pub use card::{CardId, CardRequest, LinkedCard};
 pub use codec::{Malformed, Reader};
 pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Ended, Fingerprint, Loss};
 pub use entry::{Digest, Entry, Point, RulesVersion};
-pub use event::{Applied, Event, EventClass, Step};
+pub use event::{Applied, Event, EventClass, Part, Step};
 pub use exception::{Choice, Exception, ExceptionKey, Resolution};
 pub use facts::{Capture, Fact, Facts, Plain};
 pub use grid::{ClusterId, Grid, Incarnation, MemberId, NodeId, Place, ReplicaId, ShardId};

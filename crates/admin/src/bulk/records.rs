@@ -123,6 +123,11 @@ impl<R: Read> Records<R> {
         let bytes = read.with_context(|| format!("cannot read line {}", self.line.0))? as u64;
         ensure!(bytes < MOST_ROW_BYTES, "line {} has over {MOST_ROW_BYTES} bytes", self.line.0);
         self.text.pop_if(|last| *last == self.ending);
+        ensure!(
+            !self.text.trim_ascii().contains(&b'\r') && !self.text.contains(&b'\n'),
+            "line {} has a line break of another kind within it; save the file with one kind of line ending",
+            self.line.0
+        );
         self.bytes_read += bytes;
         Ok(bytes > 0)
     }
@@ -309,6 +314,7 @@ mod tests {
             ("account,amount,Currency Code\n", "looks like `currency`"),
             ("account,amount,hold_id\n", "looks like `hold`"),
             ("account,amount,hodl\n7,1,2\naccount,amount\n", "looks like `hold`"),
+            ("account,amount,note\r7,1,\r8,5,\n", "line 1 has a line break of another kind"),
             ("7,100\naccount,amount\n8,5\n", "line 1 looks like a row"),
             ("account,amount,note\n7,1,\"a, b\"\n\n7,1,\"Chez Ada\n8,5,12\"\n", "line 4 does not end"),
             (&format!("account,amount\n7,{}", "1".repeat(2 << 20)), "line 2 has over"),

@@ -1,6 +1,7 @@
 //! Sending one batch of rows.
 
 use std::collections::HashSet;
+use std::sync::Mutex;
 
 use anyhow::{Context, bail};
 use archive::Archive;
@@ -23,18 +24,27 @@ pub struct Poster<'a> {
     card_key: Option<&'a CardKey>,
     /// A row that a person has posted elsewhere, or dismissed, must not be posted when its file is run again.
     resolved: HashSet<ExceptionKey>,
+    /// The rows that were left out for that.
+    left_out: Mutex<Vec<Sent>>,
 }
 
 /// A sound row on its way.
 struct Job<'a> {
     entry: &'a mut Entry,
-    card: Option<CardId>,
+    unknown_card: Option<CardId>,
 }
 
 impl<'a> Poster<'a> {
     /// `card_key` is for a file that names cards.
     pub fn new(sender: Sender, archive: &'a Archive, card_key: Option<&'a CardKey>) -> anyhow::Result<Self> {
-        Ok(Self { sender, archive, card_key, resolved: exceptions::resolved_keys(archive)? })
+        let resolved = exceptions::resolved_keys(archive)?;
+        Ok(Self { sender, archive, card_key, resolved, left_out: Mutex::default() })
+    }
+
+    /// Ends a run. It fails if a row was left out as resolved, and what was chosen for it has not been done.
+    pub fn finish(mut self) -> anyhow::Result<()> {
+        let rows = self.left_out.into_inner().expect("a batch's panic has ended the run");
+        exceptions::confirm_resolved(&mut self.sender, self.archive, rows)
     }
 
     /// Gives each entry its verdict. A dry run changes nothing.
@@ -49,7 +59,7 @@ impl<'a> Poster<'a> {
         self.send(&mut ready, sender)?;
         let unrecorded = jobs.iter_mut().filter_map(|job| match job.entry.verdict {
             Verdict::Exception(reason) if job.entry.exception.is_none() => {
-                let sent = job.as_exception(Outcome(reason), job.entry.account);
+                let sent = job.as_exception(Outcome(reason), job.unknown_card);
                 job.entry.exception = Some(sent.key());
                 Some(sent)
             }
@@ -64,27 +74,34 @@ impl<'a> Poster<'a> {
         sender: &mut Sender,
     ) -> anyhow::Result<Vec<Job<'e>>> {
         let sound = entries.iter_mut().filter(|entry| entry.row.is_ok());
-        let mut jobs: Vec<_> = sound.map(|entry| Job { entry, card: None }).collect();
+        let mut jobs: Vec<_> = sound.map(|entry| Job { entry, unknown_card: None }).collect();
         let Some(key) = self.card_key else {
             jobs.iter_mut().for_each(|job| job.entry.account = Some(AccountId(job.row().holder)));
             return Ok(jobs);
         };
         let cards = find_cards(sender, key, &Vec::from_iter(jobs.iter().map(|job| job.row().holder)))?;
         for (job, card) in jobs.iter_mut().zip(cards) {
-            (job.card, job.entry.account) = (Some(card.id), card.link.map(|link| link.account));
+            job.entry.account = card.link.map(|link| link.account);
+            job.unknown_card = card.link.is_none().then_some(card.id);
         }
         Ok(jobs)
     }
 
+    /// The row's exception, if that is resolved. Its card may have been unknown then, and the card key may have changed since.
+    fn as_resolved(&self, job: &Job) -> Option<Sent> {
+        if self.resolved.is_empty() {
+            return None;
+        }
+        let cards = self.card_key.into_iter().flat_map(|key| key.card_ids(job.row().holder));
+        let mut forms = cards.map(Some).chain([None]).map(|card| job.as_exception(Outcome::UNKNOWN, card));
+        forms.find(|sent| self.resolved.contains(&sent.key()))
+    }
+
     /// Judges the rows that are not for the ledger to decide.
     fn screen(&self, job: &mut Job) {
-        // Its card may have been unknown when it became an exception.
-        let accounts = [job.entry.account].into_iter().chain(job.card.map(|_| None));
-        let keys = accounts.filter(|_| !self.resolved.is_empty());
-        let mut keys = keys.map(|account| job.as_exception(Outcome::UNKNOWN, account).key());
-        job.entry.exception = keys.find(|key| self.resolved.contains(key));
-        if job.entry.exception.is_some() {
-            job.entry.verdict = Verdict::Resolved;
+        if let Some(sent) = self.as_resolved(job) {
+            (job.entry.verdict, job.entry.exception) = (Verdict::Resolved, Some(sent.key()));
+            self.left_out.lock().expect("a batch's panic has ended the run").push(sent);
         } else if job.row().quote.is_some() {
             job.entry.verdict = Verdict::Exception(Outcome::NO_PURCHASE_ID.0);
         } else if job.entry.account.is_none() {
@@ -122,19 +139,15 @@ impl Job<'_> {
         self.entry.account.expect("a row without an account is not sent")
     }
 
-    fn as_exception(&self, reason: Outcome, account: Option<AccountId>) -> Sent {
+    /// One that names an unknown `card` has no account.
+    fn as_exception(&self, reason: Outcome, card: Option<CardId>) -> Sent {
         let Row { purchase, event, annotations, quote, .. } = self.row();
         let note = quote.as_ref().map(ToString::to_string).unwrap_or_default();
         Sent {
-            account: account.unwrap_or(AccountId(0)),
+            account: self.entry.account.filter(|_| card.is_none()).unwrap_or(AccountId(0)),
             purchase: *purchase,
             annotations: annotations.clone(),
-            exception: Exception {
-                event: *event,
-                reason,
-                card: self.card.filter(|_| account.is_none()),
-                note,
-            },
+            exception: Exception { event: *event, reason, card, note },
         }
     }
 
@@ -154,7 +167,7 @@ impl Job<'_> {
                 let reason = reply.outcome();
                 self.entry.verdict = Verdict::Exception(reason.0);
                 if self.row().event.is_exception(reason) {
-                    self.entry.exception = Some(self.as_exception(reason, self.entry.account).key());
+                    self.entry.exception = Some(self.as_exception(reason, None).key());
                 }
             }
         }

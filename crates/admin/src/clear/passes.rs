@@ -6,6 +6,7 @@ use std::{iter, panic, thread};
 
 use types::{Outcome, Position, UnixTime};
 
+use super::parts::Parts;
 use super::report::{Entry, Report, Verdict};
 use super::{Poster, Rows, Summary};
 use crate::bulk::{Branches, History, Observer, Pass, Sender, Source, wall_clock};
@@ -20,6 +21,7 @@ pub struct Clearing<'a, O> {
     source: Source<'a>,
     observer: O,
     now: UnixTime,
+    parts: Parts,
     /// Whether the rows have the numbers of cards, and not of accounts.
     pub names_cards: bool,
     /// How many rows are.
@@ -33,10 +35,14 @@ impl<'a, O: Observer> Clearing<'a, O> {
     pub fn read(file: &'a Path, mut observer: O) -> anyhow::Result<Self> {
         let (source, now) = (Source::at(file)?, wall_clock());
         let (mut rows, mut malformed, mut total) = (Rows::new(source.open()?, now)?, 0, 0);
+        let mut parts = Parts::default();
         observer.passed_over(rows.records.remarks());
         while let Some((line, row)) = rows.read()? {
             match row {
-                Ok(row) => total += u128::from(row.event.amount.unsigned_abs()),
+                Ok(row) => {
+                    total += u128::from(row.event.amount.unsigned_abs());
+                    parts.add(line, &row)?;
+                }
                 Err(flaw) => {
                     malformed += 1;
                     observer.found(line, &flaw);
@@ -46,7 +52,13 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 observer.advanced(Pass::Reading, source.share(&rows.records));
             }
         }
-        Ok(Self { source, observer, now, names_cards: rows.names_cards(), malformed, total })
+        if !parts.is_empty() {
+            let mut rows = Rows::new(source.open()?, now)?;
+            while let Some((_, row)) = rows.read()? {
+                row.iter().for_each(|row| parts.note_final(row));
+            }
+        }
+        Ok(Self { source, observer, now, parts, names_cards: rows.names_cards(), malformed, total })
     }
 
     /// Makes the second pass. Without a `report` it is a dry run.
@@ -60,6 +72,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 let batch = iter::from_fn(|| rows.read().transpose()).take(BATCH_ROWS);
                 let batch = batch.map(|row| row.map(|(line, row)| Entry::new(line, row)));
                 let mut entries = batch.collect::<anyhow::Result<Vec<_>>>()?;
+                entries.iter_mut().flat_map(|entry| &mut entry.row).for_each(|row| self.parts.number(row));
                 self.source.check_unchanged()?;
                 let is_last = entries.len() < BATCH_ROWS;
                 in_flight

@@ -1,6 +1,5 @@
 //! Reading the file. It may have card numbers, so no message repeats a field.
 
-use std::collections::HashMap;
 use std::io::Read;
 use std::str::FromStr;
 
@@ -44,8 +43,6 @@ const LONG_NUMBERS: [&str; 9] = [
 ];
 const TERMINAL_BYTES: usize = 8;
 const MOST_REFERENCE_BYTES: usize = 64;
-/// Each different row without a step takes about 30 bytes, to count the rows that equal it.
-const MOST_UNNUMBERED: usize = 16_000_000;
 
 /// What a row does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -156,8 +153,6 @@ pub enum Flaw {
 pub struct Rows<R> {
     pub(super) records: Records<R>,
     now: UnixTime,
-    /// How many rows without a step have had each content.
-    unnumbered: HashMap<u64, u32>,
 }
 
 impl<R: Read> Rows<R> {
@@ -169,7 +164,7 @@ impl<R: Read> Rows<R> {
             "the header has no column `life_cycle`, so no row has an ID and nothing was posted; a file needs life_cycle, \
              step, reference and currency"
         );
-        Ok(Self { records, now, unnumbered: HashMap::new() })
+        Ok(Self { records, now })
     }
 
     /// Whether the rows have the numbers of cards, and not of accounts.
@@ -177,33 +172,10 @@ impl<R: Read> Rows<R> {
         self.records.has_column("card")
     }
 
-    /// The next row, with its line.
+    /// The next row, with its line. One without a step has the digest of its content, and is yet to be [numbered](super::parts).
     pub fn read(&mut self) -> anyhow::Result<Option<(Line, Result<Row, Flaw>)>> {
         let Some(line) = self.records.advance()? else { return Ok(None) };
-        ensure!(
-            self.unnumbered.len() < MOST_UNNUMBERED,
-            "a file may have {MOST_UNNUMBERED} rows without a step; split it before line {}",
-            line.0
-        );
-        let mut row = self.row();
-        row.iter_mut().filter(|row| row.event.step == Step::UNNUMBERED).for_each(|row| self.number(row));
-        Ok(Some((line, row)))
-    }
-
-    /// Only its content tells a row without a step from the others of its hold, and two shipments may well be equal.
-    fn number(&mut self, row: &mut Row) {
-        let [retrieval_number, note] = ["retrieval_number", "note"].map(|it| self.records.field(it));
-        let texts = [&row.event.payload(), without_leading_zeros(retrieval_number), note];
-        let content =
-            Event::digest_of(&[&Event::digest_of(&texts).to_le_bytes(), &row.event.amount.to_le_bytes()]);
-        let place = Event::digest_of(&[
-            &content.to_le_bytes(),
-            &row.holder.to_le_bytes(),
-            &row.purchase.0.to_le_bytes(),
-        ]);
-        let count = self.unnumbered.entry(place).or_default();
-        *count += 1;
-        row.event.digest = Event::digest_of(&[&content.to_le_bytes(), &count.to_le_bytes()]);
+        Ok(Some((line, self.row())))
     }
 
     fn row(&self) -> Result<Row, Flaw> {
@@ -252,13 +224,12 @@ impl<R: Read> Rows<R> {
             _ => None,
         };
         let reference = self.text("reference", MOST_REFERENCE_BYTES, Flaw::Reference)?;
-        let digest = Event::digest_of(&[without_leading_zeros(reference.as_bytes())]);
-        Ok(Event {
-            is_refund,
-            is_final,
-            digest,
-            ..Event::new(step.ok_or(Flaw::Step)?, EventClass::Row, amount)
-        })
+        let step = step.ok_or(Flaw::Step)?;
+        let [retrieval_number, note] = ["retrieval_number", "note"].map(|it| self.records.field(it));
+        let texts =
+            [without_leading_zeros(reference.as_bytes()), without_leading_zeros(retrieval_number), note];
+        let digest = Event::digest_of(if step == Step::UNNUMBERED { &texts } else { &texts[..1] });
+        Ok(Event { is_refund, is_final, digest, ..Event::new(step, EventClass::Row, amount) })
     }
 
     fn quote(&self) -> Result<Option<Box<Quote>>, Flaw> {
@@ -343,18 +314,7 @@ mod tests {
             events("Life Cycle;Step;Reference;Amount;Type;Currency;Account\nID;p02;74;100;Purchase;36;7"),
             first
         );
-        let unnumbered = events("account,amount,type,hold\n7,100,partial,ID");
-        assert_eq!([first[0].digest, unnumbered[0].digest], [9871998399201941542, 13768236964503857382]);
-    }
-
-    #[test]
-    fn equal_parts_of_a_plain_hold_are_different_events_in_any_order() {
-        let parts = |amounts: [u8; 3]| {
-            let rows: String = amounts.iter().map(|amount| format!("7,{amount},partial,ID\n")).collect();
-            std::collections::BTreeSet::from_iter(events(&format!("account,amount,type,hold\n{rows}")))
-        };
-        assert_eq!(parts([5, 9, 5]).len(), 3);
-        assert_eq!(parts([5, 9, 5]), parts([9, 5, 5]));
+        assert_eq!(first[0].digest, 9871998399201941542);
     }
 
     #[test]

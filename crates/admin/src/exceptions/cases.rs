@@ -65,7 +65,9 @@ impl Case {
             Some((Choice::New(purchase), _)) => (purchase, Step::P01),
             Some((Choice::Earlier, time)) => (RequestId::new(time.millis(), self.key.0.into()), Step::P01),
         };
-        let (account, exception) = (self.account?, Exception::new(Event { step, ..event }, reason));
+        // A part's digest only stands in for its step.
+        let digest = if event.step == Step::UNNUMBERED && step != event.step { 0 } else { event.digest };
+        let (account, exception) = (self.account?, Exception::new(Event { step, digest, ..event }, reason));
         let sent = Sent { account, purchase, exception, annotations: self.sent.annotations.clone() };
         // An earlier hold has no record, and no event is taken in the minute after the upgrade.
         let order = match resolution {

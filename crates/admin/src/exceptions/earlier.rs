@@ -10,8 +10,9 @@ use serde::Serialize;
 use types::feed::Change;
 use types::{AccountId, Choice, Event, ExceptionKey, Kind, Outcome, RequestId, Statement, UnixTime};
 
-use super::{Case, Resolver, await_archive, obstacle};
-use crate::bulk::{Sender, patiently};
+use super::confirm::catch_up;
+use super::{Case, Resolver, obstacle};
+use crate::bulk::patiently;
 use crate::clear::Quote;
 
 /// What has become of the open exceptions that are rows from before the upgrade.
@@ -56,10 +57,7 @@ impl Resolver<'_> {
     fn judge(&mut self, rows: &[(AccountId, &Case)]) -> anyhow::Result<Vec<(ExceptionKey, Choice)>> {
         let reads =
             self.sender.settle(rows, |_| 0, |client, _, &(account, _)| client.read_statement(account))?;
-        ensure!(
-            await_archive(self.archive, Sender::TIMEOUT)?.is_ok(),
-            "the archive is behind the ledger; see that `clockwork archive` runs, and run this again"
-        );
+        catch_up(self.archive)?;
         let judged =
             rows.iter().zip(reads).zip(self.histories(rows)?).filter_map(|((&(_, case), read), history)| {
                 let statement = read.decision.statement()?;

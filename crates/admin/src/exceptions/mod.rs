@@ -5,6 +5,7 @@
 //! out, however often, sends the same request. An exception is closed once the archive has what it or its resolution calls for.
 
 mod cases;
+mod confirm;
 mod earlier;
 mod reasons;
 mod resolve;
@@ -13,6 +14,7 @@ mod unconfirmed;
 
 pub(crate) use cases::resolved_keys;
 pub use cases::{Case, Cases, await_archive};
+pub(crate) use confirm::confirm_resolved;
 pub use earlier::EarlierTally;
 pub use reasons::explain;
 pub(crate) use reasons::obstacle;

@@ -6,7 +6,9 @@ use types::{Currency, Outcome};
 /// What a reason means, and what to do about it.
 pub fn explain(reason: Outcome) -> &'static str {
     match reason {
-        Outcome::ID_CONFLICT => "its ID and step have been used with another amount, type or reference",
+        Outcome::ID_CONFLICT => {
+            "its ID and step have been used with another amount, type or reference, or without a step it may be an earlier row of its hold"
+        }
         Outcome::NO_CURRENCY => "its account has no currency; set one, and send it again",
         Outcome::OTHER_CURRENCY => "its account has another currency; correct it, and send it again",
         Outcome::NO_ACCOUNT => "there is no such account; open that, and send it again",
@@ -24,6 +26,7 @@ pub fn explain(reason: Outcome) -> &'static str {
         }
         Outcome::INVALID => "the ledger cannot take it, as when the time in its ID is yet to come",
         Outcome::FORBIDDEN => "its sender was not allowed to send it",
+        Outcome::UNKNOWN => "it was resolved, but a loss has taken its first record",
         Outcome::UNREADABLE => "its message could not be understood",
         _ => "the ledger has not applied it",
     }

@@ -43,7 +43,8 @@ impl<'a> Resolver<'a> {
         let choice = match wish {
             Wish::Dismiss => Choice::Dismiss,
             Wish::Purchase(purchase, step) => Choice::Purchase(purchase, step),
-            Wish::New => Choice::New(self.sender.client().new_id()),
+            // A loss may take the resolution and leave its posting, which is on another shard. So a second choice must be the same.
+            Wish::New => Choice::New(RequestId::new(case.first_seen.millis(), key.0.into())),
         };
         if case.resolution.is_none() {
             ensure!(
@@ -141,7 +142,7 @@ impl<'a> Resolver<'a> {
             }
             ensure!(
                 began.elapsed() < Sender::TIMEOUT,
-                "the choice is made, but the archive lacks it; see that `clockwork archive` runs, and run this again"
+                "a choice is made, but the archive lacks it; unless it is from before an `archive expire`, see that `clockwork archive` runs, and run this again"
             );
             thread::sleep(BETWEEN_LOOKS);
         }

@@ -89,6 +89,9 @@ fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     } else {
         say_summary(&summary, args.dry_run);
     }
+    if !args.dry_run {
+        poster.finish()?;
+    }
     let is_acceptable = summary.exceptions == 0 && (malformed == 0 || args.skip_errors);
     ensure!(is_acceptable || !args.dry_run, "those lines would not be posted");
     ensure!(

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use types::{Grid, Lineage, RequestId};
 
 use crate::backup::SMALL;
-use crate::support::{Background, CommandLine, PAIR, eventually};
+use crate::support::{Background, CommandLine, PAIR, clockwork, eventually};
 
 const OPENING: i64 = 1_000_000;
 const CARDS: [&str; 2] = ["4111111111111111", "5105105105105100"];
@@ -180,6 +180,60 @@ fn a_cards_row_is_posted_once_when_it_has_been_linked_and_after_a_change_of_key(
     harness.run("clear day.csv --card-key key").says("1 posted, 1 done before").exits(0);
     assert_eq!([1, 2].map(|account| taken(&harness, account)), [1, 1]);
     assert_eq!(harness.run("exceptions --json").exits(0).json()["open"], 0);
+}
+
+fn open_keys(harness: &Harness) -> Vec<String> {
+    let listed = harness.run("exceptions --json").exits(0).json();
+    listed["exceptions"].as_array().unwrap().iter().map(|it| it["key"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_dismissed_row_of_an_unknown_card_is_not_posted_after_a_change_of_key() {
+    let (harness, _archiver) = started(Layout::small(PAIR), 1);
+    let row = sales(0..1, 1, NEW).replace("account", "card").replace("\n1,", &format!("\n{},", CARDS[0]));
+    write(&harness, "day.csv", row);
+    let link = |card: &str| {
+        write(&harness, "cards.csv", format!("card,account\n{card},1\n"));
+        harness.run("card import cards.csv --card-key key").exits(0);
+    };
+    harness.run("card new-key key").exits(0);
+    link(CARDS[1]);
+    harness.run("clear day.csv --card-key key").says("`unknown_card`").exits(1);
+    harness.run(&format!("resolve {} --dismiss", open_keys(&harness)[0])).exits(0);
+
+    harness.run("card change-key --card-key key").exits(0);
+    link(CARDS[0]);
+    harness.run("clear day.csv --card-key key").exits(0);
+    assert_eq!(taken(&harness, 1), 0);
+}
+
+/// A resolution is kept on the shard of its key, and its exception and posting on that of its account. So some rows lose each.
+#[test]
+fn resolved_rows_are_posted_once_after_one_shard_has_lost_its_part_of_them() {
+    const ROWS: u64 = 32;
+    let (mut harness, _archiver) = started(Layout::small(Grid::new(2, 2)), ROWS);
+    let day = sales(0..ROWS, ROWS, NEW);
+    write(&harness, "day.csv", &day);
+    write(&harness, "others.csv", day.replace(",1,978,", ",10,978,"));
+    harness.run("clear day.csv").exits(0);
+    let clear_and_resolve = |harness: &Harness| {
+        harness.run("clear others.csv").exits(1);
+        let folder = harness.path();
+        thread::scope(|scope| {
+            for key in open_keys(harness) {
+                scope.spawn(move || _ = clockwork(folder, &format!("resolve {key} --new")).exits(0));
+            }
+        });
+    };
+    harness.lose_what(|harness| {
+        clear_and_resolve(harness);
+        harness.run("clear others.csv").exits(0);
+    });
+    // Until the archive is repaired, a run may only be able to say that it must be run again.
+    harness.run("clear others.csv").exits(1);
+    clear_and_resolve(&harness);
+    harness.run("clear others.csv").exits(0);
+    assert_eq!(Vec::from_iter((1..=ROWS).map(|account| taken(&harness, account))), [11; ROWS as usize]);
 }
 
 #[test]
