@@ -38,6 +38,14 @@ pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
     let old: Vec<_> = files.iter().filter(|file| folder_of(&file.name) < day).collect();
     old.iter().try_for_each(|file| writer.place.remove(&file.name))?;
     writer.remove_superseded(Duration::ZERO)?;
+    // A run that was killed has left files unlisted. Only a later term may sweep those away, which any archiver does as that begins.
+    writer.insist(|work| {
+        work.commit(|manifest| {
+            manifest.term += 1;
+            Ok(true)
+        })
+    })?;
+    writer.insist(|work| if work.manifest.archivers.is_empty() { work.sweep() } else { Ok(()) })?;
     Ok(old.len())
 }
 

@@ -158,6 +158,6 @@ fn a_frozen_keeper_brings_back_no_file_that_has_expired() {
     expire(rig.place(), UnixTime((FIRST_SLOT + 10_000) * 1_000_000), rig.limits).unwrap();
     // It had read these before it was frozen.
     rig.place().write(&staged, &bytes).unwrap();
-    work.publish_next().unwrap();
+    assert!(matches!(work.publish_next(), Err(ArchiveError::Overtaken)));
     rig.check_closed();
 }

@@ -1,6 +1,7 @@
 //! One writer, and what lookups make of its files.
 
 use super::*;
+use crate::entry::Entry;
 use crate::index::Key;
 use crate::writer::merges::Taken;
 
@@ -263,4 +264,21 @@ fn what_has_expired_is_in_no_file_and_no_answer_and_the_coverage_says_so() {
         (0..10).for_each(|_| rig.feed(2));
         rig.check_closed();
     }
+}
+
+#[test]
+fn an_expiry_that_is_run_again_removes_what_a_killed_one_has_left_unlisted() {
+    let mut rig = Rig::new(8, 0);
+    rig.feed(5);
+    let (old, horizon) = (rig.writer.head().timely.clone(), UnixTime((FIRST_SLOT + 10_000) * 1_000_000));
+    rig.slots = [FIRST_SLOT + 20_000; 2];
+    rig.feed(5);
+    rig.edit(|manifest| {
+        manifest.horizon = horizon;
+        manifest.timely.retain(|file| !old.contains(file));
+    });
+    let is_left = |file: &Entry| rig.path().join(&file.name).exists();
+    assert!(old.iter().any(is_left));
+    expire(rig.place(), horizon, rig.limits).unwrap();
+    assert!(!old.iter().any(is_left));
 }
