@@ -62,7 +62,7 @@ pub struct Account {
     profile: u32,
     /// What is left of all its open holds.
     pub held: u64,
-    /// Every purchase that has had a row has an ID from before this Unix millisecond.
+    /// Every purchase that has had a row, or a message that posted money, has an ID from before this Unix millisecond.
     rows_before_millis: u64,
     /// With its pending refunds.
     pub open_holds: u8,

@@ -149,6 +149,10 @@ impl State {
         let (before, had_hold) = (live.balances(), live.has_hold(id));
         let (outcome, fact) = decide(&mut live)?;
         let (after, has_hold) = (live.balances(), had_hold || live.has_hold(id));
+        // A message that has posted money stands for its row, which a plain posting must not post again.
+        if after.posted != before.posted {
+            self.accounts.edit(row).0.note_row_of(id);
+        }
         Ok(Taken { outcome, fact, effect: after.since(before), balance: after.available, has_hold })
     }
 }

@@ -271,6 +271,52 @@ fn a_hold_of_60_a_capture_of_42_and_a_row_of_42_post_42_however_late_the_row_is(
 }
 
 #[test]
+fn a_posting_does_not_repeat_what_a_message_has_posted_however_late_it_is() {
+    for (class, is_refund) in [(Request, false), (Advice, false), (Advice, true)] {
+        let shard = &mut shard(tiny());
+        let purchase = shard.new_id();
+        let event = Event { is_refund, ..Event::new(Step::P01, class, 42) };
+        let balance = shard.ask(&event_of(1, purchase, event, EUROS)).balance;
+        let posting = if is_refund {
+            Instruction::PostRefund { amount: 42, pending: Some(purchase) }
+        } else {
+            Instruction::Post { amount: 42, hold: Some(purchase), is_final: true }
+        };
+        assert_eq!(instruct(shard, posting).1.outcome, Outcome::POSTED_OTHERWISE);
+        forget(shard, purchase);
+        let post = Ask::instruct(1, shard.new_id(), posting);
+        assert_eq!(shard.ask(&post).outcome, Outcome::TOO_OLD);
+        let late = send_late(shard, &mut Vec::new(), &post);
+        assert_eq!((late.outcome, late.balance), (Outcome::POSTED_OTHERWISE, balance));
+    }
+}
+
+#[test]
+fn only_what_a_purchase_has_added_today_is_taken_off_the_daily_count() {
+    let shard = &mut shard(Settings::default());
+    let (stay, other) = (shard.new_id(), shard.new_id());
+    instruct(shard, Instruction::SetDailyCap { cap: Some(50), day_starts: 0 });
+    send(shard, stay, "A01", Request, 30);
+    send(shard, stay, "A02", Request, 15);
+    shard.now_millis += 86_400_000;
+    let steps = [
+        (other, "P01", Request, 20, 20),
+        (stay, "A03", Request, 10, 30),
+        (stay, "A04", Request, 21, 30),
+        (stay, "A02", Reversal, 0, 30),
+        (stay, "P01", Request, 25, 30),
+        (stay, "A03", Reversal, 0, 20),
+        (stay, "A01", Reversal, 0, 20),
+        (stay, "P01", Reversal, 0, 20),
+    ];
+    for (purchase, step, class, amount, spent) in steps {
+        send(shard, purchase, step, class, amount);
+        assert_eq!(statement(shard).spent_today, spent, "{step} {class:?}");
+    }
+    assert_eq!(send(shard, other, "P02", Request, 30).balance, 50);
+}
+
+#[test]
 fn a_purchase_from_before_the_upgrade_is_left_to_a_person_unless_its_reversal_ends_its_hold() {
     let mut shard = Shard::new(Settings::default());
     let (hold, time) = (RequestId::new(START_MILLIS - 5, 1), UnixTime(START_MILLIS * 1_000_000));
