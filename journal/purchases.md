@@ -50,7 +50,7 @@ The last four were tried in a first model, which had rules of its own and was wr
 | What if the archive lacks the latest events? | Their marks have them, and are added. | The design refused until the archive had caught up. Two rows of one purchase would then have waited for the archiver. |
 | An event takes two entries. | Both are reserved together. | A bare mark written first would refuse the very command that a failover frames again. |
 | How does a row find a plain capture? | The capture leaves a pointer under its hold's ID, before it is decided. | Its result could not be stored in the same step. A pointer to a declined request does no harm. |
-| And a posting its row? | The account keeps the time of its newest purchase that has had a row. | An account without rows then never needs an archive. Keeping cleared holds for a week was part of the guessing. |
+| And a posting its row? | The account keeps the time of its newest purchase that has had a row, or [a message that posted](bugs/posting-repeats-a-message.md). | An account without those then never needs an archive. Keeping cleared holds for a week was part of the guessing. |
 | A retry in another currency? | It is compared with the account's. | That never changes, and the first answer says whether it matched. So a stored response is no longer than it was. |
 | What counts against the daily cap? | Each event records what it added to the count. | From the set alone, an advice's reversal gave back what had never been counted. |
 
