@@ -127,6 +127,11 @@ fn wording(outcome: Outcome) -> (StatusCode, &'static str, &'static str) {
         Outcome::NO_CURRENCY => {
             (StatusCode::CONFLICT, "The account has no currency", "give it one, and send the request again")
         }
+        Outcome::BEFORE_UPGRADE => (
+            StatusCode::CONFLICT,
+            "The purchase began before the upgrade",
+            "it has moved no money; an event is now an exception, and a posting or capture is left to its clearing row",
+        ),
         _ if (Outcome::OTHER_CURRENCY..=Outcome::OUT_OF_RANGE).contains(&outcome) => (
             StatusCode::CONFLICT,
             "The event cannot be applied",
