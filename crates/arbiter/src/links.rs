@@ -13,7 +13,7 @@ use std::{io, thread};
 use config::Cluster;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use net::Link;
-use register::{Peer, Reply, Request};
+use register::{Ask, Peer, Reply, Request};
 use tls::{Credentials, Identity};
 use types::{MachineTime, Moment};
 
@@ -129,6 +129,19 @@ impl Transport for Links {
     }
 }
 
+/// A proposer heeds only the replies to its latest step, and asks again while it waits. If all that were sent, a slow voter
+/// would fall ever further behind, answering steps that have been given up.
+fn latest_of(queued: impl Iterator<Item = Request>) -> Vec<Request> {
+    let mut latest = BTreeMap::<_, Request>::new();
+    for mut request in queued {
+        let key = (request.chain, request.ask == Ask::Survey);
+        let earlier = latest.remove(&key).filter(|it| it.base == request.base);
+        request.shown = request.shown.or(earlier.and_then(|it| it.shown));
+        latest.insert(key, request);
+    }
+    latest.into_values().take(MOST_REQUESTS).collect()
+}
+
 /// One connection's thread. It ends when its handle is dropped.
 struct Caller {
     peer: Peer,
@@ -147,9 +160,8 @@ impl Caller {
         loop {
             match self.queue.recv_timeout(WARM_EVERY) {
                 Ok(first) => {
-                    let requests =
-                        [first].into_iter().chain(self.queue.try_iter()).take(MOST_REQUESTS).collect();
-                    self.exchange(&ToVoter::Requests(requests));
+                    let queued = [first].into_iter().chain(self.queue.try_iter().take(QUEUED_REQUESTS));
+                    self.exchange(&ToVoter::Requests(latest_of(queued)));
                 }
                 Err(RecvTimeoutError::Timeout) if is_warm => self.exchange(&ToVoter::Time),
                 Err(RecvTimeoutError::Timeout) => {}
@@ -179,5 +191,41 @@ impl Caller {
         };
         let mut findings = lock(&self.findings);
         *findings = Findings { trouble, clock: clock.map(|it| (it, asked_at)).or(findings.clock) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use register::{Chain, Rank, Record, Tag};
+    use types::{Grid, Incarnation, ShardId};
+
+    use super::*;
+
+    fn read(chain: Chain, step: u64) -> Request {
+        let tag = Tag { asker: Incarnation(1), step };
+        Request { tag, chain, base: Some(Rank::default()), shown: None, ask: Ask::Read }
+    }
+
+    #[test]
+    fn one_message_has_the_latest_step_of_every_chain_and_the_survey() {
+        let chains = || {
+            [Chain::Cluster].into_iter().chain((0..Grid::MAX_SHARDS as u16).map(ShardId).map(Chain::Shard))
+        };
+        let survey = Request { ask: Ask::Survey, ..read(Chain::Cluster, 0) };
+        let steps = [1, 1, 2, 2].into_iter().flat_map(|step| chains().map(move |chain| read(chain, step)));
+        let mut sent = latest_of([survey.clone()].into_iter().chain(steps));
+        assert_eq!(sent.remove(1), survey);
+        assert!(sent.into_iter().eq(chains().map(|chain| read(chain, 2))));
+    }
+
+    #[test]
+    fn a_record_that_the_voter_lacks_goes_with_any_later_request_that_rests_on_it() {
+        let chain = Chain::Shard(ShardId(0));
+        let shown = Some(Record::first(chain, Default::default(), 0, Vec::new()));
+        let after_showing =
+            |next| latest_of([Request { shown: shown.clone(), ..read(chain, 1) }, next].into_iter());
+        assert_eq!(after_showing(read(chain, 2)), [Request { shown: shown.clone(), ..read(chain, 2) }]);
+        let rebased = Request { base: Some(Rank { version: 1, ..Rank::default() }), ..read(chain, 2) };
+        assert_eq!(after_showing(rebased.clone()), [rebased]);
     }
 }

@@ -5,20 +5,20 @@ use config::{Cluster, VoterConfig};
 use net::{Link, NetError, Service, Terms};
 use register::{Peer, Reply, Request, Seat, Summary, VoterId};
 use serde::{Deserialize, Serialize};
-use types::{MachineTime, tagged};
+use types::{Grid, MachineTime, tagged};
 
 use crate::CALL_TIMEOUT;
 
 /// A configuration takes a few KiB.
 pub(crate) const MOST_VALUE_BYTES: usize = 64 << 10;
 
-/// The most requests in one message. They share a sync.
-pub(crate) const MOST_REQUESTS: usize = 32;
+/// The most requests in one message: one for each chain, and a survey. They share a round trip and a sync.
+pub(crate) const MOST_REQUESTS: usize = Grid::MAX_SHARDS + 2;
 
-/// A request has two records at most.
+/// A request has two records at most, so a full message has room for configurations of over 60 KiB.
 pub(crate) const TERMS: Terms = Terms {
     service: Service::Arbiter,
-    message_bytes: 3 * MOST_VALUE_BYTES * MOST_REQUESTS,
+    message_bytes: 2 * MOST_VALUE_BYTES * MOST_REQUESTS,
     timeout: CALL_TIMEOUT,
 };
 
