@@ -30,6 +30,8 @@ pub struct Steward {
     present: BTreeSet<VoterId>,
     /// How many surveys in a row each listed voter has missed.
     misses: BTreeMap<VoterId, u32>,
+    /// How many surveys have begun since its own voter last replied, in this life.
+    own_misses: u32,
     /// The records for which each voter had accepted a successor when it last replied.
     pending: BTreeMap<VoterId, BTreeSet<(Chain, Rank)>>,
     requests: VecDeque<(Peer, Request)>,
@@ -40,13 +42,14 @@ impl Steward {
     pub fn new(seat: Seat, directory: Vec<Peer>, f: u8, replace_after: Duration) -> Self {
         let surveys = replace_after.as_nanos().div_ceil(SURVEY_EVERY.as_nanos());
         Self {
-            upkeep: Upkeep { seat, f, silent: Vec::new() },
+            upkeep: Upkeep { seat, may_move: directory.len() == 1, f, silent: Vec::new() },
             directory,
             misses_to_drop: u32::try_from(surveys).unwrap_or(u32::MAX).max(FEWEST_MISSES),
             proposers: BTreeMap::new(),
             survey_at: Moment(0),
             present: BTreeSet::new(),
             misses: BTreeMap::new(),
+            own_misses: 0,
             pending: BTreeMap::new(),
             requests: VecDeque::new(),
         }
@@ -61,6 +64,12 @@ impl Steward {
     /// Takes the f of a cluster file that has changed.
     pub fn set_f(&mut self, f: u8) {
         self.upkeep.f = f;
+    }
+
+    /// Takes whether another steward has lately surveyed its voter. One that has been replaced at another address is asked no
+    /// more, and so does not take its seat back, whatever its own cluster file says.
+    pub fn set_surveyed(&mut self, is_surveyed: bool) {
+        self.upkeep.may_move = is_surveyed || self.directory.len() == 1;
     }
 
     /// When [`tick`](Self::tick) next has something to do. There always is such a time.
@@ -91,6 +100,9 @@ impl Steward {
             return;
         }
         let voter = reply.from.peer.id;
+        if reply.from == self.upkeep.seat {
+            self.own_misses = 0;
+        }
         self.present.insert(voter);
         self.misses.remove(&voter);
         self.upkeep.silent.retain(|&it| it != voter);
@@ -103,6 +115,7 @@ impl Steward {
     }
 
     fn survey(&mut self) {
+        self.own_misses = self.own_misses.saturating_add(1);
         let records = self.proposers.values().filter_map(Proposer::latest);
         let listed: Vec<&Seat> = records.flat_map(|it| &it.seats).collect();
         let voters: BTreeSet<VoterId> = listed.iter().map(|seat| seat.peer.id).collect();
@@ -131,6 +144,10 @@ impl Steward {
             self.proposers
                 .entry(chain)
                 .or_insert_with(|| Proposer::new(chain, own, directory.clone(), UPKEEP_TIMEOUT));
+        }
+        // A voter that does not reply, as when its disk hangs, must stay dropped.
+        if self.own_misses >= FEWEST_MISSES {
+            return;
         }
         for (chain, proposer) in self.proposers.iter_mut().filter(|(_, it)| !it.is_busy()) {
             let is_settled = proposer.latest().is_some_and(|record| {

@@ -17,7 +17,7 @@ use config::{Address, Cluster, VoterConfig};
 use crossbeam_channel::{Sender, bounded};
 use guard::Guard;
 use net::Server;
-use register::{Seat, Steward, tolerance};
+use register::{Ask, Seat, Steward, tolerance};
 pub(crate) use store::Store;
 use tls::{Credentials, Identity, Role};
 use types::{Grid, tagged};
@@ -49,12 +49,19 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
 
     let (ends, end) = bounded(1);
     let guard = Guard { cluster: cluster.id, grid: cluster.grid };
-    let port = Port { store: Arc::clone(&store), guard, is_stopping: AtomicBool::new(false), ends };
+    let is_surveyed = Arc::new(AtomicBool::new(false));
+    let port = Port {
+        store: Arc::clone(&store),
+        guard,
+        is_surveyed: Arc::clone(&is_surveyed),
+        is_stopping: AtomicBool::new(false),
+        ends,
+    };
     thread::spawn(move || {
         server.run(move |session, bytes: Bytes| port.handle(session.peer().identity(), &bytes))
     });
     let (followed, seat, own) = (cluster.clone(), store.seat(), credentials.clone());
-    thread::spawn(move || run_steward(&followed, seat, own));
+    thread::spawn(move || run_steward(&followed, seat, own, &is_surveyed));
     let shards = cluster.grid.shards;
     thread::spawn(move || {
         net::http::serve(metrics, move |path| monitor::get(path, &store, shards, &credentials))
@@ -75,6 +82,8 @@ fn listen(address: &Address) -> Result<TcpListener, ArbiterError> {
 struct Port {
     store: Arc<Store>,
     guard: Guard,
+    /// Set by each survey of another voter's steward, and cleared when its own has been told.
+    is_surveyed: Arc<AtomicBool>,
     is_stopping: AtomicBool,
     /// `serve` waits for the first only.
     ends: Sender<Result<Ending, ArbiterError>>,
@@ -88,6 +97,10 @@ impl Port {
         }
         let reply = match tagged::decode(bytes).ok()? {
             ToVoter::Requests(requests) if requests.len() <= MOST_REQUESTS => {
+                let own = || self.store.seat().life.incarnation;
+                if requests.iter().any(|it| it.ask == Ask::Survey && it.tag.asker != own()) {
+                    self.is_surveyed.store(true, Ordering::SeqCst);
+                }
                 let replies = self.store.handle(
                     &requests,
                     |request, own| self.guard.allows(caller, request, own),
@@ -116,7 +129,7 @@ impl Port {
     }
 }
 
-fn run_steward(cluster: &Cluster, seat: Seat, credentials: Credentials) -> ! {
+fn run_steward(cluster: &Cluster, seat: Seat, credentials: Credentials, is_surveyed: &AtomicBool) -> ! {
     let (mut links, mut follower) = (Links::new(cluster, credentials), cluster.follow());
     let f_of = |cluster: &Cluster| tolerance(cluster.voters.len(), cluster.grid.replicas);
     let replace_after = Duration::from_millis(cluster.tuning.replace_after_millis.into());
@@ -127,6 +140,7 @@ fn run_steward(cluster: &Cluster, seat: Seat, credentials: Credentials) -> ! {
             let cluster = follower.look();
             steward.set_directory(directory_of(cluster));
             steward.set_f(f_of(cluster));
+            steward.set_surveyed(is_surveyed.swap(false, Ordering::SeqCst));
             follow_at = now() + FOLLOW_EVERY;
         }
         steward.tick(now());

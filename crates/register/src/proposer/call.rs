@@ -87,6 +87,8 @@ fn compare(next: &[u8], current: &[u8], test: fn(&Configuration, &Configuration)
 pub struct Upkeep {
     /// That it is named in this life. So recovery, replacement and growth are one act.
     pub seat: Seat,
+    /// Whether it may take its seat from a life at another address. If not, such a record is left alone.
+    pub may_move: bool,
     /// The f of its cluster file. It lowers a record's only when the voter names itself, so that two files cannot take turns.
     pub f: u8,
     /// That these voters are dropped.
@@ -102,6 +104,9 @@ impl Upkeep {
     }
 
     fn apply(&self, record: &mut Record) {
+        if !self.may_move && record.seat(self.seat.peer.id).is_some_and(|it| it.peer != self.seat.peer) {
+            return;
+        }
         if !record.names(&self.seat) {
             record.put(self.seat.clone());
             record.f = record.f.min(self.f);

@@ -201,6 +201,23 @@ fn silent_voters_are_dropped_down_to_2f_and_add_themselves_again() {
     assert!(world.names_exactly(&world.directory));
 }
 
+/// As when its disk hangs.
+#[test]
+fn a_voter_that_answers_nothing_stays_dropped_although_its_steward_runs() {
+    each_seed(|seed| {
+        let world = &mut World::begun(seed, 3, 2);
+        world.cut_off = vec![2];
+        world.run_for(REPLACE_AFTER + SETTLE);
+        assert!(world.names_exactly(&[0, 1]));
+        let settled = world.latest().clone();
+        world.run_for(REPLACE_AFTER * 2);
+        assert_eq!(*world.latest(), settled);
+        world.cut_off.clear();
+        world.run_for(SETTLE);
+        assert!(world.names_exactly(&world.directory));
+    });
+}
+
 #[test]
 fn f_grows_with_the_cluster_file_as_far_as_the_voters_allow() {
     let world = &mut World::begun(0, 3, 2);

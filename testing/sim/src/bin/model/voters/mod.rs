@@ -137,6 +137,7 @@ impl Bounds {
             Wish::Begin => Call::Begin { value, f: self.f },
             Wish::Name(voter) => Call::Tend(Upkeep {
                 seat: state.voters[voter].1.seat().clone(),
+                may_move: true,
                 f: self.f,
                 silent: Vec::new(),
             }),
