@@ -430,6 +430,16 @@ pub enum Fatal {
         /// The epoch of the folder's configuration.
         epoch: Epoch,
     },
+    /// Voters that had lost their disks were given a new cluster's configuration.
+    #[error(
+        "this data folder has epoch {epoch}, but a second `clockwork init --configuration` has begun an empty ledger at the \
+         voters; to keep this one, stop every process, erase the voters' folders, start them all, and run \
+         `clockwork recover rebuild-configuration`"
+    )]
+    BegunAgain {
+        /// The epoch of the folder's configuration.
+        epoch: Epoch,
+    },
     /// The shard decides by rules that this program does not have.
     #[error(
         "epoch {epoch} is decided by version {rules} of the ledger's rules, which this release lacks; run a newer release"

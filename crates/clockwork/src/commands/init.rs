@@ -461,7 +461,8 @@ fn create_configuration(cluster: &Cluster) -> anyhow::Result<()> {
     let existing = || reports.iter().filter_map(|report| report.configuration.as_ref());
     let newest = existing().map(|configuration| configuration.epoch).max().unwrap_or_default();
     let lacking = grid.nodes().filter(|node| reports[grid.shard_of(node).index()].configuration.is_none());
-    if lacking.is_empty() {
+    // The cluster's own chain is begun last.
+    if lacking.is_empty() && arbiter.cluster_record()?.is_some() {
         say!(
             "The arbiter already has a configuration for every shard, the newest of epoch {newest}. Nothing was changed."
         );

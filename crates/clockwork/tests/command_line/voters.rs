@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use arbiter::log::{self, Contents};
+use config::{Cluster, Draft, Override};
 use harness::Layout;
 use harness::rig::Harness;
 use protocol::Holdup;
 use serde_json::{Value, json};
+use tls::Role;
 use types::Grid;
 
 use crate::support::{Background, CommandLine, PAIR, R1S0, eventually, status_when};
@@ -87,6 +90,79 @@ fn a_shard_fails_over_with_voters_none_of_which_it_began_with() {
     drop(added);
     harness.kill(R1S0);
     assert_eq!(harness.decide("authorize --account 1 --amount 1").exits(0).json()["balance"], 999);
+}
+
+/// Its host was out of reach, so it still has the old cluster file.
+#[test]
+fn a_replaced_voter_that_starts_again_takes_no_seat_from_its_successor() {
+    let mut harness = calm(3);
+    let (folder, port) = (harness.path().to_owned(), harness.cluster().voters[2].address.port());
+    harness.kill("arbiter2");
+    std::fs::rename(folder.join("arbiter2"), folder.join("former")).unwrap();
+    let moved = Draft::read(&folder.join("cluster.toml"))
+        .unwrap()
+        .with(&[Override::new("voters.arbiter2.data_dir", "former")]);
+    moved.write(&folder.join("former.toml")).unwrap();
+    harness.run(&format!("voter replace arbiter2 --host 127.0.1.1 --port {port}")).exits(0);
+    let _successor = Background::start(&folder, "arbiter --name arbiter2");
+    harness.run("wait --seconds 90").exits(0);
+
+    let _former = Background::start(&folder, "arbiter --name arbiter2 --cluster former.toml");
+    let former = Cluster::load(&folder.join("former.toml")).unwrap();
+    let mut operator = arbiter::connect(&former, former.credentials_for(Role::Operator).unwrap());
+    eventually("the former voter's start", || operator.survey()[2].pid);
+    assert!(operator.wait_until_named(&[2], Duration::from_secs(3)).is_err());
+    harness.run("wait --seconds 90").exits(0);
+}
+
+/// Each of the two commands begins that chain last.
+#[test]
+fn a_command_that_was_interrupted_before_the_clusters_own_chain_is_finished_by_running_it_again() {
+    let mut harness = calm(3);
+    for command in ["init --configuration", "recover rebuild-configuration"] {
+        let voters = harness.cluster().voters.clone();
+        voters.iter().for_each(|voter| harness.kill(&*voter.name));
+        for voter in &voters {
+            let paths = ["log-0", "log-1"].map(|name| voter.data_dir.join(name));
+            let files = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+            let Contents::Intact { turn, mut snapshot, .. } = log::decode([&files[0], &files[1]]) else {
+                panic!("no log")
+            };
+            snapshot.states.retain(|state| state.chain.to_string() != "the cluster");
+            std::fs::write(&paths[0], log::encode(turn + 1, &snapshot)).unwrap();
+        }
+        voters.iter().for_each(|voter| harness.start(&*voter.name).unwrap());
+        let mut operator =
+            arbiter::connect(harness.cluster(), harness.cluster().credentials_for(Role::Operator).unwrap());
+        harness.run("wait --seconds 90").exits(0);
+        assert_eq!(eventually("a reply", || operator.cluster_record().ok()), None);
+        eventually(command, || (harness.run(command).code == Some(0)).then_some(()));
+        assert!(eventually("a reply", || operator.cluster_record().ok()).is_some());
+        harness.run("wait --seconds 90").exits(0);
+    }
+    assert_eq!(harness.balance(), 1000);
+}
+
+/// With every node off, `init` cannot know that the cluster is not new.
+#[test]
+fn nodes_say_how_to_keep_their_ledger_if_wiped_voters_are_begun_again_by_mistake() {
+    let mut harness = calm(3);
+    let wipe_voters = |harness: &mut Harness| {
+        harness.kill_everything();
+        for voter in ["arbiter0", "arbiter1", "arbiter2"] {
+            harness.wipe(voter).unwrap();
+            harness.start(voter).unwrap();
+        }
+    };
+    wipe_voters(&mut harness);
+    eventually("the mistake", || (harness.run("init --configuration").code == Some(0)).then_some(()));
+    harness.run("node --name r0s0").fails_with("erase the voters' folders");
+
+    wipe_voters(&mut harness);
+    ["r0s0", "r1s0"].into_iter().for_each(|node| harness.start(node).unwrap());
+    let rebuild = || harness.run("recover rebuild-configuration").code == Some(0);
+    eventually("the rebuild", || rebuild().then_some(()));
+    assert_eq!(harness.balance(), 1000);
 }
 
 #[test]

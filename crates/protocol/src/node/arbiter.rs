@@ -38,10 +38,13 @@ impl Node {
 
     /// Gives up a configuration that the shard has gone on without. A replica's log may then be the only record of some answers,
     /// so it stops. A witness sets its log aside, and a blank node has nothing to lose.
-    pub(super) fn leave_history(&mut self, epoch: Epoch) {
-        let why = Fatal::OtherHistory { epoch };
+    ///
+    /// If the arbiter has `shown` a mere beginning, nothing has gone on and the node's history is the only one. So a witness stops too.
+    pub(super) fn leave_history(&mut self, epoch: Epoch, shown: Epoch) {
+        let is_only_history = shown == Epoch(0) && epoch > shown;
+        let why = if is_only_history { Fatal::BegunAgain { epoch } } else { Fatal::OtherHistory { epoch } };
         match &self.shard_state {
-            ShardState::Loaded(..) if !self.cx.is_witness() => return self.cx.stop(why),
+            ShardState::Loaded(..) if !self.cx.is_witness() || is_only_history => return self.cx.stop(why),
             ShardState::Empty(rebuild) if rebuild.standing() != Standing::Empty => return self.cx.stop(why),
             ShardState::Loaded(..) => self.handle_fork(why),
             ShardState::Empty(_) => self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, None)),

@@ -26,7 +26,7 @@ impl Node {
         if let (ArbiterReply::Current { configuration, .. }, Some(own)) = (&reply, &self.configuration)
             && own.is_at_odds_with(configuration)
         {
-            self.leave_history(own.epoch);
+            self.leave_history(own.epoch, configuration.epoch);
             if self.cx.stopped {
                 return;
             }
@@ -74,9 +74,10 @@ impl Node {
             return self.cx.stop(why);
         }
         let shown = self.configuration.clone();
-        let is_at_odds = |own: &Configuration| shown.as_ref().is_some_and(|it| own.is_at_odds_with(it));
-        if let Some(own) = on_disk.as_ref().filter(|it| is_at_odds(it)) {
-            return self.leave_history(own.epoch);
+        if let (Some(own), Some(shown)) = (&on_disk, &shown)
+            && own.is_at_odds_with(shown)
+        {
+            return self.leave_history(own.epoch, shown.epoch);
         }
         let Some(configuration) =
             on_disk.into_iter().chain(shown).max_by_key(|configuration| configuration.epoch)

@@ -32,7 +32,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let excused = select(cluster, args.risk_lost_answers_without.iter().map(String::as_str))?;
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     let lost = lost_shards(cluster, &mut arbiter);
-    if lost.is_empty() {
+    if lost.is_empty() && !arbiter.cluster_record().is_ok_and(|it| it.is_some()) {
+        arbiter.rebuild(&[])?;
+        say!("The arbiter has the cluster's own record again. No shard's configuration was lost.");
+    } else if lost.is_empty() {
         say!(
             "A quorum of the voters has the newest configuration of every shard, so there is nothing to rebuild."
         );
