@@ -1,7 +1,7 @@
 # How does a lookup by ID stay fast when half of all changes come late?
 
 **Answer.** Every change is stored a second time, as a short row in files that are sorted by ID. Changes that come on time are never merged once their files are large. Late ones are merged into a few sequences of files that do not
-overlap. A lookup reads one 2 KB block of each. Decided on 2027-01-08, and it stands.
+overlap. A lookup reads one 2 KB block of each. Decided on 2027-01-08, and it stands. [On 32 idle cores](#what-was-measured-on-32-idle-cores), with 300 million changes in memory, a lookup's p99 is 2 to 4 ms.
 
 ## The problem
 
@@ -28,7 +28,7 @@ hold's ID. Exceptions and resolutions have a list of their own, so listing them 
 *Timely* first meant an ID within some seconds of its own change. But a shard that catches up after an hour shares batches with others, and each of those files would have spanned the hour. It now means within 3 s of the newest
 change in its batch, which bounds a timely file's span whatever happens.
 
-## What was measured
+## What was measured on four busy cores
 
     cargo run --release --example archive_speed -- /dev/shm/a30 30000000
     cargo run --release --example archive_speed -- /dev/shm/a300 300000000
@@ -50,6 +50,37 @@ The p99 of a process that stays open is within the aim, and that of a new one is
 a key that needs three to six free ones, and [`clear`](clearing-by-events.md) needs as much again for itself. About a fifth of a lookup's CPU is the kernel's reading of blocks, and a seventh is scanning them.
 
 Such a change takes 69 bytes in Parquet and 77 in the index. A large merge keeps its old files until it ends, and the 44 GB archive was seen at 51 GB.
+
+## What was measured on 32 idle cores
+
+This is a release build of `34da8bfc`, on 2027-01-08. The virtual machine had 32 AMD EPYC cores, 126 GiB of memory and Linux 6.18, and ran nothing else. Its host had other tenants. **The archives were again in memory** (`/dev/shm`),
+so nothing here measures a disk or a bucket. The program's third pass, which asks the kernel to drop the files from its cache, therefore only repeats its second.
+
+    cargo build --release -p clockwork -p clockwork-archive --bin clockwork --example archive_speed
+    export PATH=$PWD/target/release:$PWD/target/release/examples:$PATH
+    archive_speed /dev/shm/a30 30000000
+    archive_speed /dev/shm/a300 300000000
+
+The first call writes its archive, which took 26 s and 377 s, and then times it. That is run 0. The two commands then took turns three times, each followed by [a run of `clear`](clearing-by-events.md#measured-on-32-idle-cores).
+Both archives had three late sequences. Times are the median, the p99 and the longest, in ms, of 2,000 lookups with the archive kept open, and of 200 that each open it anew. The last column is how long all the cores together waited for the host, over the whole run with its clearing.
+
+| Changes | Run | Kept open | Opened anew | Third pass | Batched keys a second | CPU for a key, µs | Wait for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 million | 0 | 0.49, 0.80, 15.0 | 1.6, 4.0, 4.7 | 1.5, 2.1, 2.3 | 568,000 | 13.1 | not taken |
+| | 1 | 0.45, 0.74, 5.1 | 2.4, 3.9, 4.1 | 2.1, 3.3, 3.4 | 489,000 | 13.2 | 0.38 in 119 |
+| | 2 | 0.48, 0.73, 4.3 | 2.4, 4.0, 4.2 | 2.2, 3.4, 3.5 | 456,000 | 13.1 | 0.32 in 116 |
+| | 3 | 0.47, 0.73, 4.9 | 2.5, 3.9, 4.9 | 2.1, 3.4, 3.6 | 407,000 | 14.6 | 0.33 in 63 |
+| 300 million | 0 | 0.46, 2.0, 20.4 | 1.7, 2.6, 4.2 | 1.5, 2.1, 2.6 | 535,000 | 16.0 | not taken |
+| | 1 | 0.50, 1.7, 5.2 | 2.5, 3.6, 4.3 | 2.3, 3.2, 3.3 | 470,000 | 16.7 | 0.35 in 118 |
+| | 2 | 0.47, 1.7, 4.7 | 2.5, 3.5, 3.8 | 2.5, 3.3, 3.4 | 505,000 | 16.0 | 0.31 in 64 |
+| | 3 | 0.57, 2.0, 5.7 | 2.7, 3.7, 3.9 | 2.7, 3.5, 3.8 | 505,000 | 16.2 | 0.21 in 61 |
+
+- **The p99 within 10 ms is met,** at 1.7 to 2.0 ms on 300 million, and at 3.7 ms or less for a reader that opens the archive anew.
+- **Twice the time of 30 million is met by every figure but one.** The medians, the batches and a new reader's p99 are within a tenth. The p99 of a reader that stays open is **2.3 times** as long, 1.7 ms against 0.73.
+  The likely cause is that its 2,000 lookups meet 481 files for the first time, and not 49, and must read their directories. We did not test that.
+- **The index gives 470,000 keys a second or more,** but `clear` as a whole [misses its 200,000 rows](clearing-by-events.md#measured-on-32-idle-cores).
+
+Three late sequences are near the good end of the merge cycle. The bad end, about eight, was not measured on this machine.
 
 ## Left open
 

@@ -1,7 +1,7 @@
 # How is a clearing file posted once, with no state and no guess?
 
 Each row is one event under its purchase's life-cycle ID, and the ledger counts an event once. What cannot be applied is an exception, and a person's choice for it is written once, before any money moves.
-Decided on 2027-01-08. It stands, and replaces [markers for each batch](clearing.md). The target of 200,000 rows a second with look-ups was **not shown**: three cores gave 40,000.
+Decided on 2027-01-08. It stands, and replaces [markers for each batch](clearing.md). The target of 200,000 rows a second with look-ups is **missed**: [32 idle cores](#measured-on-32-idle-cores) gave 156,000 on 300 million changes.
 
 ## The problem
 
@@ -28,7 +28,7 @@ Three rules came from asking how a resolved row could still be posted twice.
 
 `resolve --earlier` leaves any old name with more than one row to a person. Otherwise it would take its own posting of one shipment for proof that an equal one had been posted.
 
-## Measured
+## Measured on three busy cores
 
 One shard of two replicas, three voters, an edge, the archiver and `clear` all shared **three cores** of a 32-core machine whose load average was 90 to 190. The build was a release of `e87538b6`, give or take tests, and the files were in memory.
 Each run posts 1,000,000 rows, whose purchases are drawn from all over the archive. The two archives took turns.
@@ -49,7 +49,44 @@ Each run posts 1,000,000 rows, whose purchases are drawn from all over the archi
 CPU and memory are those of each first run. Ten times the archive takes 1.45 times as long, within the target of twice.
 
 The cores were the limit: on 30 million the processes used 50 CPU seconds in 17 s. A looked-up row on 300 million costs 65 µs in all, so 200,000 a second would take about 13 cores, and at 12 µs in a node, at least three shards.
-That is arithmetic, and no such run was made. The index takes about two fifths of the CPU of `clear`, in reading and scanning blocks, and the allocator about a sixth. An archive on a disk or in a bucket was not measured.
+That was arithmetic, and the next section shows that cores and shards are not enough. The index takes about two fifths of the CPU of `clear`, in reading and scanning blocks, and the allocator about a sixth. An archive on a disk or in a bucket was not measured.
+
+## Measured on 32 idle cores
+
+This is a release build of `34da8bfc`, on 2027-01-08. The virtual machine had 32 AMD EPYC cores, 126 GiB of memory and Linux 6.18, and ran nothing else. Its host had other tenants. The whole cluster, with two replicas, shared it with `clear`.
+**The archives, the nodes' logs and the clearing files were all in memory** (`/dev/shm`). The script lifts `--rate`, whose default would allow 250,000 such rows a second. After the build above:
+
+    archive_speed /dev/shm/a30 30000000
+    archive_speed /dev/shm/a300 300000000
+    SHARDS=4 crates/archive/examples/clear_speed.sh /dev/shm/a30 30000000 2000000
+    SHARDS=4 crates/archive/examples/clear_speed.sh /dev/shm/a300 300000000 2000000
+
+The two archives took turns, with no warm-up. The first three runs were repeated at once with `SHARDS=2`, and there was no time for the others. These are all the runs. In each, `clear` reported 2,000,000 rows posted and none wrong,
+and for the same file again, 2,000,000 done before and none posted. CPU and memory are those of the file whose rows were each looked up. The wait is that of all the cores together, over a whole run with both its numbers of shards.
+
+| Shards | Archive | Run | Each looked up, s | Rows a second | The same again, s | None looked up, s | CPU seconds of `clear`, one node, the archiver | Memory of `clear`, MB | Wait for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 30 million | 1 | 12.24 | 163,000 | 6.71 | 5.75 | 48.8, 13.9, 11.9 | 207 | 0.38 in 119 |
+| | | 2 | 12.11 | 165,000 | 6.98 | 5.61 | 48.2, 13.5, 15.2 | 207 | 0.32 in 116 |
+| | | 3 | 12.75 | 157,000 | 7.46 | 5.98 | 50.9, 14.2, 13.5 | 206 | 0.33 in 63 |
+| 4 | 300 million | 1 | 12.71 | **157,000** | 7.63 | 5.70 | 55.7, 13.5, 12.6 | 344 | 0.35 in 118 |
+| | | 2 | 13.75 | **145,000** | 8.59 | 5.97 | 61.0, 15.3, 11.1 | 345 | 0.31 in 64 |
+| | | 3 | 12.83 | **156,000** | 7.87 | 5.82 | 57.2, 13.6, 13.2 | 346 | 0.21 in 61 |
+| 2 | 30 million | 1 | 13.23 | 151,000 | 7.74 | 6.52 | 48.8, 15.9, 13.2 | 207 | as above |
+| | | 2 | 12.76 | 157,000 | 6.74 | 6.01 | 47.2, 15.2, 15.5 | 206 | as above |
+| 2 | 300 million | 1 | 14.99 | 133,000 | 7.94 | 5.99 | 57.5, 16.0, 14.0 | 346 | as above |
+
+**200,000 rows a second are missed by 22%,** with a median of 156,000. Rows that need no look-up go at 344,000. **Twice the time of 30 million is met,** as the medians differ by a factor of 1.05.
+
+We had guessed that 13 cores and three shards would do. No profile was taken, so what follows is read from the table and the code.
+
+- **The archive's size is not the cause.** 30 million miss the target too, and [the index alone](archive-index.md#what-was-measured-on-32-idle-cores) finds 2,000,000 keys in about 4 s.
+- **Nor is the number of cores.** `clear` kept 4.5 busy. If all eight nodes were like the one that we watched, everything together used 14 of the 32.
+- **More shards help little.** Four were 5 to 18% faster than two, run for run.
+- **The steps seem to add up, and not to overlap.** The repeated file, which is looked up but posts nothing, takes 7.9 s. A file that is posted with no look-up takes 5.8 s. Doing both takes 12.8 s.
+  A batch sends its rows, looks them up and sends them again, one step after another, and only six batches of 8,192 are under way. One thread also reads the whole file before any is sent, and then reads it again and writes the report.
+
+So the first thing to try is more batches under way (`BATCHES_IN_FLIGHT`), with the window of requests that they share. It has not been tried.
 
 ## What failed
 
