@@ -22,6 +22,14 @@ def shard_of(answer):
     return int(answer["place"]) >> 32
 
 
+def a_card_of_each_shard(curl):
+    cards = {}
+    while len(cards) < 2:
+        card = curl.open(10**9)
+        cards[shard_of(curl.decide("POST", card, "/authorizations", {"amount": 1}))] = card
+    return cards
+
+
 def positions(files):
     return duckdb.sql(f"SELECT slot, place FROM '{files}/changes/*/*.parquet' ORDER BY ALL").fetchall()
 
@@ -79,10 +87,7 @@ async def pay_often(cluster, account, count):
 def test_a_shard_that_is_down_stops_neither_the_payments_nor_the_lookups_nor_the_late_requests_of_another(tmp_path):
     small = "--set feed_bytes=1MiB --set id_memory=1MiB --set retry_window_millis=2000"
     with Cluster(tmp_path, crash_after=5000, options=f"--archive --shards 2 {small}") as cluster:
-        curl, cards = Curl(cluster.http), {}
-        while len(cards) < 2:
-            card = curl.open(10**9)
-            cards[shard_of(curl.decide("POST", card, "/authorizations", {"amount": 1}))] = card
+        cards = a_card_of_each_shard(curl := Curl(cluster.http))
         assert find(curl, cards[1], new_key()).status == 404
         for node in cluster.nodes_once_serving():
             if node["shard"] == 1:
@@ -95,6 +100,54 @@ def test_a_shard_that_is_down_stops_neither_the_payments_nor_the_lookups_nor_the
         reversal = curl.decide("POST", cards[0], "/reversals", {"id": key})
         assert reversal["outcome"] == "ok"
         assert eventually("its record", lambda: find(curl, cards[0], key).body["reversals"])[0]["author"] == "issuer", "it came late"
+
+
+def expect_archiving(curl, card):
+    answer = curl.decide("POST", card, "/authorizations", {"amount": 7}, key := new_key())
+    assert find(curl, card, key).body["slot"] == answer["slot"]
+
+
+def test_a_shard_that_needs_its_gap_accepted_ends_the_archivers_only_when_no_other_is_left(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--shards 2 --set archive=out --set feed_bytes=1MiB") as cluster:
+        cards = a_card_of_each_shard(curl := Curl(cluster.http))
+
+        def outrun(shard):
+            asyncio.run(asyncio.wait_for(pay_often(cluster, int(cards[shard]), 80_000), TIMEOUT))
+
+        cluster.run("archive --until-now")
+        outrun(1)
+        archivers = [cluster.start("archive") for _ in range(2)]
+        for archiver in archivers:
+            archiver.wait_for(r"shards \[\d\]")
+        eventually("the complaint", lambda: any("--accept-gap" in it.output.read_text() for it in archivers))
+        expect_archiving(curl, cards[0])
+        # The newest archiver gets shard 0, so these two must look at another's shard.
+        assert "the archive of shard 1 ends" in cluster.run("archive --until-now", check=False).stderr
+        cluster.run("archive --until-now --accept-gap")
+        expect_archiving(curl, cards[1])
+        for archiver in archivers:
+            assert archiver.process.poll() is None, archiver.output.read_text()
+            archiver.kill()
+
+        outrun(0)
+        outrun(1)
+        for archiver in [cluster.start("archive") for _ in range(2)]:
+            assert archiver.process.wait(TIMEOUT) != 0 and "--accept-gap" in archiver.output.read_text()
+
+
+def test_until_now_goes_on_with_its_own_shard_while_it_waits_for_one_that_has_died(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--shards 2 --set archive=out") as cluster:
+        cards, other = a_card_of_each_shard(curl := Curl(cluster.http)), cluster.start("archive")
+        expect_archiving(curl, cards[1])
+        doomed = [node["pid"] for node in cluster.nodes_once_serving() if node["shard"] == 1]
+        # So shard 1 is not archived up to the barrier.
+        other.process.send_signal(signal.SIGSTOP)
+        cluster.start("archive --until-now").wait_for(r"shards \[0\]")
+        for pid in doomed:
+            os.kill(pid, signal.SIGKILL)
+        other.process.send_signal(signal.SIGCONT)
+        for _ in range(3):
+            expect_archiving(curl, cards[0])
 
 
 def test_an_archiver_that_knows_the_place_by_another_name_does_not_have_its_shards_refuse_payments(tmp_path):

@@ -14,6 +14,8 @@ pub const CUT_OFF: Duration = Duration::from_secs(3);
 pub const BETWEEN_REFRESHES: Duration = Duration::from_millis(250);
 /// How often an archiver tells the other archivers' shards how far they are archived. Theirs may have another certificate, or another name for the place.
 pub const BETWEEN_CONFIRMS_FOR_OTHERS: Duration = Duration::from_secs(3);
+/// How often an archiver tries a shard again that needs `--accept-gap`, and says so.
+pub const BETWEEN_TRIES_WHEN_STUCK: Duration = Duration::from_secs(10);
 /// The longest that a writer waits after a commit, to let others make theirs.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How often a thread looks whether another has done something.

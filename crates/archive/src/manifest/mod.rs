@@ -31,7 +31,7 @@ pub struct Manifest {
     pub writer: u64,
     #[serde(with = "hexadecimal")]
     pub cluster: ClusterId,
-    /// Rises whenever an archiver comes or goes, and after an expiry. Work that began in one term is not committed in another.
+    /// Rises whenever an archiver comes, goes or mends the track of another, and after an expiry. Work that began in one term is not committed in another.
     pub term: u64,
     /// Newest first.
     pub archivers: Vec<Member>,

@@ -15,6 +15,7 @@ use crossbeam_channel::{Receiver, bounded};
 use types::{ClusterId, ShardId, Slot};
 
 use super::batch::{Batch, Staged, Step};
+use super::findings::{Finding, Findings};
 use super::keeper::shards_of;
 use super::members::{Contact, Watch};
 use super::shard::ShardFollower;
@@ -161,11 +162,17 @@ impl<F: Fn() -> bool> Follower<'_, F> {
         let ((steps, stepped), (failures, failed)) = (bounded(QUEUED_STEPS), bounded(1));
         // The first failure counts, and is what the others follow from.
         let fail = move |error| _ = failures.try_send(error);
-        for &shard in &shards {
+        let findings = Arc::new(Findings::new(work.manifest.tracks.len()));
+        for shard in self.sources.shards() {
+            let (writer, findings) = (self.writer.clone(), findings.clone());
             let follower =
-                ShardFollower::new(self.writer.clone(), &work.manifest, shard, self.sources, self.options);
+                ShardFollower::new(writer, &work.manifest, shard, self.sources, self.options, findings);
             let (end, steps, fail, is_over) = (self.end, steps.clone(), fail.clone(), ending.0.clone());
-            spawn(move || follower.follow(end, &steps, &is_over).map_err(fail));
+            if shards.contains(&shard) {
+                spawn(move || follower.follow(end, &steps, &is_over).map_err(fail));
+            } else {
+                spawn(move || follower.look_after(end, &is_over).map_err(fail));
+            }
         }
         for shard in self.sources.shards().filter(|_| self.options.confirms) {
             let (writer, sources, is_over) = (self.writer.clone(), self.sources.clone(), ending.0.clone());
@@ -192,7 +199,7 @@ impl<F: Fn() -> bool> Follower<'_, F> {
             });
             // It fails only if the committer has, and that tells why.
             let submit = move |batch| _ = queue.send(scope.spawn(move || work.next()?.stage(batch)));
-            self.gather(&stepped, &failed, submit)?;
+            self.gather(&stepped, &failed, &findings, submit)?;
             joined(committer.join()).map_err(|()| failed.recv().unwrap_or(ArchiveError::Overtaken))
         })
     }
@@ -202,12 +209,14 @@ impl<F: Fn() -> bool> Follower<'_, F> {
         &self,
         steps: &Receiver<Step>,
         failures: &Receiver<ArchiveError>,
+        findings: &Findings,
         submit: impl Fn(Batch),
     ) -> Result<()> {
         let (mut batch, mut flushed_at) = (Batch::default(), Instant::now());
         loop {
-            let head = self.writer.head();
-            if self.end.is_some_and(|end| head.progress().slot >= end) {
+            // A slot alone proves nothing, as the archive may have got there in a history that the shard has given up.
+            let (is_confirmed, head) = (findings.are_all(Finding::Confirmed), self.writer.head());
+            if is_confirmed && self.end.is_some_and(|end| head.progress().slot >= end) {
                 return Ok(());
             }
             let is_stopped = (self.is_stopped)();

@@ -5,6 +5,7 @@
 
 mod batch;
 mod expiry;
+mod findings;
 mod follower;
 #[cfg(test)]
 mod forgeries;

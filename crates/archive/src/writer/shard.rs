@@ -11,14 +11,15 @@ use std::{mem, thread};
 use client::feed::{FeedError, ShardReader, Sources};
 use crossbeam_channel::Sender;
 use types::feed::{Block, BlockHeader};
-use types::{Ended, Epoch, Lineage, ShardId, Slot, UnixTime};
+use types::{Ended, Epoch, Lineage, Point, ShardId, Slot, UnixTime};
 
 use super::batch::Step;
+use super::findings::{Finding, Findings};
 use super::follower::wait_out;
 use super::{Options, Writer};
 use crate::entry::Span;
 use crate::manifest::{Loss, Manifest, Track};
-use crate::timing::{BETWEEN_FLUSHES, BETWEEN_LOOKS};
+use crate::timing::{BETWEEN_FLUSHES, BETWEEN_LOOKS, BETWEEN_REFRESHES, BETWEEN_TRIES_WHEN_STUCK};
 use crate::{ArchiveError, Result};
 
 /// A step ends with the slot in which it gets this many changes, or an eighth of a file.
@@ -30,6 +31,7 @@ pub(super) struct ShardFollower {
     shard: ShardId,
     sources: Sources,
     options: Options,
+    findings: Arc<Findings>,
     /// What the archive will have of the shard once every step so far is committed.
     track: Track,
 }
@@ -53,26 +55,82 @@ impl ShardFollower {
         shard: ShardId,
         sources: &Sources,
         options: Options,
+        findings: Arc<Findings>,
     ) -> Self {
         let track = manifest.tracks[shard.index()];
-        Self { writer, term: manifest.term, shard, sources: sources.clone(), options, track }
+        Self { writer, term: manifest.term, shard, sources: sources.clone(), options, findings, track }
     }
 
-    /// Sends the shard's feed in `steps`, until it has passed the `end` or the term `is_over`.
+    /// Sends the shard's feed in `steps`, until the term `is_over`. It goes on past the `end`, since other shards may take long to get there.
     pub fn follow(mut self, end: Option<Slot>, steps: &Sender<Step>, is_over: &AtomicBool) -> Result<()> {
         loop {
             // A lost payment may be made again, and no query may find both.
             self.wait_until(is_over, |manifest| manifest.repaired == manifest.generation)?;
-            let mended = match self.read(end, steps, is_over) {
-                Err(ArchiveError::Feed(FeedError::OtherHistory(_))) => self.rejoin(None, is_over),
-                Err(ArchiveError::Feed(FeedError::Behind { oldest, .. })) => {
-                    self.rejoin(Some(oldest), is_over)
-                }
-                Ok(()) => return Ok(()),
-                failed => failed,
-            };
-            mended.or_else(|error| wait_out(error, self.options))?;
+            let Err(error) = self.read(end, steps, is_over) else { return Ok(()) };
+            self.findings.note(self.shard, Finding::Nothing);
+            self.wait_until(is_over, |manifest| self.is_level_with(manifest))?;
+            self.mend(error, is_over)?;
         }
+    }
+
+    /// Checks another archiver's shard, if this one was asked for something that concerns every shard, or must know whether any is left.
+    pub fn look_after(mut self, end: Option<Slot>, is_over: &AtomicBool) -> Result<()> {
+        let is_asked = self.options.until_now || self.options.accept_gap;
+        loop {
+            self.wait_until(is_over, |manifest| {
+                manifest.repaired == manifest.generation && (is_asked || self.findings.is_any(Finding::Stuck))
+            })?;
+            self.track = *self.writer.head().tracks.get(self.shard.index()).ok_or(ArchiveError::Overtaken)?;
+            let (first, expected) = self.resumption();
+            let checked = self.sources.entry_from(self.shard, first).and_then(|head| {
+                let is_same = expected.is_none_or(|first| first == head.branch_first);
+                if is_same { Ok(()) } else { Err(FeedError::OtherHistory(self.shard)) }
+            });
+            match checked {
+                Ok(()) if is_asked && end.is_none_or(|end| self.track.slot >= end) => {
+                    self.findings.note(self.shard, Finding::Confirmed);
+                    return Ok(());
+                }
+                Ok(()) => self.findings.note(self.shard, Finding::Nothing),
+                // If its own archiver has gone on meanwhile, the error is about nothing.
+                Err(error) if self.is_level_with(&*self.writer.refresh()?) => {
+                    self.mend(error.into(), is_over)?
+                }
+                Err(_) => {}
+            }
+            thread::sleep(BETWEEN_REFRESHES);
+        }
+    }
+
+    /// Deals with the `error` of a read. One that needs the operator ends the archiver only with `--until-now`, or if no shard is left.
+    fn mend(&mut self, error: ArchiveError, is_over: &AtomicBool) -> Result<()> {
+        let mended = match error {
+            ArchiveError::Feed(FeedError::OtherHistory(_)) => self.rejoin(None),
+            ArchiveError::Feed(FeedError::Behind { oldest, .. }) => self.rejoin(Some(oldest)),
+            error => Err(error),
+        };
+        match mended {
+            Err(error @ (ArchiveError::Behind { .. } | ArchiveError::OtherHistory(_))) => {
+                self.findings.note(self.shard, Finding::Stuck);
+                if self.options.until_now || self.findings.are_all(Finding::Stuck) {
+                    return Err(error);
+                }
+                tracing::error!("{error}; the other shards go on");
+                let began = Instant::now();
+                self.wait_until(is_over, |_| began.elapsed() >= BETWEEN_TRIES_WHEN_STUCK)
+            }
+            mended => mended.or_else(|error| wait_out(error, self.options)),
+        }
+    }
+
+    fn is_level_with(&self, manifest: &Manifest) -> bool {
+        manifest.tracks.get(self.shard.index()) == Some(&self.track)
+    }
+
+    /// The slot to read from, and the branch that the first entry must be of. That entry vouches for all that the archive has.
+    fn resumption(&self) -> (Slot, Option<Point>) {
+        let expected = self.track.lineage.newest().map(|branch| branch.first);
+        (if expected.is_some() { self.track.slot } else { self.track.slot.next() }, expected)
     }
 
     fn wait_until(&self, is_over: &AtomicBool, is_met: impl Fn(&Manifest) -> bool) -> Result<()> {
@@ -87,9 +145,7 @@ impl ShardFollower {
 
     /// Reads with one reader, until that fails. After a loss no replica goes on from what it has read, and the next reader finds out why.
     fn read(&mut self, end: Option<Slot>, steps: &Sender<Step>, is_over: &AtomicBool) -> Result<()> {
-        // The first entry from the archive's last slot on is the one that vouches for all that it has.
-        let mut expected = self.track.lineage.newest().map(|branch| branch.first);
-        let first = if expected.is_some() { self.track.slot } else { self.track.slot.next() };
+        let (first, mut expected) = self.resumption();
         let mut reader = ShardReader::start(&self.sources, self.shard, first);
         let (mut needed, mut asked_at) = (end.unwrap_or(self.track.slot.next()), Instant::now());
         let step_records = STEP_RECORDS.min(self.writer.limits.records / 8);
@@ -109,8 +165,8 @@ impl ShardFollower {
                     steps.send(mem::replace(&mut step, self.next_step())).or(Err(ArchiveError::Overtaken))?;
                 }
             }
-            if expected.is_none() && end.is_some_and(|end| self.track.slot >= end) {
-                break;
+            if expected.is_none() {
+                self.findings.note(self.shard, Finding::Confirmed);
             }
         }
         Ok(())
@@ -139,9 +195,8 @@ impl ShardFollower {
     }
 
     /// Gives up what the shard has given up, and lets the next reader begin where it can. The feed may reach back only to the slot `oldest`.
-    fn rejoin(&mut self, oldest: Option<Slot>, is_over: &AtomicBool) -> Result<()> {
+    fn rejoin(&mut self, oldest: Option<Slot>) -> Result<()> {
         let (shard, before) = (self.shard, self.track);
-        self.wait_until(is_over, |manifest| manifest.tracks.get(shard.index()) == Some(&before))?;
         let (mut after, mut given_up) = (before, None);
         match (standing(&before, shard, &self.sources)?, oldest) {
             (Standing::Parted { kept, lineage }, _) if kept < before.slot => {
@@ -178,6 +233,9 @@ impl ShardFollower {
             }
         }
         self.writer.commit(self.term, |manifest| {
+            // The shard's own archiver must begin again from the new track.
+            let rank = self.writer.rank_in(manifest).ok_or(ArchiveError::Overtaken)?;
+            manifest.term += u64::from(!manifest.shards_of(rank).any(|own| own == shard));
             let track = manifest.tracks.get_mut(shard.index()).filter(|track| **track == before);
             *track.ok_or(ArchiveError::Overtaken)? = after;
             if let Some((kept, resumed)) = given_up {
@@ -241,7 +299,7 @@ fn head_from(sources: &Sources, shard: ShardId, slot: Slot) -> Result<Option<Blo
 
 #[cfg(test)]
 mod tests {
-    use types::{Digest, Point};
+    use types::Digest;
 
     use super::*;
 

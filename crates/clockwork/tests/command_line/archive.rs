@@ -127,6 +127,26 @@ fn a_lookup_that_reaches_the_cluster_shows_nothing_that_was_given_up() {
     harness.run(&lookup).exits(0).says("Found nothing");
 }
 
+#[test]
+fn until_now_checks_the_history_although_the_archive_is_past_the_shards_present_slots() {
+    let (harness, account, _) = lose_an_archived_account();
+    // As if the clocks of the lost history had been ahead, by as many slots as pass in this pause.
+    let slot = |it: String| it.split('.').next().unwrap().parse::<u64>().unwrap();
+    let (before, place) = (slot(last_bookmark(&harness)), harness.path().join("out"));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let now = harness.decide("open --account 9000 --balance 1").exits(0).json()["slot"].as_u64().unwrap();
+    let place = archive::Place::at(place.to_str().unwrap()).unwrap();
+    let time = archive::Archive::at(place.clone()).status().unwrap().shards[0].through.time;
+    let writer = archive::Writer::open(place, harness.cluster().id, archive::Limits::default()).unwrap();
+    writer
+        .append(Vec::new(), client::feed::Progress { slot: types::Slot(now + (now - before)), time })
+        .unwrap();
+
+    harness.run("archive --to out --until-now").exits(0);
+    assert_eq!(count_lost_files(harness.path()), 1);
+    harness.run(&format!("lookup --archive out --account {account}")).exits(0).says("Found nothing");
+}
+
 /// A cluster whose file does not name the archive cannot leave a notice there.
 #[test]
 fn a_lookup_in_the_files_alone_says_up_to_when_its_answer_is_known_to_hold() {
