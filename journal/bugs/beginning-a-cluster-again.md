@@ -1,6 +1,6 @@
 # Running `init --configuration` again did too little, or too much
 
-Severity: stall, and advice that would lose a ledger. Status: fixed on 2027-01-08.
+Severity: stall. Status: fixed on 2027-01-08.
 
 **Too little.** `init --configuration` and `recover rebuild-configuration` begin the cluster's own chain last, but looked only at the shards' chains to see whether there was work. After an interruption between the two,
 they said that nothing was needed, and no voter's `/readyz` could ever succeed. Both now read that chain too.

@@ -1,6 +1,6 @@
 # An `archive expire` that was killed leaves the index of expired changes on the disk
 
-Severity: space, and data that was to be removed. Status: fixed on 2027-01-08, before any release.
+Severity: wrong answer. Status: fixed on 2027-01-08, before any release.
 
 **Cause.** It removes the files that it has unlisted only at its end. A second run did not know of them, and said that all was gone. They stayed until some archiver came or went.
 

@@ -1,6 +1,6 @@
 # An archiver that knows the place by another name has its shards refuse payments
 
-Severity: payments stop. Status: fixed on 2027-01-08, before any release.
+Severity: stall. Status: fixed on 2027-01-08, before any release.
 
 **How it showed.** A second archiver wrote the right archive under another path than the cluster file's, as through another mount. It took a shard from the first and archived it, but that shard refused payments once its feed was full.
 

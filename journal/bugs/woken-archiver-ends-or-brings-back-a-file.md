@@ -1,6 +1,6 @@
 # An archiver that wakes from a freeze ends with an error, or brings back a file that has expired
 
-Severity: a stall and a false report; expired changes in queries. Status: fixed on 2027-01-08, before any release.
+Severity: wrong answer. Status: fixed on 2027-01-08, before any release.
 
 **How it showed.** One of three archivers was stopped between writing a private file and reading it back. When it woke, it exited with "another process writes to ...; stop one of the two".
 In a test, a keeper that was frozen as it published wrote its file again after `archive expire` had removed that day.

@@ -14,7 +14,11 @@ NUMBERS = "slot place time_micros account amount available_change posted_change 
 PARQUET = "archive --to out --file-records 1500 --file-seconds 1"
 
 
-def test_a_killed_parquet_writer_resumes_and_all_three_forms_agree(tmp_path, monkeypatch):
+def shard_of(place):
+    return place >> 32 & 0xFFFF
+
+
+def test_killed_parquet_writers_resume_and_all_three_forms_agree(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     out, taken = tmp_path / "out", tmp_path / "taken"
     with Cluster(tmp_path, crash_after=5000) as cluster:
@@ -22,11 +26,12 @@ def test_a_killed_parquet_writer_resumes_and_all_three_forms_agree(tmp_path, mon
         load = cluster.start(f"load {terms} --gateways 4 --rate 10000 --seconds 4 --mix cards")
         for _ in range(4):
             before = set(out.glob(FILES))
-            writer = cluster.start(PARQUET)
+            writers = [cluster.start(PARQUET) for _ in range(2)]
             cluster.run("open --account 5000 --balance 1", check=False)
             eventually("another file", lambda: set(out.glob(FILES)) - before)
-            assert "another process writes" in cluster.run(PARQUET, check=False).stderr
-            writer.kill()
+            for writer in writers:
+                assert writer.process.poll() is None, writer.output.read_text()
+                writer.kill()
         assert load.process.wait() == 0
         cluster.run(f"{PARQUET} --until-now")
 
@@ -49,12 +54,14 @@ def test_a_killed_parquet_writer_resumes_and_all_three_forms_agree(tmp_path, mon
     assert len(expected) > 10_000 and {"expire_hold", "capture"} <= {line["kind"] for line in lines}
 
     columns = ", ".join(NUMBERS).replace("time_micros", "epoch_us(time)")
-    files = f"read_parquet('out/{FILES}', filename = true)"
-    rows = duckdb.sql(f"SELECT {columns}, id, hold, kind, outcome FROM {files} ORDER BY filename, slot, place").fetchall()
-    # Each `--until-now` puts a read through the log, where holds may expire. So a later reader may have more, but only that.
-    assert [(*row[:8], row[8].hex(), row[9] and row[9].hex()) for row in rows] == expected[: len(rows)]
-    assert [row[10:] for row in rows] == [(line["kind"], line["outcome"]) for line in lines[: len(rows)]]
-    assert all(line["kind"] == "expire_hold" and line["slot"] > rows[-1][0] for line in lines[len(rows) :])
+    files = f"read_parquet('out/{FILES}')"
+    all_rows = duckdb.sql(f"SELECT {columns}, id, hold, kind, outcome FROM {files} ORDER BY slot, place").fetchall()
+    for shard in {shard_of(line["place"]) for line in lines} | {shard_of(row[1]) for row in all_rows}:
+        rows = [(*row[:8], row[8].hex(), row[9] and row[9].hex(), *row[10:]) for row in all_rows if shard_of(row[1]) == shard]
+        own = [(*it, line["kind"], line["outcome"]) for it, line in zip(expected, lines) if shard_of(line["place"]) == shard]
+        # Each `--until-now` puts a read through the log, where holds may expire. So a later reader may have more, but only that.
+        assert rows == own[: len(rows)]
+        assert all(it[10] == "expire_hold" and it[0] > rows[-1][0] for it in own[len(rows) :])
     sums = dict(duckdb.sql(re.search(r"(?ms)^```sql\n(.*?)^```", GUIDE)[1]).fetchall())
     assert (sums[2], sums[2**64 - 1]) == (statement["posted"], 5)
 
