@@ -221,7 +221,7 @@ impl World {
         let expect = self.checker.expect;
         let attempt = self.checker.at_gateways.end(self.now, number, node, answer)?;
         Checker::note_outcome(expect, attempt)?;
-        let (ask, shard) = (attempt.ask.clone(), attempt.shard);
+        let (ask, shard, waited) = (attempt.ask.clone(), attempt.shard, self.now - attempt.sent);
         self.workload.note(&ask, outcome);
         self.gateways.unfinished[purpose as usize] -= 1;
 
@@ -233,7 +233,11 @@ impl World {
             }
             Purpose::Settlement | Purpose::Proof if is_passing => self.submit(rest, ask, purpose),
             Purpose::Proof if outcome.class() == Class::Refused => {
-                let ask = self.workload.proof(shard, self.gateways_time());
+                // A shard owes no decision to an ID that outlives the retry window in its queues (Rule 12).
+                let has_aged =
+                    outcome == Outcome::TOO_OLD && waited > self.parameters.settings.retry_window();
+                let lead = if has_aged { LONG_DEADLINE } else { Duration::ZERO };
+                let ask = self.workload.proof(shard, self.gateways_time() + lead);
                 // A rest would make the new ID too old for a short retry window.
                 self.submit(Duration::ZERO, ask, purpose);
             }
