@@ -14,7 +14,7 @@ use crate::exceptions::explain;
 
 const BATCH_ROWS: usize = 8_192;
 /// While some wait for the ledger, others look in the archive.
-pub const BATCHES_IN_FLIGHT: usize = 6;
+pub const BATCHES_IN_FLIGHT: usize = 16;
 
 /// A file whose rows have been checked, each by itself.
 pub struct Clearing<'a, O> {
