@@ -1,7 +1,7 @@
 # How is a clearing file posted once, with no state and no guess?
 
 Each row is one event under its purchase's life-cycle ID, and the ledger counts an event once. What cannot be applied is an exception, and a person's choice for it is written once, before any money moves.
-Decided on 2027-01-08. It stands, and replaces [markers for each batch](clearing.md). The target of 200,000 rows a second with look-ups is **missed**: [32 idle cores](#measured-on-32-idle-cores) gave 156,000 on 300 million changes.
+Decided on 2027-01-08. It stands, and replaces [markers for each batch](clearing.md). The target of 200,000 rows a second with look-ups is **missed**: [32 idle cores](#measured-on-32-idle-cores) gave 156,000 on 300 million changes, and [a later change](#sixteen-batches-in-place-of-six) 192,000 on 30 million.
 
 ## The problem
 
@@ -86,7 +86,18 @@ We had guessed that 13 cores and three shards would do. No profile was taken, so
 - **The steps seem to add up, and not to overlap.** The repeated file, which is looked up but posts nothing, takes 7.9 s. A file that is posted with no look-up takes 5.8 s. Doing both takes 12.8 s.
   A batch sends its rows, looks them up and sends them again, one step after another, and only six batches of 8,192 are under way. One thread also reads the whole file before any is sent, and then reads it again and writes the report.
 
-So the first thing to try is more batches under way (`BATCHES_IN_FLIGHT`), with the window of requests that they share. It has not been tried.
+So the first thing to try is more batches under way (`BATCHES_IN_FLIGHT`), with the window of requests that they share.
+
+### Sixteen batches in place of six
+
+The window stayed as it was, so the cluster is pressed no harder. `25f9a5f1` and the change took turns on the same kind of machine, with four shards and 30 million changes. No run waited over 0.5 s for its host.
+
+| Batches | Each looked up, s | Rows a second | The same again, s | None looked up, s | Memory of `clear`, MB |
+| --- | --- | --- | --- | --- | --- |
+| 6 | 12.73, 11.67, 13.45 | 157,000, 171,000, 149,000 | 6.75, 7.15, 7.60 | 6.43, 5.86, 6.58 | 201 |
+| **16** | 10.33, 10.44, 11.28 | 194,000, 192,000, 177,000 | 5.95, 5.82, 6.73 | 5.75, 6.22, 6.72 | 381 to 399 |
+
+It takes 18% less time for twice the memory, and was kept. **200,000 are still missed,** and it was not run on 300 million. Rows that need no look-up gained nothing, so their 6 s have another cause. We suspect the one thread that reads the file twice, which is what to try next.
 
 ## What failed
 

@@ -67,7 +67,17 @@ All of this ran on four cores of a shared and very busy machine.
 | Two archivers on two `bindfs` mounts of one folder | 100 rows for 100 payments, where there had been 179. | By hand |
 | An archiver is killed as it publishes, on SeaweedFS, of whose calls every third fails | Each payment once. | `cargo xtask test test_real_bucket` |
 
-`testing/harness/scripts/archive-memory` shows the archivers' memory over an hour.
+**Memory over an hour.** Two archivers of `9f0880a1`, in the test profile, followed two shards at 50,000 card requests a second: 180 million requests, and 21.7 GB of archive in `/dev/shm`. The figures are the most in each five minutes.
+
+    testing/harness/scripts/archive-memory target/debug/clockwork --to /dev/shm --rate 50000
+
+| Minute | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 | 50 | 55 | 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The one that also publishes and merges, MB | 1,081 | 1,217 | 1,207 | 1,204 | 1,173 | 1,202 | 1,217 | 1,177 | 1,191 | 1,095 | 1,084 | 1,123 |
+| The other, MB | 234 | 234 | 237 | 237 | 237 | 238 | 238 | 238 | 247 | 247 | 247 | 247 |
+| Behind, s | 2.6 | 1.8 | 2.3 | 1.6 | 1.8 | 2.1 | 3.1 | 1.9 | 3.5 | 2.0 | 1.5 | 2.5 |
+
+The machine's load was up to 230 meanwhile, and 5,228 requests were refused and 2,610 unknown. Those were not traced. The run was before the fixes in [bugs/](bugs/README.md) that its review led to, and at a sixtieth of the peak.
 
 ## What we got wrong
 
