@@ -97,6 +97,18 @@ Each of the 25 fuzz targets ran for two minutes at 8f286b3d, sharing nine busy c
 Every search of the model ended at that commit, and none broke a promise. Before that, 8,100 seeds ran at ffc4e730, of which one found [a stall](bugs/new-replica-never-asks-a-standby.md), 1,200 at d9d9461a, of which one stalled as Rule 21 must,
 and 700 at c986db49.
 
+## With the voters
+
+101,600 fresh seeds ran on 2027-01-08, from 10000000 on, as 28 processes of `--seeds 200 --threads 1`. About one in eight has a voter with an old disk, and one in eight a blank one. None gave a wrong answer.
+
+| Commit | Seeds | Ended early, beyond the assumption | Failed |
+| --- | --- | --- | --- |
+| 9f0880a1 | 61,600 | 91 | 10023299 and 10023985, both faults of a check, and mended: [the feed's](bugs/simulator-stops-waiting-for-a-feed.md) and [that of progress](bugs/simulator-demands-a-decision-after-the-retry-window.md) |
+| 25f9a5f1 | 40,000 | 66 | 10088224, which still fails |
+
+Seed 10088224 draws `give_up_silent_replicas`, a setting for tests that is off by default. A replica counted 81 ms of its peer's silence, which is that run's `replace_after`, and gave up its disk as the setting says.
+The check of copies did not count the peer as silent, and so called that release groundless. We suspect that it takes the peer's datagrams, which a fault had delayed by 49 ms, for signs of life where the replica does not. That was not confirmed, and neither side was changed.
+
 ## What we learned
 
 - **No run gave a wrong answer, but one lost a shard.** It took rot in one entry, a restart and a power cut in the right order, and
