@@ -82,6 +82,9 @@ def test_transactions_come_in_pages_and_by_time_with_arrears_and_authors(cluster
     assert list(over_http(f"&from={since}&until={until}")) == listed[2:9]
 
     archive, times = clockwork.Archive(cluster.folder / "archive"), [*map(datetime.fromisoformat, (since, until))]
+    # The edge has waited for the account's own shard. Python does not wait, and gives the time of the slowest.
+    newest = datetime.fromisoformat(listed[0]["time"])
+    eventually("every shard", lambda: archive.transactions(int(card), limit=1).coverage.through >= newest)
     first = archive.transactions(int(card), since=times[0], until=times[1], limit=4)
     second = archive.transactions(int(card), since=times[0], until=times[1], before=first.next)
     assert [it.id.hex for it in first.transactions + second.transactions] == [it["id"] for it in listed[2:9]]
