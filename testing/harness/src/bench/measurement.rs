@@ -63,6 +63,7 @@ impl<'a> Measurement<'a> {
     pub fn new(args: &Args, setup: &'a Setup, binary: &Path, interrupt: Arc<AtomicBool>) -> Result<Self> {
         let layout = Layout::filling(setup.grid, net::host::usable_memory(), &args.parent())?
             .hashed_with(setup.hash_key())
+            .with_feed()
             .set("touch_id_memory", setup.takes_ids_quickly())
             .with(&args.overrides);
         // The wait for the decision shows nothing, and would take most of the run.
