@@ -1,9 +1,8 @@
 //! Measures one shard on one core: opening, payments, a snapshot under load, and loading it.
 //!
-//! `cargo run --release --example ledger_speed -- [ACCOUNTS] [PROFILE_BYTES] [WARMERS] [AHEAD] [ID_GIB]`
+//! `cargo run --release -p clockwork-ledger --example ledger_speed -- --help`
 //!
-//! With no warmers the ledger uses ordinary pages and takes its own faults. With AHEAD it keeps that many
-//! entries applied speculatively, with their undo records.
+//! As in a running replica, entries are applied before their commit, with undo records, and leave trails for the feed.
 
 #![allow(
     clippy::disallowed_methods,
@@ -14,19 +13,61 @@
 use std::error::Error;
 use std::time::Duration;
 
-use clockwork_ledger::{Image, Ledger, Loader, Memory, Part, SnapshotStep};
+use clap::{Parser, ValueEnum};
+use clockwork_ledger::{Image, Ledger, Loader, Memory, Part, PartKey, SnapshotStep};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::time::{ClockId, clock_gettime};
 use types::{
-    AccountId, Entry, Epoch, HashKey, Kind, Point, ReplicaId, Request, RequestId, Settings, ShardId, UnixTime,
+    AccountId, Annotations, Currency, Entry, Epoch, HashKey, Instruction, Kind, Point, ReplicaId, Request,
+    RequestId, Settings, ShardId, UnixTime,
 };
 
-const COMMANDS_IN_SLOT: u64 = 3_000;
 const HASH_KEY: HashKey = HashKey::new(*b"not much secret.");
 const START_MILLIS: u64 = 1_800_000_000_000;
-/// Enough to fill one GiB of memory for IDs once and a half.
-const PAYMENT_SLOTS: u64 = 12_000;
+const SPECULATIVE_ENTRIES: usize = 2;
+
+#[derive(Parser)]
+struct Options {
+    /// How many millions of accounts to open.
+    #[arg(long, default_value_t = 20)]
+    millions: u64,
+    #[arg(long, default_value_t = 0)]
+    profile_bytes: usize,
+    /// What every account gets besides.
+    #[arg(long)]
+    with: Vec<Extra>,
+    /// How many commands a slot has.
+    #[arg(long, default_value_t = 3_000)]
+    in_slot: u64,
+    /// How many slots each kind of traffic lasts.
+    #[arg(long, default_value_t = 5_000)]
+    slots: u64,
+    #[arg(long, default_value_t = 1)]
+    id_gib: u64,
+    #[arg(long, default_value_t = 5_000)]
+    retry_window_millis: u64,
+    /// With none, the ledger uses ordinary pages and takes its own faults.
+    #[arg(long, default_value_t = 4)]
+    warmers: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Extra {
+    Hold,
+    DailyCap,
+    /// Every payment names it too.
+    Currency,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Traffic {
+    Even,
+    /// With exponent 1, in which a rank's logarithm is uniform.
+    Zipf,
+    /// One account takes half, and the rest is even.
+    Hot,
+}
 
 /// The processor time that this thread has used, faults included. Other work on the machine disturbs it less
 /// than the wall clock.
@@ -51,31 +92,30 @@ impl Calls {
         let total: Duration = self.0.iter().sum();
         let [p50, p99, p999, worst] =
             [500, 990, 999, 1000].map(|rank| self.0[(self.0.len() - 1) * rank / 1000]);
-        let rate = items as f64 / total.as_secs_f64() / 1e6;
+        let each = total.as_nanos() as f64 / items as f64;
         println!(
-            "{what:18} {rate:7.1} M {unit}/s, {total:.2?}; a call: p50 {p50:.0?} p99 {p99:.0?} p99.9 {p999:.0?} worst {worst:.1?}"
+            "{what:18} {each:6.1} ns for each {unit}, {total:.2?}; a call: p50 {p50:.0?} p99 {p99:.0?} p99.9 {p999:.0?} worst {worst:.1?}"
         );
     }
 }
 
 struct Run {
     ledger: Ledger,
+    options: Options,
     accounts: u64,
-    most_speculative: usize,
+    /// What every request says besides, encoded.
+    annotations: Vec<u8>,
     last: Point,
     random: Xoshiro256PlusPlus,
 }
 
 impl Run {
-    fn apply(
-        &mut self,
-        calls: &mut Calls,
-        kind: Kind,
-        payload: &[u8],
-        orders: impl Iterator<Item = (u64, u64)>,
-    ) {
+    /// Applies one slot of requests that are like `model`, but for these accounts and amounts.
+    fn apply(&mut self, calls: &mut Calls, model: Request, orders: impl Iterator<Item = (u64, u64)>) {
         let last = self.last;
         let millis = START_MILLIS + last.slot.0;
+        let kind = Kind(model.kind.0 | if self.annotations.is_empty() { 0 } else { Kind::ANNOTATED });
+        let payload = &[&self.annotations, model.payload].concat();
         let (mut commands, mut body) = (Vec::new(), Vec::new());
         for (account, amount) in orders {
             // Gateways' clocks differ.
@@ -86,46 +126,67 @@ impl Run {
         let entry =
             Entry::new(last.digest, Epoch(1), last.slot.next(), UnixTime(millis * 1_000_000), body.into());
         self.last = entry.point;
-        let check = |_, results: &[u8]| assert!(results[0] < 64, "a command was refused");
+        let check = |_, results: &[u8]| assert!(results[0] <= 2, "outcome {}", results[0]);
         calls.time(|| {
-            if self.most_speculative == 0 {
-                return self.ledger.apply(&entry, check);
-            }
-            if self.ledger.speculative() == self.most_speculative {
+            if self.ledger.speculative() == SPECULATIVE_ENTRIES {
                 self.ledger.keep();
             }
             self.ledger.apply_speculatively(&entry, check);
+            self.ledger.take_trails(usize::MAX)
         });
     }
 
-    fn open(&mut self, profile_bytes: usize) {
-        let (mut calls, payload, accounts) = (Calls::default(), vec![0; 8 + profile_bytes], self.accounts);
-        for first in (0..accounts).step_by(COMMANDS_IN_SLOT as usize) {
-            let numbers = first..accounts.min(first + COMMANDS_IN_SLOT);
-            self.apply(&mut calls, Kind::OPEN, &payload, numbers.map(|number| (number, 100_000_000)));
+    fn apply_to_all(&mut self, what: &str, model: Request) {
+        let (mut calls, accounts, in_slot) = (Calls::default(), self.accounts, self.options.in_slot);
+        for first in (0..accounts).step_by(in_slot as usize) {
+            let numbers = first..accounts.min(first + in_slot);
+            self.apply(&mut calls, model, numbers.map(|number| (number, model.amount)));
         }
-        calls.report("opening", accounts, "accounts");
+        calls.report(what, accounts, "account");
     }
 
-    /// One slot of Zipf traffic with exponent 1, in which a rank's logarithm is uniform. Ranks are scattered.
-    fn pay(&mut self, calls: &mut Calls) {
+    fn open(&mut self) {
+        self.apply_to_all(
+            "opening",
+            model(Kind::OPEN, 100_000_000, &vec![0; 8 + self.options.profile_bytes]),
+        );
+        for extra in self.options.with.clone() {
+            let (what, instruction) = match extra {
+                Extra::Hold => (
+                    "holds",
+                    Instruction::PlaceHold { amount: 500, lifetime_millis: 86_400_000, up_to: false },
+                ),
+                Extra::DailyCap => ("caps", Instruction::SetDailyCap { cap: Some(1 << 50), day_starts: 0 }),
+                Extra::Currency => continue,
+            };
+            self.apply_to_all(what, instruction.request(AccountId(0), RequestId(0), &mut Default::default()));
+        }
+    }
+
+    /// One slot of authorizations.
+    fn pay(&mut self, calls: &mut Calls, traffic: Traffic) {
         let mut order = || {
-            let rank = (self.accounts as f64).powf(self.random.random()) as u64;
-            (rank * 2_654_435_761 % self.accounts, self.random.random_range(1..20_000))
+            let rank = match traffic {
+                Traffic::Zipf => (self.accounts as f64).powf(self.random.random()) as u64,
+                Traffic::Hot if self.random.random() => 0,
+                Traffic::Even | Traffic::Hot => self.random.random_range(0..self.accounts),
+            };
+            let most = if rank == 0 { 5 } else { 20_000 };
+            (rank * 2_654_435_761 % self.accounts, self.random.random_range(1..most))
         };
-        let orders: Vec<_> = (0..COMMANDS_IN_SLOT).map(|_| order()).collect();
-        self.apply(calls, Kind::AUTHORIZE, &[], orders.into_iter());
+        let orders: Vec<_> = (0..self.options.in_slot).map(|_| order()).collect();
+        self.apply(calls, model(Kind::AUTHORIZE, 0, &[]), orders.into_iter());
     }
 
     /// Undoes the entries that are applied speculatively, and applies others, many times over.
     fn undo(&mut self) {
         let (mut calls, mut entries) = (Calls::default(), 0);
-        for _ in 0..1_000 {
+        for _ in 0..200 {
             self.last = self.ledger.applied();
             entries += calls.time(|| self.ledger.undo_after(self.last.slot)) as u64;
-            (0..=self.most_speculative).for_each(|_| self.pay(&mut Calls::default()));
+            (0..=SPECULATIVE_ENTRIES).for_each(|_| self.pay(&mut Calls::default(), Traffic::Zipf));
         }
-        calls.report("undoing", entries * COMMANDS_IN_SLOT, "commands");
+        calls.report("undoing", entries * self.options.in_slot, "command");
     }
 
     /// Takes a snapshot with four polls in each slot.
@@ -135,65 +196,64 @@ impl Run {
         self.last = self.ledger.applied();
         let image = loop {
             if polls.0.len() % 4 == 0 {
-                self.pay(&mut applies);
+                self.pay(&mut applies, Traffic::Even);
             }
             match polls.time(|| self.ledger.poll_snapshot()) {
                 SnapshotStep::Working => {}
-                SnapshotStep::Part(part) => parts.push(part),
+                // A replica frees each part once it is written, so the next one takes no fresh memory.
+                SnapshotStep::Part(ref part) => parts.push(part.clone()),
                 SnapshotStep::Done(image) => break image,
             }
         };
-        let payments = applies.0.len() as u64 * COMMANDS_IN_SLOT;
-        polls.report("snapshot", parts.iter().map(|part| part.bytes.len() as u64).sum(), "bytes");
-        applies.report("payments meanwhile", payments, "commands");
+        let payments = applies.0.len() as u64 * self.options.in_slot;
+        polls.report("snapshot", self.accounts, "account");
+        applies.report("Even meanwhile", payments, "payment");
+        let of_accounts = parts.iter().filter(|part| matches!(part.key, PartKey::Accounts(_)));
+        let bytes: usize = of_accounts.map(|part| part.bytes.len()).sum();
+        println!("{:.1} bytes on disk for each account", bytes as f64 / self.accounts as f64);
         (image, parts)
     }
 }
 
+fn model(kind: Kind, amount: u64, payload: &[u8]) -> Request<'_> {
+    Request { kind, id: RequestId(0), account: AccountId(0), amount, payload }
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
-    let argument =
-        |place, default| std::env::args().nth(place).map_or(Ok(default), |text| text.parse::<u64>());
-    let (accounts, profile_bytes, warmers) = (argument(1, 20_000_000)?, argument(2, 0)?, argument(3, 4)?);
-    let (memory, warmer) = Memory::warmed();
-    let memory = if warmers == 0 { Memory::default() } else { memory };
-    for warmer in std::iter::repeat_n(warmer, warmers as usize) {
+    let (options, (memory, warmer)) = (Options::parse(), Memory::warmed());
+    let memory = if options.warmers == 0 { Memory::default() } else { memory };
+    for warmer in std::iter::repeat_n(warmer, options.warmers) {
         std::thread::spawn(|| warmer.run());
     }
-    let (most_speculative, id_gib) = (argument(4, 0)? as usize, argument(5, 1)?);
     let settings = Settings {
-        account_memory: 64 << 30,
-        id_memory: id_gib << 30,
-        retry_window_millis: 5_000,
+        account_memory: 128 << 30,
+        id_memory: options.id_gib << 30,
+        retry_window_millis: options.retry_window_millis,
         ..Settings::default()
     };
-    let ledger = Ledger::new(ShardId(0), &settings, HASH_KEY, &memory)?;
-    let mut run = Run {
-        ledger,
-        accounts,
-        most_speculative,
-        last: Point::default(),
-        random: Xoshiro256PlusPlus::seed_from_u64(1),
-    };
-    run.open(profile_bytes as usize);
-
-    let mut calls = Calls::default();
-    (0..PAYMENT_SLOTS * id_gib).for_each(|_| run.pay(&mut calls));
-    calls.report("payments", PAYMENT_SLOTS * id_gib * COMMANDS_IN_SLOT, "commands");
-    println!(
-        "{:.1} bytes of id_memory for each ID",
-        settings.id_memory as f64 / run.ledger.stats().idempotency_entries as f64
-    );
-
-    if most_speculative > 0 {
-        run.undo();
+    let (mut ledger, mut annotations) = (Ledger::new(ShardId(0), &settings, HASH_KEY, &memory)?, Vec::new());
+    ledger.leave_trails();
+    if options.with.contains(&Extra::Currency) {
+        Annotations { currency: Currency::new(978), ..Annotations::default() }.encode(&mut annotations);
     }
+    let (accounts, payments) = (options.millions * 1_000_000, options.slots * options.in_slot);
+    let random = Xoshiro256PlusPlus::seed_from_u64(std::process::id().into());
+    let mut run = Run { ledger, options, accounts, annotations, last: Point::default(), random };
+    run.open();
+    for traffic in [Traffic::Even, Traffic::Zipf, Traffic::Hot] {
+        let mut calls = Calls::default();
+        (0..run.options.slots).for_each(|_| run.pay(&mut calls, traffic));
+        calls.report(&format!("{traffic:?}"), payments, "payment");
+    }
+    run.undo();
+
     let (image, mut parts) = run.snapshot_under_load();
     drop(run);
     parts.sort_by_key(|part| part.key);
     let mut calls = Calls::default();
     let mut loader = calls.time(|| Loader::new(ShardId(0), &settings, HASH_KEY, &memory, &image))?;
     parts.iter().try_for_each(|part| calls.time(|| loader.add(part.key, &part.bytes)))?;
-    let stats = loader.finish()?.stats();
-    calls.report("loading", stats.account_bytes + stats.id_bytes, "bytes");
+    calls.time(|| loader.finish())?;
+    calls.report("loading", accounts, "account");
     Ok(())
 }

@@ -55,8 +55,43 @@ impl HashKey {
     #[inline(always)]
     pub fn hash_words<const N: usize>(&self, purpose: HashUse, words: [u64; N]) -> u64 {
         let mut hasher = self.hasher(purpose);
-        words.into_iter().for_each(|word| hasher.write_u64(word.to_le()));
+        // An iterator's `for_each` would not be inlined, and `hash_columns` would then hash one at a time.
+        for word in &words {
+            hasher.write_u64(word.to_le());
+        }
         hasher.finish()
+    }
+
+    /// Sets each of `hashes` to the [hash of the words](Self::hash_words) at its place in the `columns`.
+    ///
+    /// Where the processor has wide registers, it works on up to eight at once. The hashes are the same on any processor.
+    #[allow(unsafe_code)]
+    pub fn hash_columns<const N: usize>(&self, purpose: HashUse, columns: [&[u64]; N], hashes: &mut [u64]) {
+        /// Has the compiler translate the one loop once more, for processors with `$feature`.
+        macro_rules! try_with {
+            ($feature:tt) => {
+                #[cfg(target_arch = "x86_64")]
+                if is_x86_feature_detected!($feature) {
+                    #[target_feature(enable = $feature)]
+                    fn wide<const N: usize>(key: HashKey, purpose: HashUse, from: [&[u64]; N], to: &mut [u64]) {
+                        key.hash_each(purpose, from, to);
+                    }
+                    // SAFETY: the function is safe on a processor with this feature, which has just been detected.
+                    return unsafe { wide(*self, purpose, columns, hashes) };
+                }
+            };
+        }
+        try_with!("avx512f");
+        try_with!("avx2");
+        self.hash_each(purpose, columns, hashes);
+    }
+
+    #[inline(always)]
+    fn hash_each<const N: usize>(self, purpose: HashUse, columns: [&[u64]; N], hashes: &mut [u64]) {
+        assert!(columns.iter().all(|column| column.len() >= hashes.len()), "every hash has its words");
+        for (place, hash) in hashes.iter_mut().enumerate() {
+            *hash = self.hash_words::<N>(purpose, std::array::from_fn(|column| columns[column][place]));
+        }
     }
 
     #[inline(always)]
@@ -82,5 +117,17 @@ mod tests {
         let bytes = words.map(u64::to_le_bytes);
         assert_eq!(key.hash_words(HashUse::Table, words), key.hash(HashUse::Table, bytes.as_flattened()));
         assert_eq!(key.hash_words(HashUse::Bucket, [words[2]]), key.hash(HashUse::Bucket, &bytes[2]));
+    }
+
+    #[test]
+    fn columns_of_any_length_hash_as_their_words_do() {
+        let key = HashKey::derived_from(b"test");
+        let words = Vec::from_iter((0..100).map(|number| key.hash_words(HashUse::Terms, [number])));
+        for count in 0..words.len() - 2 {
+            let mut hashes = vec![0; count];
+            key.hash_columns(HashUse::Table, [&words, &words[1..], &words[2..]], &mut hashes);
+            let singly = words.array_windows().map(|&three| key.hash_words::<3>(HashUse::Table, three));
+            assert_eq!(hashes, Vec::from_iter(singly.take(count)));
+        }
     }
 }

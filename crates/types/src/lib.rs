@@ -60,7 +60,7 @@ pub use profile_key::ProfileKey;
 pub use request::{AccountId, Request, RequestId, Requests, Ticket};
 pub use sets::{NodeSet, ReplicaSet, ShardSet, node_list};
 pub use settings::{Settings, Tuning};
-pub use shard_map::{BucketId, ShardMap};
+pub use shard_map::{AccountHash, BucketId, ShardMap};
 pub use statement::{OpenHold, Statement};
 pub use time::{Epoch, Moment, Schedule, Slot, UnixTime};
 pub use top_senders::{SenderKey, TopSenders};

@@ -13,6 +13,32 @@ impl BucketId {
     pub const COUNT: usize = 1 << 14;
 }
 
+/// An account's keyed hash, turned so that hashes sort by bucket. A range of buckets is thus a range of these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AccountHash(pub u64);
+
+impl AccountHash {
+    const BUCKET_BITS: u32 = BucketId::COUNT.ilog2();
+
+    /// That of `account`.
+    #[inline]
+    pub fn of(key: &HashKey, account: AccountId) -> Self {
+        Self::from_keyed(key.hash_words(HashUse::Bucket, [account.0]))
+    }
+
+    /// That of the account whose number has this hash under [`HashUse::Bucket`].
+    #[inline]
+    pub fn from_keyed(hash: u64) -> Self {
+        Self(hash.rotate_right(Self::BUCKET_BITS))
+    }
+
+    /// The bucket that has the account.
+    #[inline]
+    pub fn bucket(self) -> BucketId {
+        BucketId((self.0 >> (u64::BITS - Self::BUCKET_BITS)) as u16)
+    }
+}
+
 /// The one function from accounts to shards. It is part of the on-disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMap {
@@ -34,7 +60,7 @@ impl ShardMap {
     /// The bucket that has `account`.
     #[inline]
     pub fn bucket_for(&self, account: AccountId) -> BucketId {
-        BucketId((self.key.hash_words(HashUse::Bucket, [account.0]) % BucketId::COUNT as u64) as u16)
+        AccountHash::of(&self.key, account).bucket()
     }
 
     /// The shard that has `bucket`.
@@ -73,6 +99,15 @@ mod tests {
 
     fn map(key: &[u8], shards: u16) -> ShardMap {
         ShardMap::new(HashKey::derived_from(key), shards)
+    }
+
+    #[test]
+    fn a_bucket_is_the_low_bits_of_the_hash_as_in_every_release() {
+        let map = map(b"any", 3);
+        for number in 0..1_000 {
+            let released = map.key.hash_words(HashUse::Bucket, [number]) % (1 << 14);
+            assert_eq!(u64::from(map.bucket_for(AccountId(number)).0), released);
+        }
     }
 
     #[test]
