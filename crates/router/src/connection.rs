@@ -6,21 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datagram::{Streamed, Way};
-use smallvec::SmallVec;
-use types::gateway::{Batch, Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGateway, ToNode, VERSION};
-use types::{Answer, ClusterId, Grid, Malformed, Moment, Outcome, Request};
+use types::gateway::{Inbox, Outbox, Reason, STREAM_ONLY_VERSION, Tag, ToGateway, ToNode, VERSION};
+use types::{Answer, ClusterId, Grid, Malformed, Moment, ShardId};
 
-use crate::connection_limits::{Admitted, Permissions};
+use crate::admission::{Admission, Intake};
+use crate::connection_limits::Admitted;
 use crate::holder::Holder;
-use crate::id_share::{Claim, Footprint, Period, Share};
-use crate::in_flight_limit::Rivalry;
 use crate::io::{Cipher, CoreQueues, DatagramSocket};
 use crate::path::Path;
-use crate::response_batch::{Progress, ResponseBatch};
+use crate::response_batch::{Progress, RequestGroup, ResponseBatch};
 use crate::send_window::Phase;
-use crate::shard_costs::ShardCosts;
-use crate::shared::{Shared, Tally};
-use crate::tickets::{Origin, Tickets};
+use crate::shared::Shared;
 
 /// With this much unsent, the gateway's requests are left in its socket until it has read some answers.
 const PAUSE_AT_BYTES: usize = 256 << 10;
@@ -49,30 +45,12 @@ impl Goodbye {
     }
 }
 
-/// What connections use while they take in messages.
-pub struct Intake<'a, Q> {
-    pub now: Moment,
-    pub period: Period,
-    pub shared: &'a Shared,
-    pub core: &'a mut Q,
-    pub tickets: &'a mut Tickets,
-    /// What the in-flight limits have granted to the message that is being admitted. Empty between messages.
-    pub granted: &'a mut ShardCosts,
-    pub tally: Tally,
-}
-
 #[derive(Debug)]
 pub struct Connection<C> {
-    io_thread: u8,
-    connection_index: usize,
-    permissions: Permissions,
-    holder: Arc<Holder>,
+    admission: Admission,
     phase: Phase,
     opened: Moment,
     is_greeted: bool,
-    /// The cost of its requests that the core has yet to answer, by shard. On the heap it would be one more cache miss for
-    /// each message, and another for its answers.
-    in_flight: SmallVec<[u32; 8]>,
     response_batch: ResponseBatch,
     path: Option<Path<C>>,
     owes_pong: bool,
@@ -95,14 +73,10 @@ impl<C: Cipher> Connection<C> {
         now: Moment,
     ) -> Self {
         Self {
-            io_thread,
-            connection_index,
-            permissions,
-            holder,
+            admission: Admission::new(io_thread, connection_index as u16, permissions, holder, grid),
             phase,
             opened: now,
             is_greeted: false,
-            in_flight: grid.shard_ids().map(|_| 0).collect(),
             response_batch: ResponseBatch::default(),
             path,
             owes_pong: false,
@@ -116,7 +90,7 @@ impl<C: Cipher> Connection<C> {
 
     #[inline]
     pub fn holder(&self) -> &Arc<Holder> {
-        &self.holder
+        self.admission.holder()
     }
 
     /// The memory that its buffers take, whether or not it is in use.
@@ -134,7 +108,7 @@ impl<C: Cipher> Connection<C> {
     }
 
     pub fn in_flight(&self) -> usize {
-        self.in_flight.iter().map(|&cost| cost as usize).sum()
+        self.admission.in_flight()
     }
 
     #[inline]
@@ -172,17 +146,17 @@ impl<C: Cipher> Connection<C> {
         self.handle_note(Way::Datagram, note, intake)
     }
 
+    /// Takes the answers to requests of one group, which went to one shard and cost so much together.
     #[inline]
-    pub fn handle_answer(
+    pub fn handle_answers<'a>(
         &mut self,
         now: Moment,
         batching_timeout: Duration,
-        origin: Origin,
-        answer: &Answer<'_>,
+        (group, shard, cost): (RequestGroup, ShardId, u32),
+        answers: impl Iterator<Item = (Tag, Answer<'a>)>,
     ) -> Result<Progress, Goodbye> {
-        self.in_flight[origin.shard.index()] -= origin.cost;
-        self.holder.count_answer(self.io_thread, origin.shard, origin.cost);
-        let progress = self.response_batch.add(now, batching_timeout, origin.group, origin.tag, answer);
+        self.admission.release(shard, cost);
+        let progress = self.response_batch.add(now, batching_timeout, group, answers);
         if self.unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(too_slow("too many answers wait to be read; keep fewer requests in flight"));
         }
@@ -285,114 +259,13 @@ impl<C: Cipher> Connection<C> {
                     path.offer(&mut self.outbox);
                 }
             }
-            (ToNode::Requests(requests), true) => self.admit(requests, intake),
+            (ToNode::Requests(requests), true) => {
+                self.admission.admit(requests, &mut self.response_batch, intake)
+            }
             (ToNode::Ping, true) => self.owes_pong = true,
             _ => return Err(Malformed("a hello must come first, and once").into()),
         }
         Ok(())
-    }
-
-    /// Passes on as many requests as are fair, allowed and valid, and refuses the rest.
-    fn admit<'a>(&mut self, requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_, impl CoreQueues>) {
-        let Intake { now, period, shared, ref mut core, ref mut tickets, ref mut granted, ref mut tally } =
-            *intake;
-        let counters = &shared.counters;
-        tally.messages += 1;
-        tally.requests += requests.len();
-
-        let serving = shared.is_serving();
-        if serving && !core.is_full() {
-            self.reserve_in_flight(requests.clone(), shared, granted);
-        }
-        let (refusal, refusals) = match serving {
-            true => (Outcome::OVERLOADED, &counters.overloaded),
-            false => (Outcome::UNAVAILABLE, &counters.unavailable),
-        };
-        let (group, mut refused, mut invalid) = (self.response_batch.group(now), 0, 0);
-        let (mut with_author, mut with_mark) = (Vec::new(), Vec::new());
-        let ledger_millis = shared.ledger_millis.get();
-        for (tag, request) in requests {
-            let shard = shared.shard_for(request.account);
-            let footprint = Footprint::of(&request, ledger_millis, &shared.config);
-            let claim = Claim { shard, period, caller: request.claimed_author(), footprint };
-            let request = request.sent_by(&self.holder.name, &mut with_author);
-            let id_share = request.takes_id_memory().then(|| self.id_share(claim, shared));
-            let is_held_back = id_share == Some(Share::Beyond) && request.is_valid();
-            let request = if is_held_back { request.for_retry_only(&mut with_mark) } else { request };
-            let cost = request.cost() as u32;
-            let outcome = if !self.permissions.allow(request.kind_to_permit()) {
-                counters.forbidden.add(1);
-                Outcome::FORBIDDEN
-            } else if !request.is_valid() && serving {
-                invalid += 1;
-                Outcome::INVALID
-            } else if !granted.try_spend(shard, cost) {
-                refused += 1;
-                refusal
-            } else {
-                self.in_flight[shard.index()] += cost;
-                self.holder.count_request(self.io_thread, shard, cost);
-                if let Some(id_share) = id_share {
-                    self.holder.sent_ids.count(self.io_thread, claim, id_share);
-                }
-                self.response_batch.expect(group);
-                let origin = Origin {
-                    io_thread: self.io_thread,
-                    connection_index: self.connection_index,
-                    group,
-                    shard,
-                    tag,
-                    cost,
-                };
-                core.push_request(tickets.issue(origin), &request);
-                continue;
-            };
-            core.note_refusal(&request, outcome);
-            self.response_batch.refuse(now, tag, &Answer::undecided(outcome));
-        }
-        granted.drain(|shard, rest| shared.in_flight_limits[shard.index()].give_back_unused(rest));
-        refusals.add(refused);
-        counters.invalid.add(invalid);
-    }
-
-    #[inline]
-    fn id_share(&self, claim: Claim, shared: &Shared) -> Share {
-        shared.crowding[claim.shard.index()].get().map_or(Share::Own, |crowd| {
-            let in_flight = self.holder.in_flight(claim.shard) as u64;
-            self.holder.sent_ids.share(claim, &crowd, in_flight, shared.routers.get(), &shared.config)
-        })
-    }
-
-    /// Takes as much of each shard's in-flight limit as is fair, for the requests that are allowed and valid.
-    #[inline]
-    fn reserve_in_flight<'a>(
-        &self,
-        requests: Batch<'a, Request<'a>>,
-        shared: &Shared,
-        granted: &mut ShardCosts,
-    ) {
-        let (mut dearest, mut with_author) = (0, Vec::new());
-        for (_, request) in requests {
-            if self.permissions.allow(request.kind_to_permit()) && request.is_valid() {
-                let shard = shared.shard_for(request.account);
-                let for_mark = usize::from(shared.crowding[shard.index()].get().is_some());
-                let cost = request.sent_by(&self.holder.name, &mut with_author).cost() + for_mark;
-                granted.add(shard, cost as u32);
-                dearest = dearest.max(cost);
-            }
-        }
-        let holders = shared.holders.count();
-        let has_few_connections =
-            (self.holder.connections() * holders) as u64 * 2 < shared.counters.connections.get();
-        granted.replace_each(|shard, wanted| {
-            let rivalry = (holders > 1).then(|| Rivalry {
-                in_flight: self.holder.in_flight(shard),
-                holders,
-                has_few_connections,
-            });
-            let in_flight = self.in_flight[shard.index()] as usize;
-            shared.in_flight_limits[shard.index()].take_among(rivalry, in_flight, wanted, dearest)
-        });
     }
 }
 

@@ -1,4 +1,4 @@
-//! The connections of one I/O thread, by the index that their tickets carry.
+//! The connections of one I/O thread, by the index that their requests' origins carry.
 //!
 //! An index is not given to another connection until every ticket of the last one is back. So a late answer
 //! finds its own connection or an empty entry, and never another gateway.
@@ -11,15 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Answer, Moment};
+use types::{Answer, Moment, ShardId, cache};
 
-use crate::connection::{Connection, Intake, too_slow};
+use crate::admission::Intake;
+use crate::connection::{Connection, too_slow};
 use crate::holder::Holder;
 use crate::io::{CoreQueues, End, Stream};
+use crate::packer::{MAX_CONNECTIONS_PER_THREAD, Origin};
 use crate::path;
 use crate::response_batch::Progress;
 use crate::shared::Shared;
-use crate::tickets::{MAX_CONNECTIONS_PER_THREAD, Origin};
 
 /// How long an answer may wait for the others of its message.
 const BATCHING_SLOTS: u32 = 2;
@@ -28,6 +29,7 @@ const BATCHING_SLOTS: u32 = 2;
 type Open<S> = (S, Connection<<S as Stream>::Cipher>);
 
 pub struct ConnectionTable<S: Stream> {
+    io_thread: u8,
     shared: Arc<Shared>,
     all: Vec<ConnectionEntry<S>>,
     free: Vec<usize>,
@@ -48,11 +50,12 @@ struct ConnectionEntry<S: Stream> {
 }
 
 impl<S: Stream> ConnectionTable<S> {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(io_thread: u8, shared: Arc<Shared>) -> Self {
         // A router with a machine of its own can afford more packets, so that a slow shard delays the others' answers less.
         let slot = shared.config.slot;
         let batching_timeout = if shared.config.me.is_router() { slot / 2 } else { BATCHING_SLOTS * slot };
         Self {
+            io_thread,
             shared,
             all: Vec::new(),
             free: Vec::new(),
@@ -91,10 +94,6 @@ impl<S: Stream> ConnectionTable<S> {
         }
     }
 
-    pub fn is_open(&self, index: usize) -> bool {
-        self.all[index].open.is_some()
-    }
-
     pub fn any_is_ready(&self) -> bool {
         !self.ready.is_empty()
     }
@@ -131,26 +130,51 @@ impl<S: Stream> ConnectionTable<S> {
         }
     }
 
+    /// Gives each of the `origins` the next of `shard`'s answers. Returns what their requests cost together.
     #[inline]
-    pub fn deliver(&mut self, now: Moment, origin: Origin, answer: &Answer<'_>) {
-        let index = origin.connection_index;
-        if let Some((_, connection)) = &mut self.all[index].open {
-            match connection.handle_answer(now, self.batching_timeout, origin, answer) {
+    pub fn deliver<'a>(
+        &mut self,
+        now: Moment,
+        shard: ShardId,
+        origins: &[Origin],
+        mut answers: impl Iterator<Item = Answer<'a>>,
+    ) -> usize {
+        let by_message = || origins.chunk_by(|a, b| (a.connection, a.group) == (b.connection, b.group));
+        by_message().for_each(|run| cache::prefetch(&self.all[usize::from(run[0].connection)]));
+        let mut total = 0;
+        for run in by_message() {
+            let (index, cost) =
+                (usize::from(run[0].connection), run.iter().map(|it| u32::from(it.cost)).sum());
+            let answers = run.iter().map(|origin| origin.tag).zip(&mut answers);
+            total += cost as usize;
+            let Some((_, connection)) = &mut self.all[index].open else {
+                answers.for_each(drop);
+                self.forget_orphans(index, shard, cost);
+                if Bug::LeakCostOfClosedConnection.is_planted() {
+                    total -= cost as usize;
+                }
+                continue;
+            };
+            match connection.handle_answers(now, self.batching_timeout, (run[0].group, shard, cost), answers)
+            {
                 Ok(Progress::Begun(due)) => self.batching.push_back((due, index)),
                 Ok(Progress::Waiting) => {}
                 Ok(Progress::Complete { came, requests }) => {
-                    self.shared.latencies[usize::from(origin.io_thread)].record(now - came, requests.into());
+                    self.shared.latencies[usize::from(self.io_thread)].record(now - came, requests.into());
                     self.mark_ready(index);
                 }
                 Err(goodbye) => self.end(index, End::TurnedAway(goodbye)),
             }
-        } else {
-            if let Some(holder) = &self.all[index].orphaned_by {
-                holder.count_answer(origin.io_thread, origin.shard, origin.cost);
-            }
-            let orphans = self.all[index].orphans.checked_sub(origin.cost as usize);
-            self.leave_orphans(index, orphans.expect("a ticket is answered once"));
         }
+        total
+    }
+
+    fn forget_orphans(&mut self, index: usize, shard: ShardId, cost: u32) {
+        if let Some(holder) = &self.all[index].orphaned_by {
+            holder.count_answer(self.io_thread, shard, cost);
+        }
+        let orphans = self.all[index].orphans.checked_sub(cost as usize);
+        self.leave_orphans(index, orphans.expect("a ticket is answered once"));
     }
 
     /// Starts to fetch the memory that the ready connections' output will use.
@@ -183,7 +207,8 @@ impl<S: Stream> ConnectionTable<S> {
     }
 
     /// Keeps the buffers of all I/O threads within their budget, as far as this one has more than its part.
-    pub fn bound_memory(&mut self, io_thread: u8) {
+    pub fn bound_memory(&mut self) {
+        let io_thread = self.io_thread;
         let (budget, counted) = (self.shared.limits.buffer_bytes, &self.shared.buffer_bytes);
         let elsewhere = counted.iter().enumerate().filter(|&(other, _)| other != usize::from(io_thread));
         let elsewhere = elsewhere.map(|(_, bytes)| bytes.get() as usize).sum();

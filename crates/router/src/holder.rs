@@ -4,9 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, Weak};
 
+use smallvec::SmallVec;
 use types::{Moment, SenderKey, ShardId, TopSenders};
 
 use crate::RouterConfig;
@@ -46,8 +47,8 @@ pub struct Holder {
 #[derive(Debug)]
 #[repr(align(64))]
 struct Part {
-    /// The cost that the core has yet to answer, by shard.
-    in_flight: Box<[AtomicUsize]>,
+    /// The cost that the core has yet to answer, by shard. A few on the heap would share their cache line with another thread's.
+    in_flight: SmallVec<[AtomicU32; 8]>,
     /// What has been read in the thread's iteration with the number `read_in`.
     read: AtomicUsize,
     read_in: AtomicU64,
@@ -67,7 +68,7 @@ impl Holders {
             .or_insert_with_key(|it| (Weak::new(), SentIds::new(SenderKey::of_holder(it), config).into()));
         known.upgrade().unwrap_or_else(|| {
             let part = |_| Part {
-                in_flight: config.grid.shard_ids().map(|_| AtomicUsize::new(0)).collect(),
+                in_flight: config.grid.shard_ids().map(|_| AtomicU32::new(0)).collect(),
                 read: AtomicUsize::new(0),
                 read_in: AtomicU64::new(0),
             };
@@ -99,19 +100,19 @@ impl Holder {
 
     #[inline]
     pub fn in_flight(&self, shard: ShardId) -> usize {
-        self.parts.iter().map(|part| part.in_flight[shard.index()].load(Relaxed)).sum()
+        self.parts.iter().map(|part| part.in_flight[shard.index()].load(Relaxed) as usize).sum()
     }
 
     #[inline]
     pub fn count_request(&self, io_thread: u8, shard: ShardId, cost: u32) {
         let in_flight = &self.part(io_thread).in_flight[shard.index()];
-        in_flight.store(in_flight.load(Relaxed) + cost as usize, Relaxed);
+        in_flight.store(in_flight.load(Relaxed) + cost, Relaxed);
     }
 
     #[inline]
     pub fn count_answer(&self, io_thread: u8, shard: ShardId, cost: u32) {
         let in_flight = &self.part(io_thread).in_flight[shard.index()];
-        in_flight.store(in_flight.load(Relaxed) - cost as usize, Relaxed);
+        in_flight.store(in_flight.load(Relaxed) - cost, Relaxed);
     }
 
     #[inline]

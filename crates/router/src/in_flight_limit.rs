@@ -17,6 +17,9 @@
 //! One holder of a certificate may have thousands of connections, and must not get a share for each at the others' cost.
 //! So among several holders, each may have at most seven times what is free. And no quota keeps a holder with few
 //! connections from half of an equal part of what is in flight.
+//!
+//! A counter that several threads change costs more than a request does. So a thread judges the requests of one parcel by a copy,
+//! its [`Allowance`], and then settles for all of them.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -57,59 +60,48 @@ impl InFlightLimit {
         Self { size, taken, answered, answers, quota: AtomicUsize::new(usize::MAX), peak_in_flight, refused }
     }
 
-    /// As [`take_among`](Self::take_among), where all connections have one holder.
-    #[cfg(test)]
-    pub fn take(&self, in_flight: usize, wanted: usize, dearest: usize) -> usize {
-        self.take_among(None, in_flight, wanted, dearest)
+    /// How things stand now.
+    pub fn allowance(&self) -> Allowance {
+        let (taken, quota) = (self.taken(), self.quota.load(Relaxed));
+        Allowance { size: self.size, taken, quota, ..Allowance::default() }
     }
 
-    /// Takes as much of `wanted` as is fair to a connection that has `in_flight` already.
-    ///
-    /// A connection that is below its quota may pass it by one request, which costs at most `dearest`. Otherwise a
-    /// small quota would shut out costly requests altogether.
-    pub fn take_among(
-        &self,
-        rivalry: Option<Rivalry>,
-        in_flight: usize,
-        wanted: usize,
-        dearest: usize,
-    ) -> usize {
-        let quota = self.quota.load(Relaxed);
-        let assured = rivalry
-            .filter(|it| it.has_few_connections)
-            .map_or(0, |it| (self.taken() / (2 * it.holders)).saturating_sub(it.in_flight));
-        let rest = quota.saturating_sub(in_flight).max(assured);
-        let (allowed, mut granted) = (if rest == 0 { 0 } else { rest.max(dearest).min(wanted) }, 0);
-        self.taken.update(Relaxed, Relaxed, |taken| {
-            let free = self.size - taken;
-            let of_holder =
-                rivalry.map_or(free, |it| most_within(TIMES_FREE_FOR_A_HOLDER, free, it.in_flight));
-            granted = most_within(TIMES_FREE, free, in_flight).min(of_holder).min(allowed);
-            taken + granted
-        });
-        // The next quota is made from the peak, so it must not show what no quota limits.
-        let peak = (in_flight + granted).min(if rivalry.is_some_and(|it| it.has_few_connections) {
-            quota
-        } else {
-            usize::MAX
-        });
-        if peak > self.peak_in_flight.load(Relaxed) {
-            self.peak_in_flight.fetch_max(peak, Relaxed);
+    /// Takes what has been spent of an allowance.
+    pub fn settle(&self, allowance: &Allowance) {
+        if allowance.spent > 0 {
+            self.taken.fetch_add(allowance.spent, Relaxed);
         }
-        if granted < wanted {
-            self.refused.fetch_add(wanted - granted, Relaxed);
+        if allowance.peak_in_flight > self.peak_in_flight.load(Relaxed) {
+            self.peak_in_flight.fetch_max(allowance.peak_in_flight, Relaxed);
         }
-        granted
+        if allowance.refused > 0 {
+            self.refused.fetch_add(allowance.refused, Relaxed);
+        }
+    }
+
+    /// As [`take_among`](Self::take_among), where all connections have one holder.
+    #[cfg(test)]
+    pub fn take(&self, in_flight: usize, wanted: usize, each: usize) -> usize {
+        self.take_among(None, in_flight, wanted, each)
+    }
+
+    /// Takes as much of `wanted`, in requests that cost so much `each`, as is fair to a connection that has `in_flight` already.
+    #[cfg(test)]
+    fn take_among(&self, rivalry: Option<Rivalry>, in_flight: usize, wanted: usize, each: usize) -> usize {
+        let mut allowance = self.allowance();
+        for spent in (0..wanted).step_by(each) {
+            let rivalry = || rivalry.map(|it| Rivalry { in_flight: it.in_flight + spent, ..it });
+            if !allowance.try_take(in_flight + spent, each, rivalry) {
+                break;
+            }
+        }
+        self.settle(&Allowance { refused: wanted - allowance.spent, ..allowance });
+        allowance.spent
     }
 
     /// Frees the cost of requests that have been answered.
     pub fn give_back(&self, cost: usize) {
         self.answered.fetch_add(cost, Relaxed);
-        self.taken.fetch_sub(cost, Relaxed);
-    }
-
-    /// Frees the rest of a grant, which was too small for any further request.
-    pub fn give_back_unused(&self, cost: usize) {
         self.taken.fetch_sub(cost, Relaxed);
     }
 
@@ -147,10 +139,62 @@ impl InFlightLimit {
     }
 }
 
-/// The most that keeps `in_flight + granted <= times * (free - granted)`, rounded up so that the last place can be used too.
-#[inline]
-fn most_within(times: usize, free: usize, in_flight: usize) -> usize {
-    free.saturating_mul(times).saturating_sub(in_flight).div_ceil(times + 1)
+/// One thread's copy of an [`InFlightLimit`], and what it has done since it made that.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Allowance {
+    size: usize,
+    taken: usize,
+    quota: usize,
+    spent: usize,
+    refused: usize,
+    peak_in_flight: usize,
+}
+
+impl Allowance {
+    #[inline]
+    pub fn spent(&self) -> usize {
+        self.spent
+    }
+
+    /// Takes the `cost` of a request, if that is fair to a connection that has `in_flight` already.
+    ///
+    /// A connection that is below its quota may pass it by one request. Otherwise a small quota would shut out costly
+    /// requests altogether.
+    #[inline(always)]
+    pub fn try_take(
+        &mut self,
+        in_flight: usize,
+        cost: usize,
+        rivalry: impl FnOnce() -> Option<Rivalry>,
+    ) -> bool {
+        // While half of the limit is free, nobody has more than is free.
+        if in_flight < self.quota && self.taken + self.spent + cost <= self.size / 2 {
+            self.spent += cost;
+            self.peak_in_flight = self.peak_in_flight.max(in_flight + cost);
+            return true;
+        }
+        self.try_take_when_scarce(in_flight, cost, rivalry())
+    }
+
+    fn try_take_when_scarce(&mut self, in_flight: usize, cost: usize, rivalry: Option<Rivalry>) -> bool {
+        let taken = self.taken + self.spent;
+        // The last place can be used too.
+        let is_within = |times: usize, in_flight: usize| {
+            self.size.checked_sub(taken + cost).is_some_and(|free| in_flight + cost <= times * (free + 1))
+        };
+        let modest = rivalry.filter(|it| it.has_few_connections);
+        let is_fair = (in_flight < self.quota
+            || modest.is_some_and(|it| it.in_flight < taken / (2 * it.holders)))
+            && is_within(TIMES_FREE, in_flight)
+            && rivalry.is_none_or(|it| is_within(TIMES_FREE_FOR_A_HOLDER, it.in_flight));
+        let granted = if is_fair { cost } else { 0 };
+        // The next quota is made from the peak, so it must not show what no quota limits.
+        let peak = (in_flight + granted).min(modest.map_or(usize::MAX, |_| self.quota));
+        self.peak_in_flight = self.peak_in_flight.max(peak);
+        self.spent += granted;
+        self.refused += cost - granted;
+        is_fair
+    }
 }
 
 #[cfg(test)]

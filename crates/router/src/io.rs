@@ -5,9 +5,9 @@
 
 use std::net::SocketAddr;
 
-use types::{Answer, Outcome, Request, Ticket};
+use types::{Outcome, Request, Ticket};
 
-use crate::Goodbye;
+use crate::{Goodbye, Parcel, Verdict};
 
 /// Why a connection ends.
 #[derive(Debug)]
@@ -72,18 +72,18 @@ pub trait DatagramSocket {
 
 /// The queues between one I/O thread and the core, which runs the protocol.
 pub trait CoreQueues {
-    /// Queues an admitted request. Its ticket must come back from `take_answers` exactly once.
-    fn push_request(&mut self, ticket: Ticket, request: &Request<'_>);
+    /// Queues a parcel of admitted requests. Each of their tickets must come back in exactly one verdict.
+    fn push_parcel(&mut self, parcel: Parcel, commands: &[u8]);
 
-    /// Learns that a request was refused, and so will not reach the core. Only a checker needs to know.
+    /// Learns that the request which is being read will have this ticket. Only a checker needs to know.
+    fn note_admission(&mut self, _ticket: Ticket) {}
+
+    /// Learns that it was refused instead, and so will not reach the core.
     fn note_refusal(&mut self, _request: &Request<'_>, _outcome: Outcome) {}
 
-    /// Whether the core is so far behind that no more requests should be admitted.
-    fn is_full(&self) -> bool;
+    /// Hands the queued parcels to the core.
+    fn flush_parcels(&mut self);
 
-    /// Hands the queued requests to the core.
-    fn flush_requests(&mut self);
-
-    /// Shows `handle` the answers that are waiting.
-    fn take_answers(&mut self, handle: impl FnMut(Ticket, Answer<'_>));
+    /// Shows `handle` the verdicts that are waiting, each with its results.
+    fn take_verdicts(&mut self, handle: impl FnMut(Verdict, &[u8]));
 }

@@ -8,18 +8,19 @@
 //!
 //! ```text
 //!                      one for each I/O thread               on the core thread
-//! gateways <--streams-->  +----------+ --requests--> queue --> the protocol
-//!          <-datagrams->  | Sessions | <--answers--- queue <--
+//! gateways <--streams-->  +----------+ --parcels---> queue --> the protocol
+//!          <-datagrams->  | Sessions | <--verdicts-- queue <--
 //!                         +----------+ <-- quotas, send windows, heartbeat -- Controller
 //! ```
 //!
-//! A request's `connection` checks that it is allowed and valid, and charges its cost to its shard's `in_flight_limit`.
-//! It goes to the core with one of the `tickets`, which says where the answer belongs. The answer frees that cost, and
+//! A request's `admission` checks that it is allowed and valid, and charges its cost to its shard's `in_flight_limit`.
+//! The `packer` adds it to that shard's `parcel`, and remembers where the answer belongs. The answer frees that cost, and
 //! waits in the `response_batch` for the others of its message.
 //!
-//! On the core thread, a [`Forwarder`] sends each admitted request to a replica of its shard, and sends it again if that
+//! On the core thread, a [`Forwarder`] sends each parcel to a replica of its shard, and sends it again if that
 //! replica fails. A [`Process`] joins it to the node's own replica, if there is one.
 
+mod admission;
 mod config;
 mod connection;
 mod connection_limits;
@@ -31,15 +32,15 @@ mod id_share;
 mod in_flight_limit;
 pub mod io;
 mod members;
+mod packer;
+mod parcel;
 mod path;
 mod process;
 mod quota_controller;
 mod response_batch;
 mod send_window;
 mod sessions;
-mod shard_costs;
 mod shared;
-mod tickets;
 
 pub use config::{ConnectionLimits, RouterConfig};
 pub use connection::Goodbye;
@@ -47,9 +48,10 @@ pub use connection_limits::{Admitted, Caller, Permissions};
 pub use controller::Controller;
 pub use forwarding::{Forwarder, ForwarderConfig, ForwarderCounters, ForwarderStatus};
 pub use members::Aftermath;
+pub use packer::{MAX_CONNECTIONS_PER_THREAD, MAX_IO_THREADS, io_thread_of};
+pub use parcel::{Bundle, Parcel, Verdict};
 pub use path::Path;
 pub use process::Process;
 pub use send_window::SendWindows;
 pub use sessions::Sessions;
 pub use shared::{RouterStats, Shared};
-pub use tickets::{MAX_CONNECTIONS_PER_THREAD, MAX_IO_THREADS, io_thread_of, shard_of};

@@ -5,12 +5,10 @@
 use protocol::transport::datagram::Header;
 use protocol::{Action, CallId, Config, Node, Now, PeerRequest};
 use types::planted::Bug;
-use types::{
-    Answer, Grid, Kind, Malformed, MemberId, Moment, NodeId, Request, RequestId, ShardId, ShardMap, Ticket,
-};
+use types::{Grid, Kind, Malformed, MemberId, Moment, NodeId, Request, RequestId, ShardId, ShardMap, Ticket};
 
 use crate::members::{Aftermath, Members};
-use crate::{Controller, Forwarder, ForwarderConfig};
+use crate::{Controller, Forwarder, ForwarderConfig, Parcel, Verdict};
 
 /// The core of a node, of a spare, or of a router that runs on its own. It does no I/O.
 ///
@@ -138,8 +136,12 @@ impl Process {
         self.members.iter_mut().for_each(|members| members.set_datagram_bytes(peer, bytes));
     }
 
-    /// Takes a gateway's request for `shard`. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).
-    #[inline]
+    /// Takes gateways' requests. Each of their tickets comes back exactly once, from [`poll_verdicts`](Self::poll_verdicts).
+    pub fn handle_parcel(&mut self, parcel: Parcel, commands: &[u8]) {
+        self.forwarder.handle_parcel(parcel, commands);
+    }
+
+    /// Takes a request of the process's own, as a parcel by itself.
     pub fn handle_request(&mut self, shard: ShardId, ticket: Ticket, request: Request<'_>) {
         self.forwarder.handle_request(shard, ticket, request);
     }
@@ -240,9 +242,9 @@ impl Process {
         protocol::Timing::new(&self.config.settings, &self.config.tuning)
     }
 
-    /// Hands over every answer that is ready.
-    pub fn poll_answers(&mut self, sink: impl FnMut(Ticket, Answer<'_>)) {
-        self.forwarder.poll_answers(sink);
+    /// Hands over every verdict that is ready, with its results.
+    pub fn poll_verdicts(&mut self, sink: impl FnMut(Verdict, &[u8])) {
+        self.forwarder.poll_verdicts(sink);
     }
 
     /// Whether gateways should send their requests here.

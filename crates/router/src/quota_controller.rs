@@ -278,8 +278,7 @@ mod tests {
         for millis in 0..5_000 {
             for (flooder, held) in held.iter_mut().enumerate() {
                 let granted = in_flight_limit.take(*held, 200 * COST, COST);
-                in_flight_limit.give_back_unused(granted % COST);
-                *held += granted - granted % COST;
+                *held += granted;
                 queue.extend(iter::repeat_n(flooder, granted / COST));
             }
             let answers = SPEED.min(queue.len());

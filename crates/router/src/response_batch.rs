@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use types::gateway::{Outbox, Tag};
-use types::{Answer, Moment};
+use types::{Answer, Moment, Outcome};
 
-/// The requests that a connection brought in one iteration. Their tickets carry its number.
+/// The requests that a connection brought in one iteration. Their origins carry its number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RequestGroup(pub u8);
 
@@ -83,30 +83,31 @@ impl ResponseBatch {
     }
 
     #[inline]
-    pub fn expect(&mut self, group: RequestGroup) {
+    pub fn expect(&mut self, group: RequestGroup, count: u32) {
         let waiting = &mut self.groups[usize::from(group.0)];
-        waiting.requests = waiting.requests.saturating_add(1);
-        waiting.unanswered += 1;
+        waiting.requests = waiting.requests.saturating_add(count);
+        waiting.unanswered += count;
     }
 
     /// Adds the router's own answer, which waits for no other.
-    pub fn refuse(&mut self, now: Moment, tag: Tag, refusal: &Answer<'_>) {
-        self.answers.push(tag, refusal);
+    #[inline]
+    pub fn refuse(&mut self, now: Moment, tag: Tag, outcome: Outcome) {
+        self.answers.push(tag, &Answer::undecided(outcome));
         self.due = Some(now);
     }
 
+    /// Adds answers to requests of one group.
     #[inline]
-    pub fn add(
+    pub fn add<'a>(
         &mut self,
         now: Moment,
         timeout: Duration,
         group: RequestGroup,
-        tag: Tag,
-        answer: &Answer<'_>,
+        answers: impl Iterator<Item = (Tag, Answer<'a>)>,
     ) -> Progress {
         let Waiting { came, requests, ref mut unanswered } = self.groups[usize::from(group.0)];
-        *unanswered = unanswered.checked_sub(1).expect("a ticket is answered once");
-        self.answers.push(tag, answer);
+        let count = self.answers.extend(answers);
+        *unanswered = unanswered.checked_sub(count).expect("a ticket is answered once");
         if *unanswered == 0 {
             self.due = Some(now);
             Progress::Complete { came, requests }
@@ -135,20 +136,23 @@ impl ResponseBatch {
 
 #[cfg(test)]
 mod tests {
-    use types::Outcome;
-
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_nanos(100);
 
-    fn come(response_batch: &mut ResponseBatch, now: u64, count: usize) -> RequestGroup {
+    fn come(response_batch: &mut ResponseBatch, now: u64, count: u32) -> RequestGroup {
         let group = response_batch.group(Moment(now));
-        (0..count).for_each(|_| response_batch.expect(group));
+        response_batch.expect(group, count);
         group
     }
 
     fn answer(response_batch: &mut ResponseBatch, now: u64, group: RequestGroup) -> Progress {
-        response_batch.add(Moment(now), TIMEOUT, group, Tag(0), &Answer::undecided(Outcome::UNKNOWN))
+        response_batch.add(
+            Moment(now),
+            TIMEOUT,
+            group,
+            [(Tag(0), Answer::undecided(Outcome::UNKNOWN))].into_iter(),
+        )
     }
 
     #[test]

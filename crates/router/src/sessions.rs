@@ -1,7 +1,7 @@
 //! One I/O thread's share of the router.
 //!
-//! It works in iterations: take the core's answers, read each stream once, hand the requests to the core, write each
-//! stream once. One read for each, and only so much of any one holder's, means that a flood cannot keep the others waiting.
+//! It works in iterations: send the core's answers, read each stream once, hand the requests to the core, send the router's own
+//! replies. One read for each, and only so much of any one holder's, means that a flood cannot keep the others waiting.
 //!
 //! It speaks only while the core's heartbeat is fresh. A pong, or even a refusal, tells a gateway that the node is
 //! alive, and the gateways of a frozen node must go elsewhere.
@@ -12,15 +12,13 @@ use std::time::Duration;
 
 use types::Moment;
 use types::gateway::MAX_MESSAGE_BYTES;
-use types::planted::Bug;
 
-use crate::connection::{Connection, Intake};
+use crate::admission::Intake;
+use crate::connection::Connection;
 use crate::connection_table::ConnectionTable;
-use crate::id_share::Period;
 use crate::io::{CoreQueues, DatagramSocket, Stream};
-use crate::shard_costs::ShardCosts;
-use crate::shared::{Shared, Tally};
-use crate::tickets::Tickets;
+use crate::packer::Packer;
+use crate::shared::Shared;
 use crate::{Admitted, Path, path};
 
 /// Enough to take in what a pause has left, so that no note on a stream makes those datagrams seem lost.
@@ -37,11 +35,7 @@ pub struct Sessions<S: Stream> {
     io_thread: u8,
     shared: Arc<Shared>,
     connections: ConnectionTable<S>,
-    tickets: Tickets,
-    /// Empty between uses.
-    costs: ShardCosts,
-    /// How many answers of this round are of each shard.
-    answers: ShardCosts,
+    packer: Packer,
     was_serving: bool,
     iteration: u64,
     next_sweep: Moment,
@@ -56,10 +50,8 @@ impl<S: Stream> Sessions<S> {
     pub fn new(io_thread: u8, shared: Arc<Shared>) -> Self {
         Self {
             io_thread,
-            connections: ConnectionTable::new(Arc::clone(&shared)),
-            tickets: Tickets::default(),
-            costs: ShardCosts::new(shared.config.grid),
-            answers: ShardCosts::new(shared.config.grid),
+            connections: ConnectionTable::new(io_thread, Arc::clone(&shared)),
+            packer: Packer::new(io_thread, &shared),
             shared,
             was_serving: false,
             iteration: 0,
@@ -101,18 +93,16 @@ impl<S: Stream> Sessions<S> {
         core: &mut impl CoreQueues,
         socket: &mut impl DatagramSocket,
     ) -> Duration {
-        self.take_answers(now, core);
-        self.connections.mark_overdue_ready(now);
+        self.answer(now, core, socket);
         let serving = self.shared.is_serving();
         if mem::replace(&mut self.was_serving, serving) != serving {
             self.connections.mark_all_ready();
         }
         let has_more_datagrams = self.read_requests(now, core, socket);
-        core.flush_requests();
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.connections.sweep(now);
-            self.connections.bound_memory(self.io_thread);
+            self.connections.bound_memory();
         }
         let has_more_bytes = self.shared.core_is_alive(now) && self.write_answers(now, socket);
         if has_more_bytes || has_more_datagrams {
@@ -124,19 +114,25 @@ impl<S: Stream> Sessions<S> {
         }
     }
 
+    /// The first half of an iteration, which may also run by itself: sends the answers that are ready, and reads nothing.
+    pub fn answer(&mut self, now: Moment, core: &mut impl CoreQueues, socket: &mut impl DatagramSocket) {
+        self.take_answers(now, core);
+        self.connections.mark_overdue_ready(now);
+        if self.connections.any_is_ready() && self.shared.core_is_alive(now) {
+            self.write_answers(now, socket);
+        }
+    }
+
     fn take_answers(&mut self, now: Moment, core: &mut impl CoreQueues) {
-        core.take_answers(|ticket, answer| {
-            let origin = self.tickets.redeem(ticket);
-            self.connections.deliver(now, origin, &answer);
-            if !Bug::LeakCostOfClosedConnection.is_planted()
-                || self.connections.is_open(origin.connection_index)
-            {
-                self.costs.add(origin.shard, origin.cost);
-            }
-            self.answers.add(origin.shard, 1);
+        let outcomes = &self.shared.outcomes[usize::from(self.io_thread)];
+        core.take_verdicts(|verdict, results| {
+            self.packer.redeem(verdict, |shard, origins| {
+                let answers = verdict.answers(results).inspect(|answer| outcomes.count(answer.outcome));
+                let in_flight_limit = &self.shared.in_flight_limits[shard.index()];
+                in_flight_limit.give_back(self.connections.deliver(now, shard, origins, answers));
+                in_flight_limit.count_answers(origins.len());
+            });
         });
-        self.costs.drain(|shard, cost| self.shared.in_flight_limits[shard.index()].give_back(cost));
-        self.answers.drain(|shard, count| self.shared.in_flight_limits[shard.index()].count_answers(count));
     }
 
     /// Returns whether more datagrams may be waiting.
@@ -146,10 +142,7 @@ impl<S: Stream> Sessions<S> {
         core: &mut impl CoreQueues,
         socket: &mut impl DatagramSocket,
     ) -> bool {
-        let (tickets, granted) = (&mut self.tickets, &mut self.costs);
-        let period = Period::at(now, &self.shared.config);
-        let mut intake =
-            Intake { now, period, shared: &self.shared, core, tickets, granted, tally: Tally::default() };
+        let mut intake = Intake::new(now, &self.shared, &mut self.packer, core);
         let mut arrived = 0;
         let has_more = (0..DATAGRAM_READS_IN_AN_ITERATION).all(|_| {
             socket.receive(|from, datagram| {
@@ -176,6 +169,7 @@ impl<S: Stream> Sessions<S> {
             Ok(true)
         });
         self.connections.begin_next_visit_at(first_passed_over.unwrap_or(0));
+        intake.flush();
         self.shared.counters.add(&intake.tally);
         self.shared.counters.datagrams_dropped.add(arrived - intake.tally.datagrams);
         has_more

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use types::histogram::{Histogram, SharedHistogram};
-use types::{AccountId, Moment, ShardId, ShardMap};
+use types::{Moment, Outcome, ShardMap};
 
 use crate::holder::Holders;
 use crate::id_share::Crowding;
@@ -108,6 +108,36 @@ pub struct Tally {
     pub messages: usize,
     pub requests: usize,
     pub datagrams: usize,
+    overloaded: usize,
+    unavailable: usize,
+    forbidden: usize,
+    invalid: usize,
+}
+
+impl Tally {
+    /// Counts an answer of the router's own.
+    #[inline]
+    pub fn count_refusal(&mut self, outcome: Outcome) {
+        *match outcome {
+            Outcome::OVERLOADED => &mut self.overloaded,
+            Outcome::UNAVAILABLE => &mut self.unavailable,
+            Outcome::FORBIDDEN => &mut self.forbidden,
+            _ => &mut self.invalid,
+        } += 1;
+    }
+}
+
+/// How many of the core's answers have had each outcome. Only one I/O thread adds to it.
+#[derive(Debug)]
+#[repr(align(64))]
+pub struct Outcomes([AtomicU64; 256]);
+
+impl Outcomes {
+    #[inline]
+    pub fn count(&self, outcome: Outcome) {
+        let count = &self.0[usize::from(outcome.0)];
+        count.store(count.load(Relaxed).wrapping_add(1), Relaxed);
+    }
 }
 
 impl Counters {
@@ -115,6 +145,10 @@ impl Counters {
         self.messages.add(tally.messages);
         self.requests.add(tally.requests);
         self.datagrams_received.add(tally.datagrams);
+        self.overloaded.add(tally.overloaded);
+        self.unavailable.add(tally.unavailable);
+        self.forbidden.add(tally.forbidden);
+        self.invalid.add(tally.invalid);
     }
 }
 
@@ -134,6 +168,8 @@ pub struct Shared {
     pub(crate) counters: Counters,
     /// By I/O thread, so that they do not contend for one for each message.
     pub(crate) latencies: Vec<SharedHistogram>,
+    /// Likewise.
+    pub(crate) outcomes: Vec<Outcomes>,
     pub(crate) holders: Holders,
     /// The memory of the connections' buffers by I/O thread, as each last counted it.
     pub(crate) buffer_bytes: Vec<Counter>,
@@ -161,6 +197,7 @@ impl Shared {
             ledger_millis: Counter::default(),
             counters: Counters::default(),
             latencies: (0..config.threads).map(|_| SharedHistogram::default()).collect(),
+            outcomes: (0..config.threads).map(|_| Outcomes([const { AtomicU64::new(0) }; _])).collect(),
             holders: Holders::default(),
             buffer_bytes: (0..config.threads).map(|_| Counter::default()).collect(),
             heartbeat: AtomicU64::new(0),
@@ -197,10 +234,9 @@ impl Shared {
         self.is_serving.load(SeqCst)
     }
 
-    /// The account's shard. Until the node has served, nothing is admitted and any shard will do.
-    #[inline]
-    pub(crate) fn shard_for(&self, account: AccountId) -> ShardId {
-        self.shard_map.get().map_or(ShardId(0), |map| map.shard_for(account))
+    /// The shard map by which the node serves, if it does.
+    pub(crate) fn serving(&self) -> Option<&ShardMap> {
+        self.is_serving().then(|| self.shard_map.get())?
     }
 
     pub(crate) fn traffic(&self) -> Traffic {
@@ -217,6 +253,13 @@ impl Shared {
         let (mut sum, none) = Default::default();
         self.latencies.iter().for_each(|one| Histogram::add_growth(&mut sum, &none, &one.snapshot()));
         sum
+    }
+
+    /// How many of the core's answers have had each outcome, by its number.
+    pub fn outcomes(&self) -> Vec<u64> {
+        (0..=usize::from(u8::MAX))
+            .map(|code| self.outcomes.iter().map(|it| it.0[code].load(Relaxed)).sum())
+            .collect()
     }
 
     /// How the router is doing.

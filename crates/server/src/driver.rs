@@ -69,8 +69,6 @@ pub(crate) struct Driver {
     next_look_at_disks: Moment,
     afterward: AfterDrain,
     timings: Timings,
-    /// The answers given, by the number of their outcome.
-    outcomes: Box<[u64; 256]>,
 }
 
 impl Driver {
@@ -95,7 +93,6 @@ impl Driver {
             next_look_at_disks: Moment(0),
             afterward: AfterDrain::Exit,
             timings: Timings::default(),
-            outcomes: Box::new([0; 256]),
         }
     }
 
@@ -138,9 +135,7 @@ impl Driver {
             let Ok(input) = self.outside.inputs.try_recv() else { break };
             self.handle(input)?;
         }
-        self.outside
-            .router
-            .take_requests(|shard, ticket, request| self.process.handle_request(shard, ticket, request));
+        self.outside.router.take_parcels(|parcel, commands| self.process.handle_parcel(parcel, commands));
         let now = self.hear_peers();
         self.watch_disks(now.monotonic);
         let work_until = Instant::now() + LONGEST_WORK.min(self.slot / 8);
@@ -149,12 +144,11 @@ impl Driver {
             self.perform(member, action)?;
         }
         self.send_datagrams();
-        self.process.poll_answers(|ticket, answer| {
-            if ticket.0 >= Ticket::FIRST_INTERNAL.0 {
-                return self.barriers.answer(ticket, &answer);
+        self.process.poll_verdicts(|verdict, results| match verdict.ticket.0 < Ticket::FIRST_INTERNAL.0 {
+            true => self.outside.router.answer(verdict, results),
+            false => {
+                verdict.answers(results).for_each(|answer| self.barriers.answer(verdict.ticket, &answer))
             }
-            self.outcomes[usize::from(answer.outcome.0)] += 1;
-            self.outside.router.answer(ticket, answer);
         });
         self.process.inform(self.outside.router.controller());
         self.outside.router.flush(self.process.shard_map().filter(|_| self.process.is_serving()));
@@ -446,6 +440,7 @@ impl Driver {
 
     fn report(&self, now: Now) -> ProcessReport {
         let witnesses = self.process.members().filter(|node| node.member().replica.is_witness());
+        let outcomes = self.outside.router.outcomes();
         ProcessReport {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             pid: std::process::id(),
@@ -455,9 +450,9 @@ impl Driver {
             status: self.process.replica().map(|replica| replica.status(now)),
             witnesses: witnesses.map(|witness| witness.status(now)).collect(),
             has_room: self.process.has_room(),
-            forwarder: self.process.forwarder().status(),
+            forwarder: self.process.forwarder().status().with_outcomes(&outcomes),
             replayed_commands: self.outside.members.as_ref().map_or(0, Members::replayed_commands),
-            outcomes: self.outcomes.to_vec(),
+            outcomes,
             router: self.outside.router.stats(),
             datagrams: self.outside.datagrams.stats(),
             timings: Timings { answer: self.outside.router.latencies(), ..self.timings.clone() },

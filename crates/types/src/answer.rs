@@ -221,6 +221,8 @@ impl Posting {
     }
 }
 
+/// The size of a result with no flag.
+const PLAIN_RESULT_BYTES: usize = 10;
 const HAS_POSITION: u8 = 1;
 const HAS_PAYLOAD: u8 = 2;
 
@@ -238,7 +240,7 @@ impl Answer<'_> {
     #[inline]
     pub fn encode_result(&self, framed: Position, out: &mut Vec<u8>) {
         let moved = self.position != framed && self.outcome.class() == Class::Decided;
-        let mut head = [0; 10];
+        let mut head = [0; PLAIN_RESULT_BYTES];
         head[0] = self.outcome.0;
         head[1] = (u8::from(moved) * HAS_POSITION) | (u8::from(!self.payload.is_empty()) * HAS_PAYLOAD);
         head[2..].copy_from_slice(&self.balance.to_le_bytes());
@@ -270,6 +272,21 @@ impl<'a> Results<'a> {
     /// What has not been read yet.
     pub fn rest(&self) -> &'a [u8] {
         self.reader.rest()
+    }
+
+    /// Cuts off the results of the next `count` commands, or as many as are whole, and says where the first was framed.
+    pub fn split_off(&mut self, count: u32) -> (Position, &'a [u8]) {
+        let (first, bytes, mut length) = (self.framed, self.rest(), 0);
+        for _ in 0..count {
+            let mut rest = Self::new(first, &bytes[length..]);
+            match rest.rest().first_chunk::<PLAIN_RESULT_BYTES>() {
+                Some([_, 0, ..]) => length += PLAIN_RESULT_BYTES,
+                _ if rest.take().is_ok() => length = bytes.len() - rest.rest().len(),
+                _ => break,
+            }
+        }
+        *self = Self::new(Position { place: first.place + u64::from(count), ..first }, &bytes[length..]);
+        (first, &bytes[..length])
     }
 
     /// The answer to the next command.

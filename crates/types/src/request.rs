@@ -69,7 +69,7 @@ impl<'a> Request<'a> {
 
     /// Nearly all requests are, so admission and the sequencer settle them without a call.
     #[inline(always)]
-    fn is_plain_authorization(&self) -> bool {
+    pub fn is_plain_authorization(&self) -> bool {
         self.kind == Kind::AUTHORIZE && self.payload.is_empty() && self.amount.cast_signed() > 0
     }
 
@@ -234,4 +234,11 @@ impl Ticket {
 
     /// A ticket names the I/O thread that issued it, so a router can have no more threads than this.
     pub const MAX_IO_THREADS: usize = 16;
+
+    /// The ticket of the request that comes `count` places after this one's.
+    #[inline]
+    #[must_use]
+    pub fn after(self, count: u32) -> Self {
+        Self(self.0.wrapping_add(count.into()))
+    }
 }

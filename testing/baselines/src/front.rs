@@ -11,12 +11,12 @@ use anyhow::Context;
 use bytes::Bytes;
 use config::Cluster;
 use crossbeam_channel::Receiver;
-use router::{RouterConfig, SendWindows};
+use router::{RouterConfig, SendWindows, Verdict};
 use serde::{Deserialize, Serialize};
 use server::gateways::{self, RouterHandle};
 use tls::Credentials;
 use tokio::sync::mpsc::UnboundedSender;
-use types::{Answer, NodeId, Outcome, Position, ReplicaId, Results, ShardId, Slot, Ticket};
+use types::{NodeId, Outcome, Position, ReplicaId, Results, ShardId, Slot, Ticket};
 
 /// Both as in a Clockwork node.
 const IN_FLIGHT_LIMIT: usize = 1 << 19;
@@ -94,13 +94,15 @@ impl Front {
         let count = self.partitions.len();
         let mut batches: Vec<_> = iter::repeat_with(Batch::default).take(count).collect();
         let send = |partition: usize, batch| self.partitions[partition].send(batch).expect("no worker ends");
-        router.take_requests(|_, ticket, request| {
-            let partition = (request.account.0 % count as u64) as usize;
-            let batch = &mut batches[partition];
-            batch.tickets.push(ticket);
-            request.encode(&mut batch.commands);
-            if batch.tickets.len() == self.batch_size {
-                send(partition, mem::take(batch));
+        router.take_parcels(|parcel, commands| {
+            for (one, request, bytes) in parcel.unpack(commands) {
+                let partition = (request.account.0 % count as u64) as usize;
+                let batch = &mut batches[partition];
+                batch.tickets.push(one.ticket);
+                batch.commands.extend_from_slice(bytes);
+                if batch.tickets.len() == self.batch_size {
+                    send(partition, mem::take(batch));
+                }
             }
         });
         for (partition, batch) in batches.into_iter().enumerate() {
@@ -112,13 +114,15 @@ impl Front {
 }
 
 fn answer(router: &mut RouterHandle, Finished { tickets, decided }: Finished) {
+    let runs = tickets.chunk_by(|a, b| a.after(1) == *b).map(|run| (run[0], run.len() as u32));
     let Some(Decided { slot, sequencer, results }) = decided else {
-        return tickets
-            .into_iter()
-            .for_each(|ticket| router.answer(ticket, Answer::undecided(Outcome::UNKNOWN)));
+        return runs.for_each(|(ticket, count)| {
+            router.answer(Verdict::undecided(ticket, count, Outcome::UNKNOWN), &[])
+        });
     };
-    let mut results = Results::new(Position::new(slot, ShardId(0), sequencer, 0), &results);
-    for ticket in tickets {
-        router.answer(ticket, results.take().expect("each command has a result"));
+    let mut rest = Results::new(Position::new(slot, ShardId(0), sequencer, 0), &results);
+    for (ticket, count) in runs {
+        let (first, results) = rest.split_off(count);
+        router.answer(Verdict::applied(ticket, count, first), results);
     }
 }

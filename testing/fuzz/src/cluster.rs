@@ -189,7 +189,7 @@ impl Cluster {
         let (now, mut datagram) = (self.now, Vec::new());
         let Some(core) = self.core(me) else { return };
         core.advance(now, || true);
-        core.poll_answers(|_, _| {});
+        core.poll_verdicts(|_, _| {});
         while let Some(to) = self.core(me).and_then(|core| core.poll_datagram(now, &mut datagram)) {
             if let Some(edits) = self.edits_for(Channel::Frames) {
                 datagram = edited(&datagram[..datagram.len() - size_of::<Digest>()], &edits);

@@ -341,17 +341,12 @@ impl Sequencer {
             self.framed_cost -= frame.cost;
             let is_resend = frame.batches[0].was_framed;
             self.resend_window = self.resend_window.filter(|_| is_resend).map(|window| window + frame.cost);
-            let mut first = Position::new(frame.slot, self.shard, self.me, 0);
-            let mut rest = Results::new(first, &frame.results);
+            let mut rest = Results::new(Position::new(frame.slot, self.shard, self.me, 0), &frame.results);
             for queued in frame.batches {
-                let before = rest.rest();
-                for _ in 0..queued.batch.count {
-                    rest.take().expect("the ledger returns a result for each command");
-                }
-                let results = frame.results.slice_ref(&before[..before.len() - rest.rest().len()]);
+                let (first, results) = rest.split_off(queued.batch.count);
+                let results = frame.results.slice_ref(results);
                 cx.counters.applied += u64::from(queued.batch.count);
                 self.end(&queued, Reply::Applied { first, results, was_framed_before: queued.was_framed });
-                first.place += u64::from(queued.batch.count);
             }
         }
     }

@@ -1,43 +1,54 @@
-//! Requests that travel together, and what may be reported of them in the end.
+//! Parcels that travel to a replica together, and what may be reported of them in the end.
 
 use protocol::Reply;
+use smallvec::SmallVec;
 use types::planted::Bug;
-use types::{Answer, Class, Outcome, Request, Requests, Results, Ticket};
+use types::{Outcome, Request, Results};
+
+use crate::parcel::{Bundle, Doubt, Parcel, Verdict};
+
+/// Enough for the batches of a busy router, which need then no memory of their own for the labels.
+type Parcels = SmallVec<[Parcel; 4]>;
 
 /// The requests for one shard that have come since the last batch was cut.
 #[derive(Default)]
 pub struct Filling {
     commands: Vec<u8>,
-    tickets: Vec<Ticket>,
-    cost: usize,
+    parcels: Parcels,
+    count: u32,
+    cost: u32,
 }
 
 impl Filling {
-    pub fn cost(&self) -> usize {
-        self.cost
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
     }
 
-    #[inline]
-    pub fn push(&mut self, ticket: Ticket, request: Request<'_>, cost: usize) {
-        request.encode(&mut self.commands);
-        self.tickets.push(ticket);
-        self.cost += cost;
+    /// Takes as much of a parcel as keeps its cost within `most`, and leaves the rest. A first request always fits.
+    pub fn take_from(&mut self, parcel: &mut Parcel, commands: &mut &[u8], most: usize) {
+        let space = (most as u32).saturating_sub(self.cost);
+        let (part, bytes) = parcel.split_off(commands, self.is_empty().into(), space);
+        if part.count > 0 {
+            self.push(part, bytes);
+        }
+    }
+
+    fn push(&mut self, parcel: Parcel, commands: &[u8]) {
+        self.commands.extend_from_slice(commands);
+        self.parcels.push(parcel);
+        self.count += parcel.count;
+        self.cost += parcel.cost;
     }
 
     /// Makes a batch of them, unless there are none.
     pub fn cut(&mut self) -> Option<Pending> {
-        if self.tickets.is_empty() {
+        if self.is_empty() {
             return None;
         }
-        let next = Self {
-            commands: Vec::with_capacity(self.commands.capacity()),
-            tickets: Vec::with_capacity(self.tickets.capacity()),
-            cost: 0,
-        };
-        let Self { commands, tickets, cost } = std::mem::replace(self, next);
-        let batch =
-            protocol::Batch { attempt: 0, commands: commands.into(), count: tickets.len() as u32, cost };
-        Some(Pending { batch, tickets, may_have_landed: false })
+        let next = Self { commands: Vec::with_capacity(self.commands.len()), ..Self::default() };
+        let Self { commands, parcels, count, cost } = std::mem::replace(self, next);
+        let batch = protocol::Batch { attempt: 0, commands: commands.into(), count, cost: cost as usize };
+        Some(Pending { batch, parcels, may_have_landed: false })
     }
 }
 
@@ -45,62 +56,47 @@ impl Filling {
 pub struct Pending {
     /// Its `attempt` is that of the latest one.
     pub batch: protocol::Batch,
-    tickets: Vec<Ticket>,
+    parcels: Parcels,
     /// Whether an earlier attempt ended in anything but a refusal. That one may have been applied, or may yet be.
     pub may_have_landed: bool,
 }
 
 impl Pending {
-    /// Its reads and its other requests, as batches of their own, if it has both.
-    pub fn part_reads(&self) -> Option<(Self, Self)> {
-        let [mut reads, mut others] = [Filling::default(), Filling::default()];
-        for (request, &ticket) in Requests::new(&self.batch.commands).zip(&self.tickets) {
-            let part = if request.kind.is_read() { &mut reads } else { &mut others };
-            part.push(ticket, request, request.cost());
+    /// The requests that are chosen and the others, as batches of their own, if it has both.
+    pub fn part(&self, mut is_chosen: impl FnMut(&Request<'_>) -> bool) -> Option<(Self, Self)> {
+        let ([mut chosen, mut others], mut read) = ([Filling::default(), Filling::default()], 0);
+        for parcel in &self.parcels {
+            for (one, request, bytes) in parcel.unpack(&self.batch.commands[read..]) {
+                if is_chosen(&request) { &mut chosen } else { &mut others }.push(one, bytes);
+                read += bytes.len();
+            }
         }
         let part =
             |filling: &mut Filling| Some(Self { may_have_landed: self.may_have_landed, ..filling.cut()? });
-        part(&mut reads).zip(part(&mut others))
+        part(&mut chosen).zip(part(&mut others))
     }
-}
 
-/// A batch with the reply that ends it.
-pub struct Ended(pub Pending, pub Reply);
-
-impl Ended {
-    /// Gives each request its answer. A refusal stands only if no other attempt can have been applied (Rule 13).
-    pub fn answer(self, mut give: impl FnMut(Ticket, Answer<'_>)) {
-        let Self(Pending { tickets, may_have_landed, .. }, reply) = self;
-        let may_have_landed = may_have_landed && !Bug::RefuseAfterLostAttempt.is_planted();
-        let unknown = Answer::undecided(Outcome::UNKNOWN);
-        match reply {
-            Reply::Undecided(outcome) => {
-                let answer = if may_have_landed { unknown } else { Answer::undecided(outcome) };
-                tickets.into_iter().for_each(|ticket| give(ticket, answer));
+    /// Gives each parcel its verdict. A refusal stands only if no other attempt can have been applied (Rule 13).
+    pub fn end(self, reply: &Reply, verdicts: &mut Bundle<Verdict>) {
+        let (mut results, otherwise, doubt) = match *reply {
+            Reply::Undecided(outcome) => (Results::new(Default::default(), &[]), outcome, Doubt::None),
+            Reply::Applied { first, ref results, was_framed_before } => {
+                let doubt = if was_framed_before { Doubt::IfForgotten } else { Doubt::None };
+                (Results::new(first, results), Outcome::UNKNOWN, doubt)
             }
-            Reply::Applied { first, results, was_framed_before } => {
-                // A sequencer's earlier frame came before this one or never, so the ledger would have recognized the
-                // retry, unless the horizon has passed it since. For a late request, that is the horizon passing the archive's end.
-                let is_in_doubt = |answer: &Answer| {
-                    let is_forgotten = matches!(answer.outcome, Outcome::TOO_OLD | Outcome::ARCHIVE_BEHIND);
-                    answer.outcome.class() == Class::Refused
-                        && (may_have_landed || (was_framed_before && is_forgotten))
-                };
-                let mut results = Results::new(first, &results);
-                for ticket in tickets {
-                    give(
-                        ticket,
-                        results.take().ok().filter(|answer| !is_in_doubt(answer)).unwrap_or(unknown),
-                    );
-                }
-            }
+        };
+        let may_have_landed = self.may_have_landed && !Bug::RefuseAfterLostAttempt.is_planted();
+        let doubt = if may_have_landed { Doubt::MayHaveLanded } else { doubt };
+        for Parcel { ticket, count, .. } in self.parcels {
+            let (first, results) = results.split_off(count);
+            verdicts.push(Verdict { ticket, count, first, otherwise, doubt }, results);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use types::{AccountId, Kind, Position, RequestId};
+    use types::{AccountId, Answer, Kind, Position, RequestId, ShardId, Ticket};
 
     use super::*;
 
@@ -108,12 +104,13 @@ mod tests {
         let (mut filling, mut results, first) = (Filling::default(), Vec::new(), Position::default());
         let request =
             Request { kind: Kind::REVERSE, id: RequestId(1), account: AccountId(1), amount: 0, payload: &[] };
-        filling.push(Ticket(0), request, 1);
+        filling.push(Parcel::of(ShardId(0), Ticket(0), &request), &[]);
         Answer::undecided(outcome).encode_result(first, &mut results);
-        let (reply, mut reported) =
-            (Reply::Applied { first, results: results.into(), was_framed_before }, None);
-        Ended(filling.cut().unwrap(), reply).answer(|_, answer| reported = Some(answer.outcome));
-        reported.unwrap()
+        let (mut verdicts, mut reported) = (Bundle::default(), Vec::new());
+        let reply = Reply::Applied { first, results: results.into(), was_framed_before };
+        filling.cut().unwrap().end(&reply, &mut verdicts);
+        verdicts.drain(|verdict, results| reported.extend(verdict.answers(results).map(|it| it.outcome)));
+        reported[0]
     }
 
     #[test]

@@ -25,14 +25,14 @@ use protocol::transport::session::{DialId, SessionHeader};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
 use serde::{Deserialize, Serialize};
 use types::{
-    Answer, Class, Digest, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Schedule, Settings,
+    Class, Digest, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Requests, Schedule, Settings,
     ShardId, ShardMap, Ticket, TopSenders, Tuning, UnixTime,
 };
 
-use self::batch::Ended;
 use self::route::Route;
 use self::turns::Turns;
 use crate::id_share::Crowd;
+use crate::{Bundle, Parcel, Verdict};
 
 /// What a router is told once, at its start.
 #[derive(Clone, Debug)]
@@ -85,6 +85,21 @@ pub struct ForwarderStatus {
     pub counters: ForwarderCounters,
 }
 
+impl ForwarderStatus {
+    /// Adds the [counts of answers](crate::Shared::outcomes), which only the I/O threads look at.
+    #[must_use]
+    pub fn with_outcomes(mut self, outcomes: &[u64]) -> Self {
+        for (outcome, count) in (0..=u8::MAX).map(Outcome).zip(outcomes) {
+            *match outcome.class() {
+                Class::Decided => &mut self.counters.decided,
+                Class::Refused => &mut self.counters.refused,
+                Class::Unknown => &mut self.counters.unknown,
+            } += count;
+        }
+        self
+    }
+}
+
 /// What all routes share.
 struct Context {
     config: ForwarderConfig,
@@ -105,7 +120,7 @@ struct Context {
     dials: u64,
     attempts: u64,
     counters: ForwarderCounters,
-    ended: Vec<Ended>,
+    verdicts: Bundle<Verdict>,
 }
 
 impl Context {
@@ -116,6 +131,10 @@ impl Context {
     fn next_dial(&mut self) -> DialId {
         self.dials += 1;
         DialId(Digest(self.config.seed).then(&self.dials.to_le_bytes()).0)
+    }
+
+    fn refuse(&mut self, parcel: Parcel, outcome: Outcome) {
+        self.verdicts.push(Verdict::undecided(parcel.ticket, parcel.count, outcome), &[]);
     }
 
     fn next_attempt(&mut self) -> u64 {
@@ -133,7 +152,6 @@ pub struct Forwarder {
     /// Replicas tell it, as it holds a secret that is in no file of the router's.
     shard_map: Option<ShardMap>,
     routes: Vec<Route>,
-    refused: Vec<(Ticket, Outcome)>,
     /// Where among the active routes the search for the next datagram goes on.
     next_to_poll: usize,
     /// The route that is checked next, and when.
@@ -165,7 +183,7 @@ impl Forwarder {
             dials: 0,
             attempts: 0,
             counters: ForwarderCounters::default(),
-            ended: Vec::new(),
+            verdicts: Bundle::default(),
             config,
         };
         let ForwarderConfig { grid, me, .. } = cx.config;
@@ -181,7 +199,6 @@ impl Forwarder {
             clock: AwakeClock::new(now.monotonic),
             schedule: Schedule::new(timing.slot, 0),
             shard_map: None,
-            refused: Vec::new(),
             next_to_poll: 0,
             next_check: (0, cx.awake),
             is_starting: grid.is_entry_point(me),
@@ -226,16 +243,26 @@ impl Forwarder {
         self.routes[shard.index()].set_own_senders(&mut self.cx, senders.nonempty());
     }
 
-    /// Takes a request for `shard`. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).
-    #[inline]
+    /// Takes encoded requests. Each of their tickets comes back exactly once, from [`poll_verdicts`](Self::poll_verdicts).
+    pub fn handle_parcel(&mut self, parcel: Parcel, commands: &[u8]) {
+        let (route, oldest) = (&mut self.routes[parcel.shard.index()], self.oldest_id_millis);
+        let is_too_old = |it: Request| it.id.millis() < oldest && it.takes_id_memory() && !it.kind.is_late();
+        if oldest == 0 || !Requests::new(commands).any(is_too_old) {
+            return route.accept(&mut self.cx, parcel, commands);
+        }
+        for (one, request, bytes) in parcel.unpack(commands) {
+            match is_too_old(request) {
+                true => self.cx.refuse(one, Outcome::TOO_OLD),
+                false => route.accept(&mut self.cx, one, bytes),
+            }
+        }
+    }
+
+    /// Takes one request, as a parcel by itself.
     pub fn handle_request(&mut self, shard: ShardId, ticket: Ticket, request: Request<'_>) {
-        if request.id.millis() < self.oldest_id_millis && request.takes_id_memory() && !request.kind.is_late()
-        {
-            return self.refused.push((ticket, Outcome::TOO_OLD));
-        }
-        if let Err(refusal) = self.routes[shard.index()].accept(&mut self.cx, ticket, request) {
-            self.refused.push((ticket, refusal));
-        }
+        let mut command = Vec::new();
+        request.encode(&mut command);
+        self.handle_parcel(Parcel::of(shard, ticket, &request), &command);
     }
 
     /// Takes a datagram from a replica.
@@ -383,19 +410,9 @@ impl Forwarder {
         None
     }
 
-    /// Hands over every answer that is ready.
-    pub fn poll_answers(&mut self, mut sink: impl FnMut(Ticket, Answer<'_>)) {
-        let counters = &mut self.cx.counters;
-        let mut give = |ticket, answer: Answer<'_>| {
-            match answer.outcome.class() {
-                Class::Decided => counters.decided += 1,
-                Class::Refused => counters.refused += 1,
-                Class::Unknown => counters.unknown += 1,
-            }
-            sink(ticket, answer);
-        };
-        self.cx.ended.drain(..).for_each(|ended| ended.answer(&mut give));
-        self.refused.drain(..).for_each(|(ticket, outcome)| give(ticket, Answer::undecided(outcome)));
+    /// Hands over every verdict that is ready, with its results.
+    pub fn poll_verdicts(&mut self, sink: impl FnMut(Verdict, &[u8])) {
+        self.cx.verdicts.drain(sink);
     }
 
     /// Whether it can get requests decided for some shard.
@@ -482,8 +499,8 @@ mod tests {
         };
         node.handle_request(ShardId(50), Ticket(1), read);
         assert_eq!(dialled(&mut node, 3_000..3_020), own_and_first(11).with(ShardId(50)));
-        node.poll_answers(|_, answer| {
-            panic!("the shard had no time to reply, but the request got {answer:?}")
+        node.poll_verdicts(|verdict, _| {
+            panic!("the shard had no time to reply, but the request got {verdict:?}")
         });
     }
 
@@ -546,7 +563,7 @@ mod tests {
                 let refusal = Reply::Undecided(Outcome::OVERLOADED);
                 node.routes[0].handle_reply(&mut node.cx, ReplicaId(0), batch.attempt, refusal);
             }
-            node.poll_answers(|ticket, _| refused.push(ticket.0));
+            node.poll_verdicts(|verdict, _| refused.push(verdict.ticket.0));
             (batches.iter().map(|it| it.count).collect(), refused)
         };
         assert_eq!(refuse_all(), (vec![3], vec![1]));

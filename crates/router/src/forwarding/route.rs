@@ -14,13 +14,13 @@ use protocol::transport::session::{LONG_DATAGRAMS_LOST, SessionHeader, ShardView
 use protocol::{Now, Reply};
 use types::planted::Bug;
 use types::{
-    Epoch, Malformed, Moment, NodeId, NodeSet, Outcome, ReplicaId, ReplicaSet, Request, ShardId, ShardMap,
-    Ticket, TopSenders,
+    Epoch, Malformed, Moment, NodeId, NodeSet, Outcome, ReplicaId, ReplicaSet, ShardId, ShardMap, TopSenders,
 };
 
 use super::Context;
-use super::batch::{Ended, Filling, Pending};
+use super::batch::{Filling, Pending};
 use super::target::{SessionEnd, Target};
+use crate::Parcel;
 use crate::id_share::Crowd;
 
 pub struct Route {
@@ -237,22 +237,20 @@ impl Route {
         }
     }
 
-    #[inline]
-    pub fn accept(&mut self, cx: &mut Context, ticket: Ticket, request: Request<'_>) -> Result<(), Outcome> {
+    pub fn accept(&mut self, cx: &mut Context, mut parcel: Parcel, mut commands: &[u8]) {
         self.activate(cx);
         if self.is_unavailable(cx) {
-            return Err(Outcome::UNAVAILABLE);
+            return cx.refuse(parcel, Outcome::UNAVAILABLE);
         }
         if self.cost >= cx.route_limit {
-            return Err(Outcome::OVERLOADED);
+            return cx.refuse(parcel, Outcome::OVERLOADED);
         }
-        let cost = request.cost();
-        if self.filling.cost() + cost > cx.batch_cost {
+        self.cost += parcel.cost as usize;
+        self.filling.take_from(&mut parcel, &mut commands, cx.batch_cost);
+        while parcel.count > 0 {
             self.queue.extend(self.filling.cut());
+            self.filling.take_from(&mut parcel, &mut commands, cx.batch_cost);
         }
-        self.filling.push(ticket, request, cost);
-        self.cost += cost;
-        Ok(())
     }
 
     fn is_usable(&self, cx: &Context, target: &Target) -> bool {
@@ -338,7 +336,9 @@ impl Route {
                 self.resend(cx, pending);
             }
             // A replica whose feed is full takes reads, but refuses a whole batch for one payment in it.
-            Reply::Undecided(Outcome::OVERLOADED) if let Some((reads, others)) = pending.part_reads() => {
+            Reply::Undecided(Outcome::OVERLOADED)
+                if let Some((reads, others)) = pending.part(|it| it.kind.is_read()) =>
+            {
                 self.resend(cx, reads);
                 self.end(cx, others, reply);
             }
@@ -355,7 +355,7 @@ impl Route {
 
     fn end(&mut self, cx: &mut Context, pending: Pending, reply: Reply) {
         self.cost -= pending.batch.cost;
-        cx.ended.push(Ended(pending, reply));
+        pending.end(&reply, &mut cx.verdicts);
     }
 
     /// An unanswered attempt is not a refused one (Rule 13): the replica may have taken it, or may yet.
@@ -406,7 +406,7 @@ impl Route {
 
     /// Whether it sends in this tick. A full batch is worth its datagrams, and needs no turn.
     fn takes_turn(&self, cx: &mut Context) -> bool {
-        !self.queue.is_empty() || (self.filling.cost() > 0 && cx.turns.take(self.shard))
+        !self.queue.is_empty() || (!self.filling.is_empty() && cx.turns.take(self.shard))
     }
 
     /// A member that drains or is changing epoch still answers what it has taken, so it gets time to do so. A silent one

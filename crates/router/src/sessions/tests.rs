@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use types::gateway::{Outbox, STREAM_ONLY_VERSION, Tag, ToNode};
-use types::{AccountId, Answer, ClusterId, Grid, Kind, NodeId, Request, RequestId, Ticket};
+use types::{AccountId, ClusterId, Grid, Kind, NodeId, Request, RequestId};
 
 use super::*;
 use crate::io::{Cipher, End};
-use crate::{Caller, ConnectionLimits, Goodbye, Permissions, RouterConfig, SendWindows};
+use crate::{Caller, ConnectionLimits, Goodbye, Parcel, Permissions, RouterConfig, SendWindows, Verdict};
 
 const CLUSTER: ClusterId = ClusterId(7);
 
@@ -83,15 +83,11 @@ impl DatagramSocket for Nothing {
 }
 
 impl CoreQueues for Nothing {
-    fn push_request(&mut self, _: Ticket, _: &Request<'_>) {}
+    fn push_parcel(&mut self, _: Parcel, _: &[u8]) {}
 
-    fn is_full(&self) -> bool {
-        false
-    }
+    fn flush_parcels(&mut self) {}
 
-    fn flush_requests(&mut self) {}
-
-    fn take_answers(&mut self, _: impl FnMut(Ticket, Answer<'_>)) {}
+    fn take_verdicts(&mut self, _: impl FnMut(Verdict, &[u8])) {}
 }
 
 fn sessions(limits: ConnectionLimits) -> Sessions<Repeating> {

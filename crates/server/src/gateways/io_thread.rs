@@ -13,11 +13,11 @@ use crossbeam_channel::Receiver;
 use mio::{Events, Poll, Token};
 use net::Wakeup;
 use router::io::CoreQueues;
-use router::{Admitted, Sessions};
-use types::{Answer, Moment, Request, Ticket};
+use router::{Admitted, Parcel, Sessions, Verdict};
+use types::Moment;
 
 use super::Common;
-use super::handoff::{BatchReceiver, BatchSender};
+use super::handoff::{BundleReceiver, BundleSender};
 use super::socket::Socket;
 use super::stream::TlsStream;
 
@@ -26,31 +26,25 @@ const LONGEST_REST: Duration = Duration::from_micros(500);
 
 /// An I/O thread's ends of its queues to and from the core.
 pub struct Queues {
-    pub requests: BatchSender,
-    pub answers: BatchReceiver,
+    pub requests: BundleSender<Parcel>,
+    pub answers: BundleReceiver<Verdict>,
     pub wake_core: Arc<dyn Fn() + Send + Sync>,
 }
 
 impl CoreQueues for Queues {
-    #[inline]
-    fn push_request(&mut self, ticket: Ticket, request: &Request<'_>) {
-        self.requests.push(ticket, request);
+    fn push_parcel(&mut self, parcel: Parcel, commands: &[u8]) {
+        self.requests.push(parcel, commands);
     }
 
-    #[inline]
-    fn is_full(&self) -> bool {
-        self.requests.is_full()
-    }
-
-    fn flush_requests(&mut self) {
+    fn flush_parcels(&mut self) {
         if self.requests.flush() && self.requests.is_filling_up() {
             (self.wake_core)();
         }
     }
 
     #[inline]
-    fn take_answers(&mut self, mut handle: impl FnMut(Ticket, Answer<'_>)) {
-        self.answers.take(|batch| batch.for_each(&mut handle));
+    fn take_verdicts(&mut self, handle: impl FnMut(Verdict, &[u8])) {
+        self.answers.take(handle);
     }
 }
 

@@ -24,12 +24,14 @@ use std::time::{Duration, Instant};
 
 use net::metrics::Histogram;
 use net::{HandshakeQueue, HandshakeQueueLimits, RoleQuotas, Wakeup, descriptor_limit};
-use router::{ConnectionLimits, Controller, MAX_IO_THREADS, RouterConfig, RouterStats, Shared};
+use router::{
+    ConnectionLimits, Controller, MAX_IO_THREADS, Parcel, RouterConfig, RouterStats, Shared, Verdict,
+};
 use tls::Credentials;
-use types::{Answer, Moment, Request, ShardId, ShardMap, Ticket};
+use types::{Moment, ShardMap};
 
 use self::acceptor::{Acceptor, IoThreadInbox};
-use self::handoff::{BatchReceiver, BatchSender};
+use self::handoff::{BundleReceiver, BundleSender};
 use self::io_thread::{IoThread, Queues};
 
 /// New connections that may wait for one I/O thread. More wait in the listener's backlog.
@@ -164,25 +166,25 @@ pub struct RouterHandle {
 
 #[derive(Debug)]
 struct IoThreadChannels {
-    requests: BatchReceiver,
-    answers: BatchSender,
+    requests: BundleReceiver<Parcel>,
+    answers: BundleSender<Verdict>,
     wakeup: Arc<Wakeup>,
 }
 
 impl RouterHandle {
-    /// Passes on the requests that have been admitted. Each ticket must come back to `answer` exactly once.
-    pub fn take_requests(&mut self, mut sink: impl FnMut(ShardId, Ticket, Request<'_>)) {
-        for io_thread in &self.io_threads {
-            io_thread.requests.take(|batch| {
-                batch.for_each(|ticket, request| sink(router::shard_of(ticket), ticket, request))
-            });
-        }
+    /// Passes on the requests that have been admitted. Each of their tickets must come back to `answer` exactly once.
+    pub fn take_parcels(&mut self, mut sink: impl FnMut(Parcel, &[u8])) {
+        self.io_threads.iter().for_each(|io_thread| io_thread.requests.take(&mut sink));
     }
 
-    /// Keeps an answer for the next `flush`.
-    #[inline]
-    pub fn answer(&mut self, ticket: Ticket, answer: Answer<'_>) {
-        self.io_threads[router::io_thread_of(ticket)].answers.push(ticket, &answer);
+    /// Keeps a verdict and its results for the next `flush`.
+    pub fn answer(&mut self, verdict: Verdict, results: &[u8]) {
+        self.io_threads[router::io_thread_of(verdict.ticket)].answers.push(verdict, results);
+    }
+
+    /// How many of those answers have had each outcome, by its number.
+    pub fn outcomes(&self) -> Vec<u64> {
+        self.common.shared.outcomes()
     }
 
     /// What sets the limits of its I/O threads.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use client::Endpoints;
 use clockwork_server::gateways::{Limits, RouterHandle, open_with_limits};
-use router::{RouterConfig, RouterStats, SendWindows};
+use router::{RouterConfig, RouterStats, SendWindows, Verdict};
 use rustls::ClientConnection;
 use tls::Credentials;
 pub use tls::fixture::{CLUSTER, GRID};
@@ -56,17 +56,20 @@ impl Core {
         if self.is_frozen {
             return;
         }
-        self.router.take_requests(|_, ticket, request| {
-            request.encode(&mut self.seen);
-            if self.stalled != Some(request.account) {
-                self.in_flight.push_back((ticket, request.kind, request.amount));
-            }
+        self.router.take_parcels(|parcel, commands| {
+            self.seen.extend_from_slice(commands);
+            let unstalled =
+                parcel.unpack(commands).filter(|(_, request, _)| self.stalled != Some(request.account));
+            self.in_flight
+                .extend(unstalled.map(|(one, request, _)| (one.ticket, request.kind, request.amount)));
         });
         while let Some((ticket, kind, amount)) = self.in_flight.pop_front_if(|_| self.is_answering) {
             let payload = &[0; 4096][..if kind == Kind::READ_PROFILE { amount as usize } else { 0 }];
             let position = Position { slot: Slot(1), place: amount };
-            self.router
-                .answer(ticket, Answer { outcome: Outcome::OK, position, balance: amount as i64, payload });
+            let mut result = Vec::new();
+            Answer { outcome: Outcome::OK, position, balance: amount as i64, payload }
+                .encode_result(position, &mut result);
+            self.router.answer(Verdict::applied(ticket, 1, position), &result);
         }
         self.router.flush(self.is_serving.then_some(self.shard_map));
     }

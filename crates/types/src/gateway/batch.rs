@@ -10,7 +10,7 @@ use crate::{Answer, Malformed, Outcome, Position, Reader, Request, Slot};
 pub struct Tag(pub u32);
 
 /// What a batch can contain: requests or answers.
-pub trait Item<'a>: Sized {
+pub trait Item<'a>: Copy {
     /// The type of the message that carries such items.
     const MESSAGE: u8;
 

@@ -6,9 +6,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 
 use client::ConnectionId;
-use router::Goodbye;
 use router::io::{Cipher, CoreQueues, DatagramSocket, End, Stream};
-use types::{Answer, Outcome, Request, Ticket};
+use router::{Bundle, Goodbye, Parcel, Verdict};
+use types::{Outcome, Request, Ticket};
 
 use crate::workload::Ask;
 
@@ -34,7 +34,8 @@ pub enum Output {
     Closed(Line),
     Datagram(SocketAddr, Vec<u8>),
     /// With the gateway that sent it.
-    Admitted(u32, Ticket, Ask),
+    Admitted(u32, Ticket),
+    Parcel(Parcel, Vec<u8>),
     Refused(u32, Ask, Outcome),
 }
 
@@ -179,24 +180,23 @@ impl DatagramSocket for PlainSocket {
 
 pub struct PlainQueues {
     outputs: SharedOutputs,
-    /// Each with its payload.
-    answers: Vec<(Ticket, Answer<'static>, Vec<u8>)>,
+    pub verdicts: Bundle<Verdict>,
 }
 
 impl PlainQueues {
     pub fn new(outputs: SharedOutputs) -> Self {
-        Self { outputs, answers: Vec::new() }
-    }
-
-    pub fn push_answer(&mut self, ticket: Ticket, answer: Answer<'_>) {
-        self.answers.push((ticket, Answer { payload: &[], ..answer }, answer.payload.to_vec()));
+        Self { outputs, verdicts: Bundle::default() }
     }
 }
 
 impl CoreQueues for PlainQueues {
-    fn push_request(&mut self, ticket: Ticket, request: &Request<'_>) {
+    fn push_parcel(&mut self, parcel: Parcel, commands: &[u8]) {
+        self.outputs.borrow_mut().all.push(Output::Parcel(parcel, commands.to_vec()));
+    }
+
+    fn note_admission(&mut self, ticket: Ticket) {
         let Outputs { all, gateway } = &mut *self.outputs.borrow_mut();
-        all.push(Output::Admitted(*gateway, ticket, (*request).into()));
+        all.push(Output::Admitted(*gateway, ticket));
     }
 
     fn note_refusal(&mut self, request: &Request<'_>, outcome: Outcome) {
@@ -204,15 +204,9 @@ impl CoreQueues for PlainQueues {
         all.push(Output::Refused(*gateway, (*request).into(), outcome));
     }
 
-    fn is_full(&self) -> bool {
-        false
-    }
+    fn flush_parcels(&mut self) {}
 
-    fn flush_requests(&mut self) {}
-
-    fn take_answers(&mut self, mut handle: impl FnMut(Ticket, Answer<'_>)) {
-        for (ticket, answer, payload) in self.answers.drain(..) {
-            handle(ticket, Answer { payload: &payload, ..answer });
-        }
+    fn take_verdicts(&mut self, handle: impl FnMut(Verdict, &[u8])) {
+        self.verdicts.drain(handle);
     }
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use router::{
-    Caller, ConnectionLimits, Controller, Path, Permissions, RouterConfig, RouterStats, Sessions, Shared,
+    Caller, ConnectionLimits, Controller, Parcel, Path, Permissions, RouterConfig, RouterStats, Sessions,
+    Shared,
 };
 use types::{Answer, Moment, NodeId, Outcome, ShardId, Ticket};
 
@@ -50,8 +51,10 @@ pub struct Router {
     lines: BTreeMap<Line, (usize, usize)>,
     /// The cost of the requests that were admitted and have not been answered.
     in_flight: u64,
-    /// What the core has yet to answer. The core's ticket is the attempt's number in the history, and leads to the sessions'.
-    tickets: BTreeMap<usize, Option<Ticket>>,
+    /// By ticket, the gateway of each request that is on its way to the core.
+    senders: BTreeMap<u64, u32>,
+    /// By ticket, the number in the history of each attempt that the core has yet to answer.
+    tickets: BTreeMap<u64, usize>,
     /// When the sessions must advance again.
     pub due: Duration,
 }
@@ -85,6 +88,7 @@ impl Router {
             outputs,
             lines: BTreeMap::new(),
             in_flight: 0,
+            senders: BTreeMap::new(),
             tickets: BTreeMap::new(),
             due: Duration::MAX,
         }
@@ -207,11 +211,14 @@ impl World {
                 self.fingerprint = self.fingerprint.then(&datagram);
                 self.send_datagram_to_gateway(pid.node, to, datagram);
             }
-            Output::Admitted(gateway, ticket, ask) => {
+            Output::Admitted(gateway, ticket) => {
+                _ = self.running(pid).router.senders.insert(ticket.0, gateway)
+            }
+            Output::Parcel(parcel, commands) => {
                 let at = self.now + self.parameters.request_path.handoff;
                 let process = self.running(pid);
-                process.router.in_flight += ask.wrapped(|request| request.cost()) as u64;
-                process.inbox.add(at, Input::Admitted(gateway, ticket, Box::new(ask)));
+                process.router.in_flight += u64::from(parcel.cost);
+                process.inbox.add(at, Input::Parcel(parcel, commands));
             }
             Output::Refused(gateway, ask, outcome) => {
                 if outcome == Outcome::OVERLOADED {
@@ -230,30 +237,34 @@ impl World {
         if self.running(pid).core.shard_map().is_none() {
             return self.record_refusal(pid.node, u32::MAX, ask, Outcome::UNAVAILABLE);
         }
-        self.hand_to_core(pid, u32::MAX, None, &ask);
+        let number = self.checker.at_nodes.begin(self.now, u32::MAX, ask.clone());
+        let (process, ticket) = (self.running(pid), Ticket::FIRST_INTERNAL.after(number as u32));
+        process.router.tickets.insert(ticket.0, number);
+        ask.wrapped(|request| process.core.handle_request(shard, ticket, request));
         Ok(())
     }
 
     /// A request can stall for good, so its answer cannot be left to show that.
     pub(super) fn check_unanswered(&self) -> Step {
         for process in self.hosts.iter().flat_map(|host| &host.process) {
-            for &ticket in process.router.tickets.keys() {
+            for &number in process.router.tickets.values() {
                 self.checker.demand_unhindered(
                     self.now,
                     process.pid.node,
-                    &self.checker.at_nodes.attempts()[ticket],
+                    &self.checker.at_nodes.attempts()[number],
                 )?;
             }
         }
         Ok(())
     }
 
-    pub(super) fn hand_to_core(&mut self, pid: Pid, gateway: u32, ticket: Option<Ticket>, ask: &Ask) {
-        let number = self.checker.at_nodes.begin(self.now, gateway, ask.clone());
-        let shard = ticket.map_or(self.checker.at_nodes.attempts()[number].shard, router::shard_of);
-        let process = self.running(pid);
-        process.router.tickets.insert(number, ticket);
-        ask.wrapped(|request| process.core.handle_request(shard, Ticket(number as u64), request));
+    pub(super) fn hand_to_core(&mut self, pid: Pid, parcel: Parcel, commands: &[u8]) {
+        for (Parcel { ticket, .. }, request, _) in parcel.unpack(commands) {
+            let gateway = self.running(pid).router.senders.remove(&ticket.0).expect("it was admitted");
+            let number = self.checker.at_nodes.begin(self.now, gateway, request.into());
+            self.running(pid).router.tickets.insert(ticket.0, number);
+        }
+        self.running(pid).core.handle_parcel(parcel, commands);
     }
 
     fn record_refusal(&mut self, node: NodeId, gateway: u32, ask: Ask, outcome: Outcome) -> Step {
@@ -265,26 +276,33 @@ impl World {
     pub(super) fn give_answers(&mut self, pid: Pid) -> Step {
         let (node, monotonic) = (pid.node, self.hosts[pid.node].clock.monotonic(self.now));
         let process = self.hosts[node].process.as_mut().expect("it is this process's iteration");
-        let (mut numbers, mut verdict) = (Vec::new(), Ok(()));
+        let (mut numbers, mut step) = (Vec::new(), Ok(()));
         let (router, history, now) = (&mut process.router, &mut self.checker.at_nodes, self.now);
-        let mut give = |number: usize, answer: Answer| {
-            let Some(ticket) = router.tickets.remove(&number) else {
+        let mut give = |ticket: Ticket, answer: Answer| {
+            let Some(number) = router.tickets.remove(&ticket.0) else {
                 fail!(AnsweredOnce, "{node:?} does not owe {answer:?}");
             };
             let attempt = history.end(now, number, Some(node), answer)?;
-            if let Some(ticket) = ticket {
+            if ticket.0 < Ticket::FIRST_INTERNAL.0 {
                 router.in_flight -= attempt.ask.wrapped(|request| request.cost()) as u64;
-                router.io_threads[router::io_thread_of(ticket)].queues.push_answer(ticket, answer);
             }
             numbers.push(number);
             Ok(())
         };
-        process.core.poll_answers(|ticket, answer| {
-            if verdict.is_ok() {
-                verdict = give(ticket.0 as usize, answer);
+        process.core.poll_verdicts(|verdict, results| {
+            if step.is_ok() {
+                step = (0..)
+                    .zip(verdict.answers(results))
+                    .try_for_each(|(index, answer)| give(verdict.ticket.after(index), answer));
+            }
+            if verdict.ticket.0 < Ticket::FIRST_INTERNAL.0 {
+                router.io_threads[router::io_thread_of(verdict.ticket)]
+                    .queues
+                    .verdicts
+                    .push(verdict, results);
             }
         });
-        verdict?;
+        step?;
         let serving = process.core.shard_map().filter(|_| process.core.is_serving());
         process.core.inform(&mut router.controller);
         if router.controller.advance(monotonic, serving) || !numbers.is_empty() {
