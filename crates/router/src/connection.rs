@@ -131,6 +131,12 @@ impl<C: Cipher> Connection<C> {
         Ok(())
     }
 
+    /// Starts to fetch the memory that [`handle_datagram`](Self::handle_datagram) will use.
+    #[inline]
+    pub fn prefetch_input(&self) {
+        self.path.iter().for_each(Path::prefetch_input);
+    }
+
     /// Takes a datagram that anybody may have sent. One that cannot be taken now is as good as lost.
     #[inline]
     pub fn handle_datagram(

@@ -16,7 +16,7 @@ use types::{Answer, Moment, ShardId, cache};
 use crate::admission::Intake;
 use crate::connection::{Connection, too_slow};
 use crate::holder::Holder;
-use crate::io::{CoreQueues, End, Stream};
+use crate::io::{CoreQueues, DatagramSocket, End, Stream};
 use crate::packer::{MAX_CONNECTIONS_PER_THREAD, Origin};
 use crate::path;
 use crate::response_batch::Progress;
@@ -109,6 +109,15 @@ impl<S: Stream> ConnectionTable<S> {
                 self.mark_ready(index);
             }
         }
+    }
+
+    /// Starts to fetch the connections that a batch of datagrams names, and then what those point to.
+    #[inline]
+    pub fn prefetch_input(&self, socket: &mut impl DatagramSocket) {
+        let named = |(_, datagram): (_, &mut [u8])| self.all.get(path::connection_index_of(datagram)?);
+        socket.received().filter_map(named).for_each(types::cache::prefetch);
+        let open = socket.received().filter_map(named).filter_map(|entry| entry.open.as_ref());
+        open.for_each(|(_, connection)| connection.prefetch_input());
     }
 
     /// Hands a datagram to the connection that it names, if there is one.

@@ -48,6 +48,12 @@ pub trait Cipher {
     /// That number.
     fn number(&self) -> u64;
 
+    /// Starts to fetch the memory that `encrypt` will use.
+    fn prefetch_to_encrypt(&self) {}
+
+    /// Starts to fetch the memory that `decrypt` will use.
+    fn prefetch_to_decrypt(&self) {}
+
     /// Appends one datagram that holds the `pieces` to `out`. Returns false, and appends nothing, if the keys are used up.
     fn encrypt(&mut self, pieces: &[&[u8]], out: &mut Vec<u8>) -> bool;
 
@@ -57,8 +63,11 @@ pub trait Cipher {
 
 /// The socket for the datagrams of all of one I/O thread's connections.
 pub trait DatagramSocket {
-    /// Shows `handle` a batch of the datagrams that have arrived, each with its sender. Returns whether more may be waiting.
-    fn receive(&mut self, handle: impl FnMut(SocketAddr, &mut [u8])) -> bool;
+    /// Takes the next batch of the datagrams that have arrived, in place of the last. Returns whether more may be waiting.
+    fn receive(&mut self) -> bool;
+
+    /// The datagrams of that batch, each with its sender.
+    fn received(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])>;
 
     /// Queues the datagram that `write` appends, if it returns true.
     fn push(&mut self, to: SocketAddr, write: impl FnOnce(&mut Vec<u8>) -> bool);

@@ -76,6 +76,12 @@ impl<C: Cipher> Path<C> {
     #[inline]
     pub(crate) fn prefetch(&self) {
         self.channel.prefetch();
+        self.keys.prefetch_to_encrypt();
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_input(&self) {
+        self.keys.prefetch_to_decrypt();
     }
 
     /// Sends `answers`, and whatever the reliable channel has to say.

@@ -213,11 +213,21 @@ impl Process {
         let replicas_deadline = replica.advance(now, has_time);
         self.forwarder.collect_from(replica);
         let forwarders_deadline = self.forwarder.advance(now);
-        // With one shard, nothing is forwarded while the replica here serves, so that needs no wake-up of its own.
-        let is_all_local = self.config.grid.shards == 1 && replica.is_serving();
+        // A forwarder with nothing to forward needs no wake-up of its own.
+        let is_all_local = self.sole_replica().is_some();
         // Nor does a router that gateways are not meant to use, as its pings can leave with the replica's frames.
         let is_unused = !self.config.grid.is_entry_point(self.config.me) && self.forwarder.is_idle();
         if is_all_local || is_unused { replicas_deadline } else { replicas_deadline.min(forwarders_deadline) }
+    }
+
+    /// The replica here, if it serves the only shard, and so takes every request.
+    fn sole_replica(&self) -> Option<&Node> {
+        self.replica().filter(|replica| self.config.grid.shards == 1 && replica.is_serving())
+    }
+
+    /// A request that is handed over after this moment waits for one more slot.
+    pub fn next_intake(&self) -> Moment {
+        self.sole_replica().map_or(self.forwarder.next_tick(), Node::next_tick)
     }
 
     /// Replaces `out` with the next datagram to send, and says where to.

@@ -1,7 +1,7 @@
 //! One I/O thread's share of the router.
 //!
-//! It works in iterations: send the core's answers, read each stream once, hand the requests to the core, send the router's own
-//! replies. One read for each, and only so much of any one holder's, means that a flood cannot keep the others waiting.
+//! It works in iterations: read each stream once, hand the requests to the core, take the core's answers, write each
+//! stream once. One read for each, and only so much of any one holder's, means that a flood cannot keep the others waiting.
 //!
 //! It speaks only while the core's heartbeat is fresh. A pong, or even a refusal, tells a gateway that the node is
 //! alive, and the gateways of a frozen node must go elsewhere.
@@ -93,33 +93,38 @@ impl<S: Stream> Sessions<S> {
         core: &mut impl CoreQueues,
         socket: &mut impl DatagramSocket,
     ) -> Duration {
-        self.answer(now, core, socket);
+        let has_more_datagrams = self.read_requests(now, core, socket);
+        let wait = self.answer(now, core, socket, || true);
+        if has_more_datagrams { Duration::ZERO } else { wait }
+    }
+
+    /// The second half of an iteration, which can also run alone. Returns how long the next may wait.
+    ///
+    /// It asks `has_time` after each system call, and once that says no it leaves the other connections for the next call.
+    pub fn answer(
+        &mut self,
+        now: Moment,
+        core: &mut impl CoreQueues,
+        socket: &mut impl DatagramSocket,
+        has_time: impl FnMut() -> bool,
+    ) -> Duration {
+        self.take_answers(now, core);
+        self.connections.mark_overdue_ready(now);
         let serving = self.shared.is_serving();
         if mem::replace(&mut self.was_serving, serving) != serving {
             self.connections.mark_all_ready();
         }
-        let has_more_datagrams = self.read_requests(now, core, socket);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.connections.sweep(now);
             self.connections.bound_memory();
         }
-        let has_more_bytes = self.shared.core_is_alive(now) && self.write_answers(now, socket);
-        if has_more_bytes || has_more_datagrams {
+        if self.shared.core_is_alive(now) && self.write_answers(now, socket, has_time) {
             Duration::ZERO
         } else if self.connections.any_is_ready() || self.connections.any_is_batching() {
             Self::POLL_EVERY
         } else {
             SWEEP_EVERY
-        }
-    }
-
-    /// The first half of an iteration, which may also run by itself: sends the answers that are ready, and reads nothing.
-    pub fn answer(&mut self, now: Moment, core: &mut impl CoreQueues, socket: &mut impl DatagramSocket) {
-        self.take_answers(now, core);
-        self.connections.mark_overdue_ready(now);
-        if self.connections.any_is_ready() && self.shared.core_is_alive(now) {
-            self.write_answers(now, socket);
         }
     }
 
@@ -135,8 +140,8 @@ impl<S: Stream> Sessions<S> {
         });
     }
 
-    /// Returns whether more datagrams may be waiting.
-    fn read_requests(
+    /// The first half of an iteration. Returns whether more datagrams may be waiting.
+    pub fn read_requests(
         &mut self,
         now: Moment,
         core: &mut impl CoreQueues,
@@ -145,10 +150,15 @@ impl<S: Stream> Sessions<S> {
         let mut intake = Intake::new(now, &self.shared, &mut self.packer, core);
         let mut arrived = 0;
         let has_more = (0..DATAGRAM_READS_IN_AN_ITERATION).all(|_| {
-            socket.receive(|from, datagram| {
+            // A long read may outlast the slot, and then only its end should miss it.
+            intake.flush();
+            let has_more = socket.receive();
+            self.connections.prefetch_input(socket);
+            for (from, datagram) in socket.received() {
                 self.connections.receive(from, datagram, &mut intake);
                 arrived += 1;
-            })
+            }
+            has_more
         });
         self.iteration += 1;
         let (mut place, mut first_passed_over) = (0, None);
@@ -175,16 +185,25 @@ impl<S: Stream> Sessions<S> {
         has_more
     }
 
-    /// Returns whether a stream has more to read.
-    fn write_answers(&mut self, now: Moment, socket: &mut impl DatagramSocket) -> bool {
-        let (mut writes, mut datagrams) = (0, 0);
+    /// Returns whether a connection has more to read or to write.
+    fn write_answers(
+        &mut self,
+        now: Moment,
+        socket: &mut impl DatagramSocket,
+        mut has_time: impl FnMut() -> bool,
+    ) -> bool {
+        let (mut writes, mut datagrams, mut goes_on, mut still_ready) = (0, 0, true, 0);
         self.connections.prefetch_output();
         self.connections.visit_ready(|stream, connection| {
+            if !goes_on {
+                return Ok(true);
+            }
             if stream.is_writable() {
                 let output = connection.output(now, &self.shared, socket);
                 // Datagrams leave first, or a note on the stream would make them seem lost.
                 if socket.is_full() || !output.is_empty() {
                     datagrams += socket.flush();
+                    goes_on = has_time();
                 }
                 if !output.is_empty() {
                     let written = stream.write(output)?;
@@ -192,8 +211,13 @@ impl<S: Stream> Sessions<S> {
                     writes += 1;
                 }
             }
-            Ok(stream.is_readable() && connection.takes_input())
+            let has_input = stream.is_readable() && connection.takes_input();
+            still_ready += usize::from(has_input);
+            Ok(has_input)
         });
+        if !goes_on {
+            self.connections.begin_next_visit_at(still_ready);
+        }
         self.shared.counters.datagrams_sent.add(datagrams + socket.flush());
         self.shared.counters.writes.add(writes);
         self.connections.any_is_ready()

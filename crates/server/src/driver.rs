@@ -150,6 +150,10 @@ impl Driver {
                 verdict.answers(results).for_each(|answer| self.barriers.answer(verdict.ticket, &answer))
             }
         });
+        let (intake, later) = (self.process.next_intake(), self.clock.monotonic());
+        if intake > later {
+            self.outside.router.expect_requests_in(intake - later);
+        }
         self.process.inform(self.outside.router.controller());
         self.outside.router.flush(self.process.shard_map().filter(|_| self.process.is_serving()));
         if self.outside.report_reader.is_due(now.monotonic, self.process.is_serving()) {

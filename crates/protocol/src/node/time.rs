@@ -135,6 +135,11 @@ impl Node {
         shifted(self.clock.time(now.monotonic), now.slot_clock_error.clamp(-MAX_ERROR_NANOS, MAX_ERROR_NANOS))
     }
 
+    /// When it next closes a slot.
+    pub fn next_tick(&self) -> Moment {
+        self.next_tick
+    }
+
     /// Just before a slot ends: steers the slot clock and plans the next such moment. Returns the time to close slots by.
     pub(super) fn keep_time(&mut self, now: Now) -> UnixTime {
         let Timing { slot, close_lead, settle, .. } = self.cx.timing;

@@ -318,6 +318,11 @@ impl Forwarder {
         self.next_tick
     }
 
+    /// When requests next leave for other processes.
+    pub fn next_tick(&self) -> Moment {
+        self.next_tick
+    }
+
     fn active_routes(&self) -> impl Iterator<Item = &Route> {
         self.cx.active.iter().map(|shard| &self.routes[shard.index()])
     }

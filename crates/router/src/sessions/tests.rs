@@ -67,8 +67,12 @@ impl Cipher for Nothing {
 }
 
 impl DatagramSocket for Nothing {
-    fn receive(&mut self, _: impl FnMut(SocketAddr, &mut [u8])) -> bool {
+    fn receive(&mut self) -> bool {
         false
+    }
+
+    fn received(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
+        std::iter::empty()
     }
 
     fn push(&mut self, _: SocketAddr, _: impl FnOnce(&mut Vec<u8>) -> bool) {}

@@ -1,13 +1,14 @@
 //! A thread that waits for gateways' sockets, and runs a [`Sessions`] over them.
 //!
-//! When busy it starts only a few iterations in a slot and rests between them, so that neither a packet nor the core
-//! has to wake it.
+//! The core takes requests once in a slot, so reading one sooner gains nothing, and each wake-up costs as much as several
+//! messages. A busy thread therefore does not watch its sockets. It reads them once in a slot, when its [`ReadTimer`] says,
+//! and otherwise wakes only for answers. Sending those takes most of its time, so it breaks off when a read is due.
 
 use std::net::UdpSocket;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, thread};
+use std::{io, mem};
 
 use crossbeam_channel::Receiver;
 use mio::{Events, Poll, Token};
@@ -18,11 +19,9 @@ use types::Moment;
 
 use super::Common;
 use super::handoff::{BundleReceiver, BundleSender};
+use super::read_timer::ReadTimer;
 use super::socket::Socket;
 use super::stream::TlsStream;
-
-const ITERATIONS_IN_A_SLOT: u32 = 4;
-const LONGEST_REST: Duration = Duration::from_micros(500);
 
 /// An I/O thread's ends of its queues to and from the core.
 pub struct Queues {
@@ -85,37 +84,49 @@ impl IoThread {
     }
 
     pub fn run(mut self, slot: Duration) {
-        let interval = (slot / ITERATIONS_IN_A_SLOT).min(LONGEST_REST);
-        let mut timeout = Duration::ZERO;
+        let mut timer = ReadTimer::new(slot);
+        let mut must_read = true;
         while !self.common.is_closed() {
-            let idle_since = self.common.now();
-            self.wait(timeout);
             let start = self.common.now();
-            self.add_arrivals(start);
-            timeout = self.sessions.advance(start, &mut self.queues, &mut self.socket);
+            let mut has_more = false;
+            if must_read || timer.is_due(start) {
+                self.add_arrivals(start);
+                let has_events = self.poll_streams();
+                has_more = self.sessions.read_requests(start, &mut self.queues, &mut self.socket);
+                let had_input = mem::take(&mut self.socket.has_received) || has_events;
+                timer.note_read(start..self.common.now(), had_input, self.common.intake());
+            }
+            let has_time = || !timer.is_due(self.common.now());
+            let mut timeout =
+                self.sessions.answer(self.common.now(), &mut self.queues, &mut self.socket, has_time);
             // The core's queue was full, and the core does not say when it has space again.
-            if !self.queues.requests.is_empty() {
+            let is_held_up = !self.queues.requests.is_empty();
+            if is_held_up {
                 timeout = timeout.min(Sessions::<TlsStream>::POLL_EVERY);
             }
-            let is_busy = start - idle_since < interval;
-            if is_busy && !timeout.is_zero() {
-                thread::sleep(start + interval - self.common.now());
-            }
+            must_read = has_more || timeout.is_zero() || self.wait(timeout, timer.due()) || is_held_up;
         }
     }
 
-    fn wait(&mut self, timeout: Duration) {
+    /// Returns whether there is something to read that no timer will see to.
+    fn wait(&self, timeout: Duration, next_read: Option<Moment>) -> bool {
+        if let Some(due) = next_read {
+            self.wakeup.wait(None, timeout.min(due - self.common.now()));
+            return false;
+        }
         let sources = [Some(self.poll.registry().as_fd()), self.socket.descriptor()];
-        let [has_events, has_datagrams] = self.wakeup.wait_for_either(sources, timeout);
-        self.socket.is_readable = has_datagrams;
-        if has_events {
-            self.poll.poll(&mut self.events, Some(Duration::ZERO)).expect("an open poll can be read");
-            for event in &self.events {
-                if let Some(stream) = self.sessions.mark_ready(event.token().0) {
-                    stream.handle_event(event);
-                }
+        self.wakeup.wait_for_either(sources, timeout).contains(&true) || !self.arrivals.is_empty()
+    }
+
+    /// Returns whether any stream has news.
+    fn poll_streams(&mut self) -> bool {
+        self.poll.poll(&mut self.events, Some(Duration::ZERO)).expect("an open poll can be read");
+        for event in &self.events {
+            if let Some(stream) = self.sessions.mark_ready(event.token().0) {
+                stream.handle_event(event);
             }
         }
+        !self.events.is_empty()
     }
 
     fn add_arrivals(&mut self, now: Moment) {

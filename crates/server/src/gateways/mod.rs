@@ -12,13 +12,15 @@
 mod acceptor;
 mod handoff;
 mod io_thread;
+mod read_timer;
 mod socket;
 mod stream;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -71,11 +73,17 @@ struct Common {
     shared: Arc<Shared>,
     origin: Instant,
     is_closed: AtomicBool,
+    /// When the core next takes requests, as it last said.
+    intake: AtomicU64,
 }
 
 impl Common {
     fn now(&self) -> Moment {
         Moment(0) + self.origin.elapsed()
+    }
+
+    fn intake(&self) -> Moment {
+        Moment(self.intake.load(Relaxed))
     }
 
     fn is_closed(&self) -> bool {
@@ -108,7 +116,8 @@ pub fn open_with_limits(
     }
     let shared = Arc::new(Shared::new(config, limits.connected));
     let controller = Controller::new(Arc::clone(&shared));
-    let common = Arc::new(Common { shared, origin: Instant::now(), is_closed: AtomicBool::new(false) });
+    let common =
+        Arc::new(Common { shared, origin: Instant::now(), is_closed: false.into(), intake: 0.into() });
     let mut sockets = bind_datagrams(listener.local_addr()?, config.threads).into_iter();
     let (mut io_threads, mut inboxes, mut ends) = (Vec::new(), Vec::new(), Vec::new());
     for number in 0..config.threads as u8 {
@@ -185,6 +194,11 @@ impl RouterHandle {
     /// How many of those answers have had each outcome, by its number.
     pub fn outcomes(&self) -> Vec<u64> {
         self.common.shared.outcomes()
+    }
+
+    /// Says how long it is until requests must be here for their slot. Busy I/O threads time their reads by that.
+    pub fn expect_requests_in(&self, time: Duration) {
+        self.common.intake.store((self.common.now() + time).0, Relaxed);
     }
 
     /// What sets the limits of its I/O threads.

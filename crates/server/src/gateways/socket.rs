@@ -12,15 +12,15 @@ const _: () = assert!(datagram::MAX_NOTE_BYTES + ENVELOPE_BYTES == datagram::MAX
 pub struct Socket {
     /// `None` if the port could not be had. No connection is then offered datagrams.
     udp: Option<UdpSocket>,
-    /// Cleared once a read has emptied the socket, to make no call that would find nothing.
-    pub is_readable: bool,
+    /// Set whenever a datagram has come.
+    pub has_received: bool,
     arrivals: Arrivals,
     departures: Departures,
 }
 
 impl Socket {
     pub fn new(udp: Option<UdpSocket>) -> Self {
-        Self { udp, is_readable: false, arrivals: Arrivals::default(), departures: Departures::default() }
+        Self { udp, has_received: false, arrivals: Arrivals::default(), departures: Departures::default() }
     }
 
     pub fn descriptor(&self) -> Option<BorrowedFd<'_>> {
@@ -30,11 +30,14 @@ impl Socket {
 
 impl DatagramSocket for Socket {
     #[inline]
-    fn receive(&mut self, mut handle: impl FnMut(SocketAddr, &mut [u8])) -> bool {
-        let Some(udp) = self.udp.as_ref().filter(|_| self.is_readable) else { return false };
-        self.is_readable = self.arrivals.receive(udp);
-        self.arrivals.iter_mut().for_each(|(from, datagram)| handle(from, datagram));
-        self.is_readable
+    fn receive(&mut self) -> bool {
+        self.udp.as_ref().is_some_and(|udp| self.arrivals.receive(udp))
+    }
+
+    #[inline]
+    fn received(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
+        self.has_received |= !self.arrivals.is_empty();
+        self.arrivals.iter_mut()
     }
 
     #[inline]
@@ -57,6 +60,16 @@ pub struct Keys(pub GatewayKeys);
 impl Cipher for Keys {
     fn number(&self) -> u64 {
         self.0.number()
+    }
+
+    #[inline]
+    fn prefetch_to_encrypt(&self) {
+        self.0.prefetch_to_encrypt();
+    }
+
+    #[inline]
+    fn prefetch_to_decrypt(&self) {
+        self.0.prefetch_to_decrypt();
     }
 
     #[inline]

@@ -48,6 +48,18 @@ impl GatewayKeys {
         self.own.number
     }
 
+    /// Starts to fetch the key that [`encrypt`](Self::encrypt) uses.
+    #[inline]
+    pub fn prefetch_to_encrypt(&self) {
+        self.own.cipher.prefetch();
+    }
+
+    /// Starts to fetch the key that [`decrypt`](Self::decrypt) uses.
+    #[inline]
+    pub fn prefetch_to_decrypt(&self) {
+        self.theirs.cipher.prefetch();
+    }
+
     /// Appends the `pieces` to `out`, in one envelope. False if the key is used up or the peer is dismissed.
     #[must_use]
     #[inline]

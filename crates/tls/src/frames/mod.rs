@@ -5,14 +5,15 @@
 //! twice. So a key comes from the exporter of one TLS session, serves one direction, is never stored, and lives
 //! in one [`Encryptor`] or [`GatewayKeys`], which cannot be cloned.
 
+mod aes_gcm;
 mod gateway;
 mod keyring;
 mod window;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::{Connection, Side};
 use zeroize::Zeroizing;
 
+use self::aes_gcm::{AesGcm, KEY_BYTES, NONCE_BYTES, TAG_BYTES};
 pub use self::gateway::{Decrypted, GatewayKeys};
 pub use self::keyring::Keyring;
 use self::window::Window;
@@ -20,8 +21,6 @@ use crate::Peer;
 
 const NUMBER_BYTES: usize = size_of::<u64>();
 const HEADER_BYTES: usize = 2 * NUMBER_BYTES;
-const TAG_BYTES: usize = 16;
-const KEY_BYTES: usize = 32;
 
 /// How much longer a datagram is for being encrypted.
 pub const ENVELOPE_BYTES: usize = HEADER_BYTES + TAG_BYTES;
@@ -52,7 +51,7 @@ impl FrameKeys {
 struct Key {
     /// Tells the receiver which key to try. It is no secret.
     number: u64,
-    cipher: LessSafeKey,
+    cipher: AesGcm,
 }
 
 impl Key {
@@ -63,7 +62,7 @@ impl Key {
             let mut material = Zeroizing::new([0; NUMBER_BYTES + KEY_BYTES]);
             tls.export_keying_material(&mut *material, label, Some(sender)).expect("the handshake is over");
             let (number, key) = material.split_first_chunk().expect("the number comes first");
-            let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits"));
+            let cipher = AesGcm::new(key.try_into().expect("the key is the rest"));
             Self { number: u64::from_le_bytes(*number), cipher }
         })
     }
@@ -74,16 +73,14 @@ impl Key {
         let (header, start) = (Header { key: self.number, counter }, out.len());
         out.extend_from_slice(&header.bytes());
         pieces.iter().for_each(|piece| out.extend_from_slice(piece));
-        let body = &mut out[start + HEADER_BYTES..];
-        let tag = self.cipher.seal_in_place_separate_tag(header.nonce(), Aad::from(header.bytes()), body);
-        out.extend_from_slice(tag.expect("GCM takes far more than a datagram").as_ref());
+        out.extend_from_slice(&[0; TAG_BYTES]);
+        self.cipher.seal(header.nonce(), &header.bytes(), &mut out[start + HEADER_BYTES..]);
         (out.len() - start) as u64
     }
 
     #[inline]
     fn decrypt<'a>(&self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Rejection> {
-        let opened = self.cipher.open_in_place(header.nonce(), Aad::from(header.bytes()), body);
-        opened.map(|datagram| &*datagram).map_err(|_| Rejection::Forged)
+        self.cipher.open(header.nonce(), &header.bytes(), body).ok_or(Rejection::Forged)
     }
 }
 
@@ -104,10 +101,10 @@ impl Header {
         (u128::from(self.counter) << u64::BITS | u128::from(self.key)).to_le_bytes()
     }
 
-    fn nonce(self) -> Nonce {
-        let mut nonce = [0; NONCE_LEN];
+    fn nonce(self) -> [u8; NONCE_BYTES] {
+        let mut nonce = [0; NONCE_BYTES];
         nonce[..NUMBER_BYTES].copy_from_slice(&self.counter.to_le_bytes());
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 }
 

@@ -142,22 +142,27 @@ impl Cipher for NoCipher {
 pub struct PlainSocket {
     outputs: SharedOutputs,
     pub arrived: VecDeque<(Line, Vec<u8>)>,
+    received: Option<(Line, Vec<u8>)>,
     queued: Vec<Output>,
 }
 
 impl PlainSocket {
     pub fn new(outputs: SharedOutputs) -> Self {
-        Self { outputs, arrived: VecDeque::new(), queued: Vec::new() }
+        Self { outputs, arrived: VecDeque::new(), received: None, queued: Vec::new() }
     }
 }
 
 impl DatagramSocket for PlainSocket {
-    fn receive(&mut self, mut handle: impl FnMut(SocketAddr, &mut [u8])) -> bool {
-        if let Some((line, mut datagram)) = self.arrived.pop_front() {
+    fn receive(&mut self) -> bool {
+        self.received = self.arrived.pop_front();
+        if let Some((line, _)) = &self.received {
             self.outputs.borrow_mut().gateway = line.gateway;
-            handle(line.address(), &mut datagram);
         }
         !self.arrived.is_empty()
+    }
+
+    fn received(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
+        self.received.iter_mut().map(|(line, datagram)| (line.address(), &mut datagram[..]))
     }
 
     fn push(&mut self, to: SocketAddr, write: impl FnOnce(&mut Vec<u8>) -> bool) {
