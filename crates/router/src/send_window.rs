@@ -3,6 +3,9 @@
 //! A message costs the router a hundred times what a request does. A quiet router lets gateways send at once. A
 //! busy one gives each a send window in every period, so that requests are batched into fewer messages. The period is the
 //! shortest that keeps the router within its budget of messages, since every request waits half of it on average.
+//!
+//! A period that is too long costs a millisecond or two, while one that is too short overloads the router. So a surge gets a
+//! period that is sure to be enough at once, and only a long lull shortens it.
 
 use std::time::Duration;
 
@@ -15,7 +18,11 @@ const PERIODS_MICROS: [u64; 13] =
 const WINDOW: Duration = Duration::from_millis(25);
 /// A period shortens only if this many windows in a row allow it. A pause looks like a lull, and the flood that
 /// follows it is the worst time to end the send windows. Each change also costs a write to every gateway's stream.
-const WINDOWS_TO_SHORTEN: u32 = 8;
+const WINDOWS_TO_SHORTEN: u32 = 40;
+/// How long traffic is watched for a surge.
+const GLANCE: Duration = Duration::from_millis(1);
+/// A surge is well over the budget at this many glances in a row. What a short pause has left is read in fewer.
+const GLANCES_OF_A_SURGE: u32 = 3;
 
 /// The bounds within which a router chooses its period.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +45,25 @@ impl Default for SendWindows {
 pub struct Traffic {
     pub messages: u64,
     pub requests: u64,
+    /// Those that are open now.
+    pub connections: u64,
+}
+
+/// Turns running totals into rates.
+#[derive(Debug, Default)]
+struct Meter {
+    since: Moment,
+    before: Traffic,
+}
+
+impl Meter {
+    /// The messages and the requests in a second since the last reading, if that is at least `span` ago.
+    fn read(&mut self, now: Moment, total: Traffic, span: Duration) -> Option<(u64, u64)> {
+        let elapsed = Some(now - self.since).filter(|&elapsed| elapsed >= span)?;
+        let Self { before, .. } = std::mem::replace(self, Self { since: now, before: total });
+        let per_s = |count: u64| count * 1_000_000 / elapsed.as_micros() as u64;
+        Some((per_s(total.messages - before.messages), per_s(total.requests - before.requests)))
+    }
 }
 
 /// Chooses the router's period.
@@ -46,8 +72,9 @@ pub struct Pacer {
     send_windows: SendWindows,
     /// Which of the periods is in force.
     step: usize,
-    since: Moment,
-    before: Traffic,
+    window: Meter,
+    glance: Meter,
+    surging_glances: u32,
     lull: Lull,
 }
 
@@ -66,15 +93,25 @@ impl Pacer {
 
     /// The period from `now` on, given the totals so far.
     pub fn period(&mut self, now: Moment, total: Traffic) -> Duration {
-        let window = now - self.since;
-        if window >= WINDOW {
-            let per_s = |count: u64| count * 1_000_000 / window.as_micros() as u64;
-            let messages = per_s(total.messages - self.before.messages);
-            let requests = per_s(total.requests - self.before.requests);
-            (self.since, self.before) = (now, total);
-            self.move_to(self.choose(messages, requests));
+        if let Some((messages, requests)) = self.window.read(now, total, WINDOW) {
+            self.move_to(self.choose(messages, requests).min(self.enough_for(total.connections)));
+        }
+        if let Some((messages, _)) = self.glance.read(now, total, GLANCE) {
+            let is_surging = messages > self.send_windows.budget_per_s / 2 * 3;
+            self.surging_glances = if is_surging { self.surging_glances.saturating_add(1) } else { 0 };
+            let enough = self.enough_for(total.connections);
+            if self.surging_glances >= GLANCES_OF_A_SURGE && enough > self.step {
+                self.move_to(enough);
+            }
         }
         Duration::from_micros(PERIODS_MICROS[self.step])
+    }
+
+    /// The shortest period that keeps to the budget even if every connection uses every send window, or else the longest.
+    fn enough_for(&self, connections: u64) -> usize {
+        let SendWindows { budget_per_s, longest } = self.send_windows;
+        let last = PERIODS_MICROS.partition_point(|&period| Duration::from_micros(period) <= longest) - 1;
+        (1..last).find(|&step| connections * 1_000_000 / PERIODS_MICROS[step] <= budget_per_s).unwrap_or(last)
     }
 
     fn move_to(&mut self, chosen: usize) {
@@ -90,8 +127,7 @@ impl Pacer {
     /// change by less. So scaling gives a floor for longer periods and a ceiling for shorter ones.
     fn choose(&self, messages: u64, requests: u64) -> usize {
         let scaled = |step: usize| (messages * PERIODS_MICROS[self.step]).checked_div(PERIODS_MICROS[step]);
-        let SendWindows { budget_per_s, longest } = self.send_windows;
-        let last = PERIODS_MICROS.partition_point(|&period| Duration::from_micros(period) <= longest) - 1;
+        let (budget_per_s, last) = (self.send_windows.budget_per_s, PERIODS_MICROS.len() - 1);
         if messages > budget_per_s {
             (self.step + 1..last).find(|&step| scaled(step) <= Some(budget_per_s)).unwrap_or(last)
         } else {
@@ -134,8 +170,9 @@ mod tests {
     }
 
     impl Router {
-        /// The period in microseconds after each of 20 windows.
+        /// The period in microseconds after each of 50 windows.
         fn run(&mut self, gateways: f64, requests_per_s: f64) -> Vec<u128> {
+            self.total.connections = 2 * gateways as u64;
             let window = |_| {
                 let period = self.pacer.period(self.now, self.total).as_secs_f64();
                 let send_windows_used = 1.0 - (-requests_per_s / gateways * period).exp();
@@ -146,24 +183,24 @@ mod tests {
                 self.now = self.now + WINDOW;
                 self.pacer.period(self.now, self.total).as_micros()
             };
-            (0..20).map(window).collect()
+            (0..50).map(window).collect()
         }
     }
 
     #[test]
     fn a_quiet_router_has_no_send_windows() {
-        assert_eq!(Router::default().run(2_000.0, 40_000.0), [0; 20]);
+        assert_eq!(Router::default().run(2_000.0, 40_000.0), [0; 50]);
     }
 
     #[test]
     fn a_busy_router_soon_settles_on_the_shortest_period_within_its_budget() {
-        assert_eq!(Router::default().run(4.0, 1e6)[4..], [250; 16]);
-        assert_eq!(Router::default().run(90.0, 4e5)[4..], [2_000; 16]);
+        assert_eq!(Router::default().run(4.0, 1e6)[4..], [250; 46]);
+        assert_eq!(Router::default().run(90.0, 4e5)[4..], [2_000; 46]);
     }
 
     #[test]
     fn the_period_is_capped_however_many_gateways_there_are() {
-        assert_eq!(Router::default().run(2_000.0, 3e6)[4..], [4_000; 16]);
+        assert_eq!(Router::default().run(2_000.0, 3e6)[4..], [4_000; 46]);
     }
 
     #[test]
@@ -179,8 +216,22 @@ mod tests {
     fn send_windows_shorten_and_end_as_traffic_falls() {
         let mut router = Router::default();
         router.run(2_000.0, 3e6);
-        assert_eq!(router.run(40.0, 1e6), [&[4_000; 7][..], &[1_000; 13]].concat());
-        assert_eq!(router.run(2_000.0, 10_000.0), [&[1_000; 7][..], &[0; 13]].concat());
+        assert_eq!(router.run(40.0, 1e6), [&[4_000; 39][..], &[1_000; 11]].concat());
+        assert_eq!(router.run(2_000.0, 10_000.0), [&[1_000; 39][..], &[0; 11]].concat());
+    }
+
+    #[test]
+    fn a_surge_gets_send_windows_within_milliseconds_but_what_a_pause_has_left_does_not() {
+        let mut router = Router::default();
+        router.run(2_000.0, 10_000.0);
+        let mut after = |messages: [u64; 4]| {
+            messages.map(|count| {
+                (router.now, router.total.messages) = (router.now + GLANCE, router.total.messages + count);
+                router.pacer.period(router.now, router.total).as_micros()
+            })
+        };
+        assert_eq!(after([200, 100, 10, 10]), [0; 4]);
+        assert_eq!(after([900; 4]), [0, 0, 4_000, 4_000]);
     }
 
     #[test]

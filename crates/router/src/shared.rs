@@ -240,7 +240,8 @@ impl Shared {
     }
 
     pub(crate) fn traffic(&self) -> Traffic {
-        Traffic { messages: self.counters.messages.get(), requests: self.counters.requests.get() }
+        let Counters { messages, requests, connections, .. } = &self.counters;
+        Traffic { messages: messages.get(), requests: requests.get(), connections: connections.get() }
     }
 
     /// Reports how many callers have failed their handshake so far.
