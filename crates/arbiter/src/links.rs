@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 use std::{io, thread};
 
 use config::Cluster;
@@ -47,6 +48,8 @@ pub(crate) struct Links {
     links: BTreeMap<Peer, Handle>,
     replies: (Sender<Vec<Reply>>, Receiver<Vec<Reply>>),
     is_warm: bool,
+    /// By voter, where sites are played on one machine.
+    added_round_trips: BTreeMap<u8, Duration>,
 }
 
 struct Handle {
@@ -70,7 +73,9 @@ fn lock(findings: &Mutex<Findings>) -> MutexGuard<'_, Findings> {
 impl Links {
     pub fn new(cluster: &Cluster, credentials: Credentials) -> Self {
         let (voter, replies) = (cluster.voter_identity(), bounded(QUEUED_MESSAGES));
-        Self { voter, credentials, links: BTreeMap::new(), replies, is_warm: false }
+        let added_round_trips =
+            cluster.voters.iter().map(|it| (it.number, cluster.added_round_trip_to(&it.zone))).collect();
+        Self { voter, credentials, links: BTreeMap::new(), replies, is_warm: false, added_round_trips }
     }
 
     /// The channel that it returns closes when a warm connection has been tried.
@@ -79,7 +84,8 @@ impl Links {
         let (requests, queue) = bounded(QUEUED_REQUESTS);
         let caller = Caller {
             peer: peer.clone(),
-            link: Link::new(peer.address.clone(), self.voter.clone(), TERMS, self.credentials.clone()),
+            link: Link::new(peer.address.clone(), self.voter.clone(), TERMS, self.credentials.clone())
+                .at_distance(self.added_round_trips.get(&peer.id.0).copied().unwrap_or_default()),
             queue,
             replies: self.replies.0.clone(),
             findings: Arc::default(),

@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::IpAddr;
 
 use clap::ValueEnum;
-use config::{Address, Cluster, NodeConfig, VoterConfig};
+use config::{Address, Cluster, NodeConfig, Override, VoterConfig};
 use types::{NodeId, NodeSet, ShardId};
 
 use crate::survey::survey;
@@ -24,6 +24,10 @@ pub enum Weakness {
     ReplicasShareMachine,
     /// Losing f machines can take every router
     StopsWithoutRouters,
+    /// Losing one site can stop payments
+    StopsWithSite,
+    /// A shard may answer from one site alone, and losing that site then loses answers
+    CopiesShareSite,
 }
 
 impl fmt::Display for Weakness {
@@ -46,6 +50,18 @@ impl Weakness {
             Self::StopsWithoutRouters => {
                 "the routers are on too few machines, so put them on as many as there are replicas"
             }
+            Self::StopsWithSite | Self::CopiesShareSite => {
+                "a site cannot be done without, so see docs/sites.md"
+            }
+        }
+    }
+
+    /// What the cluster file must say to have this weakness.
+    pub fn setting(self) -> Option<Override> {
+        match self {
+            Self::StopsWithSite => Some(Override::new("stops_with_site", true)),
+            Self::CopiesShareSite => Some(Override::new("min_sites", 1)),
+            _ => None,
         }
     }
 }
@@ -180,9 +196,17 @@ impl<'a> Placement<'a> {
             0 => "Losing one machine can stop payments".to_owned(),
             count => format!("While most voters are up, payments go on without {}", any_machines(count)),
         };
+        let zone = if self.cluster.sites().is_empty() { "zone" } else { "site" };
         let zones = match &self.vital_zones()[..] {
-            [] => "They go on without any one zone.".to_owned(),
-            zones => format!("They stop if zone {} is lost.", zones.join(" or ")),
+            [] => format!("They go on without any one {zone}."),
+            zones => format!("They stop if {zone} {} is lost.", zones.join(" or ")),
+        };
+        let sites = match self.cluster.tuning.min_sites {
+            None => "",
+            Some(1) => {
+                "\nWhile a replica is away, an answer may be in one site only, and is lost with that site."
+            }
+            Some(_) => "\nEvery answer is synced in two sites, so destroying any one site loses none.",
         };
         let replacement = if grid.spares > 0 && self.lacks_spare_with_room() {
             "\nNo spare can hold a replica. You must replace a lost one by hand before its witness's log is full, or its shard \
@@ -200,7 +224,7 @@ impl<'a> Placement<'a> {
         } else {
             String::new()
         };
-        format!("{durability}\n{service}. {zones}{replacement}{stall}")
+        format!("{durability}\n{service}. {zones}{sites}{replacement}{stall}")
     }
 
     fn count_machines(&self, processes: NodeSet) -> usize {
@@ -214,21 +238,9 @@ impl<'a> Placement<'a> {
         all.saturating_sub(settings.min_copies.into()).min(self.count_machines(grid.replicas_of(shard)) - 1)
     }
 
-    /// The zones whose loss stops a shard.
-    fn vital_zones(&self) -> Vec<&str> {
-        let Cluster { grid, settings, voters, .. } = self.cluster;
-        let zone_of = |process| &*self.cluster.node(process).zone;
-        let is_vital = |zone: &&str| {
-            let left = grid.with_disks().filter(|process| zone_of(process) != *zone);
-            let loses_quorum = 2 * voters.iter().filter(|it| it.zone == *zone).count() >= voters.len();
-            grid.shard_ids().any(|shard| {
-                let (replicas, spares) = (grid.replicas_of(shard), grid.spares_of(shard));
-                (replicas & left).is_empty()
-                    || loses_quorum && !(replicas - left).is_empty()
-                    || self.count_machines((replicas | spares) & left) < settings.min_copies.into()
-            })
-        };
-        grid.with_disks().iter().map(zone_of).collect::<BTreeSet<_>>().into_iter().filter(is_vital).collect()
+    /// The zones whose loss stops payments.
+    fn vital_zones(&self) -> Vec<String> {
+        Vec::from_iter(BTreeSet::from_iter(self.cluster.risks_of_layout().into_iter().map(|it| it.site)))
     }
 
     fn spare_warning(&self) -> Option<String> {

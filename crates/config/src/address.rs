@@ -1,7 +1,7 @@
 //! A host and a port, resolved when they are used and not before.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::str::FromStr;
 use std::{fmt, iter};
 
@@ -47,6 +47,11 @@ impl Address {
     /// Whether the host, as it is written, can only mean this machine.
     pub fn is_loopback(&self) -> bool {
         self.host.parse().map_or(self.host == "localhost", |ip: IpAddr| ip.is_loopback())
+    }
+
+    /// Whether the host is this machine. It may block.
+    pub fn is_on_this_machine(&self) -> bool {
+        self.resolve().is_ok_and(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
     }
 
     /// Where to send. IPv4 comes first, so that every machine makes the same choice. It may block.

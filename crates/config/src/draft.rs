@@ -31,7 +31,7 @@ const PROCESSES: &str = "
 # Frames use UDP, and the rest TCP. Each node keeps its files in `data_dir`: by default a folder with
 # its name, beside this file. If there are [routers.router0] and so on, gateways connect to those, and
 # otherwise to the nodes. [spares.spare0] and so on stand in for replicas that fail. [voters.arbiter0] and so on
-# decide who the members of each shard are. A process may name its `zone`, and its `machine` if its host's name does not tell that.
+# decide who the members of each shard are. A process may name its `site` or `zone`, and its `machine` if its host's name does not tell that.
 # `clockwork status` and the status page also show each [edges.NAME] that has the `metrics` address of an edge.
 
 ";
@@ -114,10 +114,10 @@ impl Draft {
         self
     }
 
-    /// Gives the process the `machine` and the `zone` that `neighbour` has in the file, and none that it has not.
+    /// Gives the process the `machine`, the `zone` and the `site` that `neighbour` has in the file, and none that it has not.
     #[must_use]
     pub fn with_place_like(mut self, name: &str, neighbour: Option<&str>) -> Self {
-        for key in ["machine", "zone"] {
+        for key in ["machine", "zone", "site"] {
             let theirs = neighbour.and_then(|neighbour| self.table_mut(neighbour)?.get(key).cloned());
             let Some(table) = self.table_mut(name) else { break };
             match theirs {

@@ -121,6 +121,13 @@ keys! {
         witness_bytes: Option<Size> = None,
         /// Whether a witness also stands in for a replica that is heard, but keeps holding up its shard.
         evict_slow_replicas: bool = Tuning::default().evict_slow_replicas,
+        /// In a cluster with sites, every answer is synced in this many of them, or else refused. It is 2. With 1, a shard goes on
+        /// within one site when it must, and losing that site then loses answers.
+        min_sites: Option<u8> = None,
+        // This lets an operator rearrange a cluster, as after a site has gone for good. It is off because the cluster then no
+        // longer survives what its sites are for. There is no figure, as the gain is not one of speed. See journal/sites.md.
+        /// Whether to accept a layout in which the loss of one site stops payments.
+        stops_with_site: bool = false,
         /// How far two slot clocks may differ.
         skew_bound_micros: u32 = Tuning::default().skew_bound_micros,
         /// How fast a checkpoint is written.
@@ -191,6 +198,8 @@ keys! {
         /// Whether the disk of a replica that is silent for replace_after_millis stops counting, although no spare has
         /// replaced it. One more failure then loses acknowledged payments. It needs allow_faults.
         give_up_silent_replicas: bool = Tuning::default().give_up_silent_replicas,
+        /// Processes add this round trip to all that they send to other sites, to play those on one machine. It needs allow_faults.
+        site_round_trip_micros: u32 = 0,
         /// Seeds the clock and network layers.
         fault_seed: u64 = 0,
         /// Whether a new file, such as the log, takes all its disk space at once, instead of as it is written.
@@ -214,6 +223,7 @@ pub(crate) struct NodeTable {
     pub data_dir: Option<PathBuf>,
     pub machine: Option<String>,
     pub zone: Option<String>,
+    pub site: Option<String>,
     // This lets a spare run on a machine without a replica's memory and disk. The saving was not measured. It is off
     // because such a spare never replaces a lost replica, so its log can fill and stop the shard. Turn it on for a
     // small machine, best beside a spare that has room. See journal/witnesses.md, and docs/spares.md for the sizes.

@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
-use types::{Grid, NodeSet};
+use types::{EntryPoints, Grid, NodeSet};
 
-use crate::{Address, Cluster, ConfigError, Mistake, NodeConfig, invalid, read};
+use crate::{Address, Cluster, ConfigError, Mistake, invalid, read};
 
 /// A cluster whose grid, voters, addresses and `min_copies` are as its file last gave them. The rest stays as it was read first.
 #[derive(Debug)]
@@ -54,31 +54,30 @@ impl Cluster {
         if next.id != self.id || !next.settings.agree_with(&self.settings) {
             return Err(invalid(path, Mistake("`id` or a fixed setting has changed; put it back".into())));
         }
+        let next = Self { own_site: self.own_site.clone(), ..next };
         Ok(next.speaking_as(self.certificates.chosen.clone()))
     }
 
-    /// For a gateway: each call gives the grid and its entry points' addresses, as the file has them then.
-    pub fn follow_gateways(&self) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
-        self.follow_addresses(Grid::entry_points, |node| &node.gateways)
+    /// For a gateway: each call gives the entry points, as the file has them then.
+    pub fn follow_gateways(&self) -> impl FnMut() -> EntryPoints + Send + use<> {
+        let (mut follower, site) = (self.follow(), self.site_of_gateway());
+        move || {
+            let cluster = follower.look();
+            EntryPoints {
+                grid: cluster.grid,
+                addresses: cluster.gateway_addresses().map(Address::to_string).collect(),
+                near: site.as_ref().map_or(NodeSet::EMPTY, |site| cluster.processes_in(site)),
+            }
+        }
     }
 
-    /// The same for a reader of the feed, with the nodes' and spares' addresses for administration.
+    /// For a reader of the feed: each call gives the grid, and the nodes' and spares' addresses for administration.
     pub fn follow_feed(&self) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
-        self.follow_addresses(Grid::with_disks, |node| &node.admin)
-    }
-
-    fn follow_addresses(
-        &self,
-        processes: fn(Grid) -> NodeSet,
-        of: fn(&NodeConfig) -> &Address,
-    ) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
         let mut follower = self.follow();
         move || {
             let cluster = follower.look();
-            (
-                cluster.grid,
-                processes(cluster.grid).iter().map(|node| of(cluster.node(node)).to_string()).collect(),
-            )
+            let address = |process| cluster.node(process).admin.to_string();
+            (cluster.grid, cluster.grid.with_disks().iter().map(address).collect())
         }
     }
 }

@@ -12,11 +12,13 @@ mod file;
 mod follower;
 mod place;
 mod resolve;
+mod sites;
 mod size;
 mod voters;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 pub use address::Address;
 pub use certificates::Certificates;
@@ -26,6 +28,7 @@ pub use file::table_of;
 pub use follower::Follower;
 pub use place::MEMBERS_FOLDER;
 pub use resolve::{disk_for, disk_for_saved_entries, grid, witness_padding};
+pub use sites::{Harm, SITE_VARIABLE, ShardLayout, SiteRisk};
 pub use size::Size;
 use types::{Budgets, ClusterId, Grid, NodeId, Settings, Tuning};
 pub use voters::{VoterConfig, fewest_voters, voter_name, voter_number};
@@ -90,6 +93,10 @@ pub struct Cluster {
     pub allow_faults: bool,
     /// Seeds the clock and network layers.
     pub fault_seed: u64,
+    /// What processes add to a round trip between sites that are played on one machine.
+    pub site_round_trip: Duration,
+    /// The site of the process that has read the file, if that is known.
+    pub own_site: Option<String>,
 }
 
 /// Where one node or spare listens and keeps its files, or where one router listens.
@@ -111,7 +118,7 @@ pub struct NodeConfig {
     pub data_dir: PathBuf,
     /// The name of its machine, if the file gives one.
     pub machine: Option<String>,
-    /// The name of its zone: the machines that may lose their power or their network together.
+    /// The name of its site or zone: the machines that may lose their power or their network together.
     pub zone: String,
     /// Whether it is a spare that must never become a replica.
     pub is_witness_only: bool,
@@ -172,7 +179,8 @@ pub struct Mistake(String);
 impl Cluster {
     /// Reads and checks the file. Relative paths in it start from its folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        Self::parse(&read(path)?, path)
+        let site = std::env::var(SITE_VARIABLE).ok().filter(|it| !it.is_empty());
+        Self::parse(&read(path)?, path)?.seen_from(site).map_err(|mistake| invalid(path, mistake))
     }
 
     /// Checks `text`, as the contents of the file at `path`.

@@ -11,7 +11,7 @@ use tls::Folder;
 use types::{Budgets, ClusterId, Grid, NodeId, NodeSet, Request, Settings, Tuning};
 
 use crate::file::{File, table_of};
-use crate::{Certificates, Cluster, EdgeConfig, Mistake, NodeConfig, Size, voters};
+use crate::{Certificates, Cluster, EdgeConfig, Mistake, NodeConfig, Size, sites, voters};
 
 /// The zone of a spare that names none: a third one, beside those of the replica sets.
 const SPARES_ZONE: &str = "arbiter";
@@ -31,7 +31,13 @@ macro_rules! require {
     };
 }
 
-fn within<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<T, Mistake> {
+pub(crate) use require;
+
+pub(crate) fn within<T: PartialOrd + Display>(
+    key: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<T, Mistake> {
     require!(range.contains(&value), "{key} is {value}; make it from {} to {}", range.start(), range.end());
     Ok(value)
 }
@@ -98,12 +104,15 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         archive: file.archive.as_ref().map(|place| place_from(folder, place)),
         allow_faults: file.testing.allow_faults,
         fault_seed: file.testing.fault_seed,
+        site_round_trip: sites::round_trip(file)?,
+        own_site: None,
     };
     cluster.voters = voters::resolve(file, folder, cluster.processes())?;
     name_machines(&mut cluster)?;
     check_nothing_is_shared(&cluster)?;
     check_witness_bytes(&cluster)?;
     check_no_answer_is_risked(&cluster)?;
+    sites::check(&cluster, file.stops_with_site)?;
     Ok(cluster)
 }
 
@@ -233,6 +242,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         replace_after_millis: within("replace_after_millis", file.replace_after_millis, 100..=u32::MAX)?,
         give_up_silent_replicas: give_up_silent_replicas(file)?,
         evict_slow_replicas: file.evict_slow_replicas,
+        min_sites: sites::min_sites(file)?,
         part_bytes: size_within("part_bytes", file.testing.part_bytes, 4 * KIB, 16 * MIB)? as u32,
         checkpoint_bytes_per_s: rate("checkpoint_bytes_per_s", file.checkpoint_bytes_per_s)?,
         copy_bytes_per_s: rate("copy_bytes_per_s", file.copy_bytes_per_s)?,
@@ -362,7 +372,7 @@ fn node(file: &File, grid: Grid, id: NodeId, folder: &Path) -> Result<NodeConfig
             data_dir(folder, table.data_dir.as_deref(), &name)
         },
         machine: table.machine,
-        zone: table.zone.unwrap_or(usual_zone),
+        zone: table.site.or(table.zone).unwrap_or(usual_zone),
         is_witness_only: table.witness_only,
         faults,
         name,

@@ -20,7 +20,8 @@ pub(crate) struct VoterTable {
     metrics: Address,
     data_dir: Option<PathBuf>,
     machine: Option<String>,
-    zone: Option<String>,
+    pub zone: Option<String>,
+    pub site: Option<String>,
 }
 
 /// Where one voter listens and keeps its files.
@@ -38,7 +39,7 @@ pub struct VoterConfig {
     pub data_dir: PathBuf,
     /// The name of its machine, if the file gives one.
     pub machine: Option<String>,
-    /// The name of its zone. By default that is the zone of a node or a spare on its host, or else its own name.
+    /// The name of its site or zone. By default that is the zone of a node or a spare on its host, or else its own name.
     pub zone: String,
 }
 
@@ -98,11 +99,11 @@ pub(crate) fn resolve<'a>(
 ) -> Result<Vec<VoterConfig>, Mistake> {
     let processes: Vec<_> = processes.collect();
     let voter = |(name, table): (&String, &VoterTable)| {
-        let VoterTable { address, metrics, data_dir: written, machine, zone } = table.clone();
+        let VoterTable { address, metrics, data_dir: written, machine, zone, site } = table.clone();
         let number = voter_number(name)
             .ok_or_else(|| Mistake(format!("`{name}` is no voter's name; use arbiter0 to arbiter255")))?;
         let neighbour = processes.iter().find(|it| it.frames.host() == address.host());
-        let zone = zone.unwrap_or_else(|| neighbour.map_or(name, |it| &it.zone).clone());
+        let zone = site.or(zone).unwrap_or_else(|| neighbour.map_or(name, |it| &it.zone).clone());
         let data_dir = data_dir(folder, written.as_deref(), name);
         Ok(VoterConfig { number, name: name.clone(), address, metrics, data_dir, machine, zone })
     };

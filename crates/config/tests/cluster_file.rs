@@ -175,7 +175,7 @@ fn gateways_are_sent_to_the_routers_once_a_running_cluster_has_some() {
     let path = folder.path().join("cluster.toml");
     let addresses = [1, 2, 3, 4, 5].map(|port| format!("127.0.1.1:{port}").parse().unwrap());
     let mut follow = draft(2, 1, &[]).write(&path).unwrap().follow_gateways();
-    assert_eq!(follow().1, ["127.0.0.1:7011", "127.0.0.1:7021"]);
+    assert_eq!(follow().addresses, ["127.0.0.1:7011", "127.0.0.1:7021"]);
 
     let with = |name| Draft::read(&path).unwrap().with_node(name, &addresses);
     let mistake = |draft: Draft| draft.check(&path).unwrap_err().to_string();
@@ -185,7 +185,7 @@ fn gateways_are_sent_to_the_routers_once_a_running_cluster_has_some() {
     with("router0").write(&path).unwrap();
     assert_eq!(
         follow(),
-        (Grid { replicas: 2, shards: 1, routers: 1, spares: 0 }, vec!["127.0.1.1:2".to_owned()])
+        (Grid { replicas: 2, shards: 1, routers: 1, spares: 0 }, vec!["127.0.1.1:2".to_owned()]).into()
     );
 }
 

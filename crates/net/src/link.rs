@@ -2,13 +2,17 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tls::{Credentials, Identity};
 
 use crate::{Connection, NetError, Terms};
+
+/// Those of TCP, TLS and the greeting.
+const ROUND_TRIPS_TO_CONNECT: u32 = 3;
 
 /// Calls to one address. A request may arrive twice, so it must be safe to repeat.
 #[derive(Debug)]
@@ -18,12 +22,19 @@ pub struct Link<A> {
     terms: Terms,
     credentials: Credentials,
     kept: Option<Connection>,
+    added_round_trip: Duration,
 }
 
 impl<A: ToSocketAddrs> Link<A> {
     /// Connects at the first call. `address` is resolved again for every new connection.
     pub fn new(address: A, server: Identity, terms: Terms, credentials: Credentials) -> Self {
-        Self { address, server, terms, credentials, kept: None }
+        Self { address, server, terms, credentials, kept: None, added_round_trip: Duration::ZERO }
+    }
+
+    /// Makes the server seem a `round_trip` further away, for sites that are played on one machine.
+    #[must_use]
+    pub fn at_distance(self, round_trip: Duration) -> Self {
+        Self { added_round_trip: round_trip, ..self }
     }
 
     /// Sends `request` and waits for the reply. One timeout covers connecting too.
@@ -37,6 +48,7 @@ impl<A: ToSocketAddrs> Link<A> {
             }
         }
         let address = look_up(&self.address)?;
+        thread::sleep(self.added_round_trip * ROUND_TRIPS_TO_CONNECT);
         let fresh = Connection::dial_by(deadline, address, &self.server, self.terms, &self.credentials)?;
         self.call_on(fresh, deadline, request)
     }
@@ -47,7 +59,9 @@ impl<A: ToSocketAddrs> Link<A> {
         deadline: Instant,
         request: &impl Serialize,
     ) -> Result<R, NetError> {
+        thread::sleep(self.added_round_trip / 2);
         let reply = connection.call_by(deadline, request)?;
+        thread::sleep(self.added_round_trip / 2);
         self.kept = Some(connection);
         Ok(reply)
     }

@@ -61,6 +61,11 @@ impl Context {
         context
     }
 
+    /// Lets the timeouts follow the longest round trip that the node depends on.
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.timing = Timing::new(&self.config.settings, &self.config.tuning).at(round_trip);
+    }
+
     /// Disowns whatever this node has said about its disk.
     pub fn reincarnate(&mut self) {
         self.incarnation = Incarnation(Digest(self.incarnation.0).then(&[self.me().0]).0);

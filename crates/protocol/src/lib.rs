@@ -23,6 +23,7 @@
 
 pub mod clock;
 mod context;
+mod distance;
 mod event;
 mod feed;
 mod io;

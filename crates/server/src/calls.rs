@@ -80,7 +80,8 @@ pub(crate) fn start_callers(
 ) -> Result<(), NodeError> {
     for _ in 0..usize::from(cluster.tuning.copy_streams) + FURTHER_STREAMS {
         let address = TransferPort(directory.clone(), source);
-        let link = Link::new(address, cluster.identity_of(source), PEER_TERMS, credentials.clone());
+        let link = Link::new(address, cluster.identity_of(source), PEER_TERMS, credentials.clone())
+            .at_distance(cluster.added_round_trip_to_process(source));
         let (calls, inbox) = (calls.clone(), inbox.clone());
         threads::spawn("transfer-call", Priority::Normal, move || call_source(source, link, &calls, &inbox))?;
     }

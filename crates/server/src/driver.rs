@@ -96,6 +96,12 @@ impl Driver {
         }
     }
 
+    /// Delays its datagrams to other sites, if those are played on one machine.
+    pub(crate) fn set_distances(&mut self, cluster: &config::Cluster) {
+        let far = cluster.grid.processes().filter(|it| !cluster.added_round_trip_to_process(it).is_zero());
+        self.network.set_distance(far, cluster.site_round_trip);
+    }
+
     pub(crate) fn set_faults(&mut self, faults: Faults) {
         self.clock.set_faults(faults.clock);
         self.network.set(faults.network, self.clock.monotonic());

@@ -96,6 +96,7 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
         cluster.fault_seed.wrapping_add(me.0.into()),
         outside,
     );
+    driver.set_distances(cluster);
     driver.set_faults(node.faults.clone());
     let routers = if me.is_router() { NodeSet::EMPTY } else { cluster.grid.entry_points().without(me) };
     driver.run(routers, is_terminated)

@@ -5,6 +5,8 @@
 
 use std::fmt;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeSet, ReplicaSet, ShardSet};
@@ -133,6 +135,14 @@ pub struct Place {
 }
 
 impl Place {
+    /// How many copies processes in these `places` make: one for each machine. If the cluster `spans_sites`, those of a single
+    /// site stay short of the `wanted` number (Rule 22).
+    pub fn copies(places: impl Iterator<Item = Self>, wanted: usize, spans_sites: bool) -> usize {
+        let (machines, zones): (BTreeSet<_>, BTreeSet<_>) = places.map(|it| (it.machine, it.zone)).unzip();
+        let is_confined = spans_sites && wanted > 1 && zones.len() == 1;
+        if is_confined { machines.len().min(wanted - 1) } else { machines.len() }
+    }
+
     /// For a cluster on one machine, where each process stands in for a machine of its own.
     pub fn of_its_own(process: NodeId) -> Self {
         Self { machine: process.0.into(), host: process.0.into(), zone: process.0 }
@@ -177,6 +187,23 @@ impl NodeId {
     /// Whether it began as a replica, and so has a home shard.
     pub fn is_node(self) -> bool {
         self.index() < Grid::MAX_NODES
+    }
+}
+
+/// Where gateways can reach a cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EntryPoints {
+    /// The cluster's shape.
+    pub grid: Grid,
+    /// A `host:port` for each of [`Grid::entry_points`].
+    pub addresses: Vec<String>,
+    /// Those in the gateway's own site, if it has one.
+    pub near: NodeSet,
+}
+
+impl From<(Grid, Vec<String>)> for EntryPoints {
+    fn from((grid, addresses): (Grid, Vec<String>)) -> Self {
+        Self { grid, addresses, near: NodeSet::EMPTY }
     }
 }
 

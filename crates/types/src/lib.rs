@@ -48,7 +48,7 @@ pub use entry::{Digest, Entry, Point, RulesVersion};
 pub use event::{Applied, Event, EventClass, Part, Step};
 pub use exception::{Choice, Exception, ExceptionKey, Resolution};
 pub use facts::{Capture, Fact, Facts, Plain};
-pub use grid::{ClusterId, Grid, Incarnation, MemberId, NodeId, Place, ReplicaId, ShardId};
+pub use grid::{ClusterId, EntryPoints, Grid, Incarnation, MemberId, NodeId, Place, ReplicaId, ShardId};
 pub use hash_key::{HashKey, HashUse};
 pub use id_room::IdRoom;
 pub use instruction::{Instruction, NO_CAP, SECONDS_IN_A_DAY};

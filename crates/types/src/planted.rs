@@ -154,6 +154,8 @@ pub enum Bug {
     NameWitnessShortOfCut,
     /// Rule 16: two members on one machine count as two copies.
     CountOneMachineTwice,
+    /// An epoch answers although all its members are in one site (Rule 22).
+    CopiesShareSite,
     /// Rule 16: a sequencer answers without its witnesses' confirmations.
     AnswerWithoutWitness,
     /// Rule 17: a cold start does not wait for the witnesses of the last epoch.

@@ -98,6 +98,8 @@ pub struct Tuning {
     pub give_up_silent_replicas: bool,
     /// Whether a witness stands in for a replica that is heard but keeps holding up the slots.
     pub evict_slow_replicas: bool,
+    /// If the cluster has sites, in how many of them each answer is synced: one or two. Every zone is then a site.
+    pub min_sites: Option<u8>,
     /// The size of one file of a checkpoint, and of one message of a copy.
     pub part_bytes: u32,
     /// How fast a checkpoint is written.
@@ -123,6 +125,11 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// Whether no site may have all the copies of an answer.
+    pub fn spans_sites(&self) -> bool {
+        self.min_sites > Some(1)
+    }
+
     /// How long gateways take to connect to a new member.
     pub fn redial(&self) -> Duration {
         Duration::from_millis(self.redial_millis.into())
@@ -147,6 +154,7 @@ impl Default for Tuning {
             replace_after_millis: 60_000,
             give_up_silent_replicas: false,
             evict_slow_replicas: true,
+            min_sites: None,
             part_bytes: 2 * MIB as u32,
             checkpoint_bytes_per_s: 400 * MIB,
             copy_bytes_per_s: 480 * MIB,

@@ -2,9 +2,10 @@
 
 use std::fmt::Display;
 use std::path::Path;
+use std::time::Duration;
 
 use config::{Override, Size};
-use types::{Grid, HashKey, Tuning};
+use types::{Grid, HashKey, NodeId, Tuning};
 
 use crate::LocalError;
 
@@ -79,6 +80,30 @@ impl Layout {
     #[must_use]
     pub fn with_voters(self, voters: u8) -> Self {
         Self { voters, ..self }
+    }
+
+    /// Spreads it over `site0`, `site1` and `site2`, if a `round_trip` between those is given. The voters must have been chosen.
+    ///
+    /// Replica sets and voters go round the sites, and routers go with the replica sets that they prefer. Spares go to the site
+    /// that has no replica, or else round them too.
+    #[must_use]
+    pub fn with_sites(self, round_trip: Option<Duration>) -> Self {
+        const SITES: u16 = 3;
+        let Some(round_trip) = round_trip else { return self };
+        let grid = self.grid;
+        let site_of = |process: NodeId| match process.spare_number() {
+            None => grid.home_of(process).0.into(),
+            Some(_) if u16::from(grid.replicas) < SITES => SITES - 1,
+            Some(number) => SITES - 1 + number,
+        };
+        let processes = grid.processes().iter().map(|it| (grid.name(it), site_of(it)));
+        let voters = (0..self.voters).map(|it| (config::voter_name(it), it.into()));
+        processes.chain(voters).fold(
+            self.set("site_round_trip_micros", round_trip.as_micros()),
+            |layout, (name, site)| {
+                layout.set(&format!("{}.site", config::table_of(&name)), format_args!("site{}", site % SITES))
+            },
+        )
     }
 
     /// Leaves its voters empty, for a restore or an operator to begin the cluster.

@@ -23,6 +23,7 @@ mod random_scenarios;
 mod random_source;
 mod run;
 mod script;
+mod sites;
 mod spares;
 mod workload;
 mod world;

@@ -91,6 +91,8 @@ pub struct Machines {
     pub receive_buffer_bytes: usize,
     /// The longest way from one machine to another.
     pub latency: Duration,
+    /// What a round trip takes besides, if they are in different zones.
+    pub site_round_trip: Duration,
     /// The longest that an iteration of a node's loop takes. What arrives meanwhile waits for the next.
     pub iteration: Duration,
     /// What each new request that the ledger decides adds to an iteration.
@@ -402,6 +404,7 @@ fn machines(rng: &mut RandomSource, profile: Profile, slot: Duration) -> Machine
         datagram_bytes: rng.pick(&[protocol::transport::MIN_DATAGRAM_BYTES, 1_472, 1_472, 60_000]),
         receive_buffer_bytes: if is_spacious { 8 * MIB } else { rng.spread(32 * KIB..=4 * MIB) } as usize,
         latency: rng.span(slot / 20, if is_spacious { slot / 4 } else { slot }),
+        site_round_trip: Duration::ZERO,
         iteration: rng.span(slot / 16, slot / 4),
         command: Duration::ZERO,
         most_steps: Some(255),

@@ -14,7 +14,7 @@ use std::thread;
 use std::time::Duration;
 
 use tls::{Credentials, Identity, Session, SessionError};
-use types::{ClusterId, Grid, NodeId};
+use types::{ClusterId, EntryPoints, Grid, NodeId, NodeSet};
 
 use crate::Error;
 
@@ -29,9 +29,10 @@ pub struct Endpoints {
 
 #[derive(Debug)]
 struct Directory {
-    /// `spares << 24 | replicas << 16 | routers`. Every iteration of every driver reads it.
-    counts: AtomicU32,
-    shards: u16,
+    /// How often the layout has changed. Every iteration of every driver reads it.
+    changes: AtomicU32,
+    /// The grid, and the entry points in the gateways' own site.
+    layout: Mutex<(Grid, NodeSet)>,
     /// Every entry point that there has been.
     places: Mutex<BTreeMap<NodeId, Place>>,
 }
@@ -58,22 +59,21 @@ impl Endpoints {
 
     /// The same, but asks `source` for the grid and the addresses now and twice a second from now on. So running
     /// gateways learn of new addresses, and of replicas and routers that are added or removed.
-    pub fn follow(
+    pub fn follow<E: Into<EntryPoints>>(
         credentials: Credentials,
-        mut source: impl FnMut() -> (Grid, Vec<String>) + Send + 'static,
+        mut source: impl FnMut() -> E + Send + 'static,
     ) -> Result<Self, Error> {
-        let (grid, names) = source();
-        let directory =
-            Arc::new(Directory { counts: 0.into(), shards: grid.shards, places: Mutex::default() });
-        directory.update(grid, names)?;
+        let first: EntryPoints = source().into();
+        let layout = Mutex::new((first.grid, first.near));
+        let directory = Arc::new(Directory { changes: 0.into(), layout, places: Mutex::default() });
+        directory.update(first)?;
         let followed = Arc::downgrade(&directory);
         thread::Builder::new().name("endpoints".into()).spawn(move || {
             let mut is_failing = false;
             loop {
                 thread::sleep(LOOK_EVERY);
                 let Some(directory) = followed.upgrade() else { return };
-                let (grid, names) = source();
-                let outcome = directory.update(grid, names);
+                let outcome = directory.update(source().into());
                 if !is_failing && let Err(error) = &outcome {
                     tracing::warn!("still trying: {error}");
                 }
@@ -88,13 +88,16 @@ impl Endpoints {
     }
 
     pub(super) fn grid(&self) -> Grid {
-        let counts = self.directory.counts.load(Acquire);
-        Grid {
-            replicas: (counts >> 16) as u8,
-            shards: self.directory.shards,
-            routers: counts as u16,
-            spares: (counts >> 24) as u16,
-        }
+        self.layout().0
+    }
+
+    pub(super) fn layout(&self) -> (Grid, NodeSet) {
+        *self.directory.layout()
+    }
+
+    /// A number that changes after the layout has.
+    pub(super) fn changes(&self) -> u32 {
+        self.directory.changes.load(Acquire)
     }
 
     /// A session that only `node` itself can take.
@@ -114,8 +117,8 @@ impl Endpoints {
 impl Directory {
     /// A name that does not resolve keeps its last address, and holds up no other. A new grid counts once all
     /// its names have resolved.
-    fn update(&self, grid: Grid, names: Vec<String>) -> Result<(), Error> {
-        let grid = Grid { shards: self.shards, ..grid };
+    fn update(&self, EntryPoints { grid, addresses: names, near }: EntryPoints) -> Result<(), Error> {
+        let grid = Grid { shards: self.layout().0.shards, ..grid };
         let entry_points =
             if grid.routers == 0 { grid.size() + usize::from(grid.spares) } else { grid.routers.into() };
         Error::check_address_count(grid, entry_points, names.len())?;
@@ -128,11 +131,9 @@ impl Directory {
                 cause,
             }));
         }
-        if grid.entry_points().iter().all(|node| self.places().contains_key(&node)) {
-            self.counts.store(
-                u32::from(grid.spares) << 24 | u32::from(grid.replicas) << 16 | u32::from(grid.routers),
-                Release,
-            );
+        let has_all = grid.entry_points().iter().all(|node| self.places().contains_key(&node));
+        if has_all && std::mem::replace(&mut *self.layout(), (grid, near)) != (grid, near) {
+            self.changes.fetch_add(1, Release);
         }
         outcome
     }
@@ -144,6 +145,10 @@ impl Directory {
         let place = Place { name: name.to_owned(), address: net::look_up(name)?, was_dialled: false };
         self.places().insert(node, place);
         Ok(())
+    }
+
+    fn layout(&self) -> MutexGuard<'_, (Grid, NodeSet)> {
+        self.layout.lock().expect("nothing panics while it holds the layout")
     }
 
     fn places(&self) -> MutexGuard<'_, BTreeMap<NodeId, Place>> {

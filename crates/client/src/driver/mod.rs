@@ -19,7 +19,7 @@ use datagram::Way;
 use mio::{Events, Poll, Registry, Token};
 use net::Wakeup;
 use tls::SessionError;
-use types::{Grid, Moment, NodeId, Request, RequestId, UnixTime};
+use types::{Moment, NodeId, Request, RequestId, UnixTime};
 
 pub use self::endpoints::Endpoints;
 use self::path::Buffers;
@@ -45,8 +45,8 @@ impl Waker {
 #[derive(Debug)]
 pub struct Driver<T> {
     endpoints: Endpoints,
-    /// The grid that the gateways have been told of.
-    grid: Grid,
+    /// How many changes of the layout the gateways have been told of.
+    changes: u32,
     poll: Poll,
     events: Events,
     waker: Waker,
@@ -82,7 +82,7 @@ impl<T> Driver<T> {
     pub fn new(endpoints: Endpoints) -> Result<Self, Error> {
         let poll = Poll::new()?;
         Ok(Self {
-            grid: endpoints.grid(),
+            changes: endpoints.changes(),
             endpoints,
             waker: Waker(Arc::new(Wakeup::new()?)),
             poll,
@@ -97,14 +97,11 @@ impl<T> Driver<T> {
 
     /// Adds a gateway, which starts to connect in the next `poll`.
     pub fn add_gateway(&mut self, options: Options) -> GatewayIndex {
-        let (cluster, grid) = (self.endpoints.cluster(), self.grid);
+        let (grid, near) = self.endpoints.layout();
+        let mut gateway = Gateway::new(self.endpoints.cluster(), grid, options, rand::random());
+        gateway.set_layout(grid, near);
         let index = GatewayIndex(self.entries.len());
-        self.entries.push(GatewayEntry {
-            gateway: Gateway::new(cluster, grid, options, rand::random()),
-            connections: Vec::new(),
-            is_stirred: false,
-            timer: None,
-        });
+        self.entries.push(GatewayEntry { gateway, connections: Vec::new(), is_stirred: false, timer: None });
         self.stir(index);
         index
     }
@@ -230,12 +227,13 @@ impl<T> Driver<T> {
     }
 
     fn follow_grid(&mut self) {
-        let grid = self.endpoints.grid();
-        if mem::replace(&mut self.grid, grid) == grid {
+        let changes = self.endpoints.changes();
+        if mem::replace(&mut self.changes, changes) == changes {
             return;
         }
+        let (grid, near) = self.endpoints.layout();
         for index in (0..self.entries.len()).map(GatewayIndex) {
-            self.entries[index.0].gateway.set_grid(grid);
+            self.entries[index.0].gateway.set_layout(grid, near);
             self.stir(index);
         }
     }
@@ -256,7 +254,7 @@ impl<T> Driver<T> {
     }
 
     fn describe_troubles(&self, gateway: &Gateway<T>) -> String {
-        let grid = self.grid;
+        let grid = self.endpoints.grid();
         let mut text = String::new();
         for node in gateway.candidates().collect::<BTreeSet<_>>() {
             let trouble = gateway.trouble(node).map_or("no reply yet".to_owned(), |it| it.to_string());

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use types::{Answer, ClusterId, Grid, Moment, NodeId, Outcome, Request, RequestId, UnixTime};
+use types::{Answer, ClusterId, Grid, Moment, NodeId, NodeSet, Outcome, Request, RequestId, UnixTime};
 
 use self::link::Link;
 use self::links::{LinkId, LinkSet, Links, MAX_CANDIDATES};
@@ -104,7 +104,7 @@ impl<T> Gateway<T> {
         Self {
             cluster,
             options,
-            route: Route::new(grid, options, &mut links, LinkSet::EMPTY),
+            route: Route::new(grid, NodeSet::EMPTY, options, &mut links, LinkSet::EMPTY),
             links,
             open: LinkSet::EMPTY,
             usable: LinkSet::EMPTY,
@@ -119,7 +119,12 @@ impl<T> Gateway<T> {
 
     /// Learns that a replica or a router has been added or removed. It moves to its new home as it would after a failure.
     pub fn set_grid(&mut self, grid: Grid) {
-        self.route = Route::new(grid, self.options, &mut self.links, self.open).following(&self.route);
+        self.set_layout(grid, NodeSet::EMPTY);
+    }
+
+    /// The same for a gateway in a site, whose home is one of the `near` entry points.
+    pub fn set_layout(&mut self, grid: Grid, near: NodeSet) {
+        self.route = Route::new(grid, near, self.options, &mut self.links, self.open).following(&self.route);
     }
 
     /// A fresh ID: the time, and 80 random bits.

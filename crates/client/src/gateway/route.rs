@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use types::{Grid, Moment};
+use types::{Grid, Moment, NodeSet};
 
 use super::backoff::Backoff;
 use super::links::{LinkId, LinkSet, Links};
@@ -51,8 +51,8 @@ struct Scout {
 }
 
 impl Route {
-    pub fn new(grid: Grid, options: Options, links: &mut Links, open: LinkSet) -> Self {
-        let order = links.assign(&ranking(grid, options.number), open, options.patience);
+    pub fn new(grid: Grid, near: NodeSet, options: Options, links: &mut Links, open: LinkSet) -> Self {
+        let order = links.assign(&ranking(grid, near, options.number), open, options.patience);
         let has_replica_sets = grid.routers == 0 && grid.replicas > 1;
         let links_to = |replica| {
             let is_in_set = |node| grid.home_member(node).is_some_and(|home| home.replica == replica);

@@ -22,7 +22,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     // Asked now, because by the time of a restart a new release may have taken this one's path.
     let program = env::current_exe()?;
     net::host::raise_descriptor_limit();
-    match arbiter::serve(&cluster, cluster.find_voter(args.name.as_deref())?)? {
+    let voter = cluster.find_voter(args.name.as_deref())?;
+    match arbiter::serve(&cluster.seen_by_process_in(&voter.zone), voter)? {
         Ending::Exit => Ok(ExitCode::SUCCESS),
         Ending::Restart => Err(start_again(&program, "voter")),
     }

@@ -39,6 +39,9 @@ pub struct Args {
     /// [default: one fewer than the replicas]
     #[arg(long, value_name = "N")]
     spares: Option<u16>,
+    /// Play three sites with this round trip between them, such as 2ms
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    sites_apart: Option<Duration>,
     /// How many missed frames mark a node as crashed [default: 50]
     #[arg(long, value_name = "SLOTS")]
     crash_after: Option<u32>,
@@ -127,6 +130,7 @@ impl Args {
                 .then(|| Override::new("archiver", Role::Settlement.name())),
             (archives && before.is_none_or(|it| it.archive.is_none()))
                 .then(|| Override::new("archive", ARCHIVE)),
+            self.sites_apart.map(|it| Override::new("site_round_trip_micros", it.as_micros())),
             Some(Override::new("edges.edge.metrics", &edge.metrics)),
         ];
         let crash_after = self.crash_after.map(|slots| Override::new("crash_after", slots));
@@ -144,8 +148,8 @@ impl Args {
         )?;
         durable::create_folder(&self.dir, 0o777)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
-        let local =
-            LocalCluster::create(binary, &self.dir, &Layout::for_development(grid, &self.dir, overrides)?)?;
+        let layout = Layout::for_development(grid, &self.dir, overrides)?.with_sites(self.sites_apart);
+        let local = LocalCluster::create(binary, &self.dir, &layout.with(overrides))?;
         create_card_key(local.cluster())?;
         Ok(local)
     }

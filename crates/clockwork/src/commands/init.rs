@@ -1,7 +1,6 @@
 //! `clockwork init`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
@@ -55,6 +54,9 @@ pub struct Args {
     /// The hosts of one zone, which may fail together [default: a zone for each replica set, and one for the spares]
     #[arg(long = "zone", value_name = "NAME=HOST,...", requires = "hosts")]
     zones: Vec<Zone>,
+    /// The hosts of one site, whose loss the cluster must survive. Give it for each site, with every host in one: see docs/sites.md
+    #[arg(long = "site", value_name = "NAME=HOST,...", requires = "hosts", conflicts_with = "zones")]
+    sites: Vec<Zone>,
     /// A host for each voter: at least 2f+1 for f+1 replicas [default: up to 4f+1 of the other hosts, evenly from every zone]
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "hosts")]
     arbiter: Vec<String>,
@@ -171,7 +173,7 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     args.expect_promise_kept(&cluster)?;
     args.expect_history_chosen(&cluster)?;
     let has_configuration =
-        !args.no_configuration && cluster.voters.iter().all(|voter| is_on_this_machine(&voter.address));
+        !args.no_configuration && cluster.voters.iter().all(|voter| voter.address.is_on_this_machine());
     if !args.own_authority {
         let mut authority = Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
         if cluster.archiver.as_deref() == Some(ARCHIVER) {
@@ -386,12 +388,16 @@ impl Args {
         let voters = self.voter_hosts(grid);
         ensure!(voters.len() <= u8::MAX.into(), "--arbiter names over {} hosts; 4f+1 are enough", u8::MAX);
         let mut draft = draft_with(grid, &addresses_on(hosts().chain(voters.iter().copied()), self.port)?);
-        for host in self.zones.iter().flat_map(|zone| &zone.hosts) {
+        let mut seen = BTreeSet::new();
+        for (name, host) in self.named_zones().flat_map(|zone| zone.hosts.iter().map(|it| (&zone.name, it))) {
             ensure!(
                 hosts().any(|it| it == host) || voters.contains(&&**host),
-                "--zone names {host}, where nothing runs; write each host in one way"
+                "{name} has the host {host}, where nothing runs; write each host in one way"
             );
+            ensure!(seen.insert(host) || self.sites.is_empty(), "--site names {host} twice; name it once");
         }
+        let accepted = self.accept_weaker.iter().filter_map(|it| it.setting());
+        draft = draft.with(&accepted.collect::<Vec<_>>());
         for (process, host) in grid.processes().iter().zip(hosts()) {
             let name = grid.name(process);
             let folder = (!process.is_router()).then_some(&*name);
@@ -419,6 +425,10 @@ impl Args {
             return self.arbiter.iter().map(String::as_str).collect();
         }
         let usual_zones = [&self.spares[..]].into_iter().chain(self.hosts.chunks(grid.shards.into()));
+        // A site that has no node and no spare is there for its voters.
+        let has_disk = |host| self.hosts.contains(host) || self.spares.contains(host);
+        let for_voters = self.sites.iter().filter(|site| !site.hosts.iter().any(has_disk));
+        let usual_zones = usual_zones.chain(for_voters.map(|site| &site.hosts[..]));
         let (mut zones, mut seen) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for (usual, hosts) in usual_zones.enumerate() {
             for host in hosts.iter().filter(|&host| seen.insert(host)) {
@@ -429,16 +439,20 @@ impl Args {
         hosts_for_voters(&Vec::from_iter(zones.into_values()), usize::from(grid.replicas) - 1)
     }
 
+    fn named_zones(&self) -> impl Iterator<Item = &Zone> {
+        self.zones.iter().chain(&self.sites)
+    }
+
     fn zone_of(&self, host: &str) -> Option<&Zone> {
-        self.zones.iter().find(|zone| zone.hosts.iter().any(|it| it == host))
+        self.named_zones().find(|zone| zone.hosts.iter().any(|it| it == host))
     }
 
     /// What the flags put in the `table` of a process on `host`, besides its addresses.
     fn keys_of(&self, table: &str, folder: Option<&str>, host: &str) -> Vec<Override> {
         let folder = self.data_dir.as_ref().zip(folder).map(|(parent, name)| parent.join(name));
-        let zone = self.zone_of(host);
+        let (zone, key) = (self.zone_of(host), if self.sites.is_empty() { "zone" } else { "site" });
         let folder = folder.map(|folder| Override::new(&format!("{table}.data_dir"), folder.display()));
-        let zone = zone.map(|zone| Override::new(&format!("{table}.zone"), format_args!("{:?}", zone.name)));
+        let zone = zone.map(|zone| Override::new(&format!("{table}.{key}"), format_args!("{:?}", zone.name)));
         folder.into_iter().chain(zone).collect()
     }
 }
@@ -448,10 +462,6 @@ fn draft_with(grid: Grid, addresses: &[[Address; NodeConfig::PORTS]]) -> Draft {
     let by_process: BTreeMap<_, _> = grid.processes().iter().zip(addresses).collect();
     let voters: Vec<_> = addresses[by_process.len()..].iter().map(for_voter).collect();
     Draft::new(grid, &voters, |process| by_process[&process].clone())
-}
-
-fn is_on_this_machine(address: &Address) -> bool {
-    address.resolve().is_ok_and(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
 }
 
 /// A new cluster's configuration, given to one that has run before, would let empty nodes start a second ledger.

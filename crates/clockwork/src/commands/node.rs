@@ -71,7 +71,8 @@ fn run_as(role: Role, file: &ClusterFile, name: &str) -> anyhow::Result<ExitCode
     let process = cluster.find(name)?;
     let actual = Role::of(process);
     ensure!(actual == role, "{name} is a {actual}; run `clockwork {actual} --name {name}`");
-    match server::run(&cluster, process, || stop.is_asked())? {
+    match server::run(&cluster.seen_by_process_in(&cluster.node(process).zone), process, || stop.is_asked())?
+    {
         AfterDrain::Exit => Ok(ExitCode::SUCCESS),
         AfterDrain::Restart => {
             scheduling.restore();

@@ -43,12 +43,19 @@ pub struct ArbiterClient {
     /// When the last request was made that ended in a configuration which can be believed.
     believed_at: Option<Stamp>,
     risk: Risk,
+    /// How long the last few requests took that a quorum answered.
+    call_times: [Duration; 4],
 }
 
 impl ArbiterClient {
     /// Whether the last request ended in a configuration that can be believed.
     pub fn is_in_touch(&self) -> bool {
         self.health == Health::Good
+    }
+
+    /// The round trip to a quorum of the voters. The quickest of a few calls had no handshake, sync or pause in it.
+    pub fn round_trip(&self) -> Duration {
+        self.call_times.into_iter().min().unwrap_or_default()
     }
 
     /// Whether the arbiter has shown this process a configuration that can be believed.
@@ -153,6 +160,8 @@ impl ArbiterClient {
         };
         if configuration.is_some() {
             self.believed_at = Some(asked_at);
+            self.call_times.rotate_right(1);
+            self.call_times[0] = now.monotonic - asked_at.monotonic;
         }
         if std::mem::replace(&mut self.health, health) != health {
             cx.tell(match health {

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Point, ReplicaId, ReplicaSet};
+use types::{Configuration, Place, Point, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
+use crate::membership::path_health::Verdict;
 use crate::membership::peers::{Heard, Peers};
 use crate::transport::datagram::{Report, Standing};
 use crate::{Reason, Unhealthy};
@@ -144,10 +145,37 @@ impl Evidence<'_> {
             && self.machines(cx, nodes) >= self.configuration.settings.min_copies.into()
     }
 
-    /// On how many machines those of `nodes` are that have reported.
+    /// How many copies those of `nodes` make that have reported.
     pub fn machines(&self, cx: &Context, nodes: ReplicaSet) -> usize {
-        let machines = nodes.iter().filter_map(|node| Some(self.report(cx, node)?.place.machine));
-        machines.collect::<std::collections::BTreeSet<_>>().len()
+        let places = nodes.iter().filter_map(|node| Some(self.report(cx, node)?.place));
+        Place::copies(places, self.configuration.settings.min_copies.into(), cx.config.tuning.spans_sites())
+    }
+
+    /// Whether the path to some member is poor.
+    pub fn has_poor_path(&self) -> bool {
+        !(self.peers.with_path(..=Verdict::Poor) & self.configuration.member_set()).is_empty()
+    }
+
+    /// Those whose [paths](crate::membership::path_health) are poor, if this replica has good ones to enough members and ready
+    /// witnesses, and one of those leads out of its own site.
+    pub fn sick(&self, cx: &Context) -> ReplicaSet {
+        let poor = self.peers.with_path(..=Verdict::Poor);
+        if poor.is_empty() || cx.is_witness() {
+            return ReplicaSet::EMPTY;
+        }
+        let usable = self.configuration.member_set() | self.ready_joiners(cx).witnesses();
+        let good = self.peers.with_path(Verdict::Good..) & usable;
+        let is_elsewhere = |it| self.report(cx, it).is_some_and(|it| it.place.zone != self.own.place.zone);
+        let is_healthy = good.iter().any(is_elsewhere) && self.are_enough(cx, good.with(cx.me()));
+        if is_healthy { poor } else { ReplicaSet::EMPTY }
+    }
+
+    /// The joiners with a poor path, while the members are enough and have none.
+    pub fn sick_joiners(&self, cx: &Context) -> ReplicaSet {
+        let is_well = || !self.has_poor_path() && self.are_enough(cx, self.configuration.member_set());
+        self.peers
+            .with_path(..=Verdict::Poor)
+            .filter(|_| is_well() && self.members(cx, |it| it.is_draining).is_empty())
     }
 
     /// Whether sealing for `trouble` would do any good. A member that still works would only be named again if the shard

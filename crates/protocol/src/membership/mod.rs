@@ -6,6 +6,7 @@ pub(crate) mod back_off;
 pub(crate) mod failure_detector;
 pub mod keep;
 pub mod lease;
+pub(crate) mod path_health;
 pub(crate) mod peers;
 pub mod plan;
 pub(crate) mod reconfiguration;

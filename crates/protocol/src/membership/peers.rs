@@ -1,6 +1,7 @@
 //! What a node has heard from each of the others, and whether its own clock is the odd one among them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use types::planted::Bug;
@@ -10,6 +11,7 @@ use crate::Now;
 use crate::clock::Reading;
 use crate::clock::{PeerClock, WINDOW};
 use crate::context::Context;
+use crate::membership::path_health::{PathHealth, Verdict};
 use crate::transport::datagram::{Clocks, FrameHeader, Report, Standing};
 
 /// A clock is skewed once it has been outside the bound for this many windows in a row.
@@ -36,6 +38,9 @@ struct Peer {
     newest_datagram: u64,
     newest_heartbeat: u64,
     clock: PeerClock,
+    path: PathHealth,
+    /// What it makes of the path from this node.
+    its_verdict: Verdict,
 }
 
 impl Peer {
@@ -82,6 +87,31 @@ impl Peers {
         Some((clock.delay()? * 2, clock.queue()))
     }
 
+    /// Once a slot: keeps the [record of each path](crate::membership::path_health).
+    pub fn judge_paths(&mut self, cx: &Context, is_own_disk_late: bool) {
+        if !cx.config.tuning.evict_slow_replicas {
+            return;
+        }
+        for (&node, peer) in &mut self.peers {
+            if self.is_resting || peer.heard.report.is_resting {
+                peer.path.rest();
+            } else if !self.alive.contains(node) {
+                peer.path.handle_silence(cx);
+            }
+            peer.path.tick(cx, is_own_disk_late);
+        }
+    }
+
+    /// What to tell `node` about the path from it.
+    pub fn verdict_on(&self, node: ReplicaId) -> Verdict {
+        self.peers.get(&node).map(|peer| peer.path.verdict()).unwrap_or_default()
+    }
+
+    /// The nodes that are alive, and whose paths have one of these `verdicts` from the end that thinks worse of them.
+    pub fn with_path(&self, verdicts: impl RangeBounds<Verdict>) -> ReplicaSet {
+        self.alive.filter(|node| verdicts.contains(&self.verdict_on(node).min(self.peers[&node].its_verdict)))
+    }
+
     /// Stops hearing all but `nodes`.
     pub fn keep_only(&mut self, nodes: ReplicaSet) {
         self.alive = self.alive & nodes;
@@ -124,14 +154,22 @@ impl Peers {
             newest_datagram: header.number,
             newest_heartbeat: 0,
             clock: PeerClock::UNKNOWN,
+            path: PathHealth::default(),
+            its_verdict: Verdict::default(),
         });
         let lost = header.number.saturating_sub(peer.newest_datagram).saturating_sub(1);
         cx.counters.datagrams_lost = cx.counters.datagrams_lost.saturating_add(lost);
         cx.counters.losses_beyond_bound += u64::from(lost > cx.config.tuning.loss_bound.into());
+        if header.number < peer.newest_datagram {
+            peer.path.handle_straggler();
+        } else {
+            peer.path.handle_datagram(lost);
+        }
         peer.newest_datagram = peer.newest_datagram.max(header.number);
         let heartbeat = header.heartbeat.as_ref().filter(|_| header.number > peer.newest_heartbeat);
         if let Some(heartbeat) = heartbeat {
             peer.newest_heartbeat = header.number;
+            peer.its_verdict = heartbeat.verdict;
             peer.heard =
                 Heard { incarnation: header.incarnation, epoch: header.epoch, report: heartbeat.report };
         }

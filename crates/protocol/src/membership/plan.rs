@@ -31,6 +31,8 @@ pub struct View<'a> {
     pub configuration: &'a Configuration,
     /// How many replica sets the proposer's cluster file has.
     pub sets: u8,
+    /// Whether that file has sites, none of which may have all the members (Rule 22).
+    pub spans_sites: bool,
     /// The latest word of each replica and witness that is alive, the proposer's own included.
     pub heard: &'a BTreeMap<ReplicaId, Heard>,
     /// Members to leave out if the shard can do without them, whatever they say of themselves.
@@ -163,7 +165,7 @@ impl<'a> View<'a> {
     /// The view of a proposer that holds nothing against anyone.
     pub fn calm(configuration: &'a Configuration, sets: u8, heard: &'a BTreeMap<ReplicaId, Heard>) -> Self {
         let (shunned, overdue, lost) = Default::default();
-        Self { configuration, sets, heard, shunned, overdue, lost, loss_accepted: None }
+        Self { configuration, sets, spans_sites: false, heard, shunned, overdue, lost, loss_accepted: None }
     }
 
     /// A report counts only in the epoch in which it was made.
@@ -250,7 +252,7 @@ impl<'a> View<'a> {
         heard.map(|heard| heard.report.place).or_else(|| self.configuration.places.get(&node).copied())
     }
 
-    /// On how many machines these nodes are.
+    /// How many copies these nodes make.
     pub(super) fn copies(&self, nodes: ReplicaSet) -> usize {
         self.one_on_each_machine(nodes.iter()).len()
     }
@@ -269,11 +271,14 @@ impl<'a> View<'a> {
             .fold(ReplicaSet::EMPTY, |kept, it| if self.adds_a_copy(kept, it) { kept.with(it) } else { kept })
     }
 
-    /// Whether `node` is on another machine than each of `others`.
+    /// Whether `node` is on another machine than each of `others`, and would not make up all the copies in one site (Rule 22).
     pub(super) fn adds_a_copy(&self, others: ReplicaSet, node: ReplicaId) -> bool {
-        let machine = |it| self.place_of(it).map(|place| place.machine);
-        let is_beside = |it| machine(it).is_some() && machine(it) == machine(node);
-        !others.iter().any(is_beside) || Bug::CountOneMachineTwice.is_planted()
+        let copies_with = |added: Option<Place>| {
+            let places = others.iter().filter_map(|it| self.place_of(it)).chain(added);
+            Place::copies(places, self.min_copies(), self.spans_sites && !Bug::CopiesShareSite.is_planted())
+        };
+        self.place_of(node).is_none_or(|place| copies_with(Some(place)) > copies_with(None))
+            || Bug::CountOneMachineTwice.is_planted()
     }
 
     pub(super) fn shares_zone(&self, others: ReplicaSet, node: ReplicaId) -> bool {

@@ -22,11 +22,13 @@ use std::time::Duration;
 use types::planted::Bug;
 use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet};
 
+use crate::clock::WINDOW;
 use crate::context::Context;
 use crate::membership::absence::Absences;
 use crate::membership::arbiter_client::ArbiterClient;
 use crate::membership::back_off::BackOff;
 use crate::membership::failure_detector::Evidence;
+use crate::membership::path_health::Verdict;
 use crate::membership::peers::Heard;
 use crate::membership::plan::{Plan, View, plan, upkeep};
 use crate::membership::recover::Consent;
@@ -87,6 +89,8 @@ pub struct Reconfiguration {
     /// Whether a plan for this epoch has failed for want of copies.
     lacked_copies: bool,
     slowness: Slowness,
+    /// Since when the path to a member has been failing, while enough others were good.
+    sick_since: Option<Moment>,
     /// When an open member next looks whether the configuration's lists are out of date, and what it last found.
     upkeep: (Option<Moment>, Option<Reason>),
     back_off: BackOff,
@@ -122,6 +126,7 @@ impl Reconfiguration {
                     || members.len() < min_copies
                     || own.is_draining
                     || !self.slowness.slow().is_empty()
+                    || evidence.has_poor_path()
                     || matches!(
                         evidence.trouble(cx),
                         Some(Reason::Unhealthy(..) | Reason::OneWayPartition(_))
@@ -146,6 +151,9 @@ impl Reconfiguration {
     pub fn tick(&mut self, cx: &mut Context, evidence: Evidence<'_>, late: ReplicaSet) {
         self.absences.tick(cx, evidence);
         self.slowness.tick(cx, late);
+        let failing = evidence.peers.with_path(..=Verdict::Failing) & evidence.configuration.member_set();
+        let has_sick_member = !(failing & evidence.sick(cx)).is_empty();
+        self.sick_since = has_sick_member.then(|| self.sick_since.unwrap_or(cx.awake));
         self.back_off.forget_slowness_of_restarted(evidence.peers);
         self.back_off.note_members(cx, evidence.configuration.member_set());
         if evidence.own.standing != Standing::Open {
@@ -286,6 +294,7 @@ impl Reconfiguration {
         let reason = (evidence.failure(cx).or(trouble.filter(|_| has_lasted)))
             .or(joiners.map(|joiners| Reason::Joiner(cx.names(joiners))))
             .or(situation.has_handed_over.then(|| Reason::Drained(cx.name(cx.me()))))
+            .or_else(|| self.sick_members(cx, evidence))
             .or_else(|| self.slow_member(cx, evidence))
             .or(self.upkeep.1);
         self.phase = match (reason, self.phase) {
@@ -302,8 +311,10 @@ impl Reconfiguration {
 
     fn due_joiners(&self, cx: &Context, evidence: Evidence<'_>) -> ReplicaSet {
         let Evidence { configuration, .. } = evidence;
-        let (members, ready) =
-            (configuration.member_set(), evidence.ready_joiners(cx) - evidence.successors(cx));
+        let (members, ready) = (
+            configuration.member_set(),
+            evidence.ready_joiners(cx) - evidence.successors(cx) - evidence.sick_joiners(cx),
+        );
         let is_short = members.len() < configuration.settings.min_copies.into();
         let is_wanted = |it: ReplicaId| {
             let adds_a_copy = || evidence.machines(cx, members.with(it)) > members.len();
@@ -321,12 +332,21 @@ impl Reconfiguration {
             || Bug::SealForUselessWitness.is_planted()
     }
 
+    /// Trouble that strikes every site reaches some verdicts before others, so a failing path must stand out for two periods.
+    fn sick_members(&self, cx: &Context, evidence: Evidence<'_>) -> Option<Reason> {
+        self.sick_since.filter(|&since| cx.since(since) >= WINDOW * 2)?;
+        let sick = evidence.sick(cx) & evidence.configuration.member_set();
+        (!sick.is_empty()).then(|| Reason::Slow(cx.names(sick)))
+    }
+
     /// One slow member that a witness can stand in for. A replica whose own link is slow finds the others so, and keeps quiet.
+    /// So does one whose own disk is slow, or whose stand-in's is.
     fn slow_member(&self, cx: &Context, evidence: Evidence<'_>) -> Option<Reason> {
         let slow = Reason::Slow(cx.name(self.slowness.slow().iter().next()?));
         let is_prompt =
             |it| evidence.peers.round_trip(it).is_some_and(|(_, queue)| queue < cx.timing.late / 2);
-        let has_stand_in = evidence.ready_joiners(cx).witnesses().iter().any(is_prompt);
+        let stand_ins = evidence.ready_joiners(cx).witnesses() & evidence.peers.with_path(Verdict::Clean..);
+        let has_stand_in = stand_ins.iter().any(is_prompt);
         (has_stand_in && evidence.is_worth_a_seal(cx, slow)).then_some(slow)
     }
 
@@ -418,8 +438,9 @@ impl Reconfiguration {
         View {
             configuration: evidence.configuration,
             sets: cx.grid().replicas,
+            spans_sites: cx.config.tuning.spans_sites(),
             heard,
-            shunned: self.repeat_offenders | self.slow() | self.cut_off(cx, evidence),
+            shunned: self.repeat_offenders | self.slow() | self.cut_off(cx, evidence) | evidence.sick(cx),
             overdue: self.absences.overdue() | overdue,
             lost: self.absences.lost() | lost,
             loss_accepted: self.loss_accepted.filter(|_| !self.is_syncing),
@@ -440,6 +461,7 @@ impl Reconfiguration {
                 || (!is_invited && self.back_off.is_sidelined(cx, it))
         };
         let waiting: ReplicaSet = heard.keys().copied().filter(|&it| must_wait(it)).collect();
+        let waiting = waiting | evidence.sick(cx);
         if waiting.is_empty() || Bug::AdmitWhileEvicting.is_planted() {
             return Ok(planned);
         }

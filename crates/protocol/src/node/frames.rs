@@ -157,7 +157,8 @@ impl Node {
         }
         .with_steady_time(self.steady.time().filter(|_| self.is_member()));
         let (link, newest_heartbeat) = (self.link(to).map(Link::state), self.peers.newest_heartbeat_of(to));
-        Heartbeat { report: self.report, clocks, link, newest_heartbeat, is_padded: false }
+        let verdict = self.peers.verdict_on(to);
+        Heartbeat { report: self.report, clocks, link, newest_heartbeat, is_padded: false, verdict }
     }
 
     fn link(&mut self, to: ReplicaId) -> Option<&mut Link> {

@@ -11,6 +11,7 @@ mod replicas;
 mod report;
 mod routers;
 mod senders;
+mod sites;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -480,7 +481,7 @@ impl Node {
             }
             return false;
         }
-        let sources = self.sources();
+        let sources = self.with_sound_paths(self.sources());
         self.skip_ahead(sources.nodes);
         let Some(configuration) = &self.configuration else { return false };
         let allowed = self.last_allowed_slot(configuration);
@@ -522,6 +523,7 @@ impl Node {
     /// A slot boundary.
     fn tick(&mut self, now: Now) {
         self.peers.tick(&self.cx, now, self.clock_reading(now));
+        self.measure_paths();
         self.paths.due = self.paths.due | self.contacts();
         self.watch_for_leaps(now);
         if self.cx.is_witness() {

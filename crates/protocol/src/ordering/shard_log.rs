@@ -241,6 +241,11 @@ impl ShardLog {
         is_waiting && cx.since(self.disk_moved) > cx.timing.hung
     }
 
+    /// Whether a write has taken as long as makes a member late.
+    pub fn disk_is_late(&self, cx: &Context) -> bool {
+        self.file.is_writing() && cx.since(self.disk_moved) > cx.timing.late
+    }
+
     /// Whether all that it has yet to write is a configuration or a seal, and that has found no space.
     pub fn lacks_space_for_notes(&self) -> bool {
         self.is_write_refused && !self.file.has_pending_change()

@@ -14,6 +14,7 @@ use types::{
     ReplicaSet, ShardId, Slot, UnixTime,
 };
 
+pub use crate::membership::path_health::Verdict;
 use crate::transport::link::LinkState;
 use crate::transport::session::SessionHeader;
 use crate::{Cause, Unhealthy};
@@ -72,6 +73,8 @@ pub struct Heartbeat {
     pub newest_heartbeat: u64,
     /// Whether the piece is mere padding, which tests the path.
     pub is_padded: bool,
+    /// What it makes of the path from the receiver.
+    pub verdict: Verdict,
 }
 
 /// What a replica tells the others of its shard.
@@ -312,6 +315,7 @@ mod tests {
                 link: Some(LinkState::largest()),
                 newest_heartbeat: most,
                 is_padded: true,
+                verdict: Verdict::Good,
             }),
         }
     }

@@ -156,6 +156,8 @@ pub struct Forwarder {
     next_to_poll: usize,
     /// The route that is checked next, and when.
     next_check: (usize, Moment),
+    /// The longest round trip of the routes that have been checked since the first one was.
+    round_trip: Duration,
     /// Whether it is an entry point that has yet to hear from some shard, and has not tried for long.
     is_starting: bool,
     next_tick: Moment,
@@ -201,6 +203,7 @@ impl Forwarder {
             shard_map: None,
             next_to_poll: 0,
             next_check: (0, cx.awake),
+            round_trip: Duration::ZERO,
             is_starting: grid.is_entry_point(me),
             next_tick: now.monotonic,
             oldest_id_millis: 0,
@@ -346,6 +349,16 @@ impl Forwarder {
             self.routes[index].check(&mut self.cx);
             let spacing = self.cx.timing.ping_spacing * self.cx.config.grid.replicas.into();
             self.next_check = ((index + 1) % self.routes.len(), self.cx.awake + spacing);
+            self.follow_round_trip(index);
+        }
+    }
+
+    /// Once every route has had its turn, lets the timeouts follow the farthest replica.
+    fn follow_round_trip(&mut self, index: usize) {
+        self.round_trip = self.round_trip.max(self.routes[index].longest_round_trip());
+        if index + 1 == self.routes.len() {
+            let ForwarderConfig { settings, tuning, .. } = &self.cx.config;
+            self.cx.timing = Timing::new(settings, tuning).at(std::mem::take(&mut self.round_trip));
         }
     }
 

@@ -262,13 +262,22 @@ impl Route {
         let (count, home) = (self.targets.len(), cx.config.grid.home_of(cx.config.me).index());
         (0..count).filter(|&index| self.is_usable(cx, &self.targets[index])).min_by_key(|&index| {
             let target = &self.targets[index];
-            (cx.awake < target.avoided_until, !target.is_local(), (index + count - home % count) % count)
+            (
+                cx.awake < target.avoided_until,
+                !target.is_local(),
+                target.distance(cx),
+                (index + count - home % count) % count,
+            )
         })
     }
 
     /// How long a datagram takes to the replicas that are in use.
     pub fn delay(&self) -> Option<Duration> {
         self.targets.iter().filter(|target| target.has_unanswered()).find_map(Target::delay)
+    }
+
+    pub fn longest_round_trip(&self) -> Duration {
+        self.targets.iter().filter_map(Target::delay).max().unwrap_or_default() * 2
     }
 
     pub fn slot_clocks(&self, cx: &Context) -> impl Iterator<Item = Vote> {

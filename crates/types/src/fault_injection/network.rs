@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::fault_injection::NetworkFaults;
-use crate::{Moment, NodeId};
+use crate::{Moment, NodeId, NodeSet};
 
 /// Datagrams beyond this many delayed bytes are lost, as at a switch whose buffer is full.
 const MAX_DELAYED_BYTES: usize = 64 << 20;
@@ -28,6 +28,8 @@ enum Burst {
 #[derive(Clone, Debug)]
 pub struct NetworkLayer {
     faults: NetworkFaults,
+    /// The processes that stand in for other sites, and the way to them.
+    far: (NodeSet, Duration),
     is_faultless: bool,
     pause_ends: Moment,
     bursts: Vec<Burst>,
@@ -43,6 +45,7 @@ impl NetworkLayer {
     pub fn new(seed: u64) -> Self {
         Self {
             faults: NetworkFaults::default(),
+            far: (NodeSet::EMPTY, Duration::ZERO),
             is_faultless: true,
             pause_ends: Moment(0),
             bursts: Vec::new(),
@@ -53,10 +56,16 @@ impl NetworkLayer {
         }
     }
 
+    /// Puts the `far` processes a `round_trip` away, whatever the faults are.
+    pub fn set_distance(&mut self, far: NodeSet, round_trip: Duration) {
+        self.far = (far, round_trip / 2);
+        self.is_faultless &= round_trip.is_zero();
+    }
+
     /// Replaces the faults. Delayed datagrams are already on their way, and still arrive when they were due.
     pub fn set(&mut self, faults: NetworkFaults, now: Moment) {
         self.faults = faults;
-        self.is_faultless = faults == NetworkFaults::default();
+        self.is_faultless = faults == NetworkFaults::default() && self.far.1.is_zero();
         self.pause_ends = now + Duration::from_millis(faults.pause_millis.into());
         self.bursts = vec![self.between_bursts(now); NodeId::LIMIT];
     }
@@ -106,11 +115,12 @@ impl NetworkLayer {
         {
             return false;
         }
+        let way = if self.far.0.contains(to) { self.far.1 } else { Duration::ZERO };
         if self.draw(self.faults.duplicate_percent) {
-            let due = self.draw_departure(now);
+            let due = self.draw_departure(now) + way;
             self.enqueue(due, to, datagram);
         }
-        let due = self.draw_departure(now);
+        let due = self.draw_departure(now) + way;
         if due > now {
             self.enqueue(due, to, datagram);
         }
@@ -155,8 +165,6 @@ impl NetworkLayer {
 
 #[cfg(test)]
 mod tests {
-    use crate::NodeSet;
-
     use super::*;
 
     const PEER: NodeId = NodeId(1);
@@ -192,6 +200,16 @@ mod tests {
     #[test]
     fn without_faults_everything_leaves_at_once() {
         assert_eq!(departures(layer(|_| ()), 3), [(0, 0), (1, 1), (2, 2)]);
+    }
+
+    #[test]
+    fn distance_delays_only_what_goes_far_and_outlasts_the_faults() {
+        for (far, left) in [(PEER, 5), (OTHER, 0)] {
+            let mut layer = NetworkLayer::new(7);
+            layer.set_distance(NodeSet::only(far), Duration::from_millis(10));
+            layer.set(NetworkFaults::default(), millis(0));
+            assert_eq!(departures(layer, 1), [(0, left)]);
+        }
     }
 
     #[test]

@@ -20,6 +20,7 @@ pub(crate) struct Setup {
     /// Why it does not have production timing, if so.
     pub relaxed: Option<Because>,
     voters: u8,
+    sites_apart: Option<Duration>,
     overrides: Vec<Override>,
 }
 
@@ -52,6 +53,7 @@ pub(crate) fn grid(replicas: u8, shards: u16) -> Setup {
         workload: Workload::default(),
         relaxed: None,
         voters: config::fewest_voters(replicas),
+        sites_apart: None,
         overrides: Vec::new(),
     }
 }
@@ -66,6 +68,12 @@ impl Setup {
     /// With so many voters, in place of the fewest that its replicas need.
     pub fn with_voters(self, voters: u8) -> Self {
         Self { voters, ..self }
+    }
+
+    /// In three sites, with a round trip of so many milliseconds between them, and with the spares that this takes.
+    pub fn sites_apart(self, millis: u64) -> Self {
+        let spares = u16::from(self.grid.replicas) - 1;
+        Self { sites_apart: Some(Duration::from_millis(millis)), ..self }.with_spares(spares)
     }
 
     /// With routers that run on their own, to which gateways connect.
@@ -139,6 +147,7 @@ impl Setup {
         let window_seconds = Settings::default().retry_window_millis / 1_000;
         Layout::small(self.grid)
             .with_voters(self.voters)
+            .with_sites(self.sites_apart)
             .hashed_with(hash_key(seed))
             .set("fault_seed", seed >> 1) // The file's integers are signed.
             .set("id_memory", Size((rate * window_seconds * ID_BYTES).max(64 * MIB)))

@@ -169,6 +169,8 @@ pub enum NetworkEvent {
         #[arg(long, default_value_t = u32::MAX)]
         in_a_row: u32,
     },
+    /// Each link from the node loses so many datagrams in a row, again and again.
+    Bursts { node: String, length: u32, every: Duration },
     /// Datagrams take this much longer.
     Delay { from: String, to: String, span: Duration },
     /// Datagrams pass at this many bytes a second. If more than `queue` waits, all are lost for 200 ms.
@@ -185,6 +187,14 @@ pub enum NetworkEvent {
     Record { from: String, to: String },
     /// Ends all of the above.
     Repair { from: String, to: String },
+    /// The site of this node loses so many in a hundred of all packets to and from other sites, until the next `heal`.
+    LossySite {
+        node: String,
+        #[arg(long, default_value_t = 0)]
+        outward: u32,
+        #[arg(long, default_value_t = 0)]
+        inward: u32,
+    },
     /// The copies that were kept arrive, as late duplicates.
     Replay,
     /// Every call between nodes waits on its way.

@@ -208,6 +208,12 @@ impl<'a> Player<'a> {
             Cut { from, to } => self.change_links(from, to, |link| link.is_cut = true),
             Drop { from, to, over, in_a_row } => self
                 .change_links(from, to, |link| (link.drops_over, link.drops_in_a_row) = (*over, *in_a_row)),
+            Bursts { node, length, every } => self.named(node).iter().for_each(|node| {
+                self.world.change_layers(node, |it| {
+                    (it.network.burst_length, it.network.burst_every_millis) =
+                        (*length, every.as_millis() as u32)
+                })
+            }),
             Delay { from, to, span } => self.change_links(from, to, |link| link.delay = **span),
             Narrow { from, to, rate, queue } => {
                 self.change_links(from, to, |link| link.bottleneck = Some(Bottleneck::new(rate.0, queue.0)))
@@ -215,6 +221,15 @@ impl<'a> Player<'a> {
             DelayCalls { from, to, span } => self.change_links(from, to, |link| link.call_delay = **span),
             Repair { from, to } => self.change_links(from, to, |link| *link = LinkFaults::default()),
             Record { from, to } => self.change_links(from, to, |link| link.is_recorded = true),
+            LossySite { node, outward, inward } => {
+                let site = self
+                    .named(node)
+                    .iter()
+                    .next()
+                    .map(|it| self.world.parameters.site_of(Party::Process(it)));
+                self.world.lossy_site =
+                    site.map(|site| crate::world::LossySite { site, outward: *outward, inward: *inward });
+            }
             Replay => self.world.replay_datagrams(),
             StallCalls => self.world.stall_calls(),
             ReleaseCalls => self.world.release_calls(),
@@ -498,8 +513,18 @@ impl<'a> Player<'a> {
                 let recent =
                     world.checker.at_gateways.attempts().iter().rev().take_while(|it| it.sent >= ban.since);
                 let waited = |it: &Attempt| it.answered.unwrap_or(world.now()) - it.sent;
-                let mut bad =
-                    recent.filter(|it| (it.answered.is_some() && it.is_miss()) || waited(it) > **or_over);
+                // Some of the traffic is wrong on purpose. Its refusal becomes `unknown` if an earlier attempt met a dead node.
+                let is_wrong = |it: &Attempt| {
+                    let mut at_nodes = world.checker.at_nodes.attempts()[ban.attempts..].iter();
+                    at_nodes.any(|at| {
+                        (at.ask.id, at.gateway) == (it.ask.id, it.gateway)
+                            && !at.is_miss()
+                            && !at.is_decided()
+                    })
+                };
+                let mut bad = recent.filter(|it| {
+                    (it.answered.is_some() && it.is_miss() && !is_wrong(it)) || waited(it) > **or_over
+                });
                 bad.next().map_or(Ok(()), |bad| fail!(Forbidden, "after {:?}: {bad}", waited(bad)))?;
             }
             Forbidden::OldStates { node, over } => {

@@ -37,6 +37,12 @@ pub struct Setup {
     /// The process whose machine the last replica set's first node shares.
     #[arg(long, conflicts_with = "spare_beside")]
     last_replica_beside: Option<String>,
+    /// Makes each replica set a site, and the spares another, with this round trip between them.
+    #[arg(long)]
+    sites: Option<humantime::Duration>,
+    /// Deals the spares out among all zones: `spare0` to their own, `spare1` to that of replica set 0, and so on.
+    #[arg(long)]
+    spares_in_every_zone: bool,
     /// A spare that is too small to become a replica.
     #[arg(long)]
     without_room: Option<String>,
@@ -130,6 +136,7 @@ impl Setup {
             replace_after_millis: self.replace_after.as_millis() as u32,
             give_up_silent_replicas: self.give_up_silent_replicas,
             evict_slow_replicas: !self.wait_for_slow_replicas,
+            min_sites: self.sites.map(|_| 2),
             ..Tuning::default()
         };
         // A script brings its own faults, so the profile and the fault schedule are never looked at.
@@ -150,7 +157,7 @@ impl Setup {
                 lodger: (find(&self.spare_beside).map(|host| (NodeId::spare(0), host)))
                     .or(find(&self.last_replica_beside).map(|host| (last_replica, host))),
                 without_room: find(&self.without_room),
-                ..Spares::default()
+                are_in_every_zone: self.spares_in_every_zone,
             },
             settings,
             tuning,
@@ -172,6 +179,7 @@ impl Setup {
             datagram_bytes: self.mtu,
             receive_buffer_bytes: self.receive_buffer.0 as usize,
             latency: Duration::from_micros(200),
+            site_round_trip: self.sites.map_or(Duration::ZERO, Into::into),
             iteration: Duration::from_micros(100),
             command: *self.command_takes,
             most_steps: (!self.command_takes.is_zero()).then_some(2),

@@ -7,6 +7,7 @@ use types::{MemberId, NodeId};
 
 use super::disk::DiskTrouble;
 use super::folders::Folders;
+use super::links::RETRANSMISSION_TIMEOUT;
 use super::{Party, Roles, World};
 use crate::failure::Step;
 
@@ -40,6 +41,14 @@ pub struct LinkFaults {
     pub bottleneck: Option<Bottleneck>,
 }
 
+/// A site that loses so many in a hundred of the packets that leave it, and of those that come to it.
+#[derive(Clone, Copy, Debug)]
+pub struct LossySite {
+    pub site: u16,
+    pub outward: u32,
+    pub inward: u32,
+}
+
 /// A path that carries only so much, behind a queue. When that overflows, the path takes nothing for a while, like a tunnel
 /// over TCP that waits to retransmit.
 #[derive(Clone, Copy, Debug)]
@@ -52,9 +61,6 @@ pub struct Bottleneck {
 }
 
 impl Bottleneck {
-    /// The shortest retransmission timeout of Linux.
-    const STALL: Duration = Duration::from_millis(200);
-
     pub fn new(bytes_per_s: u64, queue_bytes: u64) -> Self {
         Self { bytes_per_s, queue_bytes, idle_at: Duration::ZERO, stalled_until: Duration::ZERO }
     }
@@ -64,7 +70,7 @@ impl Bottleneck {
         let time_for = |bytes| Duration::from_nanos(bytes * 1_000_000_000 / self.bytes_per_s);
         let wait = self.idle_at.saturating_sub(now) + time_for(bytes as u64);
         if wait > time_for(self.queue_bytes) {
-            self.stalled_until = now + Self::STALL;
+            self.stalled_until = now + RETRANSMISSION_TIMEOUT;
         }
         (now >= self.stalled_until).then(|| {
             self.idle_at = now + wait;

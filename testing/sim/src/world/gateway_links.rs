@@ -102,7 +102,7 @@ impl World {
         };
         demand!(!is_nonsense, Messages, "{line:?} ends: {trouble:?}");
         if let Some(pid) = station.links.remove(&connection).and_then(|link| link.peer) {
-            self.deliver(pid, self.stream_delay(gateway), Input::FromGateway(line, LineEvent::HungUp));
+            self.deliver(pid, self.stream_delay(line), Input::FromGateway(line, LineEvent::HungUp));
         }
         Ok(())
     }
@@ -113,13 +113,11 @@ impl World {
         let peer = self.gateway_host(line.gateway).links[&line.connection].peer;
         match (self.pid_of(node).filter(|&pid| Some(pid) == peer), event) {
             (Some(pid), LineEvent::Datagram(datagram)) => {
-                for delay in self.datagram_delays(line.gateway) {
+                for delay in self.datagram_delays(line) {
                     self.deliver(pid, delay, Input::FromGateway(line, LineEvent::Datagram(datagram.clone())));
                 }
             }
-            (Some(pid), event) => {
-                self.deliver(pid, self.stream_delay(line.gateway), Input::FromGateway(line, event))
-            }
+            (Some(pid), event) => self.deliver(pid, self.stream_delay(line), Input::FromGateway(line, event)),
             (None, LineEvent::Bytes(_)) if self.hosts[node].has_power => self.reset_line(line),
             (None, _) => {}
         }
@@ -134,7 +132,7 @@ impl World {
         let Some(connection) = self.gateway_host(gateway).links.keys().copied().find(is_addressed) else {
             return;
         };
-        for delay in self.datagram_delays(gateway) {
+        for delay in self.datagram_delays(Line { gateway, connection }) {
             self.after(
                 delay,
                 WorldEvent::AtGateway(gateway, GatewayEvent::Datagram(connection, datagram.clone())),
@@ -143,10 +141,10 @@ impl World {
     }
 
     /// When each copy of a datagram arrives. While a gateway's streams stall, half of its datagrams are lost and the rest wait.
-    fn datagram_delays(&mut self, gateway: u32) -> Vec<Duration> {
+    fn datagram_delays(&mut self, line: Line) -> Vec<Duration> {
         let [loss, duplication, lateness] = self.parameters.request_path.datagram_trouble;
-        let (now, delay) = (self.now, self.stream_delay(gateway));
-        let is_stalled = self.gateway_host(gateway).stalled_until > now;
+        let (now, delay) = (self.now, self.stream_delay(line));
+        let is_stalled = self.gateway_host(line.gateway).stalled_until > now;
         if self.rng.random_bool(if is_stalled { 0.5 } else { loss }) {
             return Vec::new();
         }

@@ -67,8 +67,10 @@ impl Gateways {
     pub fn new(parameters: &Parameters, rng: &mut RandomSource) -> Self {
         let station = |number| {
             let options = Options { number, patience: parameters.traffic.patience, ..Options::default() };
+            let mut core = Gateway::new(CLUSTER, parameters.grid, options, rng.random());
+            core.set_layout(parameters.grid, parameters.near_gateway(number));
             GatewayHost {
-                core: Gateway::new(CLUSTER, parameters.grid, options, rng.random()),
+                core,
                 clock: Clock::draw(rng),
                 links: BTreeMap::new(),
                 latency: rng.about(parameters.machines.latency),
@@ -150,11 +152,11 @@ impl World {
     }
 
     pub(super) fn reset_line(&mut self, line: Line) {
-        self.send_to_gateway(line.gateway, GatewayEvent::Closed(line.connection));
+        self.send_to_gateway(line, GatewayEvent::Closed(line.connection));
     }
 
-    pub(super) fn send_to_gateway(&mut self, gateway: u32, gateway_event: GatewayEvent) {
-        self.after(self.stream_delay(gateway), WorldEvent::AtGateway(gateway, gateway_event));
+    pub(super) fn send_to_gateway(&mut self, line: Line, gateway_event: GatewayEvent) {
+        self.after(self.stream_delay(line), WorldEvent::AtGateway(line.gateway, gateway_event));
     }
 
     pub(super) fn tell_gateway(&mut self, gateway: u32, gateway_event: GatewayEvent) -> Step {
@@ -264,8 +266,10 @@ impl World {
         &mut self.gateways.stations[gateway as usize]
     }
 
-    pub(super) fn stream_delay(&self, gateway: u32) -> Duration {
+    pub(super) fn stream_delay(&self, Line { gateway, connection }: Line) -> Duration {
         let station = &self.gateways.stations[gateway as usize];
-        station.stalled_until.saturating_sub(self.now) + station.latency
+        station.stalled_until.saturating_sub(self.now)
+            + station.latency
+            + self.parameters.way_of_gateway(gateway, connection.node)
     }
 }

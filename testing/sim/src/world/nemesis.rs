@@ -123,7 +123,7 @@ impl World {
     pub fn heal_all_but(&mut self, gone: NodeSet) {
         self.say(Trace::Events, format_args!("== HEALED"));
         self.nemesis = Nemesis { storm: self.nemesis.storm + 1, ..Nemesis::default() };
-        self.arbiter.fault = None;
+        (self.arbiter.fault, self.lossy_site) = (None, None);
         self.set_wall_clocks_right();
         self.parameters.voter_ids().for_each(|voter| self.mend_voter(voter));
         for node in self.grid().processes().iter() {

@@ -193,15 +193,11 @@ impl World {
         match output {
             Output::Bytes(line, bytes) => {
                 self.fingerprint = self.fingerprint.then(&bytes);
-                self.send_to_gateway(line.gateway, GatewayEvent::Bytes(line.connection, bytes));
+                self.send_to_gateway(line, GatewayEvent::Bytes(line.connection, bytes));
             }
             Output::Full(line) => {
                 self.tally.reach(Probe::GatewayStreamFull);
-                self.deliver(
-                    pid,
-                    self.stream_delay(line.gateway),
-                    Input::FromGateway(line, LineEvent::Drained),
-                );
+                self.deliver(pid, self.stream_delay(line), Input::FromGateway(line, LineEvent::Drained));
             }
             Output::Closed(line) => {
                 self.running(pid).router.lines.remove(&line);

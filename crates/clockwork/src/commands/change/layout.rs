@@ -64,6 +64,22 @@ pub struct NewHost {
     /// The new host's zone [default: that of the other processes there, or else its usual one]
     #[arg(long)]
     zone: Option<String>,
+    #[command(flatten)]
+    site: NewSite,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct NewSite {
+    /// The site of the new hosts, in a cluster with sites
+    #[arg(long)]
+    site: Option<String>,
+}
+
+impl NewSite {
+    pub fn place(&self, process: &str, draft: Draft) -> Draft {
+        let key = format!("{}.site", config::table_of(process));
+        draft.with(self.site.as_deref().map(|it| Override::new(&key, toml::Value::from(it))).as_slice())
+    }
 }
 
 impl NewHost {
@@ -77,7 +93,8 @@ impl NewHost {
                 let key = format!("{}.{key}", config::table_of(process));
                 Some(Override::new(&key, format_args!("{:?}", name.as_ref()?)))
             });
-        draft.with_place_like(process, neighbour.map(|it| &*it.name)).with(&given.collect::<Vec<_>>())
+        let draft = draft.with_place_like(process, neighbour.map(|it| &*it.name));
+        self.site.place(process, draft.with(&given.collect::<Vec<_>>()))
     }
 }
 
@@ -90,6 +107,8 @@ pub enum ReplicaCommand {
         /// A host for each shard. A host may repeat
         #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
         hosts: Vec<String>,
+        #[command(flatten)]
+        site: NewSite,
         /// The first port on each host. A node takes five
         #[arg(long, default_value_t = FIRST_PORT)]
         port: u16,
@@ -193,23 +212,35 @@ impl MoveArgs {
 
 pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
     match command {
-        ReplicaCommand::Add { cluster, hosts, port, output_mode } => add(cluster, hosts, *port, *output_mode),
+        ReplicaCommand::Add { cluster, hosts, site, port, output_mode } => {
+            add(cluster, hosts, site, *port, *output_mode)
+        }
         ReplicaCommand::Remove { cluster, timeout, older_feed, output_mode } => {
             remove(cluster, *timeout, *older_feed, *output_mode)
         }
     }
 }
 
-fn add(file: &ClusterFile, hosts: &[String], port: u16, output_mode: OutputMode) -> anyhow::Result<()> {
+fn add(
+    file: &ClusterFile,
+    hosts: &[String],
+    site: &NewSite,
+    port: u16,
+    output_mode: OutputMode,
+) -> anyhow::Result<()> {
     let (_lock, before) = load_alone(file)?;
     let Grid { replicas, shards, routers, spares } = before.grid;
     ensure!(hosts.len() == usize::from(shards), "a replica has {shards} nodes; give --hosts one for each");
+    ensure!(
+        site.site.is_some() != before.sites().is_empty(),
+        "give --site if the cluster has sites, and only then"
+    );
     let grid = config::grid(replicas + 1, shards, routers.into(), spares.into())?;
     let added = grid.nodes() - before.grid.nodes();
     let mut draft = with_replicas(file, &before, grid.replicas)?;
     for (node, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), port)?) {
         let (name, peer) = (grid.name(node), grid.name(grid.node(ReplicaId(0), grid.shard_of(node))));
-        draft = draft.with_node(&name, &addresses).with_folder_like(&name, &peer);
+        draft = site.place(&name, draft.with_node(&name, &addresses).with_folder_like(&name, &peer));
     }
     draft.check(&file.path).with_context(|| {
         format!(

@@ -6,7 +6,7 @@ use config::Draft;
 use types::Grid;
 
 use super::drain::drain;
-use super::layout::{Change, issue, load_alone, revoke, write};
+use super::layout::{Change, NewSite, issue, load_alone, revoke, write};
 use super::output_mode::OutputMode;
 use super::wait::Timeout;
 use crate::cluster_file::ClusterFile;
@@ -27,6 +27,8 @@ pub struct AddArgs {
     /// A host for each new router. A host may repeat
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
     hosts: Vec<String>,
+    #[command(flatten)]
+    site: NewSite,
     /// The first port on each host. A router takes five
     #[arg(long, default_value_t = FIRST_PORT)]
     port: u16,
@@ -54,7 +56,7 @@ pub fn run(command: &Command) -> anyhow::Result<()> {
     }
 }
 
-fn add(AddArgs { cluster: file, hosts, port, output_mode }: &AddArgs) -> anyhow::Result<()> {
+fn add(AddArgs { cluster: file, hosts, site, port, output_mode }: &AddArgs) -> anyhow::Result<()> {
     let (_lock, before) = load_alone(file)?;
     let Grid { replicas, shards, routers, .. } = before.grid;
     let routers = config::grid(replicas, shards, usize::from(routers) + hosts.len(), 0)?.routers;
@@ -62,7 +64,7 @@ fn add(AddArgs { cluster: file, hosts, port, output_mode }: &AddArgs) -> anyhow:
     let added = grid.router_ids() - before.grid.router_ids();
     let mut draft = Draft::read(&file.path)?;
     for (router, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), *port)?) {
-        draft = draft.with_node(&grid.name(router), &addresses);
+        draft = site.place(&grid.name(router), draft.with_node(&grid.name(router), &addresses));
     }
     let after = write(&draft, file, *output_mode)?;
     let issued = issue(&after, added, *output_mode)?;
@@ -76,11 +78,13 @@ fn remove(RemoveArgs { cluster: file, count, timeout, output_mode }: &RemoveArgs
     ensure!(*count < routers, "the cluster has {routers} routers, and gateways need one to stay");
     let grid = Grid { routers: routers - count, ..before.grid };
     let removed = before.grid.router_ids() - grid.router_ids();
+    let without =
+        |draft| removed.iter().fold(draft, |draft: Draft, router| draft.without_node(&grid.name(router)));
+    let draft = || Draft::read(&file.path).map(without);
+    draft()?.check(&file.path)?;
     drain(&before, removed, *timeout, *output_mode)?;
     let revoked = revoke(&before, removed, *output_mode)?;
-    let draft = Draft::read(&file.path)?;
-    let draft = removed.iter().fold(draft, |draft, router| draft.without_node(&grid.name(router)));
-    let after = write(&draft, file, *output_mode)?;
+    let after = write(&draft()?, file, *output_mode)?;
     Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, *output_mode);
     Ok(())
 }

@@ -89,6 +89,7 @@ fn remove(name: &str, file: &ClusterFile, output_mode: OutputMode) -> anyhow::Re
         before.voters.len() > fewest.into(),
         "nothing was changed, as this cluster needs {fewest} voters; add another first, or use `clockwork voter replace`"
     );
+    Draft::read(&file.path)?.without_node(name).check(&file.path)?;
     let mut arbiter = connect(&before)?;
     stop(&mut arbiter, voter, output_mode)?;
     arbiter.remove_voter(voter.number).with_context(|| format!("{name} is stopped, but was not removed"))?;

@@ -63,6 +63,7 @@ impl Scene {
     fn plan(&self) -> Result<Plan, Stuck> {
         let heard = (0..).map(ReplicaId).zip(&self.heard).filter_map(|(node, heard)| Some((node, (*heard)?)));
         plan(View {
+            spans_sites: false,
             configuration: &self.configuration,
             sets: self.heard.len() as u8,
             heard: &heard.collect(),

@@ -32,6 +32,7 @@ mod random;
 mod rejoining;
 mod routers;
 mod security;
+mod sites;
 mod spares;
 mod voters;
 
@@ -97,6 +98,7 @@ impl Scenario {
             rejoining::SCENARIOS,
             spares::SCENARIOS,
             voters::SCENARIOS,
+            sites::SCENARIOS,
             disks::SCENARIOS,
             operators::SCENARIOS,
             changes::SCENARIOS,

@@ -35,15 +35,7 @@ impl Failover {
 
     fn next(&self) -> Result<Configuration, Stuck> {
         let Self { configuration, heard, lost } = self;
-        let view = View {
-            configuration,
-            sets: 2,
-            heard,
-            shunned: ReplicaSet::EMPTY,
-            overdue: ReplicaSet::EMPTY,
-            lost: *lost,
-            loss_accepted: None,
-        };
+        let view = View { lost: *lost, ..View::calm(configuration, 2, heard) };
         plan(view).map(|plan| plan.configuration)
     }
 

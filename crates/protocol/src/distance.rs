@@ -1,0 +1,40 @@
+//! Timeouts between sites.
+//!
+//! [`Timing::new`] is for processes that are side by side. A *silence* means the same at any distance, since frames keep coming
+//! at the same rate. A wait for a *reply* grows by the round trips that the reply takes. Each process measures the longest
+//! round trip that it depends on, so there is nothing to set.
+
+use std::time::Duration;
+
+use crate::Timing;
+
+impl Timing {
+    /// The longest round trip between sites that is supported. Timeouts grow no further.
+    pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(100);
+
+    /// This table, for a process whose farthest peer or quorum of voters takes `round_trip`.
+    #[must_use]
+    pub fn at(self, round_trip: Duration) -> Self {
+        // Less than a slot is allowed for already.
+        let slots = round_trip.min(Self::LONGEST_ROUND_TRIP).as_nanos() / self.slot.as_nanos();
+        let trip = self.slot * slots as u32;
+        // A connection with its handshakes, and a call on it.
+        let first_call = trip * 4;
+        // A read, a witness's first call and its last entries, two rival swaps, and the members' reads.
+        let change_of_epoch = first_call + trip * 10;
+        Self {
+            // A member hears of its epoch, ends the read that it has begun, reads again, and reports.
+            settle: self.settle + trip * 4,
+            stall: self.stall + change_of_epoch,
+            give_up: self.give_up + change_of_epoch + trip * 2,
+            grace: self.grace + trip,
+            head_start: self.head_start + trip * 2,
+            joiner: self.joiner + first_call,
+            // The frame and its confirmation may each be asked for twice.
+            late_amid_losses: self.late_amid_losses + trip * 4,
+            handover: self.handover + trip,
+            no_reply: self.no_reply + trip * 2,
+            ..self
+        }
+    }
+}
