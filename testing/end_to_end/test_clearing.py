@@ -261,6 +261,19 @@ def test_a_row_without_a_step_is_not_posted_again_however_it_is_edited(request, 
     assert (ada.clear(part | {"type": "purchase"}), ada.books()) == (["matched"], (1_035, 0))
 
 
+def test_a_row_of_a_plain_hold_is_not_posted_where_its_capture_cannot_see_it(ada):
+    hold = ada.plain("/holds", 1_000)
+    first = ada.plain("/postings", 420, hold=hold, keep_hold=True)
+    row = {"amount": 500, "hold": hold}
+    assert ada.clear(row) == ["may_be_captured"]
+    refused = ada.resolve(f"{ada.keys[0]} --new")
+    ada.plain("/postings", 500, hold=hold)
+    assert ada.books() == (920, 0)
+    assert refused.returncode == 1 and "may still capture" in refused.stderr
+    assert ada.cluster.request(f"reverse --account {ada.account} --id {first}")["outcome"] == "ok"
+    assert (ada.clear(row), ada.listed(), ada.books()) == (["posted_before"], [], (500, 0))
+
+
 def conflict(ada, purchase):
     """Posts 100, and makes an exception of 250 under the same ID and step. Returns its row and its key."""
     ada.clear(ada.row(purchase, 100))

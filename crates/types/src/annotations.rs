@@ -61,6 +61,8 @@ pub struct Annotations<'a> {
     /// Whether a posting stands for the clearing row of a hold from before the upgrade, which has no record that could take the row.
     /// The feed does not have this.
     pub is_row: bool,
+    /// Whether a person has seen that nothing has posted that row, so that its hold need not be open and uncaptured. Nor has the feed this.
+    pub is_vouched: bool,
 }
 
 const NUMBERS: usize = 2;
@@ -68,6 +70,7 @@ const NUMBERS: usize = 2;
 const IS_REPEAT: u16 = 1 << 11;
 /// Likewise.
 const IS_ROW: u16 = 1 << 10;
+const IS_VOUCHED: u16 = 1 << 12;
 const CARD_IS_BLOCKED: u8 = 1 << (NUMBERS + MOST_TEXT_BYTES.len());
 const RETRY_ONLY: u8 = CARD_IS_BLOCKED << 1;
 /// A currency of zero.
@@ -121,7 +124,9 @@ impl<'a> Annotations<'a> {
         out.push(
             CARD_IS_BLOCKED * u8::from(self.is_card_blocked) + RETRY_ONLY * u8::from(self.is_retry_only),
         );
-        let flags = (IS_REPEAT * u16::from(self.is_repeat)) | (IS_ROW * u16::from(self.is_row));
+        let flags = (IS_REPEAT * u16::from(self.is_repeat))
+            | (IS_ROW * u16::from(self.is_row))
+            | (IS_VOUCHED * u16::from(self.is_vouched));
         let currency = self.currency.map_or(0, Currency::code) | flags;
         if currency != 0 {
             out[start] |= 1;
@@ -143,7 +148,7 @@ impl<'a> Annotations<'a> {
         const WRONG: Malformed = Malformed("a request's annotations make no sense");
         let present = reader.u8()?;
         let code = (present & 1 == 1).then(|| reader.u16()).transpose()?;
-        let flags = code.unwrap_or(0) & (IS_REPEAT | IS_ROW);
+        let flags = code.unwrap_or(0) & (IS_REPEAT | IS_ROW | IS_VOUCHED);
         let code = code.map(|code| code & !flags).filter(|&code| code != 0 || flags == 0);
         let currency = code.map(|code| Currency::new(code).ok_or(WRONG)).transpose()?;
         let category = (present >> 1 & 1 == 1).then(|| reader.u16()).transpose()?;
@@ -165,6 +170,7 @@ impl<'a> Annotations<'a> {
             is_retry_only,
             is_repeat: flags & IS_REPEAT != 0,
             is_row: flags & IS_ROW != 0,
+            is_vouched: flags & IS_VOUCHED != 0,
         };
         if annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
     }
@@ -319,6 +325,7 @@ mod tests {
             is_retry_only: true,
             is_repeat: true,
             is_row: true,
+            is_vouched: true,
         };
         let (plain, buffer) = (request(Kind::AUTHORIZE), &mut Vec::new());
         let annotated = plain.annotate(&longest, buffer);

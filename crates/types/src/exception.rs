@@ -110,11 +110,11 @@ pub enum Choice {
     Purchase(RequestId, Step),
     /// It is a purchase of its own, with this ID.
     New(RequestId),
-    /// It is from before the upgrade, and is to be posted against its hold.
-    Earlier,
+    /// It is from before the upgrade, and is to be posted against its hold, under this ID.
+    Earlier(RequestId),
 }
 
-/// `key u64 | choice u8 | purchase u128, or 0 | step u8, or 0`. In a request the key stands in the place of the account.
+/// `key u64 | choice u8 | purchase u128, or 0 | step u8, or 0`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Resolution {
     /// The exception.
@@ -125,17 +125,23 @@ pub struct Resolution {
 
 impl Resolution {
     /// The request that carries it, whose payload is kept in `buffer`.
-    pub fn request<'a>(&self, id: RequestId, buffer: &'a mut Vec<u8>) -> Request<'a> {
+    ///
+    /// With no `account`, the ledger keeps it for good, under its key. With one, it is only a copy in the feed of that account's shard.
+    pub fn request<'a>(
+        &self,
+        account: Option<AccountId>,
+        id: RequestId,
+        buffer: &'a mut Vec<u8>,
+    ) -> Request<'a> {
         buffer.clear();
         self.encode(buffer);
-        let payload = &buffer[size_of::<u64>()..];
-        Request { kind: Kind::RESOLVE, id, account: AccountId(self.key.0), amount: 0, payload }
+        let account = account.unwrap_or(AccountId(self.key.0));
+        Request { kind: Kind::RESOLVE, id, account, amount: 0, payload: buffer }
     }
 
     /// The resolution that a request without annotations carries. `None` if it is of another kind, or invalid.
     pub fn parse(request: &Request) -> Option<Self> {
-        let choice = whole_payload(request, Kind::RESOLVE, decode_choice)?;
-        Some(Self { key: ExceptionKey(request.account.0), choice })
+        whole_payload(request, Kind::RESOLVE, Self::decode)
     }
 
     /// Appends it to `out`.
@@ -144,7 +150,7 @@ impl Resolution {
             Choice::Dismiss => (0, 0, 0),
             Choice::Purchase(purchase, step) => (1, purchase.0, step.code()),
             Choice::New(purchase) => (2, purchase.0, 0),
-            Choice::Earlier => (3, 0, 0),
+            Choice::Earlier(posting) => (3, posting.0, 0),
         };
         out.extend(self.key.0.to_le_bytes());
         out.push(choice);
@@ -163,7 +169,7 @@ fn decode_choice(reader: &mut Reader) -> Result<Choice, Malformed> {
         (0, 0, 0) => Some(Choice::Dismiss),
         (1, purchase, step) => Step::from_code(step).map(|step| Choice::Purchase(RequestId(purchase), step)),
         (2, purchase, 0) => Some(Choice::New(RequestId(purchase))),
-        (3, 0, 0) => Some(Choice::Earlier),
+        (3, posting, 0) => Some(Choice::Earlier(RequestId(posting))),
         _ => None,
     };
     choice.ok_or(Malformed("a resolution's choice is unknown"))

@@ -109,7 +109,9 @@ impl Command {
                 Exception::new(event, Outcome::UNKNOWN_CARD).request(account, id, own)
             }
             (Some(event), _) => event.request(account, id, fixed),
-            (None, Kind::RESOLVE) => Resolution { key: ExceptionKey(amount), choice }.request(id, own),
+            (None, Kind::RESOLVE) => {
+                Resolution { key: ExceptionKey(amount), choice }.request(Some(account), id, own)
+            }
             (None, _) => Request { kind, id, account, amount, payload: &payload },
         };
         if let Some((currency, is_card_blocked)) = self.annotations {

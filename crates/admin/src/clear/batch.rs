@@ -6,10 +6,11 @@ use std::sync::Mutex;
 use anyhow::{Context, bail};
 use archive::Archive;
 use client::{CardKey, Reply};
-use types::{AccountId, CardId, Exception, ExceptionKey, Outcome, Position};
+use types::{AccountId, CardId, Exception, ExceptionKey, Outcome};
 
 use super::Row;
 use super::passes::BATCHES_IN_FLIGHT;
+use super::present::{Present, Probes};
 use super::report::{Answer, Entry, Verdict};
 use crate::bulk::{Sender, deliver};
 use crate::exceptions::{self, Sent};
@@ -20,6 +21,7 @@ use crate::link::find_cards;
 pub struct Poster<'a> {
     pub(super) sender: Sender,
     archive: &'a Archive,
+    probes: Probes,
     /// Only if the file names cards.
     card_key: Option<&'a CardKey>,
     /// A row that a person has posted elsewhere, or dismissed, must not be posted when its file is run again.
@@ -36,9 +38,20 @@ struct Job<'a> {
 
 impl<'a> Poster<'a> {
     /// `card_key` is for a file that names cards.
-    pub fn new(sender: Sender, archive: &'a Archive, card_key: Option<&'a CardKey>) -> anyhow::Result<Self> {
+    pub fn new(
+        mut sender: Sender,
+        archive: &'a Archive,
+        card_key: Option<&'a CardKey>,
+    ) -> anyhow::Result<Self> {
         let resolved = exceptions::resolved_keys(archive)?;
-        Ok(Self { sender, archive, card_key, resolved, left_out: Mutex::default() })
+        Ok(Self {
+            probes: Probes::find(&mut sender)?,
+            sender,
+            archive,
+            card_key,
+            resolved,
+            left_out: Mutex::default(),
+        })
     }
 
     /// Ends a run. It fails if a row was left out as resolved, and what was chosen for it has not been done.
@@ -110,12 +123,11 @@ impl<'a> Poster<'a> {
     }
 
     fn send(&self, jobs: &mut [&mut Job], sender: &mut Sender) -> anyhow::Result<()> {
-        let Some(first) = jobs.first() else { return Ok(()) };
         // A repeat gets its first answer, so only that answer's position shows that it is one.
-        let began = sender.settle([&first.account()], |_| 0, |client, _, &it| client.balance(it))?.remove(0);
+        let began = self.probes.read(sender)?;
         let orders = Vec::from_iter(jobs.iter().map(|job| job.row().order(job.account())));
         let replies = deliver(sender, self.archive, &orders)?;
-        jobs.iter_mut().zip(replies).try_for_each(|(job, reply)| job.take(reply, began.decision.position))
+        jobs.iter_mut().zip(replies).try_for_each(|(job, reply)| job.take(reply, &began))
     }
 }
 
@@ -151,12 +163,12 @@ impl Job<'_> {
         }
     }
 
-    fn take(&mut self, reply: Reply, began: Position) -> anyhow::Result<()> {
+    fn take(&mut self, reply: Reply, began: &Present) -> anyhow::Result<()> {
         match reply {
             Reply::Decided(decision) if decision.is_ok() => {
                 let applied = decision.applied().context("the ledger's answer to a row is malformed")?;
                 self.entry.judge(Answer { position: decision.position, balance: decision.balance, applied });
-                if decision.position < began {
+                if began.is_after(decision.position) {
                     self.entry.verdict = Verdict::DoneBefore;
                 }
             }

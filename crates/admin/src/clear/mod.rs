@@ -7,6 +7,7 @@
 mod batch;
 mod parts;
 mod passes;
+mod present;
 mod quote;
 mod report;
 mod rows;

@@ -1,5 +1,6 @@
 //! The archive's exceptions, with their copies grouped, and which of them are open.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -32,8 +33,8 @@ pub struct Case {
     pub first_seen: UnixTime,
     /// That of the latest.
     pub last_seen: UnixTime,
-    /// What a person has chosen, and when.
-    pub resolution: Option<(Choice, UnixTime)>,
+    /// What a person has chosen.
+    pub resolution: Option<Choice>,
     /// Its own account, or the one that its card leads to now.
     pub account: Option<AccountId>,
     /// Whether it still needs a person: to choose, or to finish what was chosen.
@@ -55,15 +56,19 @@ impl Case {
         event.class == EventClass::Row && [Outcome::BEFORE_UPGRADE, Outcome::NO_PURCHASE_ID].contains(&reason)
     }
 
+    /// The ID under which it is posted, if not as an event of a purchase that exists.
+    pub(super) fn posting_id(&self) -> RequestId {
+        RequestId::new(self.first_seen.millis(), self.key.0.into())
+    }
+
     /// What a resolution calls for, or without one, the event as it was sent. `None` if that is nothing, or it has no account.
-    pub(super) fn remedy(&self, resolution: Option<(Choice, UnixTime)>) -> Option<Remedy> {
+    pub(super) fn remedy(&self, resolution: Option<Choice>) -> Option<Remedy> {
         let Sent { purchase: own, exception: Exception { event, reason, .. }, .. } = self.sent;
         let (purchase, step) = match resolution {
             None => (own, event.step),
-            Some((Choice::Dismiss, _)) => return None,
-            Some((Choice::Purchase(purchase, step), _)) => (purchase, step),
-            Some((Choice::New(purchase), _)) => (purchase, Step::P01),
-            Some((Choice::Earlier, time)) => (RequestId::new(time.millis(), self.key.0.into()), Step::P01),
+            Some(Choice::Dismiss) => return None,
+            Some(Choice::Purchase(purchase, step)) => (purchase, step),
+            Some(Choice::New(purchase) | Choice::Earlier(purchase)) => (purchase, Step::P01),
         };
         // A part's digest only stands in for its step.
         let digest = if event.step == Step::UNNUMBERED && step != event.step { 0 } else { event.digest };
@@ -71,21 +76,24 @@ impl Case {
         let sent = Sent { account, purchase, exception, annotations: self.sent.annotations.clone() };
         // An earlier hold has no record, and no event is taken in the minute after the upgrade.
         let order = match resolution {
-            Some((Choice::Earlier, _)) => plain_posting(&sent, Some(own)),
-            Some((Choice::New(_), _)) if self.is_earlier_row() => plain_posting(&sent, None),
+            Some(Choice::Earlier(_)) => plain_posting(&sent, Some(own), false),
+            // A row with an ID is its hold's, which must take no plain posting after it. Other rows only quote a name.
+            Some(Choice::New(_)) if self.is_earlier_row() => {
+                plain_posting(&sent, (reason == Outcome::BEFORE_UPGRADE).then_some(own), true)
+            }
             _ => sent.order(),
         };
         Some(Remedy { order, sent })
     }
 }
 
-fn plain_posting(sent: &Sent, hold: Option<RequestId>) -> Order {
+fn plain_posting(sent: &Sent, hold: Option<RequestId>, is_vouched: bool) -> Order {
     let Event { amount, is_refund, is_final, .. } = sent.exception.event;
     let instruction = match amount.unsigned_abs() {
         amount if is_refund => Instruction::PostRefund { amount, pending: hold },
         amount => Instruction::Post { amount, hold, is_final: is_final || hold.is_none() },
     };
-    let annotations = Annotations { is_row: hold.is_some(), ..sent.annotations.get() };
+    let annotations = Annotations { is_row: hold.is_some(), is_vouched, ..sent.annotations.get() };
     Order::instruct(sent.account, sent.purchase, instruction).annotated(&annotations)
 }
 
@@ -157,7 +165,7 @@ impl Cases {
     }
 
     fn find_accounts(&mut self, connect: impl FnOnce() -> anyhow::Result<Sender>) -> anyhow::Result<()> {
-        let may_need_one = |case: &&mut Case| !matches!(case.resolution, Some((Choice::Dismiss, _)));
+        let may_need_one = |case: &&mut Case| !matches!(case.resolution, Some(Choice::Dismiss));
         let cases = self.0.values_mut().filter(may_need_one);
         let (cards, cases): (Vec<CardId>, Vec<_>) =
             cases.filter_map(|it| Some((it.sent.exception.card?, it))).unzip();
@@ -185,25 +193,26 @@ impl Cases {
                 case.is_open = successor.is_none() && !remedy.is_among(&record);
             }
         }
-        let dismissed = self.0.values_mut().filter(|it| matches!(it.resolution, Some((Choice::Dismiss, _))));
+        let dismissed = self.0.values_mut().filter(|it| matches!(it.resolution, Some(Choice::Dismiss)));
         dismissed.for_each(|case| case.is_open = false);
         Ok(())
     }
 }
 
-/// The choice that stands for each exception that has one, with the ledger time at which it was first made.
-pub(super) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<ExceptionKey, (Choice, UnixTime)>> {
+/// The choice that stands for each exception that has one: the first that was copied to its account's shard, or else the first.
+pub(super) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<ExceptionKey, Choice>> {
     let gather = |view: &archive::View| {
-        let mut found = BTreeMap::new();
+        let mut found = Vec::new();
         view.for_each_exception(|change| {
             if let (Some(Detail::Resolution(it)), Outcome::OK) = (change.detail.as_deref(), change.outcome) {
-                let (_, time) = found.entry(it.key).or_insert((it.choice, change.time));
-                *time = change.time.min(*time);
+                found.push((change.account.0 != it.key.0, Reverse(change.position), *it));
             }
         })?;
         Ok(found)
     };
-    Ok(patiently(|| archive.read(gather))?)
+    let mut found = patiently(|| archive.read(gather))?;
+    found.sort_by_key(|&(is_copy, earliness, _)| (is_copy, earliness));
+    Ok(found.into_iter().map(|(.., it)| (it.key, it.choice)).collect())
 }
 
 /// The exceptions for which a person has chosen.

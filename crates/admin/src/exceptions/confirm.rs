@@ -24,7 +24,7 @@ pub fn confirm_resolved(sender: &mut Sender, archive: &Archive, rows: Vec<Sent>)
         rows.keys().all(|key| standing.contains_key(key)),
         "some rows were left out for resolutions that the ledger has given up; run this again"
     );
-    rows.retain(|key, _| standing[key].0 != Choice::Dismiss);
+    rows.retain(|key, _| standing[key] != Choice::Dismiss);
 
     let mut cases = Cases::read(archive, || Ok(sender.clone()))?;
     let lost = rows.iter().filter(|(key, _)| !cases.0.contains_key(key));

@@ -45,11 +45,10 @@ impl Resolver<'_> {
         let plain = open.iter().filter(is_plain).filter_map(|case| Some((case.account?, case)));
         let choices = self.judge(&Vec::from_iter(plain))?;
         let mut chosen = self.choose(&choices)?;
-        let is = |case: &Case, wanted| case.resolution.is_some_and(|(choice, _)| choice == wanted);
-        let dismissed = chosen.iter().filter(|case| is(case, Choice::Dismiss)).count() as u64;
+        let dismissed = chosen.iter().filter(|case| case.resolution == Some(Choice::Dismiss)).count() as u64;
         // An interrupted run has made its choices already.
         chosen.extend(open.iter().cloned());
-        chosen.retain(|case| is(case, Choice::Earlier));
+        chosen.retain(|case| matches!(case.resolution, Some(Choice::Earlier(_))));
         let posted = self.carry_out(&chosen)?.iter().flatten().count() as u64;
         Ok(EarlierTally { posted, dismissed, left: open.len() as u64 - posted - dismissed })
     }
@@ -61,7 +60,7 @@ impl Resolver<'_> {
         let judged =
             rows.iter().zip(reads).zip(self.histories(rows)?).filter_map(|((&(_, case), read), history)| {
                 let statement = read.decision.statement()?;
-                let choice = judge(case.sent.purchase, &case.sent.exception.event, &statement, &history)?;
+                let choice = judge(case, &statement, &history)?;
                 let may_post = obstacle(&read.decision, case.sent.currency()).is_none();
                 (choice == Choice::Dismiss || may_post).then_some((case.key, choice))
             });
@@ -102,7 +101,8 @@ impl Resolver<'_> {
     }
 }
 
-fn judge(hold: RequestId, row: &Event, statement: &Statement, history: &[Change]) -> Option<Choice> {
+fn judge(case: &Case, statement: &Statement, history: &[Change]) -> Option<Choice> {
+    let (hold, row) = (case.sent.purchase, &case.sent.exception.event);
     let credited: i128 = history.iter().map(|change| i128::from(change.posted_change)).sum();
     if credited != 0 {
         let has_its_amount = credited == i128::from(if row.is_refund { row.amount } else { -row.amount });
@@ -114,7 +114,7 @@ fn judge(hold: RequestId, row: &Event, statement: &Statement, history: &[Change]
         [only] => (only.id, only.kind, only.outcome) == (hold, Kind::AUTHORIZE_REFUND, Outcome::OK),
         _ => false,
     };
-    (is_open && row.amount > 0).then_some(Choice::Earlier)
+    (is_open && row.amount > 0).then_some(Choice::Earlier(case.posting_id()))
 }
 
 /// Whether the purchase can have no second payment. Shipments may well be equal, and so may the refunds that name one purchase.

@@ -2,7 +2,8 @@
 //!
 //! An exception is only a record in the feed, so the archive is the list. A person's choice is a *resolution*, which the ledger keeps
 //! for good and lets nobody change. It is written before any money moves, and says under which ID that moves. So whoever carries it
-//! out, however often, sends the same request. An exception is closed once the archive has what it or its resolution calls for.
+//! out, however often, sends the same request. The resolution is on the shard of its key, so a copy goes to the account's shard
+//! before the money does: a loss that leaves a posting then leaves its choice too. An exception is closed once the archive has what it or its resolution calls for.
 
 mod cases;
 mod confirm;

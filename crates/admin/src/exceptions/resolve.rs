@@ -5,12 +5,14 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use archive::Archive;
+use types::feed::Change;
 use types::{Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Resolution, Step};
 
 use super::cases::{BETWEEN_LOOKS, Remedy, resolutions};
+use super::confirm::catch_up;
 use super::reasons::may_pass;
 use super::{Case, Cases, explain, obstacle, record};
-use crate::bulk::{Sender, deliver};
+use crate::bulk::{Sender, deliver, patiently};
 
 /// What a person wants done with an exception.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,8 +45,7 @@ impl<'a> Resolver<'a> {
         let choice = match wish {
             Wish::Dismiss => Choice::Dismiss,
             Wish::Purchase(purchase, step) => Choice::Purchase(purchase, step),
-            // A loss may take the resolution and leave its posting, which is on another shard. So a second choice must be the same.
-            Wish::New => Choice::New(RequestId::new(case.first_seen.millis(), key.0.into())),
+            Wish::New => Choice::New(case.posting_id()),
         };
         if case.resolution.is_none() {
             ensure!(
@@ -58,7 +59,7 @@ impl<'a> Resolver<'a> {
             }
             case = self.choose(&[(key, choice)])?.remove(0);
         }
-        let (standing, _) = case.resolution.expect("a choice has been made");
+        let standing = case.resolution.expect("a choice has been made");
         ensure!(
             option(standing) == option(choice),
             "nothing was done, since that exception has been resolved with {}",
@@ -91,7 +92,7 @@ impl<'a> Resolver<'a> {
             !is_new || event.class == EventClass::Row,
             "only a row can be --new; give --purchase and --step"
         );
-        let remedy = case.remedy(Some((choice, case.last_seen)));
+        let remedy = case.remedy(Some(choice));
         let Remedy { sent, .. } = remedy.with_context(|| refusal(Outcome::UNKNOWN_CARD))?;
         sent.exception.event.check().map_err(|why| anyhow!("nothing was done, since {why}"))?;
         let summary = self.sender.settle([&sent.account], |_| 0, |client, _, &it| client.read_summary(it))?;
@@ -109,6 +110,14 @@ impl<'a> Resolver<'a> {
                 "nothing was done, since it can be applied under its own ID and step; give those, or --dismiss"
             );
             return Ok(true);
+        }
+        if is_new && !case.is_earlier_row() {
+            let name = [(sent.account, case.sent.purchase)];
+            ensure!(
+                !takes_captures(&patiently(|| self.archive.read(|view| view.records(&name)))?[0]),
+                "nothing was done, since a gateway may still capture this payment from the row's hold, and it would be posted twice; \
+                 give that hold as --purchase with a free --step, after reversing any capture that is this payment, or clearing the row of any that is not"
+            );
         }
         ensure!(
             !self.cases.0.contains_key(&sent.key()),
@@ -148,8 +157,28 @@ impl<'a> Resolver<'a> {
         }
     }
 
+    /// Copies each choice to its account's shard, and fails unless it is the first there.
+    fn copy_choices(&mut self, cases: &[Case]) -> anyhow::Result<()> {
+        let copy =
+            |case: &Case| Some((case.account?, Resolution { key: case.key, choice: case.resolution? }));
+        let copies = Vec::from_iter(cases.iter().filter_map(copy));
+        self.sender.settle(
+            &copies,
+            |_| 0,
+            |client, id, &(account, it)| client.copy_resolution(account, id, it),
+        )?;
+        catch_up(self.archive)?;
+        let standing = resolutions(self.archive)?;
+        ensure!(
+            copies.iter().all(|(_, it)| standing.get(&it.key) == Some(&it.choice)),
+            "nothing was posted, since a loss has let somebody choose otherwise; see `clockwork exceptions`"
+        );
+        Ok(())
+    }
+
     /// Sends what each case calls for. Whatever fails becomes an exception in its turn.
     pub(super) fn carry_out(&mut self, cases: &[Case]) -> anyhow::Result<Vec<anyhow::Result<()>>> {
+        self.copy_choices(cases)?;
         let remedies = cases.iter().enumerate().filter_map(|(index, case)| {
             case.remedy(case.resolution).map(|Remedy { order, sent }| (order, (index, sent)))
         });
@@ -171,6 +200,13 @@ impl<'a> Resolver<'a> {
     }
 }
 
+/// Whether the purchase with this `record` is one that a gateway captures, and has had no final row to stop that.
+fn takes_captures(record: &[Change]) -> bool {
+    let is_plain = |it: &Change| it.outcome == Outcome::OK && (it.kind.opens_hold() || it.kind.captures());
+    let mut events = record.iter().filter_map(Change::fact).map(|fact| fact.event);
+    record.iter().any(is_plain) && !events.any(|it| it.class == EventClass::Row && it.is_final)
+}
+
 fn refusal(reason: Outcome) -> String {
     format!("nothing was done, since {}", explain(reason))
 }
@@ -181,6 +217,6 @@ pub fn option(choice: Choice) -> String {
         Choice::Dismiss => "--dismiss".into(),
         Choice::Purchase(purchase, step) => format!("--purchase {:032x} --step {step}", purchase.0),
         Choice::New(_) => "--new".into(),
-        Choice::Earlier => "--earlier".into(),
+        Choice::Earlier(_) => "--earlier".into(),
     }
 }

@@ -45,9 +45,18 @@ impl Upgraded {
     }
 
     fn instruct(&mut self, account: u64, instruction: Instruction, is_row: bool) -> Outcome {
+        self.instruct_with(account, instruction, &Annotations { is_row, ..Annotations::default() })
+    }
+
+    fn instruct_with(
+        &mut self,
+        account: u64,
+        instruction: Instruction,
+        annotations: &Annotations,
+    ) -> Outcome {
         let (id, buffer) = (RequestId::new(self.1.millis(), self.0.applied().slot.0.into()), &mut [0; _]);
         let request = instruction.request(AccountId(account), id, buffer);
-        self.send(request.annotate(&Annotations { is_row, ..Annotations::default() }, &mut Vec::new())).0
+        self.send(request.annotate(annotations, &mut Vec::new())).0
     }
 }
 
@@ -78,6 +87,16 @@ fn a_resolved_row_and_a_plain_posting_of_an_earlier_hold_exclude_each_other() {
         assert_eq!(outcomes, [Outcome::OK, Outcome::BEFORE_UPGRADE]);
     }
     assert_eq!(ledger.instruct(8, post(8, 1_000, true), true), Outcome::MAY_BE_CAPTURED);
+}
+
+#[test]
+fn a_row_that_a_person_vouches_for_is_posted_beside_a_capture_or_without_its_hold_and_only_once() {
+    let (ledger, vouched) =
+        (&mut Upgraded::new(), Annotations { is_row: true, is_vouched: true, ..Annotations::default() });
+    for account in [7, 8] {
+        assert_eq!(ledger.instruct_with(account, post(account, 500, false), &vouched), Outcome::OK);
+        assert_eq!(ledger.instruct(account, post(account, 500, false), false), Outcome::BEFORE_UPGRADE);
+    }
 }
 
 #[test]

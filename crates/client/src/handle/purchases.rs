@@ -23,6 +23,11 @@ impl Client {
 
     /// Keeps the choice for an exception for good. It is `ok` unless another choice came first.
     pub fn resolve(&self, id: RequestId, resolution: Resolution) -> Pending {
-        self.send(resolution.request(id, &mut Vec::new()))
+        self.send(resolution.request(None, id, &mut Vec::new()))
+    }
+
+    /// Writes a copy of a choice to the feed of `account`'s shard, where no loss can take it without what is then posted.
+    pub fn copy_resolution(&self, account: AccountId, id: RequestId, resolution: Resolution) -> Pending {
+        self.send(resolution.request(Some(account), id, &mut Vec::new()))
     }
 }

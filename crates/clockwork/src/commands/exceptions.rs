@@ -198,7 +198,7 @@ impl<'a> Item<'a> {
             retrieval_number,
             note,
             copies: case.copies,
-            unfinished: case.resolution.map(|(choice, _)| option(choice)),
+            unfinished: case.resolution.map(option),
         }
     }
 

@@ -64,8 +64,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 impl Args {
     fn show(&self, case: &Case) {
         let purchase = match case.resolution {
-            Some((Choice::Dismiss, _)) => None,
-            Some((Choice::Purchase(purchase, _) | Choice::New(purchase), _)) => Some(purchase),
+            Some(Choice::Dismiss) => None,
+            Some(Choice::Purchase(purchase, _) | Choice::New(purchase)) => Some(purchase),
             _ => Some(case.sent.purchase),
         };
         let (key, purchase) = (case.key, purchase.map(|id| format!("{:032x}", id.0)));

@@ -208,6 +208,7 @@ fn a_dismissed_row_of_an_unknown_card_is_not_posted_after_a_change_of_key() {
 }
 
 /// A resolution is kept on the shard of its key, and its exception and posting on that of its account. So some rows lose each.
+/// Whoever finds an exception open again then chooses otherwise.
 #[test]
 fn resolved_rows_are_posted_once_after_one_shard_has_lost_its_part_of_them() {
     const ROWS: u64 = 32;
@@ -216,24 +217,42 @@ fn resolved_rows_are_posted_once_after_one_shard_has_lost_its_part_of_them() {
     write(&harness, "day.csv", &day);
     write(&harness, "others.csv", day.replace(",1,978,", ",10,978,"));
     harness.run("clear day.csv").exits(0);
-    let clear_and_resolve = |harness: &Harness| {
+    let clear_and_resolve = |harness: &Harness, choice: &str| {
         harness.run("clear others.csv").exits(1);
         let folder = harness.path();
         thread::scope(|scope| {
             for key in open_keys(harness) {
-                scope.spawn(move || _ = clockwork(folder, &format!("resolve {key} --new")).exits(0));
+                scope.spawn(move || _ = clockwork(folder, &format!("resolve {key} {choice}")));
             }
         });
     };
     harness.lose_what(|harness| {
-        clear_and_resolve(harness);
+        let other = RequestId::new(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, 1 << 60);
+        clear_and_resolve(harness, &format!("--purchase {:032x} --step P01", other.0));
         harness.run("clear others.csv").exits(0);
     });
     // Until the archive is repaired, a run may only be able to say that it must be run again.
     harness.run("clear others.csv").exits(1);
-    clear_and_resolve(&harness);
+    clear_and_resolve(&harness, "--new");
+    for case in harness.run("exceptions --json").exits(0).json()["exceptions"].as_array().unwrap() {
+        let [key, choice] = ["key", "unfinished"].map(|it| case[it].as_str().unwrap());
+        harness.run(&format!("resolve {key} {choice}")).exits(0);
+    }
     harness.run("clear others.csv").exits(0);
     assert_eq!(Vec::from_iter((1..=ROWS).map(|account| taken(&harness, account))), [11; ROWS as usize]);
+}
+
+#[test]
+fn fresh_rows_are_not_called_done_before_when_the_shards_clocks_are_apart() {
+    let (harness, _archiver) = started(Layout::small(Grid::new(2, 2)), 32);
+    harness.run("fault clock r0s0,r1s0 --skew-micros 900000").exits(0);
+    let slot = |account: u64| harness.decide(&format!("balance --account {account}")).json()["slot"].as_u64();
+    eventually("positions to run backward", || (1..32).any(|it| slot(it) > slot(it + 1)).then_some(()));
+    for first in 0..8 {
+        write(&harness, "day.csv", sales(first..first + 32, 32, NEW));
+        assert_eq!(harness.run("clear day.csv --json").exits(0).json()["done_before"], 0);
+        assert_eq!(harness.run("clear day.csv --json").exits(0).json()["done_before"], 32);
+    }
 }
 
 #[test]

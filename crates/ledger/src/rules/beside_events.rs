@@ -81,6 +81,7 @@ impl State {
         let open = self.accounts.annexes().hold_of(account, id).filter(is_its_own);
         let row = self.find_account(&valid.command);
         match open {
+            _ if valid.is_row && valid.is_vouched => Ok(Beside::EarlierRow(id)),
             Some(hold) if valid.is_row && hold.captured == 0 => Ok(Beside::EarlierRow(id)),
             _ if valid.is_row => Err(Outcome::MAY_BE_CAPTURED),
             Some(hold) if hold.history == History::Cleared => Err(Outcome::BEFORE_UPGRADE),

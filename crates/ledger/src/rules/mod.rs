@@ -121,6 +121,7 @@ struct Valid<'a> {
     is_card_blocked: bool,
     is_retry_only: bool,
     is_row: bool,
+    is_vouched: bool,
     /// The name in its sender's certificate, if it records one.
     author: &'a str,
     late: Option<Late>,
@@ -434,7 +435,8 @@ impl State {
         let change =
             Change::parse(&request).filter(|_| is_timely(request.id, now_millis)).ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
-        let Annotations { currency, is_card_blocked, is_retry_only, is_row, author, .. } = annotations;
+        let Annotations { currency, is_card_blocked, is_retry_only, is_row, is_vouched, author, .. } =
+            annotations;
         let valid = Valid {
             command,
             change,
@@ -443,6 +445,7 @@ impl State {
             is_card_blocked,
             is_retry_only,
             is_row,
+            is_vouched,
             author,
             late,
             framed,
@@ -588,6 +591,7 @@ impl State {
             |done: Result<(), Outcome>| (done.map(|()| Detail::default()), Balances::default(), None);
         let (decided, before, after) = match (change, self.find_account(command)) {
             (Change::Card(card, asked), _) => moves_nothing(self.change_card(command, card, asked)),
+            (Change::Resolve(key), _) if key.0 != account.0 => moves_nothing(Ok(())),
             (Change::Resolve(key), _) => moves_nothing(self.resolve(command, key)),
             (Change::Open { balance, limit, profile }, None) => {
                 let mut new = Account::new(account, balance, limit);

@@ -188,14 +188,17 @@ fn a_senders_exception_may_have_any_id_and_is_resolved_in_one_way_for_good() {
         let change = shard.take_changes().pop().unwrap();
         assert_eq!((change.id, change.detail), (id, Some(Box::new(Detail::Exception(exception.clone())))));
     }
-    for (choice, outcome) in [
-        (Choice::Dismiss, Outcome::OK),
-        (Choice::Earlier, Outcome::ALREADY_RESOLVED),
-        (Choice::Dismiss, Outcome::OK),
+    // A copy beside an account is neither kept nor compared.
+    for (account, choice, outcome) in [
+        (Some(AccountId(5)), Choice::New(RequestId(1)), Outcome::OK),
+        (None, Choice::Dismiss, Outcome::OK),
+        (None, Choice::Earlier(RequestId(1)), Outcome::ALREADY_RESOLVED),
+        (Some(AccountId(5)), Choice::Earlier(RequestId(1)), Outcome::OK),
+        (None, Choice::Dismiss, Outcome::OK),
     ] {
         let id = shard.new_id();
         let resolution = Resolution { key: ExceptionKey(77), choice };
-        assert_eq!(shard.ask(&resolution.request(id, &mut Vec::new()).into()).outcome, outcome);
+        assert_eq!(shard.ask(&resolution.request(account, id, &mut Vec::new()).into()).outcome, outcome);
         assert_eq!(
             shard.take_changes().pop().unwrap().detail,
             Some(Box::new(Detail::Resolution(resolution)))

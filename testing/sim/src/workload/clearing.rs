@@ -92,6 +92,7 @@ impl Ask {
         let annotations = Annotations {
             is_repeat: false,
             is_row: false,
+            is_vouched: false,
             currency: Currency::new([0, 978, 978, 978, 840][dice as usize % 5]),
             category: Some(dice as u16),
             retrieval_number: &format!("{:012}", self.id.0 % 1_000_000_000_000),

@@ -106,7 +106,7 @@ fn fields_of(change: &Change, detail: &Detail) -> serde_json::Value {
                 Choice::Dismiss => ("dismiss", None, None),
                 Choice::Purchase(purchase, step) => ("purchase", Some(purchase), Some(step.to_string())),
                 Choice::New(purchase) => ("new", Some(purchase), None),
-                Choice::Earlier => ("earlier", None, None),
+                Choice::Earlier(posting) => ("earlier", Some(posting), None),
             };
             let purchase = purchase.map(|id| format!("{:032x}", id.0));
             json!({ "key": resolution.key.to_string(), "choice": choice, "purchase": purchase, "step": step })
