@@ -46,7 +46,8 @@ impl Exception {
 
     /// The exception that a request without annotations carries. `None` if it is of another kind, or invalid.
     pub fn parse(request: &Request) -> Option<Self> {
-        whole_payload(request, Kind::EXCEPTION, Self::decode)
+        // The archive keeps the reason by its name.
+        whole_payload(request, Kind::EXCEPTION, Self::decode).filter(|it| it.reason.name().is_some())
     }
 
     /// What all its copies have in common, whatever their reasons.

@@ -195,7 +195,7 @@ fn set_kind(change: &mut Change, name: &str) -> Option<()> {
 }
 
 fn set_outcome(change: &mut Change, name: &str) -> Option<()> {
-    change.outcome = (1..=u8::MAX).map(Outcome).find(|outcome| outcome.name() == Some(name))?;
+    change.outcome = (0..=u8::MAX).map(Outcome).find(|outcome| outcome.name() == Some(name))?;
     Some(())
 }
 
@@ -218,5 +218,27 @@ pub fn blank() -> Change {
         cap_day: 0,
         detail: None,
         annotations: EncodedAnnotations::default(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::Exception;
+
+    use super::*;
+
+    /// An exception's reason becomes its outcome, and is its sender's choice.
+    #[test]
+    fn the_outcome_of_every_valid_exception_is_read_back() {
+        let is_valid = |&reason: &Outcome| {
+            let exception = Exception::new(Event::of_plain(Kind::AUTHORIZE, 1).unwrap(), reason);
+            exception.request(AccountId(1), RequestId(1), &mut Vec::new()).is_valid()
+        };
+        assert!(is_valid(&Outcome::UNKNOWN));
+        for outcome in (0..=u8::MAX).map(Outcome).filter(is_valid) {
+            let mut read = Change { outcome: Outcome::OK, ..blank() };
+            assert_eq!(set_outcome(&mut read, Change { outcome, ..blank() }.outcome_name()), Some(()));
+            assert_eq!(read.outcome, outcome);
+        }
     }
 }
