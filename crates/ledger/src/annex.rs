@@ -5,18 +5,20 @@
 
 use std::sync::Arc;
 
+use types::cache::Address;
 use types::packed::{append, take, unpack};
-use types::{AccountId, Budgets, Facts, Malformed, NO_CAP, Plain, Reader, RequestId, Statement};
+use types::{AccountId, Facts, Malformed, NO_CAP, Plain, Reader, RequestId, Statement};
 use xxhash_rust::xxh3::xxh3_64;
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use crate::accounts::Account;
+use crate::pool::{Handle, Pool};
 use crate::purchase::Purchase;
-use crate::region::Region;
-use crate::undo::{Array, Map, UndoStep, Value};
+use crate::trail::Balances;
+use crate::undo::{Map, UndoStep, Value};
 use crate::{Memory, OutOfMemory};
 
-/// What an open hold is charged of `account_memory`. Its place in two trees whose nodes are half empty is about that.
+/// What an open hold is charged of `account_memory`. With an annex of its own, and its place among the expiries, it is about that.
 pub const HOLD_BYTES: u64 = 240;
 /// What a hold's copy of its record is charged besides its bytes: its place in a tree, and its allocation.
 const COPY_BYTES: u64 = 128;
@@ -70,7 +72,7 @@ const HAS_CONTROLS: u8 = 1;
 const NO_SPACE: Malformed = Malformed("the checkpoint's holds and controls do not fit in account_memory");
 
 /// An open hold, or a pending refund.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, FromZeros)]
 pub struct Hold {
     pub remaining: u64,
     pub captured: u64,
@@ -85,7 +87,8 @@ pub struct Hold {
 }
 
 /// What a hold's record can have, which says who needs that record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromZeros)]
+#[repr(u8)]
 pub enum History {
     /// A plain request has placed it, and that is all its record.
     #[default]
@@ -99,7 +102,7 @@ pub enum History {
 }
 
 /// Stands for the name in the certificate that has placed a hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, FromZeros)]
 pub struct Author(pub u32);
 
 impl Author {
@@ -119,11 +122,43 @@ impl Hold {
     }
 }
 
+/// One cache line, which an account has once it has had a control, and while it has a hold.
+#[derive(Clone, Copy, FromZeros)]
+#[repr(C, align(64))]
+struct Annex {
+    controls: Controls,
+    /// What is left of all its open holds.
+    held: u64,
+    /// Those are a list, by ID. It has the pending refunds too.
+    first_hold: Option<Handle>,
+    open_holds: u8,
+}
+
+impl Annex {
+    const EMPTY: Self = Self { controls: Controls::NONE, held: 0, first_hold: None, open_holds: 0 };
+}
+
+#[derive(Clone, Copy, FromZeros)]
+struct ListedHold {
+    id: u128,
+    hold: Hold,
+    next: Option<Handle>,
+}
+
+/// When a hold expires, its account, and its ID.
+type Expiring = (u64, AccountId, RequestId);
+
 /// The annexes of all accounts.
 pub struct Annexes {
-    controls: Array<Region<Controls>>,
-    holds: Map<(AccountId, RequestId), Hold>,
-    expiries: Map<(u64, AccountId, RequestId), ()>,
+    annexes: Pool<Annex>,
+    /// How many of them have controls.
+    controlled: Value<u64>,
+    holds: Pool<ListedHold>,
+    expiries: Map<Expiring, ()>,
+    /// Those of the holds that are being loaded. They come in no order, and sorting is faster than inserting each.
+    loaded_expiries: Vec<Expiring>,
+    /// No hold expires before this. It is brought up to date as each entry begins.
+    soonest_expiry_millis: u64,
     /// Some holds' copies of their records, which give way to anything else that needs the memory.
     copies: Map<(AccountId, RequestId), Arc<[u8]>>,
     /// What those are charged.
@@ -134,13 +169,15 @@ pub struct Annexes {
 }
 
 impl Annexes {
-    pub fn new(budget: u64, memory: &Memory) -> Result<Self, OutOfMemory> {
+    /// For a budget that can be raised to `most_bytes`.
+    pub fn new(most_bytes: u64, most_accounts: u64, memory: &Memory) -> Result<Self, OutOfMemory> {
+        let most_holds = most_bytes / HOLDS_PART_OF_MEMORY / HOLD_BYTES;
         Ok(Self {
-            controls: Array::new(Region::new(
-                (budget * Budgets::MOST_GROWTH / CONTROLS_BYTES) as usize,
-                memory,
-            )?),
-            holds: Map::new(),
+            annexes: Pool::new(most_accounts, memory)?,
+            controlled: Value::new(0),
+            holds: Pool::new(with_reserve(most_holds), memory)?,
+            loaded_expiries: Vec::new(),
+            soonest_expiry_millis: 0,
             expiries: Map::new(),
             copies: Map::new(),
             copy_bytes: Value::new(0),
@@ -154,8 +191,23 @@ impl Annexes {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { controls, holds, expiries, copies, copy_bytes, authors, most_holds: _ } = self;
-        controls.undo_step(undo_step);
+        let Self {
+            annexes,
+            controlled,
+            holds,
+            expiries,
+            copies,
+            copy_bytes,
+            authors,
+            loaded_expiries: _,
+            soonest_expiry_millis,
+            most_holds: _,
+        } = self;
+        if undo_step == UndoStep::Undo {
+            *soonest_expiry_millis = 0;
+        }
+        annexes.undo_step(undo_step);
+        controlled.undo_step(undo_step);
         holds.undo_step(undo_step);
         expiries.undo_step(undo_step);
         copies.undo_step(undo_step);
@@ -163,8 +215,17 @@ impl Annexes {
         authors.undo_step(undo_step);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.annexes.count() == 0
+    }
+
+    /// Whether any account has.
+    pub fn has_controls(&self) -> bool {
+        *self.controlled > 0
+    }
+
     pub fn hold_count(&self) -> u64 {
-        self.holds.len() as u64
+        self.holds.count() as u64
     }
 
     /// An author may use the reserve while it has fewer holds than there are places left.
@@ -180,7 +241,7 @@ impl Annexes {
 
     /// With the reserve.
     fn places_left(&self) -> u64 {
-        (self.most_holds + self.most_holds / HOLDS_FOR_ONE_IN_RESERVE).saturating_sub(self.hold_count())
+        with_reserve(self.most_holds).saturating_sub(self.hold_count())
     }
 
     fn holds_of(&self, author: Author) -> u64 {
@@ -195,62 +256,132 @@ impl Annexes {
     }
 
     pub fn charged_bytes(&self) -> u64 {
-        self.hold_count() * HOLD_BYTES + *self.copy_bytes + self.controls.len() as u64 * CONTROLS_BYTES
+        self.hold_count() * HOLD_BYTES + *self.copy_bytes + *self.controlled * CONTROLS_BYTES
     }
 
-    pub fn controls(&self, account: &Account) -> Controls {
-        account.controls.checked_sub(1).map_or(Controls::NONE, |row| self.controls[row as usize])
+    #[inline(always)]
+    fn annex(&self, account: &Account) -> &Annex {
+        account.annex.map_or(&Annex::EMPTY, |handle| &self.annexes[handle])
+    }
+
+    #[inline(always)]
+    fn edit(&mut self, account: &mut Account) -> &mut Annex {
+        let handle = *account.annex.get_or_insert_with(|| self.annexes.add(Annex::EMPTY));
+        self.annexes.edit(handle)
+    }
+
+    #[inline]
+    pub fn address_of(&self, account: &Account) -> Address {
+        Address::of(self.annex(account))
+    }
+
+    /// Where its first hold is, if it has any.
+    #[inline]
+    pub fn address_of_holds(&self, account: &Account) -> Address {
+        self.annex(account).first_hold.map_or_else(Address::default, |first| Address::of(&self.holds[first]))
+    }
+
+    #[inline]
+    pub fn balances(&self, account: &Account) -> Balances {
+        let posted = account.net.strict_add_unsigned(self.annex(account).held);
+        Balances { available: account.balance(), posted, arrears: account.arrears().cast_signed() }
+    }
+
+    /// With its pending refunds.
+    #[inline]
+    pub fn open_holds(&self, account: &Account) -> u8 {
+        self.annex(account).open_holds
+    }
+
+    /// Of an account that has only holds, this does not read the annex.
+    #[inline(always)]
+    pub fn controls(&self, account: &Account) -> &Controls {
+        if account.has_controls() { &self.annex(account).controls } else { &Controls::NONE }
     }
 
     /// The caller has checked that there is space.
+    #[inline]
     pub fn set_controls(&mut self, account: &mut Account, controls: Controls) {
-        match account.controls.checked_sub(1) {
-            Some(row) => *self.controls.edit(row as usize) = controls,
-            None => {
-                self.controls.push(controls);
-                account.controls = self.controls.len() as u32;
-            }
+        if !account.has_controls() {
+            account.note_controls();
+            *self.controlled += 1;
         }
+        self.edit(account).controls = controls;
     }
 
-    /// The open hold with this ID.
+    fn list(&self, account: &Account) -> impl Iterator<Item = (Handle, &ListedHold)> {
+        let read = |handle: Option<Handle>| handle.map(|handle| (handle, &self.holds[handle]));
+        std::iter::successors(read(self.annex(account).first_hold), move |(_, listed)| read(listed.next))
+    }
+
+    /// The open hold with this ID. It may have expired, unless the account is live.
     pub fn hold(&self, account: &Account, id: RequestId) -> Option<Hold> {
-        self.hold_of(account.number(), id)
-    }
-
-    /// The same for an account that may not have given back its expired holds yet.
-    pub fn hold_of(&self, account: AccountId, id: RequestId) -> Option<Hold> {
-        self.holds.get(&(account, id)).copied()
+        self.list(account).find(|(_, listed)| listed.id == id.0).map(|(_, listed)| listed.hold)
     }
 
     /// The open ones, by ID.
     pub fn holds(&self, account: &Account) -> impl Iterator<Item = (RequestId, Hold)> {
-        let number = account.number();
-        let all = (account.open_holds > 0).then(|| self.holds.range((number, RequestId(0))..));
-        all.into_iter().flatten().take(account.open_holds.into()).map(|(&(_, id), &hold)| (id, hold))
+        self.list(account).map(|(_, listed)| (RequestId(listed.id), listed.hold))
     }
 
     /// Opens, changes or closes a hold, and keeps the account's sums. A hold with nothing remaining is closed.
     pub fn set_hold(&mut self, account: &mut Account, id: RequestId, hold: Hold) {
-        let before = self.hold(account, id);
-        let (key, expiry) = ((account.number(), id), (hold.expires_millis, account.number(), id));
-        account.held = account.held - before.map_or(0, |before| before.held()) + hold.held();
-        // A hold stays its first author's, whoever changes it.
-        let hold = Hold { author: before.map_or(hold.author, |before| before.author), ..hold };
+        let (is_new, expiry) =
+            (self.set_in_list(account, id, hold), (hold.expires_millis, account.number(), id));
         if hold.remaining == 0 {
             self.drop_copy(account, id);
-            self.count_holds(hold.author, -1);
-            self.holds.remove(key);
             self.expiries.remove(expiry);
-            account.open_holds -= 1;
-            return;
-        }
-        self.holds.insert(key, hold);
-        if before.is_none() {
-            self.count_holds(hold.author, 1);
+        } else if is_new {
             self.expiries.insert(expiry, ());
-            account.open_holds += 1;
+            self.soonest_expiry_millis = self.soonest_expiry_millis.min(hold.expires_millis);
         }
+    }
+
+    /// Returns whether the hold is new.
+    fn set_in_list(&mut self, account: &mut Account, RequestId(id): RequestId, hold: Hold) -> bool {
+        let mut annex = *self.annex(account);
+        let previous = self.list(account).take_while(|(_, listed)| listed.id < id).last().map(|it| it.0);
+        let link = previous.map_or(annex.first_hold, |previous| self.holds[previous].next);
+        let before = link.map(|handle| (handle, self.holds[handle])).filter(|(_, listed)| listed.id == id);
+        annex.held = annex.held - before.map_or(0, |(_, before)| before.hold.held()) + hold.held();
+        let link = match before {
+            Some((handle, before)) if hold.remaining == 0 => {
+                self.count_holds(before.hold.author, -1);
+                annex.open_holds -= 1;
+                self.holds.remove(handle);
+                before.next
+            }
+            Some((handle, before)) => {
+                // A hold stays its first author's, whoever changes it.
+                self.holds.edit(handle).hold = Hold { author: before.hold.author, ..hold };
+                link
+            }
+            None => {
+                assert!(hold.remaining > 0, "a hold is closed once");
+                self.count_holds(hold.author, 1);
+                annex.open_holds += 1;
+                Some(self.holds.add(ListedHold { id, hold, next: link }))
+            }
+        };
+        *previous.map_or(&mut annex.first_hold, |previous| &mut self.holds.edit(previous).next) = link;
+        match account.annex.filter(|_| annex.open_holds == 0 && !account.has_controls()) {
+            Some(unused) => {
+                self.annexes.remove(unused);
+                account.annex = None;
+            }
+            None => *self.edit(account) = annex,
+        }
+        before.is_none()
+    }
+
+    pub fn begin_entry(&mut self) {
+        self.soonest_expiry_millis = self.expiries.keys().next().map_or(u64::MAX, |expiry| expiry.0);
+    }
+
+    /// If not, no account has a hold to give back.
+    #[inline(always)]
+    pub fn may_have_expired(&self, now_millis: u64) -> bool {
+        self.soonest_expiry_millis <= now_millis
     }
 
     /// The account of the hold that expired first, if any has.
@@ -259,14 +390,14 @@ impl Annexes {
     }
 
     /// The whole record of the purchase with this hold, if the hold has it.
-    pub fn copy(&self, account: AccountId, id: RequestId) -> Option<Purchase> {
-        let hold = self.hold_of(account, id)?;
+    pub fn copy(&self, account: &Account, id: RequestId) -> Option<Purchase> {
+        let hold = self.hold(account, id)?;
         if hold.history == History::Placed {
             let mut facts = Facts::default();
             facts.plain = Some(if hold.is_refund { Plain::PendingRefund } else { Plain::Hold });
             return Some(Purchase::of(facts));
         }
-        let bytes = self.copies.get(&(account, id))?;
+        let bytes = self.copies.get(&(account.number(), id))?;
         Some(Purchase::from_bytes(id, bytes).expect("a copy is written here, or checked as it is loaded"))
     }
 
@@ -299,10 +430,10 @@ impl Annexes {
 
     /// `flags u8 | holds u8 | [controls] | holds`. Controls are packed fields. A hold is its ID, packed fields, and its copy.
     pub fn encode(&self, account: &Account, out: &mut Vec<u8>) {
-        out.extend([HAS_CONTROLS * u8::from(account.controls != 0), account.open_holds]);
-        if account.controls != 0 {
+        out.extend([HAS_CONTROLS * u8::from(account.has_controls()), self.open_holds(account)]);
+        if account.has_controls() {
             let Controls { payment_cap, daily_cap, today, spent_today, day_ends_millis, day_starts, frozen } =
-                self.controls(account);
+                *self.controls(account);
             // What is not set is the greatest number, which one more makes the shortest.
             append([payment_cap, daily_cap, day_ends_millis].map(|field| field.wrapping_add(1)), 0, out);
             append([today.0, spent_today, day_starts.into(), frozen.into()], 0, out);
@@ -326,6 +457,9 @@ impl Annexes {
     /// Gives an account that has no annex yet the one that `reader` is at. The caller checks that the copies fit.
     pub fn load(&mut self, account: &mut Account, reader: &mut Reader) -> Result<(), Malformed> {
         let (flags, holds) = (reader.u8()?, reader.u8()?);
+        if account.is_card() {
+            return Err(Malformed("a card has holds or controls"));
+        }
         if flags & HAS_CONTROLS != 0 {
             let [payment_cap, daily_cap, day_ends_millis] = take(reader)?.map(|field| field.wrapping_sub(1));
             let [today, spent_today, day_starts, frozen] = take(reader)?;
@@ -358,7 +492,7 @@ impl Annexes {
     }
 
     pub fn load_controls(&mut self, account: &mut Account, controls: Controls) -> Result<(), Malformed> {
-        if self.controls.len() == self.controls.capacity() {
+        if self.annexes.is_full() {
             return Err(NO_SPACE);
         }
         self.set_controls(account, controls);
@@ -367,15 +501,26 @@ impl Annexes {
 
     pub fn load_hold(&mut self, account: &mut Account, id: RequestId, hold: Hold) -> Result<(), Malformed> {
         let is_possible = hold.remaining > 0
-            && account.open_holds < Statement::MOST_HOLDS
-            && account.posted().checked_add_unsigned(hold.held()).is_some();
+            && self.open_holds(account) < Statement::MOST_HOLDS
+            && self.balances(account).posted.checked_add_unsigned(hold.held()).is_some();
         if !is_possible || self.hold(account, id).is_some() {
             return Err(Malformed("an account has a hold that it cannot have"));
         }
-        if self.places_left() == 0 {
+        if self.places_left() == 0 || (account.annex.is_none() && self.annexes.is_full()) {
             return Err(NO_SPACE);
         }
-        self.set_hold(account, id, hold);
+        self.set_in_list(account, id, hold);
+        self.loaded_expiries.push((hold.expires_millis, account.number(), id));
         Ok(())
     }
+
+    /// Loaded holds do not expire before this is called.
+    pub fn finish_loading(&mut self) {
+        let expiries = std::mem::take(&mut self.loaded_expiries).into_iter();
+        self.expiries = expiries.map(|expiry| (expiry, ())).collect();
+    }
+}
+
+fn with_reserve(most_holds: u64) -> u64 {
+    most_holds + most_holds / HOLDS_FOR_ONE_IN_RESERVE
 }

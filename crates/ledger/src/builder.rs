@@ -5,7 +5,7 @@ use types::{
     RequestId, Settings, ShardId, Statement, UnixTime,
 };
 
-use crate::accounts::{Account, AccountKey, Status};
+use crate::accounts::{Account, Status};
 use crate::annex::{Author, Controls, Day, History, Hold};
 use crate::idempotency::{Detail, Framed, StoredResponse};
 use crate::{Image, Ledger, Memory, Misfit, OutOfMemory};
@@ -154,17 +154,15 @@ impl Builder {
 
     /// Adds an account. It must be in a state that a ledger can have brought it to.
     pub fn add_account(&mut self, record: AccountRecord) -> Result<(), Misfit> {
-        let mut bare = Account::new(record.account, record.balance, record.limit);
+        let mut bare =
+            Account::new(record.account, record.balance.strict_sub_unsigned(record.arrears), record.limit);
+        assert_eq!(bare.balance(), record.balance, "an account has arrears only at its limit");
         bare.set_currency(record.currency);
-        (bare.arrears, bare.status) =
-            (record.arrears, if record.is_closed { Status::CLOSED } else { Status::OPEN });
+        bare.set_status(if record.is_closed { Status::CLOSED } else { Status::OPEN });
         record.rows_through_millis.into_iter().for_each(|millis| bare.note_row_of(RequestId::new(millis, 0)));
         assert!(record.holds.len() <= Statement::MOST_HOLDS.into(), "no account has had so many holds");
         let state = &mut self.ledger.state;
-        let row = state
-            .accounts
-            .open(AccountKey::new(&state.hash_key, record.account), bare)
-            .ok_or(Misfit::Accounts)?;
+        let row = state.accounts.open(state.accounts.key(record.account), bare).ok_or(Misfit::Accounts)?;
         let (account, annexes) = state.accounts.edit(row);
         if let Some(controls) = record.controls {
             annexes.load_controls(account, controls.into()).or(Err(Misfit::Accounts))?;
@@ -184,11 +182,7 @@ impl Builder {
     /// Adds a card, or a marker that is stored as one.
     pub fn add_card(&mut self, card: CardId, account: AccountId, is_blocked: bool) -> Result<(), Misfit> {
         let (state, row) = (&mut self.ledger.state, crate::linked_cards::row_of(card, account, is_blocked));
-        state
-            .accounts
-            .open(AccountKey::new(&state.hash_key, card.key()), row)
-            .map(drop)
-            .ok_or(Misfit::Accounts)
+        state.accounts.open(state.accounts.key(card.key()), row).map(drop).ok_or(Misfit::Accounts)
     }
 
     /// Adds a remembered request, unless it is behind the horizon. A [follow-up](Kind::is_follow_up) cannot be sent again, and
@@ -243,7 +237,8 @@ impl Builder {
     }
 
     /// The ledger. It has no snapshot yet.
-    pub fn finish(self) -> Ledger {
+    pub fn finish(mut self) -> Ledger {
+        self.ledger.state.accounts.annexes_mut().finish_loading();
         self.ledger
     }
 }

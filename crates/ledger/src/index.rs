@@ -35,7 +35,11 @@ impl KeyHash {
 
     #[inline(always)]
     pub fn of<const N: usize>(hash_key: &HashKey, key: [u64; N]) -> Self {
-        let even = hashing::for_table(hash_key, key);
+        Self::from_even(hashing::for_table(hash_key, key))
+    }
+
+    #[inline(always)]
+    pub fn from_even(even: u64) -> Self {
         let square = ((u128::from(even) * u128::from(even)) >> 64) as u64;
         Self(even - (even - square) / 3)
     }
@@ -148,10 +152,6 @@ impl Index {
 
     pub fn used_segments(&self) -> usize {
         *self.used_segments
-    }
-
-    pub fn free_segments(&self) -> usize {
-        self.heads.capacity() - *self.used_segments
     }
 
     /// Has memory warmed for this many segments.

@@ -6,14 +6,14 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{
-    AccountId, Budgets, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Requests, Settings,
-    ShardId, Slot,
+    AccountId, Budgets, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Request, Requests,
+    Settings, ShardId, Slot,
 };
 
+use crate::batch::Batch;
 use crate::idempotency::{Framed, IdempotencyTable};
 use crate::image::{Sums, Totals, budgets_part, digest_with};
-use crate::region::{BATCH, prefetch_batch};
-use crate::rules::{Command, State};
+use crate::rules::State;
 use crate::trail::{Notes, Trail};
 use crate::undo::UndoStep;
 use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
@@ -22,6 +22,9 @@ use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 /// snapshots, accounts are at most a sixth of what is written. An annex is charged about four times what it writes.
 const INTERVAL_BYTES_PER_ACCOUNT: u64 = 48;
 const SHORTEST_INTERVAL_BYTES: u64 = 32 << 20;
+
+/// That of an answer with no payload, and no position but its own.
+const USUAL_RESULT_BYTES: usize = 10;
 
 /// How big a ledger is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,8 +73,9 @@ struct Progress {
     /// The commands done of the next frame, and their size.
     commands_done: u32,
     bytes_done: usize,
-    /// Those of the finished frames, if the ledger leaves trails.
+    /// Those of all the frames so far, and where the next frame's begin.
     results: Vec<u8>,
+    results_given: usize,
 }
 
 /// One shard's accounts and idempotency table.
@@ -90,8 +94,7 @@ pub struct Ledger {
     snapshot_budgets: Option<Budgets>,
     /// Stored parts that the next snapshot must do without.
     corrupt: BTreeSet<PartKey>,
-    /// Of the frame that is being applied.
-    results: Vec<u8>,
+    batch: Box<Batch>,
     /// Oldest first. The last are those of the entries applied speculatively. The caller bounds them.
     trails: VecDeque<Trail>,
     trail_bytes: usize,
@@ -133,7 +136,7 @@ impl Ledger {
             snapshot: None,
             snapshot_budgets: None,
             corrupt: BTreeSet::new(),
-            results: Vec::new(),
+            batch: Batch::new(),
             trails: VecDeque::new(),
             trail_bytes: 0,
         })
@@ -236,7 +239,6 @@ impl Ledger {
     fn abandon_unfinished(&mut self, slot: Slot) -> bool {
         let is_abandoned = self.unfinished.take_if(|it| it.is_speculative && it.slot > slot).is_some();
         if is_abandoned {
-            self.results.clear();
             self.state.notes.iter_mut().for_each(|notes| *notes = Notes::default());
         }
         is_abandoned
@@ -292,9 +294,16 @@ impl Ledger {
         assert!(slot > self.newest().point.slot, "entries are applied in order, and once");
         self.state.lineage = self.newest().lineage_with(entry);
         self.state.begin_entry(entry.time.millis());
-        let results = Vec::new();
-        self.unfinished =
-            Some(Progress { slot, is_speculative, frames_done: 0, commands_done: 0, bytes_done: 0, results });
+        let results = Vec::with_capacity(Request::cost_within(entry.body.len()) * USUAL_RESULT_BYTES);
+        self.unfinished = Some(Progress {
+            slot,
+            is_speculative,
+            frames_done: 0,
+            commands_done: 0,
+            bytes_done: 0,
+            results,
+            results_given: 0,
+        });
         self.unfinished.take_if(|_| has_time())
     }
 
@@ -307,20 +316,21 @@ impl Ledger {
         mut results: impl FnMut(ReplicaId, &[u8]),
     ) -> Option<Reached> {
         let mut frames = entry.frames().skip(progress.frames_done).peekable();
-        let mut batch = Vec::with_capacity(BATCH);
         while let Some(&(sequencer, commands)) = frames.peek() {
             let mut requests = Requests::new(&commands[progress.bytes_done..]);
             let framed = Framed { slot: progress.slot, sequencer, index: progress.commands_done };
-            self.apply_batch(&mut requests, &mut batch, framed, entry.time.millis());
-            progress.commands_done += batch.len() as u32;
+            progress.commands_done += self.batch.apply(
+                &mut self.state,
+                &mut requests,
+                framed,
+                entry.time.millis(),
+                &mut progress.results,
+            );
             progress.bytes_done = commands.len() - requests.rest().len();
             if requests.rest().is_empty() {
-                results(sequencer, &self.results);
-                if self.state.notes.is_some() {
-                    progress.results.extend_from_slice(&self.results);
-                }
-                self.results.clear();
+                results(sequencer, &progress.results[progress.results_given..]);
                 progress = Progress {
+                    results_given: progress.results.len(),
                     frames_done: progress.frames_done + 1,
                     commands_done: 0,
                     bytes_done: 0,
@@ -358,34 +368,6 @@ impl Ledger {
         let accounts = &self.state.accounts;
         let interval = accounts.count() * INTERVAL_BYTES_PER_ACCOUNT + accounts.annexes().charged_bytes();
         interval.max(SHORTEST_INTERVAL_BYTES).min(self.checkpoint_every)
-    }
-
-    /// Finding an account is two cache misses, one after the other. A batch takes each of them for all its
-    /// commands at once, and only then are the commands executed, in order.
-    fn apply_batch<'a>(
-        &mut self,
-        requests: &mut Requests<'a>,
-        batch: &mut Vec<Command<'a>>,
-        mut framed: Framed,
-        now_millis: u64,
-    ) {
-        let state = &mut self.state;
-        batch.clear();
-        while batch.len() < BATCH
-            && let Some(request) = requests.next()
-        {
-            batch.push(Command::new(&state.hash_key, request));
-        }
-        prefetch_batch(&*batch, |command| state.accounts.address_in_index(command.account));
-        prefetch_batch(&*batch, |command| state.idempotency_table.address_of(&command.key));
-        prefetch_batch(&mut *batch, |command| {
-            command.likely_row = state.accounts.guess(command.account);
-            state.accounts.address_of(command.likely_row)
-        });
-        for command in &*batch {
-            state.execute(command, framed, now_millis, &mut self.results);
-            framed.index += 1;
-        }
     }
 
     /// The last committed entry that was applied or kept, or that the loaded checkpoint had.
@@ -521,9 +503,8 @@ impl Ledger {
         let mut all: Vec<_> = accounts.iter().filter(|account| !account.is_card()).collect();
         all.sort_unstable_by_key(|account| account.number());
         all.into_iter().map(|account| {
-            let digest = Digest(account.digest_with_annex(accounts.annexes()).0)
-                .then(profiles.read(account.profile()));
-            (account.number(), account.balance, account.limit, digest)
+            let digest = Digest(accounts.digest_of(account).0).then(profiles.read(account.profile()));
+            (account.number(), account.balance(), account.limit, digest)
         })
     }
 

@@ -13,6 +13,7 @@
 
 mod accounts;
 mod annex;
+mod batch;
 mod builder;
 mod earlier;
 mod group;
@@ -25,6 +26,7 @@ mod linked_cards;
 mod live_account;
 mod loader;
 mod memory;
+mod pool;
 mod profiles;
 mod purchase;
 mod region;

@@ -2,7 +2,7 @@
 //!
 //! A card takes a row among the accounts, under the low half of its hash, and is marked so that no request takes it for
 //! an account. It is thereby sharded, undone, checkpointed and restored as an account is, by the same code. The row's
-//! balance is the number of the card's account, and its limit is the hash's high half.
+//! net balance is the number of the card's account, and its limit is the hash's high half.
 //!
 //! The choice for an exception is kept in such a row too, under the exception's key.
 
@@ -18,13 +18,13 @@ const RESOLVED: u64 = u64::from_le_bytes(*b"resolved");
 impl State {
     /// The card's row, and what that says.
     pub fn find_card(&self, command: &Command, card: CardId) -> Result<(Row, LinkedCard), Outcome> {
-        let row = self.accounts.find(command.account, command.likely_row).ok_or(Outcome::UNKNOWN_CARD)?;
+        let row = self.accounts.find(command.account).ok_or(Outcome::UNKNOWN_CARD)?;
         let found = self.accounts.get(row);
         if !found.is_card() || found.limit.cast_unsigned() != card.check() {
             return Err(Outcome::UNKNOWN_CARD);
         }
-        let account = AccountId(found.balance.cast_unsigned());
-        Ok((row, LinkedCard { account, is_blocked: found.status == Status::BLOCKED_CARD }))
+        let account = AccountId(found.net.cast_unsigned());
+        Ok((row, LinkedCard { account, is_blocked: found.status() == Status::BLOCKED_CARD }))
     }
 
     /// Links, blocks or unblocks a card.
@@ -37,7 +37,7 @@ impl State {
         let found = self.find_card(command, card);
         let CardRequest::Link(account) = asked else {
             let status = if asked == CardRequest::Block { Status::BLOCKED_CARD } else { Status::CARD };
-            return found.map(|(row, _)| self.accounts.edit(row).0.status = status);
+            return found.map(|(row, _)| self.accounts.edit(row).0.set_status(status));
         };
         if found.is_ok() {
             return Err(Outcome::CARD_EXISTS);
@@ -59,6 +59,6 @@ impl State {
 
 pub fn row_of(card: CardId, account: AccountId, is_blocked: bool) -> Account {
     let mut row = Account::new(card.key(), account.0.cast_signed(), card.check().cast_signed());
-    row.status = if is_blocked { Status::BLOCKED_CARD } else { Status::CARD };
+    row.set_status(if is_blocked { Status::BLOCKED_CARD } else { Status::CARD });
     row
 }

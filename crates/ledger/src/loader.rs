@@ -2,9 +2,9 @@
 
 use types::{AccountId, Budgets, Digest, HashKey, Malformed, Reader, Settings, ShardId};
 
-use crate::accounts::AccountKey;
+use crate::accounts::Lookups;
 use crate::image::{Sums, Totals};
-use crate::region::{BATCH, prefetch_batch};
+use crate::region::BATCH;
 use crate::rules::State;
 use crate::{Image, Ledger, Memory, OutOfMemory, PartKey};
 
@@ -77,7 +77,7 @@ impl Loader {
         let state = &mut self.ledger.state;
         match key {
             PartKey::Budgets => load_budgets(state, bytes)?,
-            PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(&state.hash_key, bytes)?,
+            PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(bytes)?,
             PartKey::Profiles(part) => load_profiles(state, part, bytes)?,
             PartKey::IdempotencyTable(page) => {
                 self.sums.pages += state.idempotency_table.load(&state.hash_key, page, bytes)?
@@ -87,7 +87,7 @@ impl Loader {
     }
 
     /// Checks that what was loaded has the image's digest.
-    pub fn finish(self) -> Result<Ledger, LoadError> {
+    pub fn finish(mut self) -> Result<Ledger, LoadError> {
         if self.awaited.len() > 0 {
             return Err(Malformed("a part of the checkpoint is missing").into());
         }
@@ -95,6 +95,7 @@ impl Loader {
         if self.ledger.digest_of(sums) != self.digest {
             return Err(Malformed("the checkpoint's parts do not have its digest").into());
         }
+        self.ledger.state.accounts.annexes_mut().finish_loading();
         Ok(self.ledger)
     }
 }
@@ -113,19 +114,16 @@ fn load_budgets(state: &mut State, bytes: &[u8]) -> Result<(), Malformed> {
 fn load_profiles(state: &mut State, part: u32, bytes: &[u8]) -> Result<(), Malformed> {
     state.profiles.begin_loading_part(part)?;
     let (mut reader, size) = (Reader::new(bytes), state.profiles.size());
-    let mut batch = Vec::with_capacity(BATCH);
+    let (mut batch, mut lookups) = (Vec::with_capacity(BATCH), Lookups::new());
     while !reader.is_empty() {
         while batch.len() < BATCH && !reader.is_empty() {
-            let account = AccountId(reader.u64()?);
-            batch.push((account, AccountKey::new(&state.hash_key, account), None, reader.bytes(size)?));
+            lookups.numbers[batch.len()] = reader.u64()?;
+            batch.push(reader.bytes(size)?);
         }
-        prefetch_batch(&batch, |&(_, key, ..)| state.accounts.address_in_index(key));
-        prefetch_batch(&mut batch, |(_, key, likely_row, _)| {
-            *likely_row = state.accounts.guess(*key);
-            state.accounts.address_of(*likely_row)
-        });
-        for (account, key, likely_row, profile) in batch.drain(..) {
-            let row = state.accounts.find(key, likely_row).ok_or(Malformed("a profile has no account"))?;
+        state.accounts.look_up(&mut lookups, batch.len());
+        for (index, profile) in batch.drain(..).enumerate() {
+            let account = AccountId(lookups.numbers[index]);
+            let row = state.accounts.find(lookups.key(index)).ok_or(Malformed("a profile has no account"))?;
             let written = state.load_profile(row, account, profile);
             let written =
                 written.or(Err(Malformed("the checkpoint's profiles do not fit in account_memory")))?;

@@ -117,8 +117,9 @@ impl Profiles {
         self.size
     }
 
+    #[inline]
     pub fn charged_bytes(&self) -> u64 {
-        self.count() * (LABEL_BYTES + self.size as u64)
+        (size_of_val(&*self.labels) as u64).wrapping_add(self.bytes.len() as u64)
     }
 
     /// Whether `profile` has the right size, or is the first.

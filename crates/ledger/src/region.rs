@@ -12,7 +12,7 @@ use std::sync::Arc;
 use memmap2::{MmapOptions, MmapRaw};
 use types::Budgets;
 use types::cache::Address;
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::FromZeros;
 
 use crate::undo::Store;
 use crate::{Memory, OutOfMemory};
@@ -64,7 +64,7 @@ pub struct Region<T> {
     items: PhantomData<T>,
 }
 
-impl<T: FromBytes + IntoBytes> Region<T> {
+impl<T: FromZeros> Region<T> {
     pub fn new(capacity: usize, memory: &Memory) -> Result<Self, OutOfMemory> {
         let bytes = capacity.saturating_mul(size_of::<T>()).max(1);
         let refused = OutOfMemory { bytes: bytes as u64 };
@@ -126,7 +126,7 @@ impl<T: FromBytes + IntoBytes> Region<T> {
     }
 }
 
-impl<T: FromBytes + IntoBytes + Clone> Store for Region<T> {
+impl<T: FromZeros + Clone> Store for Region<T> {
     type Cell = T;
 
     #[inline]
@@ -140,18 +140,18 @@ impl<T: FromBytes + IntoBytes + Clone> Store for Region<T> {
     }
 }
 
-impl<T: FromBytes + IntoBytes> Deref for Region<T> {
+impl<T: FromZeros> Deref for Region<T> {
     type Target = [T];
 
     #[inline]
     fn deref(&self) -> &[T] {
-        // SAFETY: the mapping is page-aligned and has space for `capacity` items, and any bytes are a valid
+        // SAFETY: the mapping is page-aligned and has space for `capacity` items, and zeros are a valid
         // `T`. Only this region makes references into it.
         unsafe { std::slice::from_raw_parts(self.mapping.0.as_ptr().cast(), self.length) }
     }
 }
 
-impl<T: FromBytes + IntoBytes> DerefMut for Region<T> {
+impl<T: FromZeros> DerefMut for Region<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as for `deref`, and `&mut self` rules out any other reference.

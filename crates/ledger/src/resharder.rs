@@ -13,7 +13,7 @@ use types::{
     AccountId, ClusterId, Currency, Epoch, HashKey, Origin, Point, Reader, Settings, ShardId, Slot, UnixTime,
 };
 
-use crate::accounts::{Account, AccountKey};
+use crate::accounts::Account;
 use crate::idempotency::{Detail, StoredResponse};
 use crate::rules::State;
 use crate::{Image, LABEL_BYTES, Ledger, Memory, OutOfMemory};
@@ -74,6 +74,7 @@ impl Resharder {
         self.settled = self.settled.max(old.lineage().newest().unwrap_or_default().first.slot);
         let (new, old) = (&mut self.ledger.state, old.state);
         new.upgraded_millis = new.upgraded_millis.max(old.upgraded_millis);
+        new.accounts.expect_from(&old.accounts, &wanted);
         let mut annex = Vec::new();
         for account in old.accounts.iter().filter(|account| wanted(account.number())) {
             annex.clear();
@@ -82,6 +83,9 @@ impl Resharder {
             bare.set_currency(bare.currency().or(self.currency.filter(|_| !account.is_card())));
             add_account(new, bare, &annex).ok_or(Misfit::Accounts)?;
         }
+        // Copies give way only now, as the order of the accounts is no part of the old shard's state.
+        new.make_room(0, 0);
+        new.has_space_for(0).then_some(()).ok_or(Misfit::Accounts)?;
 
         new.idempotency_table.forget_before(old.idempotency_table.horizon_millis());
         for stored_response in old
@@ -109,23 +113,21 @@ impl Resharder {
     }
 
     /// The new shard. It has no snapshot yet.
-    pub fn finish(self) -> Ledger {
+    pub fn finish(mut self) -> Ledger {
+        self.ledger.state.accounts.annexes_mut().finish_loading();
         self.ledger
     }
 }
 
 /// `None` if there is no space.
 fn add_account(new: &mut State, bare: Account, annex: &[u8]) -> Option<()> {
-    let row = new.accounts.open(AccountKey::new(&new.hash_key, bare.number()), bare)?;
+    let row = new.accounts.open(new.accounts.key(bare.number()), bare)?;
     let (account, annexes) = new.accounts.edit(row);
-    annexes.load(account, &mut Reader::new(annex)).ok()?;
-    new.make_room(0, 0);
-    new.has_space_for(0).then_some(())
+    if account.is_card() { Some(()) } else { annexes.load(account, &mut Reader::new(annex)).ok() }
 }
 
 fn add_profile(new: &mut State, account: AccountId, profile: &[u8]) -> Result<(), Misfit> {
-    let row =
-        new.accounts.find(AccountKey::new(&new.hash_key, account), None).expect("a profile has an account");
+    let row = new.accounts.find(new.accounts.key(account)).expect("a profile has an account");
     new.make_room(LABEL_BYTES + profile.len() as u64, 0);
     let misfit = if new.profiles.accepts(profile) { Misfit::Accounts } else { Misfit::ProfileSizes };
     new.write_profile(row, account, profile).map(drop).or(Err(misfit))

@@ -10,7 +10,6 @@ use types::{
     Unwrapped,
 };
 
-use crate::accounts::Account;
 use crate::annex::Day;
 
 /// A hold or a pending refund that time has ended.
@@ -34,10 +33,6 @@ pub struct Balances {
 }
 
 impl Balances {
-    pub fn of(account: &Account) -> Self {
-        Self { available: account.balance, posted: account.posted(), arrears: account.arrears.cast_signed() }
-    }
-
     pub fn since(self, before: Self) -> Self {
         Self {
             available: self.available - before.available,

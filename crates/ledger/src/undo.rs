@@ -2,8 +2,7 @@
 //!
 //! While an entry's record is open, each container saves what a change is about to overwrite. None can be
 //! changed in any other way, so a rule need not know that undo exists. Undoing puts the saved cells back, newest
-//! first, which restores even the layout of the tables: a replica that undid an entry goes on exactly like one that
-//! never saw it.
+//! first. A replica that undid an entry goes on exactly like one that never saw it.
 //!
 //! Whatever is made of these containers passes each [`UndoStep`] on to all its fields. It takes itself apart without
 //! `..` to do so, and a new field then does not compile until someone has decided how it is undone.
@@ -142,6 +141,12 @@ impl<K: Ord + Copy, V: Clone> Map<K, V> {
     }
 }
 
+impl<K: Ord, V> FromIterator<(K, V)> for Map<K, V> {
+    fn from_iter<I: IntoIterator<Item = (K, V)>>(pairs: I) -> Self {
+        Self { map: pairs.into_iter().collect(), saved: Saved::default() }
+    }
+}
+
 impl<K, V> Deref for Map<K, V> {
     type Target = BTreeMap<K, V>;
 
@@ -247,12 +252,6 @@ impl<S: Store> Array<S> {
             }
         };
         cells.extend_from_slice(&self.store[unsaved]);
-    }
-
-    /// For a snapshot's own note in a cell, which an undo must leave alone. No open record may have that cell.
-    #[inline]
-    pub fn edit_for_good(&mut self, place: usize) -> &mut S::Cell {
-        &mut self.store[place]
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {

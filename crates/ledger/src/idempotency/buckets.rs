@@ -39,6 +39,11 @@ pub struct RequestKey {
 
 impl RequestKey {
     #[inline]
+    pub fn hashed(account: AccountId, id: RequestId, hash: u64) -> Self {
+        Self { account, id, hash: KeyHash::from_even(hash) }
+    }
+
+    #[inline]
     pub fn new(hash_key: &HashKey, account: AccountId, id: RequestId) -> Self {
         let words = [account.0, id.0 as u64, (id.0 >> 64) as u64];
         Self { account, id, hash: KeyHash::of(hash_key, words) }

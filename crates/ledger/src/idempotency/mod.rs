@@ -159,6 +159,15 @@ impl IdempotencyTable {
         })
     }
 
+    /// Space for a stored response, if the key is fresh, has nothing under it, and fits as things are.
+    #[inline(always)]
+    pub fn claim(&self, key: &RequestKey, kind: Kind, now_millis: u64) -> Option<Reservation> {
+        let recalled = self.recall(key).ok().filter(|it| it.is_new && !self.is_old(key.id, now_millis))?;
+        let stream = self.stream_of(key, now_millis);
+        self.pages.place_with(stream, StoredResponse::space_for(kind))?;
+        Some(Reservation { stream, vacancy: Some(recalled.vacancy?) })
+    }
+
     /// Every stored response under this key, in no particular order.
     pub fn all_under(&self, key: &RequestKey) -> Vec<StoredResponse> {
         let mut all = Vec::new();

@@ -79,7 +79,7 @@ impl LiveAccount<'_> {
         let movement = record.movement(fact, now);
         let net = self.net_after(movement, event.is_refund, hold.remaining).ok_or(Outcome::OVERFLOW)?;
         let (day, counted) = self.count(record, &mut fact, movement);
-        self.account.set_net(net);
+        self.account.net = net;
         if open.is_some() || movement.held > 0 {
             let (remaining, captured) =
                 (movement.held as u64, within_range(movement.posted_before + movement.posted));
@@ -124,7 +124,7 @@ impl LiveAccount<'_> {
         let (posted, net) =
             if is_refund { (movement.posted, movement.posted) } else { (-movement.posted, -movement.growth) };
         let (net_after, posted_after) =
-            (i128::from(self.account.net()) + net, i128::from(self.account.posted()) + posted);
+            (i128::from(self.account.net) + net, i128::from(self.balances().posted) + posted);
         let arrears = (i128::from(self.account.limit) - net_after).max(0);
         let numbers = [
             posted,
@@ -172,8 +172,7 @@ impl LiveAccount<'_> {
     /// Gives an open hold that has had events this copy of its record, or none if there is no room.
     pub fn keep_copy(&mut self, id: RequestId, purchase: &Purchase) {
         let has_events = |hold: Hold| matches!(hold.history, History::Cleared | History::Events);
-        let is_stale =
-            Bug::StaleCopyInHold.is_planted() && self.annexes.copy(self.account.number(), id).is_some();
+        let is_stale = Bug::StaleCopyInHold.is_planted() && self.annexes.copy(self.account, id).is_some();
         if self.annexes.hold(self.account, id).is_some_and(has_events) && !is_stale {
             self.annexes.keep_copy(self.account, id, &purchase.to_bytes(id), self.free_bytes());
         }

@@ -1,10 +1,10 @@
 //! One account with its holds and controls, and the rules that move its money.
 //!
-//! The balance in an account's row is the *available* one. Placing a hold takes from it at once, as an
+//! An account's balance is the *available* one. Placing a hold takes from it at once, as an
 //! authorization does, so the limit is checked in one way whatever is held. The *posted* balance, the available one
 //! plus all that is held, is kept within range too, and so giving a hold back can never fail.
 //!
-//! What a [posting](postings) takes beyond the limit becomes *arrears*. Money moves by way of [`Account::set_net`], so no
+//! What a [posting](postings) takes beyond the limit becomes *arrears*. A row has only the [net](Account::net) of the two, so no
 //! rule can forget to repay them.
 //!
 //! Time acts on an account when the account is next looked at: a [`LiveAccount`] is made only after its expired holds have
@@ -41,6 +41,7 @@ pub struct LiveAccount<'a> {
 
 impl<'a> LiveAccount<'a> {
     /// Tells `expired` of each hold that it gives back.
+    #[inline(always)]
     pub fn new(
         account: &'a mut Account,
         annexes: &'a mut Annexes,
@@ -48,23 +49,23 @@ impl<'a> LiveAccount<'a> {
         annex_budget: u64,
         expired: impl FnMut(Expiry),
     ) -> Self {
-        let mut live = Self {
-            account,
-            annexes,
-            now_millis,
-            annex_budget,
-            is_card_blocked: false,
-            author: Author::UNKNOWN,
-        };
-        let controls = live.controls();
-        if controls.day_ends_millis <= now_millis {
-            let day_ends_millis = live.end_of_day(controls.day_starts);
-            live.annexes.set_controls(live.account, Controls { day_ends_millis, ..counting_anew(controls) });
+        let (is_card_blocked, author) = (false, Author::UNKNOWN);
+        let may_have_expired = annexes.may_have_expired(now_millis) && account.annex.is_some();
+        if may_have_expired || annexes.controls(account).day_ends_millis <= now_millis {
+            LiveAccount { account, annexes, now_millis, annex_budget, is_card_blocked, author }
+                .catch_up(expired);
         }
-        if live.account.open_holds > 0 && live.annexes.first_expired(now_millis).is_some() {
-            live.expire_holds(expired);
+        Self { account, annexes, now_millis, annex_budget, is_card_blocked, author }
+    }
+
+    #[cold]
+    fn catch_up(mut self, expired: impl FnMut(Expiry)) {
+        let controls = self.controls();
+        if controls.day_ends_millis <= self.now_millis {
+            let day_ends_millis = self.end_of_day(controls.day_starts);
+            self.annexes.set_controls(self.account, Controls { day_ends_millis, ..counting_anew(controls) });
         }
-        live
+        self.expire_holds(expired);
     }
 
     /// What is left of `account_memory`.
@@ -73,11 +74,17 @@ impl<'a> LiveAccount<'a> {
     }
 
     pub fn arrears(&self) -> u64 {
-        self.account.arrears
+        self.account.arrears()
+    }
+
+    /// The available one.
+    #[inline(always)]
+    pub fn balance(&self) -> i64 {
+        self.account.balance()
     }
 
     pub fn balances(&self) -> Balances {
-        Balances::of(self.account)
+        self.annexes.balances(self.account)
     }
 
     fn expire_holds(&mut self, mut tell: impl FnMut(Expiry)) {
@@ -89,14 +96,15 @@ impl<'a> LiveAccount<'a> {
         for (id, hold) in expired {
             let before = self.balances();
             self.give_back(id, hold, hold.remaining, hold.day);
-            let (account, balance) = (self.account.number(), self.account.balance);
+            let (account, balance) = (self.account.number(), self.account.balance());
             let (amount, is_refund, effect) = (hold.remaining, hold.is_refund, self.balances().since(before));
             tell(Expiry { account, hold: id, amount, is_refund, effect, balance });
         }
     }
 
+    #[inline(always)]
     fn controls(&self) -> Controls {
-        self.annexes.controls(self.account)
+        *self.annexes.controls(self.account)
     }
 
     fn end_of_day(&self, day_starts: u32) -> u64 {
@@ -105,23 +113,21 @@ impl<'a> LiveAccount<'a> {
     }
 
     /// A plain authorization, whose answer does not repeat the amount.
+    #[inline(always)]
     pub fn authorize(&mut self, amount: u64) -> Decided {
         let amount = self.approvable(amount, amount, 0)?;
         Ok(Detail { day: self.spend(amount), ..Detail::default() })
     }
 
     pub fn credit(&mut self, amount: u64) -> Decided {
-        self.account.posted().checked_add_unsigned(amount).ok_or(Outcome::OVERFLOW)?;
+        self.balances().posted.checked_add_unsigned(amount).ok_or(Outcome::OVERFLOW)?;
         self.add(amount);
         Ok(Detail::default())
     }
 
     fn add(&mut self, amount: u64) {
-        if Bug::SkipArrears.is_planted() {
-            self.account.balance = self.account.balance.saturating_add_unsigned(amount);
-            return;
-        }
-        self.account.set_net(self.account.net().strict_add_unsigned(amount));
+        let before = if Bug::SkipArrears.is_planted() { self.account.balance() } else { self.account.net };
+        self.account.net = before.strict_add_unsigned(amount);
     }
 
     /// Declines a request that names another currency than the account's. The caller refuses it if the account has none.
@@ -176,7 +182,7 @@ impl<'a> LiveAccount<'a> {
                 Ok(Detail::default())
             }
             Instruction::CloseAccount => {
-                self.account.status = Status::CLOSED;
+                self.account.set_status(Status::CLOSED);
                 Ok(Detail::default())
             }
             Instruction::ReversePart(_) => unreachable!("a reversal needs its original"),
@@ -215,35 +221,34 @@ impl<'a> LiveAccount<'a> {
     }
 
     /// The declines that no smaller amount would avoid.
+    #[inline(always)]
     fn check_may_pay(&self) -> Result<(), Outcome> {
-        let bars = [
-            (self.account.is_closed(), Outcome::ACCOUNT_CLOSED),
-            (self.is_card_blocked, Outcome::CARD_BLOCKED),
-            (self.controls().frozen != 0, Outcome::FROZEN),
-            (self.account.arrears > 0, Outcome::IN_ARREARS),
-        ];
-        bars.into_iter().find(|&(applies, _)| applies).map_or(Ok(()), |(_, decline)| Err(decline))
+        let bar = |applies: bool, decline| if applies { Err(decline) } else { Ok(()) };
+        bar(self.account.is_closed(), Outcome::ACCOUNT_CLOSED)?;
+        bar(self.is_card_blocked, Outcome::CARD_BLOCKED)?;
+        bar(self.controls().frozen != 0, Outcome::FROZEN)?;
+        bar(self.account.arrears() > 0, Outcome::IN_ARREARS)
     }
 
     /// The most, from `least` to `most`, that may be added to a payment which already comes to `so_far`.
+    #[inline(always)]
     fn approvable(&self, least: u64, most: u64, so_far: u64) -> Result<u64, Outcome> {
         self.check_may_pay()?;
         let controls = self.controls();
-        let bounds = [
-            (controls.payment_cap.saturating_sub(so_far), Outcome::OVER_PAYMENT_CAP),
-            (controls.daily_cap.saturating_sub(controls.spent_today), Outcome::OVER_DAILY_CAP),
-            (self.account.balance.abs_diff(self.account.limit), Outcome::INSUFFICIENT_FUNDS),
-            (i64::MAX.cast_unsigned() - so_far, Outcome::OVERFLOW),
-        ];
-        let within = |most: u64, (allowance, decline)| {
+        let within = |most: u64, allowance, decline| {
             if allowance < least { Err(decline) } else { Ok(most.min(allowance)) }
         };
-        bounds.into_iter().try_fold(most, within)
+        let most = within(most, controls.payment_cap.saturating_sub(so_far), Outcome::OVER_PAYMENT_CAP)?;
+        let most =
+            within(most, controls.daily_cap.saturating_sub(controls.spent_today), Outcome::OVER_DAILY_CAP)?;
+        let most = within(most, self.balance().abs_diff(self.account.limit), Outcome::INSUFFICIENT_FUNDS)?;
+        within(most, i64::MAX.cast_unsigned() - so_far, Outcome::OVERFLOW)
     }
 
     /// Takes an approvable amount, and returns the day against which it counts.
+    #[inline(always)]
     fn spend(&mut self, amount: u64) -> Day {
-        self.account.balance = self.account.balance.strict_sub_unsigned(amount);
+        self.account.net = self.account.net.strict_sub_unsigned(amount);
         let controls = self.controls();
         if controls.daily_cap == NO_CAP {
             return Day::UNCOUNTED;
@@ -256,7 +261,7 @@ impl<'a> LiveAccount<'a> {
     /// Whether `day` is the one that the account counts. An account without controls counts none, and must not be given any
     /// here, where nobody has checked that they fit.
     fn is_counted(&self, day: Day) -> bool {
-        day == self.controls().today && self.account.controls != 0
+        day == self.controls().today && self.account.has_controls()
     }
 
     /// Lowers the count against the daily cap, if `day` is not over.
@@ -291,7 +296,11 @@ impl<'a> LiveAccount<'a> {
     }
 
     fn check_place_for_hold(&self) -> Result<(), Outcome> {
-        if self.account.open_holds < Statement::MOST_HOLDS { Ok(()) } else { Err(Outcome::TOO_MANY_HOLDS) }
+        if self.annexes.open_holds(self.account) < Statement::MOST_HOLDS {
+            Ok(())
+        } else {
+            Err(Outcome::TOO_MANY_HOLDS)
+        }
     }
 
     fn check_space_for_hold(&self) -> Result<(), Outcome> {
@@ -373,11 +382,10 @@ impl<'a> LiveAccount<'a> {
 
     /// A lower limit repays arrears, as a credit does.
     fn set_limit(&mut self, limit: i64) -> Decided {
-        if self.account.balance < limit {
+        if self.account.balance() < limit {
             return Err(Outcome::BALANCE_BELOW_LIMIT);
         }
         self.account.limit = limit;
-        self.account.set_net(self.account.net());
         Ok(Detail::default())
     }
 
@@ -399,7 +407,7 @@ impl<'a> LiveAccount<'a> {
 
     fn control(&mut self, controls: Controls) -> Decided {
         if controls != self.controls() {
-            if self.account.controls == 0 && self.free_bytes() < CONTROLS_BYTES {
+            if !self.account.has_controls() && self.free_bytes() < CONTROLS_BYTES {
                 return Err(Outcome::LEDGER_FULL);
             }
             self.annexes.set_controls(self.account, controls);
@@ -418,7 +426,7 @@ impl<'a> LiveAccount<'a> {
         let (refunds, holds): (Vec<_>, Vec<_>) =
             self.annexes.holds(self.account).partition(|(_, it)| it.is_refund);
         Statement {
-            posted: self.account.posted(),
+            posted: self.balances().posted,
             limit: self.account.limit,
             payment_cap: cap(controls.payment_cap),
             daily_cap: cap(controls.daily_cap),
@@ -427,7 +435,7 @@ impl<'a> LiveAccount<'a> {
             is_frozen: controls.frozen != 0,
             open_holds: holds.len() as u8,
             holds: if lists_holds { holds.into_iter().map(listed).collect() } else { Vec::new() },
-            arrears: self.account.arrears,
+            arrears: self.account.arrears(),
             pending_refunds: refunds.iter().fold(0, |sum, (_, refund)| sum.saturating_add(refund.remaining)),
             currency: self.account.currency(),
             is_closed: self.account.is_closed(),

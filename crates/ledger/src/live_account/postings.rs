@@ -10,7 +10,7 @@ use crate::idempotency::Detail;
 impl LiveAccount<'_> {
     /// Debits `amount`: first from the hold, then from the funds, and the rest as arrears.
     pub(super) fn post(&mut self, amount: u64, hold: Option<RequestId>, is_final: bool) -> Decided {
-        let arrears = self.account.arrears;
+        let arrears = self.account.arrears();
         let open = hold.and_then(|id| Some((id, self.hold_with(id, 0).ok()?)));
         let remaining = open.map_or(0, |(_, hold)| hold.remaining);
         let covered = amount.min(remaining);
@@ -26,7 +26,7 @@ impl LiveAccount<'_> {
 
     /// It does not count against the daily cap, which could not have stopped it.
     pub(super) fn force_hold(&mut self, id: RequestId, amount: u64, expires_millis: u64) -> Decided {
-        let arrears = self.account.arrears;
+        let arrears = self.account.arrears();
         self.check_new_hold(expires_millis)?;
         self.check_space_for_hold()?;
         self.overdraw(amount)?;
@@ -60,14 +60,14 @@ impl LiveAccount<'_> {
 
     /// Takes `amount` whatever the limit, unless the account's numbers cannot express the debt.
     pub(super) fn overdraw(&mut self, amount: u64) -> Result<(), Outcome> {
-        let net = self.account.net().checked_sub_unsigned(amount);
+        let net = self.account.net.checked_sub_unsigned(amount);
         let net = net.filter(|&net| i128::from(self.account.limit) - i128::from(net) <= i64::MAX.into());
-        net.map(|net| self.account.set_net(net)).ok_or(Outcome::OVERFLOW)
+        net.map(|net| self.account.net = net).ok_or(Outcome::OVERFLOW)
     }
 
     fn posting(&self, amount: u64, arrears_before: u64, from_hold: u64) -> Detail {
         Detail {
-            to_arrears: self.account.arrears.saturating_sub(arrears_before),
+            to_arrears: self.account.arrears().saturating_sub(arrears_before),
             from_hold,
             ..Detail::moved(amount)
         }

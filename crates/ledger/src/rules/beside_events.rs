@@ -37,8 +37,8 @@ impl State {
         earlier: &Earlier,
         has_events: bool,
     ) -> Result<Beside, Outcome> {
-        let request @ Request { kind, id, account, .. } = valid.command.request;
-        let history_of = |hold| self.accounts.annexes().hold_of(account, hold).map(|it| it.history);
+        let request @ Request { kind, id, .. } = valid.command.request;
+        let history_of = |hold| self.hold(&valid.command, hold).map(|it| it.history);
         if (has_events || history_of(id) == Some(History::Events)) && !self.is_before_upgrade(id) {
             let purchase = self.purchase(valid, id)?;
             match (purchase.facts.plain, Event::of_plain(kind, 0)) {
@@ -75,10 +75,10 @@ impl State {
     /// A hold from before the upgrade has no record by which to pair its rows with its postings, so once it may have had either,
     /// the other is refused.
     fn beside_earlier_hold(&self, valid: &Valid, id: RequestId) -> Result<Beside, Outcome> {
-        let Request { kind, account, .. } = valid.command.request;
+        let kind = valid.command.request.kind;
         let is_its_own =
             |it: &Hold| it.is_refund == (kind == Kind::POST_REFUND) && it.expires_millis > valid.now_millis;
-        let open = self.accounts.annexes().hold_of(account, id).filter(is_its_own);
+        let open = self.hold(&valid.command, id).filter(is_its_own);
         let row = self.find_account(&valid.command);
         match open {
             _ if valid.is_row && valid.is_vouched => Ok(Beside::EarlierRow(id)),

@@ -77,7 +77,7 @@ impl State {
 
     /// The reversal in full of such a purchase ends its hold, since that needs no record. Any other event is left to a person.
     fn take_earlier_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
-        let Request { id, account, .. } = valid.command.request;
+        let id = valid.command.request.id;
         let remembered = self.idempotency_table.chain(&self.hash_key, &valid.command.key).entries;
         let first = remembered.into_iter().find(|stored| stored.event() == Some(event));
         if let Some(first) = first.or_else(|| self.marked(valid, &event)) {
@@ -85,7 +85,7 @@ impl State {
         }
         self.check_share(valid)?;
         let is_its_end = event.is_full_reversal() && event.step == Step::A01;
-        let hold = self.accounts.annexes().hold_of(account, id);
+        let hold = self.hold(&valid.command, id);
         if !hold.is_some_and(|it| {
             is_its_end && it.is_refund == event.is_refund && it.expires_millis > valid.now_millis
         }) {

@@ -3,13 +3,14 @@
 //! The checks come in a fixed order: is it valid, is its ID too old, has it been answered before, is there
 //! space to remember it. Only then is it decided, and whatever is decided is remembered, declines too.
 //!
-//! The main job, an authorization on an account with no holds, controls or arrears, has a short way of its own.
-//! Whatever else moves money is decided by a [`LiveAccount`].
+//! Whatever moves money is decided by a [`LiveAccount`]. The main job, an authorization with a new ID, has a
+//! [short way](short_way) there.
 //! A purchase's [events] are decided by the rules of `cards`, with its [whole record](records).
 
 mod beside_events;
 mod events;
 mod records;
+mod short_way;
 
 use types::{
     AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, Event, ExceptionKey,
@@ -19,7 +20,7 @@ use types::{
 
 use self::beside_events::Beside;
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
-use crate::annex::{Author, Day, HOLD_BYTES};
+use crate::annex::{Author, Day, HOLD_BYTES, Hold};
 use crate::earlier::Earlier;
 use crate::idempotency::{Detail, Framed, IdempotencyTable, Recalled, RequestKey, StoredResponse};
 use crate::live_account::{Decided, LiveAccount};
@@ -43,20 +44,6 @@ pub struct Command<'a> {
     pub request: Request<'a>,
     pub account: AccountKey,
     pub key: RequestKey,
-    pub likely_row: Option<Row>,
-}
-
-impl<'a> Command<'a> {
-    #[inline]
-    pub fn new(hash_key: &HashKey, request: Request<'a>) -> Self {
-        let Request { account, id, .. } = request;
-        Self {
-            request,
-            account: AccountKey::new(hash_key, account),
-            key: RequestKey::new(hash_key, account, id),
-            likely_row: None,
-        }
-    }
 }
 
 /// A valid request that must be applied at most once.
@@ -75,7 +62,7 @@ enum Change<'a> {
 
 impl<'a> Change<'a> {
     /// The request is valid, and has no wrappings.
-    #[inline]
+    #[inline(always)]
     fn parse(request: &Request<'a>) -> Option<Self> {
         let &Request { kind, amount, payload, .. } = request;
         match kind {
@@ -96,7 +83,7 @@ impl<'a> Change<'a> {
     }
 
     /// What a retry must repeat, besides the kind.
-    #[inline]
+    #[inline(always)]
     fn terms(self, hash_key: &HashKey, request: &Request) -> u64 {
         match self {
             Self::Authorize(_) | Self::Credit(_) => request.amount,
@@ -165,7 +152,7 @@ impl State {
             hash_key,
             first_budgets,
             budgets: Value::new(first_budgets),
-            accounts: Accounts::new(settings.account_memory, &memory.only_as_needed())?,
+            accounts: Accounts::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
             profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
             idempotency_table: IdempotencyTable::new(settings, memory)?,
             notes: None,
@@ -198,7 +185,7 @@ impl State {
     }
 
     fn share_out_budgets(&mut self) {
-        self.accounts.set_budget(self.budgets.account_memory);
+        self.accounts.annexes_mut().set_budget(self.budgets.account_memory);
         self.idempotency_table.set_budget(self.budgets.id_memory);
     }
 
@@ -227,9 +214,17 @@ impl State {
 
     /// How much of `account_memory` is taken.
     pub fn account_bytes(&self) -> u64 {
-        self.accounts.count() * ACCOUNT_BYTES
-            + self.profiles.charged_bytes()
-            + self.accounts.annexes().charged_bytes()
+        self.bytes_without_annexes() + self.accounts.annexes().charged_bytes()
+    }
+
+    /// This cannot overflow. Without a check for that, it costs nothing where it is not used.
+    #[inline(always)]
+    fn bytes_without_annexes(&self) -> u64 {
+        self.accounts.count().wrapping_mul(ACCOUNT_BYTES).wrapping_add(self.profiles.charged_bytes())
+    }
+
+    fn has_room_for_any_request(&self) -> bool {
+        self.has_space_for(MOST_BYTES_ADDED)
     }
 
     pub fn has_space_for(&self, bytes: u64) -> bool {
@@ -242,9 +237,9 @@ impl State {
     }
 
     /// The account as it is now.
+    #[inline(always)]
     fn live(&mut self, row: Row, now_millis: u64) -> LiveAccount<'_> {
-        let others = self.account_bytes() - self.accounts.annexes().charged_bytes();
-        let annex_budget = self.budgets.account_memory.saturating_sub(others);
+        let annex_budget = self.budgets.account_memory.saturating_sub(self.bytes_without_annexes());
         let (account, annexes) = self.accounts.edit(row);
         LiveAccount::new(account, annexes, now_millis, annex_budget, |expiry| {
             self.notes.iter_mut().for_each(|notes| notes.expiries.push(expiry));
@@ -259,15 +254,20 @@ impl State {
     }
 
     /// The row of the command's account, unless that is a card's.
+    #[inline(always)]
     fn find_account(&self, command: &Command) -> Option<Row> {
-        self.accounts
-            .find(command.account, command.likely_row)
-            .filter(|&row| !self.accounts.get(row).is_card())
+        self.accounts.find(command.account).filter(|&row| !self.accounts.get(row).is_card())
+    }
+
+    /// The hold with this ID on the command's account, which may not have given back its expired holds yet.
+    fn hold(&self, command: &Command, id: RequestId) -> Option<Hold> {
+        self.accounts.annexes().hold(self.accounts.get(self.find_account(command)?), id)
     }
 
     /// Does a bounded part of what time has made due.
     pub fn begin_entry(&mut self, now_millis: u64) {
         self.sweep(SWEPT_BEFORE_ENTRY, now_millis);
+        self.accounts.annexes_mut().begin_entry();
     }
 
     /// Frees the memory of expired holds, an account at a time, until this many are gone or none is left.
@@ -297,55 +297,31 @@ impl State {
     }
 
     fn row_of_holder(&self, account: AccountId) -> Row {
-        self.accounts.find(AccountKey::new(&self.hash_key, account), None).expect("a hold has an account")
+        self.accounts.find(self.accounts.key(account)).expect("a hold has an account")
     }
 
     /// Appends the command's answer to `results`.
-    #[inline]
-    pub fn execute(&mut self, command: &Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
-        let position = self.position(framed);
-        match self.authorize_plainly(command, framed, now_millis) {
-            Some(Ok((outcome, balance))) => {
-                Answer { outcome, position, balance, payload: &[] }.encode_result(position, results);
-            }
-            Some(Err(refusal)) => Answer::undecided(refusal).encode_result(position, results),
-            None => self.execute_in_full(command, framed, now_millis).encode_result(position, results),
+    #[inline(always)]
+    pub fn execute(&mut self, command: Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
+        if command.request.is_plain_authorization()
+            && let Some(decided) = self.decide_shortly(&command, &Annotations::default(), framed, now_millis)
+        {
+            return encode_first_answer(decided, results);
         }
+        // With a copy of its own, the command need not be in memory on the way above.
+        let Command { request: Request { kind, id, account, amount, payload }, account: account_key, key } =
+            command;
+        let request = Request { kind, id, account, amount, payload };
+        self.execute_any(&Command { request, account: account_key, key }, framed, now_millis, results);
     }
 
-    /// The short way, for a valid authorization whose ID is new and whose account is plain. Returns the outcome and
-    /// the balance, or the refusal. For any other command it does nothing.
-    #[inline]
-    fn authorize_plainly(
-        &mut self,
-        command: &Command,
-        framed: Framed,
-        now_millis: u64,
-    ) -> Option<Result<(Outcome, i64), Outcome>> {
-        let Request { kind: kind @ Kind::AUTHORIZE, id, account, amount, payload: [] } = command.request
-        else {
-            return None;
-        };
-        let is_fresh = is_timely(id, now_millis) && !self.idempotency_table.is_old(id, now_millis);
-        let debit = Some(amount.cast_signed()).filter(|&debit| debit > 0 && is_fresh)?;
-        let row = self.accounts.find(command.account, command.likely_row);
-        let row = row.filter(|&row| self.accounts.get(row).is_plain())?;
-        let recalled = self.idempotency_table.recall(&command.key).ok();
-        let recalled = recalled.filter(|recalled| recalled.is_new)?;
-        Some(self.idempotency_table.reserve(&command.key, &recalled, kind, now_millis).map(|reservation| {
-            let &Account { balance, limit, .. } = self.accounts.get(row);
-            let (outcome, balance) = match balance.checked_sub(debit).filter(|&left| left >= limit) {
-                Some(left) => {
-                    self.accounts.set_balance(row, left);
-                    (Outcome::OK, left)
-                }
-                None => (Outcome::INSUFFICIENT_FUNDS, balance),
-            };
-            let stored_response =
-                StoredResponse { account, id, kind, terms: amount, outcome, balance, framed, detail: None };
-            self.idempotency_table.remember(reservation, &command.key, &stored_response);
-            (outcome, balance)
-        }))
+    #[inline(never)]
+    fn execute_any(&mut self, command: &Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
+        let position = self.position(framed);
+        match self.decide_any_shortly(command, framed, now_millis) {
+            Some(decided) => encode_first_answer(decided, results),
+            None => self.execute_in_full(command, framed, now_millis).encode_result(position, results),
+        }
     }
 
     #[inline(never)]
@@ -415,13 +391,13 @@ impl State {
             if matches!(kind, Kind::READ_FULL_SUMMARY | Kind::READ_FULL_STATEMENT) {
                 statement.encode_trailer(&mut self.payload);
             }
-        } else if !self.accounts.get(row).is_plain() {
+        } else if self.accounts.get(row).annex.is_some() {
             self.live(row, now_millis);
         }
         let account = self.accounts.get(row);
         let payload =
             if kind == Kind::READ_PROFILE { self.profiles.read(account.profile()) } else { &self.payload };
-        Answer { outcome: Outcome::OK, position, balance: account.balance, payload }
+        Answer { outcome: Outcome::OK, position, balance: account.balance(), payload }
     }
 
     /// Returns the request's stored response, old or new, or the refusal.
@@ -501,7 +477,7 @@ impl State {
     /// For a request whose ID is behind the horizon, and which comes with the archive's word.
     fn change_late(&mut self, valid: &Valid, late: &Late) -> Result<StoredResponse, Outcome> {
         let &Valid { ref command, terms, now_millis, .. } = valid;
-        let (table, Request { kind, id, account, .. }) = (&self.idempotency_table, command.request);
+        let (table, Request { kind, id, .. }) = (&self.idempotency_table, command.request);
         if !self.lineage.has(late.branch) {
             return Err(Outcome::ARCHIVE_BEHIND);
         }
@@ -512,7 +488,7 @@ impl State {
             return self.answer_again(valid, first);
         }
         // The archive has missed the request that placed this hold.
-        if kind.opens_hold() && self.accounts.annexes().hold_of(account, id).is_some() {
+        if kind.opens_hold() && self.hold(command, id).is_some() {
             return Err(Outcome::ID_CONFLICT);
         }
         let earlier = Earlier::archived(late);
@@ -586,7 +562,10 @@ impl State {
     ) -> Result<StoredResponse, Outcome> {
         let &Valid { ref command, change, terms, framed, .. } = valid;
         let Request { kind, id, account, .. } = command.request;
-        self.make_room(MOST_BYTES_ADDED, 0);
+        // An authorization needs none, and must leave the same state by either way.
+        if kind != Kind::AUTHORIZE {
+            self.make_room(MOST_BYTES_ADDED, 0);
+        }
         let moves_nothing =
             |done: Result<(), Outcome>| (done.map(|()| Detail::default()), Balances::default(), None);
         let (decided, before, after) = match (change, self.find_account(command)) {
@@ -594,19 +573,13 @@ impl State {
             (Change::Resolve(key), _) if key.0 != account.0 => moves_nothing(Ok(())),
             (Change::Resolve(key), _) => moves_nothing(self.resolve(command, key)),
             (Change::Open { balance, limit, profile }, None) => {
-                let mut new = Account::new(account, balance, limit);
-                new.set_currency(valid.currency);
-                let opened = self.open(command, new, profile);
-                (
-                    opened.map(|()| Detail::default()),
-                    Balances::default(),
-                    opened.ok().map(|()| Balances::of(&new)),
-                )
+                let opened = self.open_account(command, (balance, limit), valid.currency, profile);
+                (opened.map(|_| Detail::default()), Balances::default(), opened.ok())
             }
             (_, None) => moves_nothing(Err(Outcome::UNKNOWN_ACCOUNT)),
             (_, Some(row)) => {
                 let (decided, before) = self.change_account(row, valid, earlier, beside);
-                (decided, before, Some(Balances::of(self.accounts.get(row))))
+                (decided, before, Some(self.accounts.annexes().balances(self.accounts.get(row))))
             }
         };
         let (outcome, after) = (decided.err().unwrap_or(Outcome::OK), after.unwrap_or_default());
@@ -621,10 +594,8 @@ impl State {
 
     /// Tells the feed what the answer to an approved request does not.
     fn note_effect(&mut self, valid: &Valid, effect: Balances, day: Day, earlier: &Earlier) {
+        self.note_cap_day(valid.framed, day);
         let (position, Some(notes)) = (self.position(valid.framed), self.notes.as_mut()) else { return };
-        if day != Day::UNCOUNTED {
-            notes.cap_days.push((position, day));
-        }
         if let (Change::Reverse { .. }, Some((hold, _))) = (valid.change, earlier.capture()) {
             notes.reversed_holds.push((position, hold));
         }
@@ -632,6 +603,14 @@ impl State {
             Change::Authorize(amount) if effect.available.unsigned_abs() == amount => {}
             Change::Authorize(_) => notes.reduced.push((position, effect.available)),
             _ => notes.effects.push(effect),
+        }
+    }
+
+    #[inline(always)]
+    fn note_cap_day(&mut self, framed: Framed, day: Day) {
+        if day != Day::UNCOUNTED {
+            let position = self.position(framed);
+            self.notes.iter_mut().for_each(|notes| notes.cap_days.push((position, day)));
         }
     }
 
@@ -668,9 +647,24 @@ impl State {
         (decided, before)
     }
 
+    /// Returns the new account's balances, or the decline.
+    #[inline]
+    fn open_account(
+        &mut self,
+        command: &Command,
+        (balance, limit): (i64, i64),
+        currency: Option<Currency>,
+        profile: &[u8],
+    ) -> Result<Balances, Outcome> {
+        let mut new = Account::new(command.request.account, balance, limit);
+        new.set_currency(currency);
+        self.open(command, new, profile).map(|()| self.accounts.annexes().balances(&new))
+    }
+
     /// Adds a row for an account or a card.
+    #[inline]
     pub fn open(&mut self, command: &Command, account: Account, profile: &[u8]) -> Result<(), Outcome> {
-        if self.accounts.find(command.account, command.likely_row).is_some() {
+        if self.accounts.find(command.account).is_some() {
             return Err(Outcome::ACCOUNT_EXISTS);
         }
         if !profile.is_empty() && !self.profiles.accepts(profile) {
@@ -682,7 +676,11 @@ impl State {
         }
         let row = self.accounts.open(command.account, account).ok_or(Outcome::LEDGER_FULL)?;
         if !profile.is_empty() {
-            self.accounts.set_profile(row, self.profiles.write(None, command.request.account, profile));
+            self.accounts.edit(row).0.set_profile(self.profiles.write(
+                None,
+                command.request.account,
+                profile,
+            ));
         }
         Ok(())
     }
@@ -724,7 +722,7 @@ impl State {
             return Err(Outcome::LEDGER_FULL);
         }
         let written = self.profiles.write(old, account, profile);
-        self.accounts.set_profile(row, written);
+        self.accounts.edit(row).0.set_profile(written);
         Ok(written)
     }
 }
@@ -754,6 +752,13 @@ fn decide_plainly(live: &mut LiveAccount, valid: &Valid, earlier: &Earlier) -> D
     // An archive must be able to give the same answer, and has only the net effect.
     let amount = if kind == Kind::AUTHORIZE_UP_TO { done.amount.min(leaving) } else { done.amount };
     Ok(Detail { amount, to_arrears: live.arrears().saturating_sub(arrears), ..done })
+}
+
+/// An answer that has its command's own position does not spell that out.
+#[inline(always)]
+fn encode_first_answer((outcome, balance): (Outcome, i64), results: &mut Vec<u8>) {
+    let position = Position::default();
+    Answer { outcome, position, balance, payload: &[] }.encode_result(position, results);
 }
 
 #[inline]

@@ -17,9 +17,9 @@ impl State {
     /// The record of the purchase `id` on the request's account, or the refusal if it cannot be had whole.
     pub(super) fn purchase(&self, valid: &Valid, id: RequestId) -> Result<Purchase, Outcome> {
         let key = self.key_of(valid, id);
-        if let Some(purchase) =
-            self.accounts.annexes().copy(key.account, id).or_else(|| self.remembered(&key))
-        {
+        let account = self.find_account(&valid.command).map(|row| self.accounts.get(row));
+        let copy = account.and_then(|account| self.accounts.annexes().copy(account, id));
+        if let Some(purchase) = copy.or_else(|| self.remembered(&key)) {
             return Ok(purchase);
         } else if Bug::DecideWithoutRecord.is_planted() {
             return Ok(Purchase::default());

@@ -1,7 +1,7 @@
 //! Inputs that were chosen to collide under one key, or under none, are ordinary inputs under another.
 
 use clockwork_ledger::{Ledger, Memory};
-use types::{HashKey, HashUse, Instruction, Kind, Outcome, RequestId, Settings};
+use types::{AccountHash, AccountId, HashKey, HashUse, Instruction, Kind, Outcome, RequestId, Settings};
 
 use crate::support::{Ask, HASH_KEY, SHARD, START_MILLIS, Shard};
 
@@ -33,10 +33,14 @@ fn chosen_request_ids_do_not_collide() {
 }
 
 #[test]
-fn chosen_account_numbers_do_not_crowd_the_index() {
-    let numbers = (2u64..).filter(|number| collides([*number])).take(1_000);
+fn accounts_that_share_a_home_under_a_known_key_are_opened_and_found_under_any() {
+    let hash = |number| AccountHash::of(&HashKey::NONE, AccountId(number));
+    let numbers =
+        Vec::from_iter((2u64..).filter(|&number| hash(number).0.trailing_zeros() >= 10).take(1_000));
     let open = |number: u64| Ask::open(number, RequestId::new(START_MILLIS, number.into()), 0, 0, &[]);
-    only_the_known_key_overflows(&Vec::from_iter(numbers.map(open)));
+    let read = |&number| Ask::new(Kind::READ, number, RequestId(0), 0);
+    let asks = Vec::from_iter(numbers.iter().copied().map(open).chain(numbers.iter().map(read)));
+    assert_eq!(outcomes(&asks).concat(), [Outcome::OK; 4_000]);
 }
 
 #[test]

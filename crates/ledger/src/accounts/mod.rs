@@ -1,0 +1,290 @@
+//! Every account of a shard: its [row](account) in a [table], and its annex.
+//!
+//! Rows move when the table grows. So an undo finds its accounts again by their numbers, and leaves the table's layout as it is.
+
+mod account;
+mod directory;
+mod snapshot;
+mod table;
+
+use types::{AccountHash, AccountId, Budgets, HashKey, HashUse};
+
+pub use account::{Account, Status};
+use snapshot::Snapshot;
+pub use table::Row;
+use table::Table;
+
+use crate::annex::Annexes;
+use crate::region::{BATCH, prefetch_batch};
+use crate::undo::{Saved, UndoStep};
+use crate::{Memory, OutOfMemory};
+
+/// What an account is charged of `account_memory`. Its share of the table is somewhat less.
+pub const ACCOUNT_BYTES: u64 = 80;
+
+/// An account's number, with its hash and a guess at its row.
+#[derive(Clone, Copy, Debug)]
+pub struct AccountKey {
+    number: AccountId,
+    hash: AccountHash,
+    guess: Row,
+}
+
+/// A batch of accounts that are [looked up](Accounts::look_up) together.
+pub struct Lookups {
+    pub numbers: [u64; BATCH],
+    keyed: [u64; BATCH],
+    hashes: [AccountHash; BATCH],
+    guesses: [Row; BATCH],
+}
+
+impl Lookups {
+    pub fn new() -> Self {
+        Self { numbers: [0; _], keyed: [0; _], hashes: [AccountHash(0); _], guesses: [Row::ANY; _] }
+    }
+
+    #[inline(always)]
+    pub fn key(&self, index: usize) -> AccountKey {
+        AccountKey {
+            number: AccountId(self.numbers[index]),
+            hash: self.hashes[index],
+            guess: self.guesses[index],
+        }
+    }
+}
+
+pub struct Accounts {
+    hash_key: HashKey,
+    table: Table,
+    /// How many rows there are, how many of them are cards, and how many there may ever be.
+    count: u64,
+    cards: u64,
+    most: u64,
+    annexes: Annexes,
+    /// Each row as it was before it changed.
+    edited: Saved<Account>,
+    opened: Saved<AccountId>,
+    snapshot: Snapshot,
+    /// These only keep their memory from one use to the next.
+    listed: Vec<Row>,
+    moving: Moving,
+}
+
+/// The accounts of a segment that is being cut.
+#[derive(Default)]
+struct Moving {
+    /// Those that the snapshot is not owed are marked as skipped.
+    accounts: Vec<Account>,
+    hashes: Vec<u64>,
+    words: Vec<u64>,
+}
+
+impl Accounts {
+    pub fn new(budget: u64, hash_key: HashKey, memory: &Memory) -> Result<Self, OutOfMemory> {
+        let most = (budget * Budgets::MOST_GROWTH / ACCOUNT_BYTES).min(u64::from(u32::MAX - 1));
+        Ok(Self {
+            hash_key,
+            table: Table::new((budget / ACCOUNT_BYTES) as usize, most as usize, memory)?,
+            count: 0,
+            cards: 0,
+            most,
+            annexes: Annexes::new(budget * Budgets::MOST_GROWTH, most, memory)?,
+            edited: Saved::default(),
+            opened: Saved::default(),
+            snapshot: Snapshot::default(),
+            listed: Vec::new(),
+            moving: Moving::default(),
+        })
+    }
+
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
+        self.annexes.undo_step(undo_step);
+        let (edited, opened) = (self.edited.undo_step(undo_step), self.opened.undo_step(undo_step));
+        self.take_back(&edited, Account::number, |accounts, _, row, before| {
+            let is_skipped = std::mem::replace(&mut accounts.table[row], *before).is_skipped();
+            accounts.table[row].set_skipped(is_skipped);
+        });
+        self.take_back(&opened, Clone::clone, |accounts, hash, row, _| {
+            accounts.count -= 1;
+            accounts.cards -= u64::from(accounts.table[row].is_card());
+            accounts.table.remove(hash, row);
+        });
+    }
+
+    /// Shows `undo` each of the `changes`, newest first, with its account's hash and row.
+    fn take_back<T>(
+        &mut self,
+        changes: &[T],
+        account_of: impl Fn(&T) -> AccountId,
+        undo: impl Fn(&mut Self, AccountHash, Row, &T),
+    ) {
+        for batch in changes.rchunks(BATCH) {
+            let mut lookups = Lookups::new();
+            lookups.numbers.iter_mut().zip(batch).for_each(|(number, change)| *number = account_of(change).0);
+            self.look_up(&mut lookups, batch.len());
+            for (index, change) in batch.iter().enumerate().rev() {
+                let key = lookups.key(index);
+                undo(self, key.hash, self.find(key).expect("an account outlasts its changes"), change);
+            }
+        }
+    }
+
+    /// How many rows there are, cards included.
+    #[inline]
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    pub fn card_count(&self) -> u64 {
+        self.cards
+    }
+
+    /// In an order that differs between replicas.
+    pub fn iter(&self) -> impl Iterator<Item = &Account> {
+        self.table.iter()
+    }
+
+    #[inline]
+    pub fn annexes(&self) -> &Annexes {
+        &self.annexes
+    }
+
+    /// For what concerns them all. An account's own annex changes by way of [`Self::edit`].
+    pub fn annexes_mut(&mut self) -> &mut Annexes {
+        &mut self.annexes
+    }
+
+    pub fn key(&self, number: AccountId) -> AccountKey {
+        AccountKey { number, hash: AccountHash::of(&self.hash_key, number), guess: Row::ANY }
+    }
+
+    /// Makes the keys of the first `count` numbers, and brings their rows into the cache.
+    pub fn look_up(&self, Lookups { numbers, keyed, hashes, guesses }: &mut Lookups, count: usize) {
+        self.hash_key.hash_columns(HashUse::Bucket, [numbers], &mut keyed[..count]);
+        hashes
+            .iter_mut()
+            .zip(&keyed[..count])
+            .for_each(|(hash, &keyed)| *hash = AccountHash::from_keyed(keyed));
+        self.table.guess_all(numbers, hashes, &mut guesses[..count]);
+    }
+
+    /// Starts to bring their controls into the cache too, and their holds if those are needed.
+    pub fn prefetch_annexes(&self, lookups: &Lookups, count: usize, needs_holds: bool) {
+        let accounts = || lookups.guesses[..count].iter().map(|&row| &self.table[row]);
+        if self.annexes.has_controls() || (needs_holds && !self.annexes.is_empty()) {
+            prefetch_batch(accounts(), |account| self.annexes.address_of(account));
+        }
+        if needs_holds && self.annexes.hold_count() > 0 {
+            prefetch_batch(accounts(), |account| self.annexes.address_of_holds(account));
+        }
+    }
+
+    #[inline(always)]
+    pub fn find(&self, key: AccountKey) -> Option<Row> {
+        if self.table[key.guess].is(key.number) { Some(key.guess) } else { self.search(key.hash, key.number) }
+    }
+
+    #[inline(never)]
+    fn search(&self, hash: AccountHash, number: AccountId) -> Option<Row> {
+        self.table.find(hash, number)
+    }
+
+    #[inline(always)]
+    pub fn get(&self, row: Row) -> &Account {
+        &self.table[row]
+    }
+
+    /// The one way to change an account or its annex.
+    #[inline(always)]
+    pub fn edit(&mut self, row: Row) -> (&mut Account, &mut Annexes) {
+        let account = &mut self.table[row];
+        self.edited.save(|| *account);
+        if self.snapshot.is_owed(row, account) {
+            self.snapshot.write_early(account, &self.annexes);
+            account.set_skipped(true);
+        }
+        (account, &mut self.annexes)
+    }
+
+    /// Adds an account that does not exist yet. `None` if no budget that the ledger can be given has space for it.
+    #[inline]
+    pub fn open(&mut self, key: AccountKey, mut account: Account) -> Option<Row> {
+        if self.count == self.most {
+            return None;
+        }
+        self.count += 1;
+        self.cards += u64::from(account.is_card());
+        self.opened.save(|| key.number);
+        account.set_skipped(true);
+        self.place(key.hash, &account).or_else(|| {
+            self.cut(key.hash, |hashes| *hashes.select_nth_unstable(Table::share_to_cut(hashes.len())).1);
+            Some(self.place(key.hash, &account).expect("a keyed hash has no value that many accounts share"))
+        })
+    }
+
+    /// Inserts an account, which the snapshot is owed unless it is marked as skipped. `None` if its segment is full.
+    #[inline(always)]
+    fn place(&mut self, hash: AccountHash, account: &Account) -> Option<Row> {
+        let row = self.table.insert(hash, account)?;
+        if !self.snapshot.is_ahead(row) {
+            self.table[row].set_skipped(false);
+            if !account.is_skipped() {
+                self.snapshot.write_early(account, &self.annexes);
+            }
+        }
+        Some(row)
+    }
+
+    /// Cuts the segment of `hash` where `choose` says, which is shown the hashes of its accounts.
+    #[inline(never)]
+    fn cut(&mut self, hash: AccountHash, choose: impl FnOnce(&mut [u64]) -> u64) {
+        let Moving { mut accounts, mut hashes, mut words } = std::mem::take(&mut self.moving);
+        self.table.list(self.table.groups_around(hash), &mut self.listed);
+        accounts.extend(self.listed.iter().map(|&row| {
+            let mut account = self.table[row];
+            account.set_skipped(!self.snapshot.is_owed(row, &account));
+            account
+        }));
+        words.extend(accounts.iter().map(|account| account.number().0));
+        hashes.resize(words.len(), 0);
+        self.hash_key.hash_columns(HashUse::Bucket, [&words], &mut hashes);
+        hashes.iter_mut().for_each(|hash| *hash = AccountHash::from_keyed(*hash).0);
+
+        words.copy_from_slice(&hashes);
+        let first_new = self.table.all_groups().end;
+        self.table.cut(AccountHash(choose(&mut words)));
+        (first_new..self.table.all_groups().end).for_each(|group| self.table.prefetch(group));
+        for (account, &hash) in accounts.iter().zip(&hashes) {
+            self.place(AccountHash(hash), account).expect("they all fitted in one segment");
+        }
+        accounts.clear();
+        words.clear();
+        self.moving = Moving { accounts, hashes, words };
+    }
+
+    /// Has memory warmed for loading this many accounts.
+    pub fn expect(&mut self, accounts: usize) {
+        self.table.expect(accounts);
+    }
+
+    /// Prepares for the accounts of `other` that are `wanted`. They come a segment at a time, which would leave segments that are
+    /// cut as they fill half empty.
+    pub fn expect_from(&mut self, other: &Self, wanted: impl Fn(AccountId) -> bool) {
+        let cuts = if self.hash_key == other.hash_key { other.table.cuts() } else { &[] };
+        for &cut in cuts {
+            other.table.list(other.table.groups_around(cut), &mut self.listed);
+            if self.listed.first().is_some_and(|&row| wanted(other.table[row].number())) {
+                self.cut_ahead(cut);
+            }
+        }
+    }
+
+    /// Cuts a segment before its accounts come.
+    fn cut_ahead(&mut self, cut: AccountHash) {
+        match self.table.can_spare_segment() {
+            true if self.table.is_empty_around(cut) => self.table.cut(cut),
+            true => self.cut(cut, |_| cut.0),
+            false => {}
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A run of commands whose memory is fetched together.
+//!
+//! An account and an ID are each a cache miss, which takes several times as long as deciding the command. So a batch first
+//! hashes all its keys, then takes the misses of all at once, and only then are the commands executed, in order.
+
+use types::{HashUse, Kind, Requests};
+
+use crate::accounts::Lookups;
+use crate::idempotency::{Framed, RequestKey};
+use crate::region::{BATCH, prefetch_batch};
+use crate::rules::{Command, State};
+
+/// The space in which one batch after another is worked out.
+pub struct Batch {
+    accounts: Lookups,
+    id_halves: [[u64; BATCH]; 2],
+    id_hashes: [u64; BATCH],
+    keys: [RequestKey; BATCH],
+}
+
+impl Batch {
+    pub fn new() -> Box<Self> {
+        let keys = [RequestKey::default(); _];
+        Box::new(Self { accounts: Lookups::new(), id_halves: [[0; _]; _], id_hashes: [0; _], keys })
+    }
+
+    /// Executes the next few `requests`, of which the first is `framed` so. Returns how many that was.
+    pub fn apply(
+        &mut self,
+        state: &mut State,
+        requests: &mut Requests,
+        framed: Framed,
+        now_millis: u64,
+        results: &mut Vec<u8>,
+    ) -> u32 {
+        self.prefetch(state, requests.clone());
+        let (mut rest, mut count) = (requests.clone(), 0);
+        while count < BATCH
+            && let Some(request) = rest.next()
+        {
+            let command = Command { request, account: self.accounts.key(count), key: self.keys[count] };
+            state.execute(
+                command,
+                Framed { index: framed.index + count as u32, ..framed },
+                now_millis,
+                results,
+            );
+            count += 1;
+        }
+        *requests = rest;
+        count as u32
+    }
+
+    #[inline(never)]
+    fn prefetch(&mut self, state: &State, requests: Requests) {
+        let Self { accounts, id_halves: [low, high], id_hashes, keys } = self;
+        let (mut count, mut needs_holds) = (0, false);
+        for (index, request) in (0..BATCH).zip(requests) {
+            accounts.numbers[index] = request.account.0;
+            (low[index], high[index]) = (request.id.0 as u64, (request.id.0 >> 64) as u64);
+            needs_holds |= request.kind.base() != Kind::AUTHORIZE;
+            count = index + 1;
+        }
+        state.hash_key.hash_columns(HashUse::Table, [&accounts.numbers, low, high], &mut id_hashes[..count]);
+        for index in 0..count {
+            let id = types::RequestId(u128::from(high[index]) << 64 | u128::from(low[index]));
+            keys[index] = RequestKey::hashed(types::AccountId(accounts.numbers[index]), id, id_hashes[index]);
+        }
+        prefetch_batch(&keys[..count], |key| state.idempotency_table.address_of(key));
+        state.accounts.look_up(accounts, count);
+        state.accounts.prefetch_annexes(accounts, count, needs_holds);
+    }
+}
