@@ -1,13 +1,13 @@
 //! What the voters keep about the cluster as a whole, in a chain of its own.
 
 use serde::{Deserialize, Serialize};
-use types::{Grid, ShardId};
+use types::{Grid, ShardId, Version, VersionState};
 
 /// The value of the cluster's record. It is written last when a cluster begins, so it also shows that every shard has begun.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterRecord {
-    /// The version of the protocol that every process speaks.
-    pub version_in_use: u16,
+    /// The version in use. A program reads the rest only if it speaks that, so it never writes a successor that lacks a field.
+    pub versions: VersionState,
     /// How many shards the cluster began with. That fixes the processes' numbers for life.
     pub first_shards: u16,
     /// The shards that it has now.
@@ -15,7 +15,12 @@ pub struct ClusterRecord {
 }
 
 impl ClusterRecord {
-    pub(crate) fn first(grid: Grid) -> Self {
-        Self { version_in_use: net::VERSION, first_shards: grid.shards, shards: grid.shard_ids().collect() }
+    /// That of a cluster which begins with this `version`.
+    pub fn first(grid: Grid, version: Version) -> Self {
+        Self {
+            versions: VersionState::first(version),
+            first_shards: grid.shards,
+            shards: grid.shard_ids().collect(),
+        }
     }
 }

@@ -7,7 +7,7 @@ use config::Address;
 use net::NetError;
 use register::{Chain, VoterId};
 use tls::TrustError;
-use types::{ClusterId, Epoch};
+use types::{ClusterId, Epoch, WrongRelease};
 
 /// Why a voter could not be run, or the voters could not be asked.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +40,9 @@ pub enum ArbiterError {
     /// A record's value is not what its chain is for.
     #[error("the arbiter's record of {0} cannot be read; run the release that wrote it")]
     Unreadable(Chain),
+    /// This program does not speak the cluster's version.
+    #[error(transparent)]
+    WrongRelease(#[from] WrongRelease),
     /// Its certificate cannot be used.
     #[error(transparent)]
     Certificate(#[from] TrustError),

@@ -14,7 +14,9 @@ pub mod message;
 mod timing;
 mod voter;
 
-pub use client::{Arbiter, Report, VoterState, VoterStatus, connect, initialize, initialize_with};
+pub use client::{
+    Arbiter, Report, VoterState, VoterStatus, check_release, connect, initialize, initialize_with,
+};
 pub use cluster_record::ClusterRecord;
 pub use error::ArbiterError;
 pub use message::Ending;

@@ -13,10 +13,10 @@ use std::{io, thread};
 
 use config::Cluster;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
-use net::Link;
+use net::{Link, NetError};
 use register::{Ask, Peer, Reply, Request};
 use tls::{Credentials, Identity};
-use types::{MachineTime, Moment};
+use types::{MachineTime, Moment, WrongRelease};
 
 use crate::message::{self, FromVoter, MOST_REQUESTS, TERMS, ToVoter};
 use crate::timing::{FIRST_CONTACT, FORGET_LINK_AFTER, WARM_EVERY, now};
@@ -34,6 +34,11 @@ pub(crate) trait Transport: Send {
 
     /// What went wrong with the last message to `voter`.
     fn trouble(&self, voter: &Peer) -> Option<String>;
+
+    /// Why some voter's greeting has turned this program away as too old.
+    fn wrong_release(&self) -> Option<WrongRelease> {
+        None
+    }
 
     /// The voters' latest clocks, with the ages that they had at `moment`.
     fn clocks(&self, moment: Moment) -> Vec<MachineTime>;
@@ -62,6 +67,7 @@ struct Handle {
 #[derive(Default)]
 struct Findings {
     trouble: Option<String>,
+    wrong_release: Option<WrongRelease>,
     /// With the moment at which it was asked for.
     clock: Option<(MachineTime, Moment)>,
 }
@@ -118,6 +124,10 @@ impl Transport for Links {
 
     fn trouble(&self, voter: &Peer) -> Option<String> {
         lock(&self.links.get(voter)?.findings).trouble.clone()
+    }
+
+    fn wrong_release(&self) -> Option<WrongRelease> {
+        self.links.values().find_map(|it| lock(&it.findings).wrong_release)
     }
 
     fn clocks(&self, moment: Moment) -> Vec<MachineTime> {
@@ -178,7 +188,13 @@ impl Caller {
 
     fn exchange(&mut self, message: &ToVoter) {
         let asked_at = now();
-        let (clock, trouble) = match (message::call(&mut self.link, message), message) {
+        let reply = message::call(&mut self.link, message);
+        let wrong_release = reply
+            .as_ref()
+            .err()
+            .and_then(NetError::wrong_release)
+            .filter(|it| matches!(it, WrongRelease::TooOld { .. }));
+        let (clock, trouble) = match (reply, message) {
             (Ok(FromVoter::Time(clock)), _) => (Some(clock), None),
             (Ok(FromVoter::Replies(replies)), ToVoter::Requests(requests)) => {
                 let other = replies.iter().map(|it| it.from.peer.id).find(|&id| id != self.peer.id);
@@ -196,7 +212,8 @@ impl Caller {
             }
         };
         let mut findings = lock(&self.findings);
-        *findings = Findings { trouble, clock: clock.map(|it| (it, asked_at)).or(findings.clock) };
+        *findings =
+            Findings { trouble, wrong_release, clock: clock.map(|it| (it, asked_at)).or(findings.clock) };
     }
 }
 

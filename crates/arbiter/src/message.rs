@@ -1,11 +1,10 @@
-//! What is said on a voter's port. Each message is [`tagged`], and the stream's greeting has the version.
+//! What is said on a voter's port. Each message is [`types::tagged`], and the stream's greeting has the version.
 
-use bytes::Bytes;
 use config::{Cluster, VoterConfig};
 use net::{Link, NetError, Service, Terms};
 use register::{Peer, Reply, Request, Seat, Summary, VoterId};
 use serde::{Deserialize, Serialize};
-use types::{Grid, MachineTime, tagged};
+use types::{Grid, MachineTime, VersionState, Versions};
 
 use crate::CALL_TIMEOUT;
 
@@ -57,6 +56,12 @@ pub struct Status {
     pub pid: u32,
     /// What it has.
     pub chains: Vec<Summary>,
+    /// The release that it runs.
+    pub release: String,
+    /// The versions that this speaks.
+    pub speaks: Versions,
+    /// What its latest record of the cluster says of versions.
+    pub versions: Option<VersionState>,
 }
 
 /// How an operator wants a voter's process to end.
@@ -69,8 +74,7 @@ pub enum Ending {
 }
 
 pub(crate) fn call(link: &mut Link<String>, message: &ToVoter) -> Result<FromVoter, NetError> {
-    let reply: Bytes = link.call(&Bytes::from(tagged::encode(message)))?;
-    tagged::decode(&reply).map_err(|_| NetError::Stranger)
+    link.call(message)
 }
 
 pub(crate) fn peer_of(voter: &VoterConfig) -> Peer {

@@ -357,7 +357,7 @@ impl Ledger {
             self.trails.push_back(trail);
         }
 
-        let bytes = last.bytes_since_checkpoint + entry.body.len() as u64;
+        let bytes = last.bytes_since_checkpoint + entry.counted_bytes();
         let checkpoint_is_due = bytes >= self.checkpoint_interval();
         let bytes_since_checkpoint = if checkpoint_is_due { 0 } else { bytes };
         Reached { point: entry.point, epoch: entry.epoch, lineage, bytes_since_checkpoint, checkpoint_is_due }

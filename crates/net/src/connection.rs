@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tls::{Credentials, Identity, Session};
+use types::tagged;
 
-use crate::{NetError, Terms, TimedStream, greeting};
+use crate::greeting::{self, Greeting};
+use crate::{Mismatch, NetError, Terms, TimedStream, versions};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 64 << 10;
@@ -26,6 +28,8 @@ pub struct Connection {
     /// What has been decrypted and not yet taken.
     arrived: Vec<u8>,
     outgoing: Vec<u8>,
+    /// The other end's, once it has been read.
+    greeting: Option<Greeting>,
 }
 
 impl Connection {
@@ -37,6 +41,22 @@ impl Connection {
         credentials: &Credentials,
     ) -> Result<Self, NetError> {
         Self::dial_by(Instant::now() + terms.timeout, address, server, terms, credentials)
+    }
+
+    /// The greeting of `server`, which it gives to every holder of a certificate, whatever its role and release.
+    pub fn greeting_of(
+        address: SocketAddr,
+        server: &Identity,
+        terms: Terms,
+        credentials: &Credentials,
+    ) -> Result<Greeting, NetError> {
+        let stream = TimedStream::connect(address, Instant::now() + terms.timeout)?;
+        Ok(Self::exchange_greetings(stream, Session::connect(credentials, server)?, terms)?.greeting())
+    }
+
+    /// What the other end said when the stream was made.
+    pub fn greeting(&self) -> Greeting {
+        self.greeting.expect("a connection is given out only after the greetings")
     }
 
     /// Sends `request` and waits for the reply, both within one timeout.
@@ -65,6 +85,8 @@ impl Connection {
             self.session.check_standing()?;
         }
         self.stream.deadline = Instant::now() + self.terms.timeout;
+        // An upgrade may have been finalized since the greetings. The caller learns that when it connects again.
+        Mismatch::check(self.greeting().speaks, versions::in_use())?;
         self.read_message(self.terms.request_bytes())
     }
 
@@ -78,8 +100,14 @@ impl Connection {
         Self::greet(TimedStream::connect(address, deadline)?, Session::connect(credentials, server)?, terms)
     }
 
-    /// Ends the handshake if a handshake queue has not, and exchanges greetings.
-    pub(crate) fn greet(
+    /// Exchanges greetings, and checks the other end's.
+    pub(crate) fn greet(stream: TimedStream, session: Session, terms: Terms) -> Result<Self, NetError> {
+        let connection = Self::exchange_greetings(stream, session, terms)?;
+        connection.greeting().check(terms.service).map(|()| connection)
+    }
+
+    /// It first ends the handshake, if a handshake queue has not.
+    fn exchange_greetings(
         mut stream: TimedStream,
         mut session: Session,
         terms: Terms,
@@ -90,9 +118,9 @@ impl Connection {
         let mut arrived = Vec::new();
         session.receive(&[], |bytes| arrived.extend_from_slice(bytes))?;
         let outgoing = greeting::encode(terms.service, true);
-        let mut connection = Self { stream, session, terms, arrived, outgoing };
+        let mut connection = Self { stream, session, terms, arrived, outgoing, greeting: None };
         connection.write_outgoing()?;
-        greeting::check(terms.service, connection.take_array()?)?;
+        connection.greeting = Some(Greeting::read(|| connection.take_array())?);
         Ok(connection)
     }
 
@@ -109,7 +137,7 @@ impl Connection {
     fn write_message(&mut self, message: &impl Serialize) -> Result<(), NetError> {
         self.outgoing.clear();
         self.outgoing.resize(LENGTH_BYTES, 0);
-        postcard::to_io(message, &mut self.outgoing).map_err(NetError::Malformed)?;
+        tagged::append(message, &mut self.outgoing);
         let length = within(self.terms.message_bytes, self.outgoing.len() - LENGTH_BYTES)?;
         self.outgoing[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
         self.write_outgoing()
@@ -124,7 +152,7 @@ impl Connection {
         let length = u32::from_le_bytes(self.take_array()?);
         let length = within(limit, length as usize)?;
         self.wait_for(length)?;
-        let message = postcard::from_bytes(&self.arrived[..length]).map_err(NetError::Malformed);
+        let message = tagged::decode(&self.arrived[..length]).map_err(NetError::Malformed);
         self.arrived.drain(..length);
         message
     }

@@ -3,9 +3,9 @@
 use std::io::{self, ErrorKind};
 
 use tls::SessionError;
+use types::{Versions, WrongRelease};
 
-use crate::Service;
-use crate::greeting::VERSION;
+use crate::{Mismatch, Service};
 
 /// Why a call failed. The stream is of no further use.
 #[derive(Debug, thiserror::Error)]
@@ -22,12 +22,9 @@ pub enum NetError {
     /// The greeting was not ours.
     #[error("the other end is not a Clockwork service; check the address")]
     Stranger,
-    /// The other end speaks another version.
-    #[error(
-        "the other end speaks version {0} of the protocol, and this end version {VERSION}; upgrade the older one, as \
-         the runbook says under \"Upgrade\""
-    )]
-    OtherVersion(u16),
+    /// The two ends are of releases that cannot work together.
+    #[error(transparent)]
+    OtherVersion(Mismatch),
     /// One end does not accept the other's certificate.
     #[error("{0}")]
     Untrusted(SessionError),
@@ -42,7 +39,15 @@ pub enum NetError {
     TooLong(usize),
     /// A message was not of the expected form.
     #[error("a message is malformed ({0})")]
-    Malformed(postcard::Error),
+    Malformed(types::Malformed),
+}
+
+impl NetError {
+    /// Why this program cannot take part in the cluster, if that is what went wrong.
+    pub fn wrong_release(&self) -> Option<WrongRelease> {
+        let Self::OtherVersion(mismatch) = self else { return None };
+        Versions::own().expect(mismatch.in_use?).err()
+    }
 }
 
 impl From<SessionError> for NetError {

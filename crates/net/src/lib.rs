@@ -1,7 +1,7 @@
 //! Calls over TCP between nodes, the arbiter and operators.
 //!
 //! Every stream that is not a gateway's is made here, so that what is true of one is true of all: it is mutual
-//! TLS; it opens with a greeting that names the version and the service; a message is `length u32 | postcard`
+//! TLS; it opens with a greeting that names the versions and the service; a message is `length u32 | tagged`
 //! and has a size limit; and every call has a deadline that a slow drip of bytes cannot stretch. All of it
 //! blocks, and none of it belongs on the slot path. Every port, the gateways' too, begins with a [`HandshakeQueue`].
 
@@ -19,13 +19,14 @@ mod quota;
 mod server;
 mod timed_stream;
 pub mod udp;
+pub mod versions;
 mod wakeup;
 
 use std::time::Duration;
 
 pub use connection::Connection;
 pub use error::NetError;
-pub use greeting::{Service, VERSION};
+pub use greeting::{Mismatch, Service};
 pub use handshake_queue::{HandshakeQueue, HandshakeQueueLimits, descriptor_limit};
 pub use link::{Link, look_up};
 pub use quota::{RolePermit, RoleQuotas};

@@ -4,7 +4,7 @@
 //! push a node out.
 
 use std::io;
-use std::net::{TcpListener, TcpStream};
+use std::net::{IpAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ use tls::{Credentials, Role, Session};
 use crate::guests::Guests;
 use crate::{
     Connection, HandshakeQueue, HandshakeQueueLimits, NetError, Terms, TimedStream, descriptor_limit,
-    greeting,
+    greeting, versions,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -84,7 +84,7 @@ impl Server {
 }
 
 /// Answers the calls on one stream, until either end hangs up. The number is that of its arrival among the guests.
-type Conversation = Box<dyn Fn(Connection, &Guests, u64) -> Result<(), NetError> + Send + Sync>;
+type Conversation = Box<dyn Fn(Connection, IpAddr, &Guests, u64) -> Result<(), NetError> + Send + Sync>;
 
 /// One service, and those who are using it.
 struct ServicePool {
@@ -99,7 +99,7 @@ impl ServicePool {
         max_connections: usize,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let conversation = Box::new(move |mut connection: Connection, guests: &Guests, arrival| {
+        let conversation = Box::new(move |mut connection: Connection, host, guests: &Guests, arrival| {
             let role = connection.session().peer().identity().role();
             let is_reader = matches!(role, Role::Backup | Role::Settlement);
             loop {
@@ -110,6 +110,8 @@ impl ServicePool {
                 let Some(reply) = handler(connection.session(), request) else { return Ok(()) };
                 connection.send(&reply)?;
                 if is_reader {
+                    let speaks = connection.greeting().speaks;
+                    versions::note_reader(connection.session().peer().identity().name(), host, speaks);
                     connection.release_memory();
                     guests.end_read(arrival);
                 }
@@ -135,7 +137,8 @@ impl ServicePool {
     }
 
     fn converse(&self, arrival: u64, socket: TcpStream, session: Session) -> Result<(), NetError> {
+        let host = socket.peer_addr()?.ip();
         let stream = TimedStream::new(socket, Instant::now() + self.terms.timeout)?;
-        (self.conversation)(Connection::greet(stream, session, self.terms)?, &self.guests, arrival)
+        (self.conversation)(Connection::greet(stream, session, self.terms)?, host, &self.guests, arrival)
     }
 }

@@ -183,7 +183,7 @@ fn call_without_waiting(
     socket.set_read_timeout(Some(TERMS.timeout))?;
     let mut stream = secure_client(socket, caller, server);
     stream.write_all(&[&greeting::encode(service, true), bytes].concat())?;
-    stream.read_exact(&mut [0; 8])?;
+    stream.read_exact(&mut greeting::encode(service, true))?;
     Ok(stream)
 }
 

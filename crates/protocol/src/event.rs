@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use types::{Digest, Epoch, ReplicaId, ReplicaSet, RulesVersion, ShardId, Slot};
+use types::{Digest, Epoch, ReplicaId, ReplicaSet, ShardId, Slot, WrongRelease};
 
 /// Some of one shard's replicas and witnesses, for people to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -108,6 +108,9 @@ pub enum Reason {
     /// The only member replica is in touch with its witnesses alone, and another replica could serve in its place.
     #[error("{0} was cut off from the routers and the other replicas")]
     CutOff(Names),
+    /// Every member has learned of a newer version in use (Rule U3).
+    #[error("an upgrade was finalized")]
+    Upgrade,
 }
 
 impl Reason {
@@ -128,7 +131,12 @@ impl Reason {
     pub(crate) fn is_routine(self) -> bool {
         matches!(
             self,
-            Self::Joiner(_) | Self::ClockSetBack | Self::Overdue(_) | Self::GivenUp(_) | Self::Upkeep
+            Self::Joiner(_)
+                | Self::ClockSetBack
+                | Self::Overdue(_)
+                | Self::GivenUp(_)
+                | Self::Upkeep
+                | Self::Upgrade
         )
     }
 }
@@ -440,16 +448,9 @@ pub enum Fatal {
         /// The epoch of the folder's configuration.
         epoch: Epoch,
     },
-    /// The shard decides by rules that this program does not have.
-    #[error(
-        "epoch {epoch} is decided by version {rules} of the ledger's rules, which this release lacks; run a newer release"
-    )]
-    UnknownRules {
-        /// The configuration's epoch.
-        epoch: Epoch,
-        /// Its rules.
-        rules: RulesVersion,
-    },
+    /// The shard uses a version that this program does not speak.
+    #[error(transparent)]
+    WrongRelease(WrongRelease),
     /// No node can have proposed the configuration.
     #[error(
         "the configuration of epoch {epoch} has slot or epoch numbers that no cluster reaches; find out what wrote it, \

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use types::{Digest, Epoch, NodeId, NodeSet, Point, ShardId, Slot, UnixTime};
+use types::{Digest, Epoch, NodeId, NodeSet, Point, ShardId, Slot, UnixTime, tagged};
 
 use crate::{Drain, Stuck, Unhealthy};
 
@@ -64,16 +64,21 @@ pub struct Status {
     /// How far ledger time is ahead of its own wall clock (or behind, if negative).
     pub lead_nanos: i64,
     /// The clock that forbids a leap of ledger time, while the node refuses requests for that reason.
+    #[serde(default, deserialize_with = "tagged::or_default")]
     pub contradictor: Option<crate::Contradictor>,
     /// How far the farthest slot clock, of a peer or a voter of another shard, is ahead of its own (or behind, if negative).
     pub skew_nanos: i64,
     /// Why the others should do without it, if they can.
+    #[serde(default, deserialize_with = "tagged::or_default")]
     pub unhealthy: Option<Unhealthy>,
     /// What keeps the next epoch from being proposed.
+    #[serde(default, deserialize_with = "tagged::or_default")]
     pub stuck: Option<Stuck>,
     /// Why it is stalled, if it misses neither a member nor a clock.
+    #[serde(default, deserialize_with = "tagged::or_default")]
     pub holdup: Option<Holdup>,
     /// How far a joiner has come.
+    #[serde(default, deserialize_with = "tagged::or_default")]
     pub progress: Option<Progress>,
     /// The part of the log's ring that is still needed, from 0 to 1.
     pub log_fullness: f64,

@@ -1,7 +1,7 @@
 //! What proposers and voters say to each other. Any message may be lost, late or repeated.
 
 use serde::{Deserialize, Serialize};
-use types::{Incarnation, MachineTime};
+use types::{Incarnation, MachineTime, VersionState};
 
 use crate::{Chain, Rank, Record, Seat};
 
@@ -62,6 +62,8 @@ pub struct Reply {
     pub from: Seat,
     /// Its machine's wall clock (Rule 5).
     pub clock: MachineTime,
+    /// What its latest record of the cluster says of versions (Rule U2).
+    pub versions: Option<VersionState>,
     /// What it says.
     pub answer: Answer,
 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{Configuration, Incarnation, Malformed, ShardId, tagged};
+use types::{Configuration, Incarnation, Malformed, ShardId, VersionState, tagged};
 
 /// The N of `arbiterN`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -122,7 +122,12 @@ impl Record {
 
     /// The value of a shard's record.
     pub fn configuration(&self) -> Result<Configuration, Malformed> {
-        tagged::decode(&self.value)
+        configuration_in(&self.value)
+    }
+
+    /// What the cluster's record says of versions.
+    pub fn versions(&self) -> Option<VersionState> {
+        versions_in(&self.value)
     }
 
     /// Lists `seat`, in place of any other life of its voter.
@@ -142,7 +147,26 @@ pub(crate) fn everybody<'a>(directory: &'a [Peer], listed: impl Iterator<Item = 
     by_id.into_values().cloned().collect()
 }
 
+/// The value of a shard's record. What the voters keep of a shard besides its configuration goes here.
+#[derive(Serialize, Deserialize)]
+struct ShardRecord<C> {
+    configuration: C,
+}
+
+pub(crate) fn configuration_in(value: &[u8]) -> Result<Configuration, Malformed> {
+    tagged::decode(value).map(|ShardRecord { configuration }| configuration)
+}
+
+pub(crate) fn versions_in(value: &[u8]) -> Option<VersionState> {
+    /// What the cluster's record has in every version.
+    #[derive(Deserialize)]
+    struct AnyClusterRecord {
+        versions: VersionState,
+    }
+    tagged::decode(value).ok().map(|AnyClusterRecord { versions }| versions)
+}
+
 /// A configuration as the value of its shard's record.
 pub fn value_of(configuration: &Configuration) -> Bytes {
-    tagged::encode(configuration).into()
+    tagged::encode(&ShardRecord { configuration }).into()
 }

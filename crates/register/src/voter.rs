@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use types::MachineTime;
 use types::planted::Bug;
+use types::{MachineTime, VersionState};
 
 use crate::{Answer, Ask, Ballot, Chain, Record, Reply, Request, Seat, Summary};
 
@@ -41,13 +41,20 @@ pub struct Voter {
     seat: Seat,
     chains: BTreeMap<Chain, ChainState>,
     changed: BTreeSet<Chain>,
+    versions: Option<VersionState>,
 }
 
 impl Voter {
     /// A voter that has read `stored` from its disk, oldest first.
     pub fn new(seat: Seat, stored: impl IntoIterator<Item = ChainState>) -> Self {
-        let chains = stored.into_iter().map(|state| (state.chain, state)).collect();
-        Self { seat, chains, changed: BTreeSet::new() }
+        let chains: BTreeMap<_, _> = stored.into_iter().map(|state| (state.chain, state)).collect();
+        let versions = chains.get(&Chain::Cluster).and_then(|it| it.record.as_ref()?.versions());
+        Self { seat, chains, changed: BTreeSet::new(), versions }
+    }
+
+    /// What its latest record of the cluster says of versions.
+    pub fn versions(&self) -> Option<VersionState> {
+        self.versions
     }
 
     /// Who it is.
@@ -78,7 +85,14 @@ impl Voter {
     /// The reply may leave only once every change up to now is durable, those of earlier requests too.
     pub fn handle(&mut self, request: &Request, clock: MachineTime) -> Reply {
         let answer = self.answer(request);
-        Reply { tag: request.tag, chain: request.chain, from: self.seat.clone(), clock, answer }
+        Reply {
+            tag: request.tag,
+            chain: request.chain,
+            from: self.seat.clone(),
+            clock,
+            versions: self.versions,
+            answer,
+        }
     }
 
     /// What has changed since the last call, and must be written.
@@ -121,6 +135,9 @@ impl Voter {
         let own = self.record(record.chain).map(|it| it.rank);
         if own < Some(record.rank) || (Bug::AnyRecordClearsVotes.is_planted() && own == Some(record.rank)) {
             self.store(ChainState::holding(record.clone()));
+            if record.chain == Chain::Cluster {
+                self.versions = record.versions();
+            }
         }
     }
 

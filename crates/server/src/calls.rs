@@ -6,6 +6,7 @@
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
+use arbiter::ArbiterError;
 use config::Cluster;
 use crossbeam_channel::Receiver;
 use net::host::Priority;
@@ -19,6 +20,7 @@ use crate::directory::{Directory, TransferPort};
 use crate::inbox::{Inbox, Input};
 use crate::keys::Keys;
 use crate::members::Life;
+use crate::versions::Gate;
 use crate::{NodeError, threads};
 
 /// Holds the largest entry or part, and the list of parts of the largest checkpoint.
@@ -90,11 +92,12 @@ pub(crate) fn start_callers(
 
 pub(crate) fn start_arbiter_caller(
     cluster: &Cluster,
+    me: NodeId,
     requests: Receiver<(Life, ArbiterRequest)>,
     credentials: Credentials,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
-    let mut arbiter = arbiter::connect(cluster, credentials);
+    let (mut arbiter, mut gate) = (arbiter::connect(cluster, credentials), Gate::new(cluster, me));
     threads::spawn("arbiter-call", Priority::Urgent, move || {
         // This may wait for a silent voter, and the connections' threads take this one's priority.
         if let Err(error) = arbiter.keep_warm() {
@@ -104,6 +107,14 @@ pub(crate) fn start_arbiter_caller(
         let mut is_failing = false;
         for (life, request) in requests {
             let report = arbiter.ask(&request);
+            let verdict = match &report {
+                Ok(report) => gate.pass(report),
+                Err(ArbiterError::WrongRelease(why)) => Err((*why).into()),
+                Err(_) => Ok(()),
+            };
+            if let Err(error) = verdict {
+                return inbox.post(Input::Failed(error));
+            }
             if !is_failing && let Err(error) = &report {
                 tracing::warn!("{error}");
             }

@@ -1,11 +1,13 @@
 //! Why a node does not start, or does not go on.
 
 use std::io;
+use std::path::PathBuf;
 
 use config::Address;
 use protocol::Fatal;
 use storage::StoreError;
 use tls::TrustError;
+use types::WrongRelease;
 
 /// Why a node does not start, or does not go on. The process must end.
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +49,19 @@ pub enum NodeError {
     /// The data folder is not this node's to use, or its disk failed (Rule 11).
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// This program does not speak the cluster's version.
+    #[error(transparent)]
+    WrongRelease(#[from] WrongRelease),
+    /// The file that keeps older programs out of the data folder cannot be read or written.
+    #[error(
+        "cannot keep the version in use in {path} ({cause}); repair the disk, or remove that file if it is garbled"
+    )]
+    VersionFile {
+        /// The file.
+        path: PathBuf,
+        /// What went wrong.
+        cause: io::Error,
+    },
     /// The protocol will not go on.
     #[error(transparent)]
     Protocol(#[from] Fatal),

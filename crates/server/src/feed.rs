@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use net::{Server, Terms};
 use protocol::FeedService;
 use storage::{FileDisk, Store};
-use types::feed::{Call, Frontier, Reply};
-use types::{Answer, Class, ShardId, Slot, Ticket};
+use types::feed::{Call, Frontier, Reply, ShardCall};
+use types::{Answer, Class, Slot, Ticket};
 
 use crate::inbox::{Inbox, Input, Responder};
 
@@ -15,7 +15,7 @@ use crate::inbox::{Inbox, Input, Responder};
 const MAX_CONNECTIONS: usize = 32;
 
 pub(crate) fn add_to(server: Server, archiver: Option<String>, inbox: Inbox) -> Server {
-    server.also(Terms::FEED, MAX_CONNECTIONS, move |session, (shard, call): (ShardId, Call)| {
+    server.also(Terms::FEED, MAX_CONNECTIONS, move |session, ShardCall { shard, call }| {
         let is_confirmation = matches!(call, Call::Archived(_));
         if is_confirmation && archiver.as_deref() != Some(session.peer().identity().name()) {
             return Some(Reply::Archived(false));

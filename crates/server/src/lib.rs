@@ -37,7 +37,9 @@ mod open_calls;
 mod ports;
 mod start;
 mod threads;
+mod versions;
 
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
 pub use start::run;
+pub use versions::watch_version;

@@ -169,7 +169,13 @@ impl Starter {
             }
             Start::ArbiterCaller => {
                 let requests = self.arbiter_requests.clone();
-                calls::start_arbiter_caller(&folders.cluster, requests, credentials.clone(), inbox.clone())
+                calls::start_arbiter_caller(
+                    &folders.cluster,
+                    folders.me,
+                    requests,
+                    credentials.clone(),
+                    inbox.clone(),
+                )
             }
             Start::Callers(source, queue) => {
                 calls::start_callers(&folders.cluster, source, &queue, directory, credentials, inbox)

@@ -24,7 +24,7 @@ use crate::keys::Keys;
 use crate::machine::Machine;
 use crate::members::Members;
 use crate::ports::Ports;
-use crate::{NodeError, admin, monitor, threads};
+use crate::{NodeError, admin, monitor, threads, versions};
 
 /// The heap that the backlog of a failover at the peak needs.
 const BACKLOG_MEBIBYTES: usize = 128;
@@ -55,6 +55,7 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     }
     let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
     if !me.is_router() {
+        versions::check_at_start(cluster, me, &credentials)?;
         // A second process on this folder should hear that, and not that its ports are taken.
         drop(FileDisk::open(&node.data_dir)?);
     }
@@ -76,6 +77,9 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     let start_members =
         |folders| Members::start(folders, directory.clone(), credentials.clone(), inbox.clone());
     let members = folders.map(start_members).transpose()?;
+    if me.is_router() {
+        versions::start_watch(cluster.clone(), credentials.clone(), inbox.clone())?;
+    }
     directory::follow(cluster, directory, inbox.clone())?;
     tracing::info!(
         "{} of cluster {} is starting; gateways connect to {}",

@@ -3,7 +3,7 @@
 use std::io;
 
 use rustix::io::Errno;
-use types::RulesVersion;
+use types::{RulesVersion, WrongRelease};
 
 use crate::{FORMAT, Identity};
 
@@ -37,6 +37,8 @@ pub enum StoreError {
         RulesVersion::CURRENT
     )]
     UnknownRules { folder: String, found: RulesVersion },
+    #[error("the data folder {folder} shows that {why}")]
+    WrongRelease { folder: String, why: WrongRelease },
     #[error(
         "the data folder {folder} was written under other settings than the cluster file's; put them back to \
          {found}"

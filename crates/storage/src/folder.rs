@@ -2,7 +2,7 @@
 
 use std::io;
 
-use types::RulesVersion;
+use types::{RulesVersion, Version, Versions};
 
 use crate::buffer::{Buffer, PAGE};
 use crate::error::ReadError;
@@ -48,6 +48,13 @@ impl<D: Disk> Folder<D> {
         } else {
             Err(StoreError::UnknownRules { folder: self.describe(ROOT), found })
         }
+    }
+
+    /// The same for the version of a configuration.
+    pub fn check_version(&self, found: Version) -> Result<(), StoreError> {
+        Versions::own()
+            .expect(found)
+            .map_err(|why| StoreError::WrongRelease { folder: self.describe(ROOT), why })
     }
 
     pub fn allows_threads(&self) -> bool {

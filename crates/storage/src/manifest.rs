@@ -70,7 +70,7 @@ impl Manifest {
             return Err(StoreError::of_format(folder.describe(ROOT), found).into());
         }
         let manifest: Self = Reader::new(rest).sized().and_then(tagged::decode).map_err(|_| garbled())?;
-        manifest.published.iter().try_for_each(|it| folder.check_rules(it.configuration.rules))?;
+        manifest.published.iter().try_for_each(|it| folder.check_version(it.configuration.version))?;
         let is_consistent = manifest.published.as_ref().is_none_or(Published::is_consistent);
         if is_consistent { Ok(Some(manifest)) } else { Err(garbled()) }
     }

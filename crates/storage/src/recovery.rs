@@ -143,10 +143,8 @@ pub(crate) fn replay<F: DiskFile>(
     read_ahead(folder.allows_threads(), vec![&mut batches], |batches| {
         for batch in batches {
             let batch = batch?;
-            let rules = batch.contents.notes.configuration.iter().map(|it| it.rules);
-            rules
-                .chain(batch.contents.entries.iter().map(|it| it.rules))
-                .try_for_each(|it| folder.check_rules(it))?;
+            batch.contents.notes.configuration.iter().try_for_each(|it| folder.check_version(it.version))?;
+            batch.contents.entries.iter().try_for_each(|it| folder.check_rules(it.rules))?;
             observe(&batch);
             replay.add(batch, &mut committed)?;
         }

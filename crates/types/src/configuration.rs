@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, Digest, Epoch, Grid, HashKey, Incarnation, MachineTime, Place, Point, ReplicaId, ReplicaSet,
-    RulesVersion, Schedule, Settings, ShardId, ShardMap, Slot, tagged,
+    Schedule, Settings, ShardId, ShardMap, Slot, Version, tagged,
 };
 
 /// Who one shard's members are, and where each of its earlier epochs ended. An epoch has exactly one configuration.
@@ -20,8 +20,10 @@ pub struct Configuration {
     pub epoch: Epoch,
     /// What all nodes must share.
     pub settings: Settings,
-    /// The ledger's rules, which decide every entry from the epoch's first slot on.
-    pub rules: RulesVersion,
+    /// The version of the shard's formats, and of the rules that decide every entry from the epoch's first slot on (Rule U3).
+    ///
+    /// A program takes up no configuration whose version it does not speak. So it never writes a successor that lacks a field.
+    pub version: Version,
     /// The cluster's secret. It is here because gateways read the cluster file, and cannot read the configuration.
     pub hash_key: HashKey,
     /// The members, replicas and witnesses alike, each in one incarnation.
@@ -113,7 +115,7 @@ impl Configuration {
             shard,
             epoch: Epoch(0),
             settings,
-            rules: RulesVersion::CURRENT,
+            version: Version::CURRENT,
             hash_key,
             members: BTreeMap::new(),
             retired: BTreeMap::new(),
@@ -161,7 +163,7 @@ impl Configuration {
             digest = digest.then(&numbers.flat_map(u64::to_le_bytes).collect::<Vec<_>>());
         };
         let (cut, min_copies) = (self.last_cut(), self.settings.min_copies.into());
-        add(&mut [self.cluster.0, self.shard.0.into(), self.epoch.0, self.rules.0.into(), min_copies]
+        add(&mut [self.cluster.0, self.shard.0.into(), self.epoch.0, self.version.0.into(), min_copies]
             .into_iter());
         add(&mut [self.first_slot.0, self.slot_offset, cut.slot.0, cut.digest.0].into_iter());
         add(&mut self.members.iter().flat_map(|(it, life)| [it.0.into(), life.0]));
@@ -329,6 +331,8 @@ pub enum ArbiterReply {
         configuration: Configuration,
         /// The wall clocks of the voters that replied.
         clocks: Vec<MachineTime>,
+        /// The newest version that any of them knows the cluster to use.
+        version_in_use: Version,
     },
     /// The voters have no record of the shard. Only an operator's command gives them one.
     NotBegun,
@@ -369,7 +373,7 @@ mod tests {
     /// Nodes of two releases take each other for another history if this number changes.
     #[test]
     fn a_fingerprint_is_the_same_in_every_release() {
-        assert_eq!(second().fingerprint(), Fingerprint([105, 163, 150, 55]));
+        assert_eq!(second().fingerprint(), Fingerprint([186, 165, 235, 122]));
         let other_life = Configuration { members: [(ReplicaId(0), Incarnation(6))].into(), ..second() };
         assert!(other_life.is_at_odds_with(&second()));
     }

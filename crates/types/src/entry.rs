@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Epoch, Reader, ReplicaId, Slot, UnixTime};
+use crate::{Epoch, Reader, ReplicaId, Slot, UnixTime, Versions};
 
 /// A fingerprint by which replicas compare what they have. It guards against faults, not against forgery.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,10 +52,13 @@ pub struct RulesVersion(pub u16);
 impl RulesVersion {
     /// The newest that this program knows, and that of a new cluster. Logs under the six before it did not name theirs.
     pub const CURRENT: Self = Self(7);
+    /// Those of [`Version::TRIAL`](crate::Version::TRIAL). They count an entry as a byte longer, which shows in the digest of the state.
+    pub const TRIAL: Self = Self(Self::CURRENT.0 + 1);
 
     /// Whether this program can decide an entry by these rules.
     pub fn is_known(self) -> bool {
-        self == Self::CURRENT
+        let Versions { oldest, newest } = Versions::own();
+        (oldest.rules()..=newest.rules()).contains(&self)
     }
 }
 
@@ -113,6 +116,11 @@ impl Entry {
     fn digest_after(&self, previous: Digest) -> Digest {
         let head = [self.epoch.0, self.point.slot.0, self.time.0, self.rules.0.into()].map(u64::to_le_bytes);
         previous.then(head.as_flattened()).then(&self.body)
+    }
+
+    /// How much nearer it brings the next checkpoint.
+    pub fn counted_bytes(&self) -> u64 {
+        self.body.len() as u64 + u64::from(self.rules == RulesVersion::TRIAL)
     }
 
     /// Appends one sequencer's commands to a body that is being built.

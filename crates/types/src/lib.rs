@@ -37,6 +37,7 @@ mod statement;
 pub mod tagged;
 mod time;
 mod top_senders;
+mod version;
 
 pub use annotations::{Annotations, Currency, EncodedAnnotations};
 pub use answer::{Answer, Class, Outcome, Position, Posting, Results};
@@ -64,3 +65,4 @@ pub use shard_map::{AccountHash, BucketId, ShardMap};
 pub use statement::{OpenHold, Statement};
 pub use time::{Epoch, Moment, Schedule, Slot, UnixTime};
 pub use top_senders::{SenderKey, TopSenders};
+pub use version::{Admission, Version, VersionState, Versions, WrongRelease};

@@ -9,8 +9,8 @@
 //!
 //! Requests, frames and log entries are on the hot path, and have encodings of their own.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Malformed;
 
@@ -20,8 +20,13 @@ const MOST_DEPTH: usize = 32;
 /// The bytes of `value`. Equal values of one type give equal bytes.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::new();
-    ciborium::into_writer(value, &mut bytes).expect("a value can always be written to memory");
+    append(value, &mut bytes);
     bytes
+}
+
+/// The same, after what `out` has already.
+pub fn append<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+    ciborium::into_writer(value, out).expect("a value can always be written to memory");
 }
 
 /// The value that `bytes` hold, with nothing after it.
@@ -31,10 +36,14 @@ pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Malformed> {
     if bytes.is_empty() { Ok(value) } else { Err(Malformed("it goes on after its last field")) }
 }
 
+/// For `#[serde(default, deserialize_with)]` on a field that is only shown to people. A value that this release cannot read,
+/// such as a new variant, becomes the default.
+pub fn or_default<'de, D: Deserializer<'de>, T: DeserializeOwned + Default>(from: D) -> Result<T, D::Error> {
+    Ok(ciborium::Value::deserialize(from)?.deserialized().unwrap_or_default())
+}
+
 #[cfg(test)]
 mod tests {
-    use serde::Deserialize;
-
     use super::*;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]

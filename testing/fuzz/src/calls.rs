@@ -1,9 +1,11 @@
 //! What arrives on the streams of the arbiter and of operators.
 
 use arbitrary::Arbitrary;
-use net::{Service, greeting};
+use net::greeting::{self, Greeting};
+use net::{NetError, Service};
 use server::admin::ProcessReport;
 use types::fault_injection::Faults;
+use types::{Versions, tagged};
 
 use crate::cluster::Channel;
 use crate::edit::{Edit, edited};
@@ -22,15 +24,23 @@ pub fn receive(call: Call<'_>) {
     match call {
         Call::Greeting(edits) => {
             let honest = greeting::encode(Service::Admin, true);
-            if let Some(&bytes) = edited(&honest, &edits).first_chunk()
-                && greeting::check(Service::Admin, bytes).is_ok()
+            let bytes = edited(&honest, &edits);
+            let mut words = bytes.as_chunks().0.iter().copied();
+            if let Ok(read) = Greeting::read(|| words.next().ok_or(NetError::Closed))
+                && read.check(Service::Admin).is_ok()
             {
-                assert_eq!(honest, bytes, "no part of a greeting is ignored");
+                assert_eq!(
+                    [&honest[..4], &honest[6..8]],
+                    [&bytes[..4], &bytes[6..8]],
+                    "only versions may differ"
+                );
+                let own = Versions::own();
+                assert!(read.speaks.contains(own.oldest) || read.speaks.contains(own.newest));
             }
         }
-        Call::ToArbiter(bytes) => _ = types::tagged::decode::<arbiter::message::ToVoter>(bytes),
+        Call::ToArbiter(bytes) => _ = tagged::decode::<arbiter::message::ToVoter>(bytes),
         Call::FromArbiter(script) => script::play(script, Channel::Arbiter),
-        Call::Faults(bytes) => _ = postcard::from_bytes::<Faults>(bytes).map(|faults| faults.validate()),
-        Call::Status(bytes) => _ = postcard::from_bytes::<ProcessReport>(bytes),
+        Call::Faults(bytes) => _ = tagged::decode::<Faults>(bytes).map(|faults| faults.validate()),
+        Call::Status(bytes) => _ = tagged::decode::<ProcessReport>(bytes),
     }
 }

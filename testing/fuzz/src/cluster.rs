@@ -236,6 +236,7 @@ impl Cluster {
             *stored = next.clone();
         }
         let reply = ArbiterReply::Current {
+            version_in_use: Default::default(),
             configuration: stored.clone(),
             clocks: vec![types::MachineTime::fresh(u32::MAX, self.now.wall)],
         };

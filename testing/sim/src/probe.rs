@@ -221,7 +221,7 @@ impl Probe {
             Reason::ClockSetBack => Self::SealedForTime,
             Reason::Slow(_) => Self::SealedForSlowness,
             Reason::Overdue(_) | Reason::GivenUp(_) => Self::SealedForLoss,
-            Reason::Upkeep => Self::SealedForUpkeep,
+            Reason::Upkeep | Reason::Upgrade => Self::SealedForUpkeep,
         }
     }
 

@@ -6,7 +6,7 @@ use register::{Call, Chain, Outcome, tolerance, value_of};
 use types::{Configuration, HashKey, ShardId, tagged};
 
 use super::folders::Folders;
-use super::{Arbiter, Proposers, Report};
+use super::{Arbiter, Proposers, Report, configuration_of};
 use crate::timing::{OPERATOR_TIMEOUT, wall_clock};
 use crate::{ArbiterError, CALL_TIMEOUT, ClusterRecord};
 
@@ -50,8 +50,11 @@ impl Arbiter {
         let outcomes = proposers.found_all(calls.collect())?;
         // Whatever some voter still has of the cluster's record is better than a new one.
         _ = proposers.call(Chain::Cluster, Call::Read, CALL_TIMEOUT);
-        let value =
-            proposers.latest(Chain::Cluster).map_or_else(|| proposers.first_value(), |it| it.value.clone());
+        let reports = proposers.report_each(proposers.cluster().grid.shard_ids());
+        let stored: Vec<_> = reports.into_iter().filter_map(|it| it.ok()?.configuration).collect();
+        let value = proposers
+            .latest(Chain::Cluster)
+            .map_or_else(|| proposers.first_value(&stored), |it| it.value.clone());
         proposers
             .found_all(vec![(Chain::Cluster, Call::Rebuild { value, f, time, follows: |_, _| false })])?;
         ensure_stored(configurations, outcomes)
@@ -63,8 +66,9 @@ impl Proposers {
         tolerance(self.cluster().voters.len(), self.cluster().grid.replicas)
     }
 
-    fn first_value(&self) -> Bytes {
-        tagged::encode(&ClusterRecord::first(self.cluster().grid)).into()
+    fn first_value(&self, configurations: &[Configuration]) -> Bytes {
+        let version = configurations.iter().map(|it| it.version).max().unwrap_or_default();
+        tagged::encode(&ClusterRecord::first(self.cluster().grid, version)).into()
     }
 
     /// Only the proposer knows that a first record has been chosen, until a read has shown it to a quorum.
@@ -84,14 +88,17 @@ impl Proposers {
         self.found_all(configurations.iter().map(begin).collect())
     }
 
-    fn begin_cluster(&mut self) -> Result<(), ArbiterError> {
-        self.found_all(vec![(Chain::Cluster, Call::Begin { value: self.first_value(), f: self.f() })])
-            .map(drop)
+    fn begin_cluster(&mut self, configurations: &[Configuration]) -> Result<(), ArbiterError> {
+        self.found_all(vec![(
+            Chain::Cluster,
+            Call::Begin { value: self.first_value(configurations), f: self.f() },
+        )])
+        .map(drop)
     }
 
     fn begin(&mut self, configurations: &[Configuration]) -> Result<(), ArbiterError> {
         ensure_stored(configurations, self.begin_shards(configurations)?)?;
-        self.begin_cluster()
+        self.begin_cluster(configurations)
     }
 
     /// One shard begins first, and the others take its key, so that rival commands agree on one.
@@ -100,18 +107,18 @@ impl Proposers {
         let key_of = |report: Result<Report, _>| Some(report.ok()?.configuration?.hash_key);
         let key = self.report_each(cluster.grid.shard_ids()).into_iter().find_map(key_of).unwrap_or(hash_key);
         let first = self.begin_shards(&[genesis(ShardId(0), key)])?.remove(0);
-        let key = key_of(Report::of(first)).ok_or(ArbiterError::Unreadable(Chain::Shard(ShardId(0))))?;
+        let first = configuration_of(&first)?.ok_or(ArbiterError::Unreadable(Chain::Shard(ShardId(0))))?;
+        let key = first.hash_key;
         self.begin_shards(&cluster.grid.shard_ids().skip(1).map(|it| genesis(it, key)).collect::<Vec<_>>())?;
-        self.begin_cluster()
+        self.begin_cluster(&[first])
     }
 }
 
 /// A shard may have gone on already from the configuration that it was given.
 fn ensure_stored(given: &[Configuration], outcomes: Vec<Outcome>) -> Result<(), ArbiterError> {
     for (given, outcome) in given.iter().zip(outcomes) {
-        let stored = Report::of(outcome)?
-            .configuration
-            .expect("a proposer that knows a record never finds it missing");
+        let stored =
+            configuration_of(&outcome)?.expect("a proposer that knows a record never finds it missing");
         if stored.fingerprint() != given.fingerprint() && !stored.succeeds(given) {
             return Err(ArbiterError::Exists(stored.epoch));
         }

@@ -6,14 +6,17 @@ mod proposers;
 mod survey;
 
 use std::io;
+use std::time::Duration;
 
 pub use beginning::{initialize, initialize_with};
 use config::Cluster;
 use proposers::Proposers;
 use register::{Call, Chain, Found, Outcome, Record, VoterId};
-pub use survey::{VoterState, VoterStatus};
+pub use survey::{VoterState, VoterStatus, check_release};
 use tls::Credentials;
-use types::{ArbiterReply, ArbiterRequest, Configuration, Grid, MachineTime, ShardId, tagged};
+use types::{
+    ArbiterReply, ArbiterRequest, Configuration, Grid, MachineTime, ShardId, Version, VersionState, tagged,
+};
 
 use crate::links::Links;
 use crate::timing::{OPERATOR_TIMEOUT, TIMEOUT_PER_CHAIN};
@@ -41,7 +44,8 @@ impl Arbiter {
             ArbiterRequest::Swap(next) => Call::swap(next),
             ArbiterRequest::Read(_) => Call::Read,
         };
-        Report::of(self.proposers.call(Chain::Shard(request.shard()), call, CALL_TIMEOUT)?)
+        let outcome = self.proposers.call(Chain::Shard(request.shard()), call, CALL_TIMEOUT)?;
+        self.proposers.report(outcome)
     }
 
     /// Connects now, and between calls keeps the connections open and hears every voter's clock. This may take as long as a call.
@@ -74,7 +78,19 @@ impl Arbiter {
 
     /// Reads the cluster's record. There is none until the cluster has begun.
     pub fn cluster_record(&mut self) -> Result<Option<ClusterRecord>, ArbiterError> {
-        let outcome = self.proposers.call(Chain::Cluster, Call::Read, CALL_TIMEOUT)?;
+        self.call_cluster(Call::Read, CALL_TIMEOUT)
+    }
+
+    /// Stores `next`, if the cluster's record has the revision before it. Either way, returns what is stored.
+    pub fn swap_cluster_record(
+        &mut self,
+        next: &ClusterRecord,
+    ) -> Result<Option<ClusterRecord>, ArbiterError> {
+        self.call_cluster(Call::swap_cluster(tagged::encode(next).into()), OPERATOR_TIMEOUT)
+    }
+
+    fn call_cluster(&mut self, call: Call, timeout: Duration) -> Result<Option<ClusterRecord>, ArbiterError> {
+        let outcome = self.proposers.call(Chain::Cluster, call, timeout)?;
         let decode = |it: &Record| tagged::decode(&it.value).map_err(|_| ArbiterError::Unreadable(it.chain));
         record_of(&outcome).map(decode).transpose()
     }
@@ -100,8 +116,21 @@ impl Proposers {
     ) -> Vec<Result<Report, ArbiterError>> {
         let calls: Vec<_> = shards.into_iter().map(|shard| (Chain::Shard(shard), Call::Read)).collect();
         let timeout = CALL_TIMEOUT + TIMEOUT_PER_CHAIN * calls.len() as u32;
-        self.call_all(calls, timeout).into_iter().map(|outcome| Report::of(outcome?)).collect()
+        self.call_all(calls, timeout).into_iter().map(|outcome| self.report(outcome?)).collect()
     }
+
+    fn report(&self, outcome: Outcome) -> Result<Report, ArbiterError> {
+        Ok(Report {
+            configuration: configuration_of(&outcome)?,
+            clocks: outcome.clocks,
+            versions: self.versions(),
+        })
+    }
+}
+
+fn configuration_of(outcome: &Outcome) -> Result<Option<Configuration>, ArbiterError> {
+    let decode = |it: &Record| it.configuration().map_err(|_| ArbiterError::Unreadable(it.chain));
+    record_of(outcome).map(decode).transpose()
 }
 
 fn record_of(outcome: &Outcome) -> Option<&Record> {
@@ -118,17 +147,25 @@ pub struct Report {
     pub configuration: Option<Configuration>,
     /// The voters' wall clocks, one for each machine. Of a voter that was not in the quorum it is the last recent reading.
     pub clocks: Vec<MachineTime>,
+    /// The latest that any voter has said of versions, in this call or an earlier one.
+    pub versions: Option<VersionState>,
 }
 
 impl Report {
-    fn of(outcome: Outcome) -> Result<Self, ArbiterError> {
-        let decode = |it: &Record| it.configuration().map_err(|_| ArbiterError::Unreadable(it.chain));
-        Ok(Self { configuration: record_of(&outcome).map(decode).transpose()?, clocks: outcome.clocks })
+    /// The version in use, as far as the voters and the configuration show it.
+    pub fn version_in_use(&self) -> Option<Version> {
+        self.versions.map(|it| it.version_in_use).max(self.configuration.as_ref().map(|it| it.version))
     }
 }
 
 impl From<Report> for ArbiterReply {
-    fn from(Report { configuration, clocks }: Report) -> Self {
-        configuration.map_or(Self::NotBegun, |configuration| Self::Current { configuration, clocks })
+    fn from(report: Report) -> Self {
+        let (version_in_use, Report { configuration, clocks, .. }) =
+            (report.version_in_use().unwrap_or_default(), report);
+        configuration.map_or(Self::NotBegun, |configuration| Self::Current {
+            version_in_use,
+            configuration,
+            clocks,
+        })
     }
 }

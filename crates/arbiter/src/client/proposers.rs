@@ -5,8 +5,8 @@ use std::io;
 use std::time::Duration;
 
 use config::{Cluster, Follower};
-use register::{Call, Chain, Found, Outcome, Proposer, Record, Seat, VoterId};
-use types::{Incarnation, Moment};
+use register::{Call, Chain, Found, Outcome, Proposer, Record, Reply, Seat, VoterId};
+use types::{Incarnation, Moment, VersionState, Versions};
 
 use crate::ArbiterError;
 use crate::links::Transport;
@@ -19,12 +19,18 @@ pub(super) struct Proposers {
     followed_at: Moment,
     transport: Box<dyn Transport>,
     proposers: BTreeMap<Chain, Proposer>,
+    versions: Option<VersionState>,
 }
 
 impl Proposers {
     pub fn new(cluster: &Cluster, transport: Box<dyn Transport>) -> Self {
         let (follower, proposers) = (cluster.follow(), BTreeMap::new());
-        Self { cluster: cluster.clone(), follower, followed_at: now(), transport, proposers }
+        Self { cluster: cluster.clone(), follower, followed_at: now(), transport, proposers, versions: None }
+    }
+
+    /// The latest that any voter has said of versions.
+    pub fn versions(&self) -> Option<VersionState> {
+        self.versions
     }
 
     /// The cluster, with the voters that its file had lately.
@@ -57,7 +63,7 @@ impl Proposers {
         }
         // What came since the last call may say who has restarted, and what has been chosen.
         for reply in self.transport.receive(now()) {
-            self.proposers.entry(reply.chain).and_modify(|proposer| proposer.handle(now(), reply));
+            self.handle(reply);
         }
         let (chains, directory): (Vec<_>, _) =
             (calls.iter().map(|it| it.0).collect(), directory_of(&self.cluster));
@@ -82,6 +88,11 @@ impl Proposers {
         chains.into_iter().map(|chain| self.outcome(chain, &heard).map(with_every_clock)).collect()
     }
 
+    fn handle(&mut self, reply: Reply) {
+        self.versions = self.versions.max(reply.versions);
+        self.proposers.entry(reply.chain).and_modify(|proposer| proposer.handle(now(), reply));
+    }
+
     fn follow(&mut self) {
         self.followed_at = now();
         self.cluster.voters = self.follower.look().voters.clone();
@@ -102,7 +113,7 @@ impl Proposers {
             };
             for reply in self.transport.receive(deadline) {
                 heard.insert(reply.from.peer.id, reply.from.clone());
-                self.proposers.entry(reply.chain).and_modify(|proposer| proposer.handle(now(), reply));
+                self.handle(reply);
             }
         }
     }
@@ -110,9 +121,13 @@ impl Proposers {
     fn outcome(&mut self, chain: Chain, heard: &BTreeMap<VoterId, Seat>) -> Result<Outcome, ArbiterError> {
         let outcome = self.proposers.get_mut(&chain).and_then(Proposer::poll_outcome);
         let outcome = outcome.expect("a chain has one call at a time, and every call ends");
+        // The record may have fields that this program would overlook.
+        let own = Versions::own();
+        self.versions.map_or(Ok(()), |it| own.expect(it.version_in_use.max(own.oldest)))?;
         if outcome.found != Found::NoQuorum {
             return Ok(outcome);
         }
+        self.transport.wrong_release().map_or(Ok(()), Err)?;
         let record = self.latest(chain);
         let mut peers = directory_of(&self.cluster);
         let in_file: BTreeSet<_> = peers.iter().map(|peer| peer.id).collect();

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::thread;
 use std::time::Duration;
 
-use config::VoterConfig;
+use config::{Cluster, VoterConfig};
 use net::{Link, NetError};
 use register::VoterId;
 use tls::{Credentials, Identity};
-use types::Incarnation;
+use types::{Admission, Incarnation, VersionState, Versions, WrongRelease};
 
 use super::Arbiter;
 use crate::message::{self, FromVoter, Status, TERMS, ToVoter};
@@ -32,6 +32,12 @@ pub struct VoterStatus {
     pub chains: usize,
     /// In how many of them it has stored a record that names this life.
     pub named: usize,
+    /// The release that it runs, if it can be talked with.
+    pub release: Option<String>,
+    /// The versions that it speaks, unless it is down.
+    pub speaks: Option<Versions>,
+    /// What its latest record of the cluster says of versions.
+    pub versions: Option<VersionState>,
 }
 
 /// How far a voter counts.
@@ -89,8 +95,24 @@ impl Arbiter {
             };
             let (incarnation, pid) =
                 answer.as_ref().ok().map(|it| (it.seat.life.incarnation, it.pid)).unzip();
+            let (release, speaks, versions) = match &answer {
+                Ok(it) => (Some(it.release.clone()), Some(it.speaks), it.versions),
+                Err(NetError::OtherVersion(mismatch)) => (None, Some(mismatch.theirs), None),
+                Err(_) => (None, None, None),
+            };
             let error = answer.err().map(|error| error.to_string());
-            VoterStatus { number: voter.number, state, pid, incarnation, error, chains, named }
+            VoterStatus {
+                number: voter.number,
+                state,
+                pid,
+                incarnation,
+                error,
+                chains,
+                named,
+                release,
+                speaks,
+                versions,
+            }
         };
         cluster.voters.iter().zip(answers).map(status).collect()
     }
@@ -129,6 +151,26 @@ impl Arbiter {
     fn voter(&self, number: u8) -> Result<&VoterConfig, ArbiterError> {
         self.proposers.cluster().voter(number).ok_or(ArbiterError::NoSuchVoter(VoterId(number)))
     }
+}
+
+/// Fails if the first voter to give a verdict would keep this program out of the cluster. It passes if none replies.
+pub fn check_release(cluster: &Cluster, credentials: &Credentials) -> Result<(), WrongRelease> {
+    let (verdicts, verdict) = crossbeam_channel::bounded(cluster.voters.len());
+    for voter in &cluster.voters {
+        let (mut link, verdicts) = (link_to(voter, cluster.voter_identity(), credentials), verdicts.clone());
+        // Nobody waits for a voter that is slow, once another has replied.
+        _ = thread::Builder::new().name("voter-link".into()).spawn(move || {
+            let found = match message::call(&mut link, &ToVoter::Status) {
+                Ok(FromVoter::Status(status)) => {
+                    status.versions.map(|it| Admission::new(Versions::own()).check(it))
+                }
+                other => other.err().and_then(|error| error.wrong_release()).map(Err),
+            };
+            found.map(|it| verdicts.try_send(it))
+        });
+    }
+    drop(verdicts);
+    verdict.recv_timeout(crate::CALL_TIMEOUT).unwrap_or(Ok(()))
 }
 
 fn link_to(voter: &VoterConfig, identity: Identity, credentials: &Credentials) -> Link<String> {

@@ -12,7 +12,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{process, thread};
 
-use bytes::Bytes;
 use config::{Address, Cluster, VoterConfig};
 use crossbeam_channel::{Sender, bounded};
 use guard::Guard;
@@ -20,7 +19,7 @@ use net::Server;
 use register::{Ask, Seat, Steward, tolerance};
 pub(crate) use store::Store;
 use tls::{Credentials, Identity, Role};
-use types::{Grid, tagged};
+use types::{Grid, Versions};
 
 use crate::links::{Links, Transport};
 use crate::message::{FromVoter, MOST_REQUESTS, Status, TERMS, ToVoter, directory_of};
@@ -34,7 +33,9 @@ const MAX_CONNECTIONS: usize = 4 * Grid::MAX_NODES;
 /// trusted when it is tried again.
 pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterError> {
     let credentials = cluster.credentials_of(&cluster.voter_identity())?;
+    crate::check_release(cluster, &credentials)?;
     let store = Arc::new(Store::open(cluster, voter)?);
+    take_up_version(&store)?;
     let (listener, metrics) = (listen(&voter.address)?, listen(&voter.metrics)?);
     let server = Server::new(listener, TERMS, credentials.clone(), MAX_CONNECTIONS)
         .map_err(|error| ArbiterError::Listen(voter.address.clone(), error))?;
@@ -58,7 +59,7 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
         ends,
     };
     thread::spawn(move || {
-        server.run(move |session, bytes: Bytes| port.handle(session.peer().identity(), &bytes))
+        server.run(move |session, message| port.handle(session.peer().identity(), message))
     });
     let (followed, seat, own) = (cluster.clone(), store.seat(), credentials.clone());
     thread::spawn(move || run_steward(&followed, seat, own, &is_surveyed));
@@ -70,6 +71,15 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
     let ending = end.recv().expect("the port is served for ever")?;
     thread::sleep(LAST_REPLY);
     Ok(ending)
+}
+
+/// Fails if the voter has stored a version in use that this program does not speak.
+fn take_up_version(store: &Store) -> Result<(), ArbiterError> {
+    if let Some(in_use) = store.versions().map(|it| it.version_in_use) {
+        Versions::own().expect(in_use)?;
+        net::versions::take_up(in_use);
+    }
+    Ok(())
 }
 
 fn listen(address: &Address) -> Result<TcpListener, ArbiterError> {
@@ -91,11 +101,11 @@ struct Port {
 
 impl Port {
     /// With no reply, the caller is hung up on.
-    fn handle(&self, caller: &Identity, bytes: &[u8]) -> Option<Bytes> {
+    fn handle(&self, caller: &Identity, message: ToVoter) -> Option<FromVoter> {
         if self.is_stopping.load(Ordering::SeqCst) {
             return None;
         }
-        let reply = match tagged::decode(bytes).ok()? {
+        let reply = match message {
             ToVoter::Requests(requests) if requests.len() <= MOST_REQUESTS => {
                 let own = || self.store.seat().life.incarnation;
                 if requests.iter().any(|it| it.ask == Ask::Survey && it.tag.asker != own()) {
@@ -106,13 +116,22 @@ impl Port {
                     |request, own| self.guard.allows(caller, request, own),
                     store::announce,
                 );
+                let replies = replies.and_then(|it| take_up_version(&self.store).map(|()| it));
                 FromVoter::Replies(replies.map_err(|error| _ = self.ends.try_send(Err(error))).ok()?)
             }
             ToVoter::Time => FromVoter::Time(self.store.clock()),
             ToVoter::Status => {
-                let chains = self.store.summaries();
+                let (chains, versions) = (self.store.summaries(), self.store.versions());
+                let (release, speaks) = (Versions::release().into(), Versions::own());
                 self.store.wait_for_disk().ok()?;
-                FromVoter::Status(Status { seat: self.store.seat(), pid: process::id(), chains })
+                FromVoter::Status(Status {
+                    seat: self.store.seat(),
+                    pid: process::id(),
+                    chains,
+                    release,
+                    speaks,
+                    versions,
+                })
             }
             ToVoter::Stop(ending) if caller.role() == Role::Operator => {
                 tracing::info!("stopping, as {caller} asks");
@@ -125,7 +144,7 @@ impl Port {
                 return None;
             }
         };
-        Some(tagged::encode(&reply).into())
+        Some(reply)
     }
 }
 

@@ -17,6 +17,7 @@ pub(super) fn get(path: &str, store: &Store, shards: u16, credentials: &Credenti
     match path {
         "/metrics" => {
             let mut page = Exposition::default();
+            page.versions();
             page.gauge("voter_chains", "How many chains of records the voter should have", chains);
             page.gauge(
                 "voter_chains_named",

@@ -9,7 +9,7 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 
 use config::{Cluster, VoterConfig};
 use register::{Chain, ChainState, Life, Record, Reply, Request, Seat, Summary, Voter, VoterId};
-use types::{Configuration, Incarnation, MachineTime, ReplicaId};
+use types::{Configuration, Incarnation, MachineTime, ReplicaId, VersionState};
 
 use super::log::Log;
 use crate::ArbiterError;
@@ -64,6 +64,10 @@ impl Store {
     /// They may be ahead of the disk.
     pub fn summaries(&self) -> Vec<Summary> {
         self.state().voter.summaries()
+    }
+
+    pub fn versions(&self) -> Option<VersionState> {
+        self.state().voter.versions()
     }
 
     pub fn syncs(&self) -> u64 {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use net::{Link, NetError, Terms};
 use tls::Identity;
-use types::feed::{Block, Call, Page, Reply};
+use types::feed::{Block, Call, Page, Reply, ShardCall};
 use types::{Malformed, NodeId, ShardId, Slot};
 
 use super::{FeedError, Sources, UNFITTING};
@@ -186,7 +186,7 @@ impl Source {
     }
 
     fn call(&mut self, call: Call) -> Result<Reply, Refusal> {
-        match self.link.call(&(self.shard, call)).map_err(Refusal::Unreachable)? {
+        match self.link.call(&ShardCall { shard: self.shard, call }).map_err(Refusal::Unreachable)? {
             Reply::NotServing => Err(Refusal::NotServing),
             Reply::NoReplica => Err(Refusal::NoReplica),
             Reply::Off => Err(Refusal::Off),

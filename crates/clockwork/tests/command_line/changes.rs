@@ -14,13 +14,14 @@ use types::{Digest, Grid};
 
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, eventually, states};
 
-const LATER: u16 = net::VERSION + 1;
+const LATER: u16 = types::Version::CURRENT.0 + 1;
 
 /// Takes the place of `process` at `address`, and greets every caller as a later release would.
 fn be_a_later_release(cluster: &Cluster, process: &Identity, address: &Address, service: net::Service) {
     let credentials = cluster.credentials_of(process).unwrap();
     let listener = TcpListener::bind(address).unwrap();
-    let greeting = [&b"CWNT"[..], &LATER.to_le_bytes(), &[service as u8, 1]].concat();
+    let greeting =
+        [&b"CWNT"[..], &LATER.to_le_bytes(), &[service as u8, 1], &LATER.to_le_bytes(), &[0, 0]].concat();
     thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             let mut session = Session::accept(&credentials).unwrap();
@@ -32,10 +33,7 @@ fn be_a_later_release(cluster: &Cluster, process: &Identity, address: &Address, 
 }
 
 fn both_versions() -> String {
-    format!(
-        "speaks version {LATER} of the protocol, and this end version {}; upgrade the older",
-        net::VERSION
-    )
+    format!("the other end speaks only version {LATER}")
 }
 
 #[test]

@@ -61,6 +61,20 @@ impl Exposition {
         self.line("_count", &[], histogram.count());
     }
 
+    /// What every kind of process says of its release, and of the version in use.
+    pub fn versions(&mut self) {
+        let (release, newest) = (types::Versions::release(), types::Versions::own().newest);
+        self.gauges("version_newest", "The newest version that this program speaks")
+            .sample(&[("release", release)], newest);
+        if let Some(in_use) = crate::versions::in_use() {
+            self.gauge(
+                "version_in_use",
+                "The version that the cluster uses, as far as this process knows",
+                in_use,
+            );
+        }
+    }
+
     /// The whole page.
     pub fn finish(self) -> String {
         self.text

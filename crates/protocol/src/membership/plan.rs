@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Ended, Epoch, Place, Point, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Ended, Epoch, Place, Point, ReplicaId, ReplicaSet, Slot, Version};
 
 use crate::membership::lease;
 use crate::membership::peers::Heard;
@@ -143,9 +143,12 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
     })
 }
 
-/// Why an open epoch should end although nothing is wrong with its members, if its lists are out of date.
+/// Why an open epoch should end although nothing is wrong with its members, if its lists or its version are out of date.
 pub fn upkeep(view: View<'_>) -> Option<Reason> {
     let (old, members) = (view.configuration, view.configuration.member_set());
+    if view.version_for(members) > old.version {
+        return Some(Reason::Upgrade);
+    }
     let (lists, places) = (view.retirement(members, view.committed()), view.replacement(members));
     let dropped = old.listed() - members - lists.retired.keys().copied().collect();
     let needs_space = !(view.such_that(|report| report.is_half_full) & members).is_empty();
@@ -228,6 +231,13 @@ impl<'a> View<'a> {
             configuration.settings.min_copies = copies;
         }
         configuration
+    }
+
+    /// Rule U3: the version of an epoch with these `members`. It rises once each of them has taken up a newer one.
+    fn version_for(&self, members: ReplicaSet) -> Version {
+        let old = self.configuration.version;
+        let taken_up = members.iter().map(|it| self.report(it).map_or(old, |report| report.version));
+        taken_up.min().map_or(old, |common| common.max(old))
     }
 
     /// The members that drain, but were not removed and ask for a lower `min_copies`. They may be unable to leave until it falls.
@@ -541,6 +551,7 @@ impl<'a> View<'a> {
         let Replacement { replacements, recruits } = self.replacement(members);
         let next = Configuration {
             epoch: old.epoch.next(),
+            version: self.version_for(members),
             members: members.iter().map(|it| (it, self.heard[&it].incarnation)).collect(),
             retired,
             retired_from,

@@ -43,8 +43,11 @@ mod tests {
         let plain = after(4, None);
         let marked = Configuration { is_rebuilt_at_risk: true, ..plain.clone() };
         assert_eq!(marked.fingerprint(), plain.fingerprint());
-        let showing =
-            |it: &Configuration| ArbiterReply::Current { configuration: it.clone(), clocks: vec![] };
+        let showing = |it: &Configuration| ArbiterReply::Current {
+            version_in_use: Default::default(),
+            configuration: it.clone(),
+            clocks: vec![],
+        };
         let (mut risk, mut reply) = (Risk::default(), showing(&marked));
         risk.take_from(&mut reply);
         assert_eq!(reply, showing(&plain));

@@ -4,7 +4,7 @@
 //! a risk, one epoch may have two configurations. Their fingerprints show that, and nodes of two histories never work together.
 
 use types::planted::Bug;
-use types::{Epoch, Point, ReplicaId};
+use types::{Epoch, Point, ReplicaId, Versions};
 
 use super::{Node, ShardState};
 use crate::recovery::join::Rebuild;
@@ -12,9 +12,10 @@ use crate::transport::datagram::{Report, Standing};
 use crate::{Disagreement, Event, Fatal};
 
 impl Node {
-    /// Once a slot.
+    /// Once a slot. A witness has only the version in use to learn there, and only while that can rise.
     pub(super) fn watch_arbiter(&mut self) {
-        if self.report.standing == Standing::Open && !self.cx.is_witness() {
+        let may_learn = !self.cx.is_witness() || self.report.version < Versions::own().newest;
+        if self.report.standing == Standing::Open && may_learn {
             let gap = self.cx.timing.arbiter_watch;
             self.arbiter_client.read(&mut self.cx, gap);
         }

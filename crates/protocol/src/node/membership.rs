@@ -2,7 +2,7 @@
 //! configuration has won.
 
 use types::planted::Bug;
-use types::{ArbiterReply, Configuration, Epoch, Point, ReplicaId};
+use types::{ArbiterReply, Configuration, Epoch, Point, ReplicaId, Versions};
 
 use super::{Holdups, LocalCopy, Node, Role, ShardState};
 use crate::context::Context;
@@ -31,6 +31,9 @@ impl Node {
                 return;
             }
         }
+        if let ArbiterReply::Current { version_in_use, .. } = reply {
+            self.report.version = self.report.version.max(version_in_use.min(Versions::own().newest));
+        }
         let configuration =
             self.arbiter_client.handle_reply(&mut self.cx, now, self.configuration.as_ref(), reply);
         self.hear_wall_clocks(now);
@@ -57,8 +60,8 @@ impl Node {
             format!("other settings ({:?})", configuration.settings)
         } else if names_a_stranger || configuration.shard != self.shard() {
             "other nodes".to_owned()
-        } else if !configuration.rules.is_known() {
-            return Err(Fatal::UnknownRules { epoch: configuration.epoch, rules: configuration.rules });
+        } else if let Err(why) = Versions::own().expect(configuration.version) {
+            return Err(Fatal::WrongRelease(why));
         } else if !configuration.is_plausible() {
             return Err(Fatal::ImplausibleConfiguration { epoch: configuration.epoch });
         } else {

@@ -39,6 +39,7 @@ impl Node {
             configuration: self.fingerprint,
             heard_committed: self.heard_committed.slot,
             has_place: self.has_place,
+            version: self.configuration.iter().map(|it| it.version).fold(old.version, Ord::max),
             min_copies: cx.config.settings.min_copies,
             replica_sets: self.wanted_replicas,
             is_resting: self.peers.is_resting,

@@ -42,17 +42,21 @@ fn started_with(me: NodeId, tuning: Tuning) -> Node {
 fn a_configuration_that_the_node_cannot_follow_stops_it_with_a_message() {
     let genesis =
         Configuration::genesis(CLUSTER, types::ShardId(0), Settings::default(), HashKey::new([7; 16]));
-    let (epoch, rules) = (genesis.epoch, types::RulesVersion(u16::MAX));
+    let (epoch, version) = (genesis.epoch, types::Version(u16::MAX));
+    let too_old = types::WrongRelease::TooOld { speaks: types::Versions::CURRENT, in_use: version };
     for (configuration, why) in [
         (
             Configuration { first_slot: Slot(u64::MAX - 1), ..genesis.clone() },
             Fatal::ImplausibleConfiguration { epoch },
         ),
-        (Configuration { rules, ..genesis }, Fatal::UnknownRules { epoch, rules }),
+        (Configuration { version, ..genesis }, Fatal::WrongRelease(too_old)),
     ] {
         let mut node = started(NodeId(0));
         let clocks = vec![MachineTime::fresh(9, NOW.wall)];
-        node.handle_arbiter(NOW, ArbiterReply::Current { configuration, clocks });
+        node.handle_arbiter(
+            NOW,
+            ArbiterReply::Current { configuration, clocks, version_in_use: Default::default() },
+        );
         let mut actions = std::iter::from_fn(|| node.poll_action());
         assert!(actions.any(|action| matches!(action, Action::Stop(fatal) if fatal == why)));
     }

@@ -223,8 +223,14 @@ impl OpenEpoch {
             assert!(slot >= configuration.first_slot, "an epoch logs only its own slots");
             let has_closed = slot <= self.closed || cx.is_witness();
             assert!(has_closed, "a slot is logged only once this member has closed it too (Rule 1)");
-            let entry =
-                Entry::under(configuration.rules, log.end().digest, configuration.epoch, slot, time, body);
+            let entry = Entry::under(
+                configuration.version.rules(),
+                log.end().digest,
+                configuration.epoch,
+                slot,
+                time,
+                body,
+            );
             self.unconfirmed.push_back(entry.point);
             // Whichever sequencer made it, it serves the readers of every replica.
             self.next_empty_entry = cx.awake + cx.timing.empty_entry;

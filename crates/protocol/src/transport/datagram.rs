@@ -4,14 +4,15 @@
 //! receiver, and the last carries a [`Heartbeat`]. A heartbeat states the sender's whole situation afresh, so nothing
 //! in it ever needs retransmission: the next one replaces it.
 //!
-//! On the wire: `version u8 | postcard(Header) | piece | xxh3 of all that, u64`.
+//! On the wire: `version u8 | postcard(Header) | piece | xxh3 of all that, u64`. Fields have no names here, as every slot has
+//! many headers. So any change of a header or of what the pieces carry takes a new [`Version`], whose number comes first.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use types::{
     ClusterId, Digest, Epoch, Fingerprint, Incarnation, Malformed, Moment, Place, Point, ReplicaId,
-    ReplicaSet, ShardId, Slot, UnixTime,
+    ReplicaSet, ShardId, Slot, UnixTime, Version, Versions,
 };
 
 pub use crate::membership::path_health::Verdict;
@@ -19,7 +20,8 @@ use crate::transport::link::LinkState;
 use crate::transport::session::SessionHeader;
 use crate::{Cause, Unhealthy};
 
-const VERSION: u8 = 19;
+/// A datagram needs no later version than this, unless it has something of one.
+const FIRST_OF_THIS_LAYOUT: Version = Version(14);
 
 /// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 72;
@@ -134,6 +136,8 @@ pub struct Report {
     pub wants_successor: bool,
     /// Whether it is a replica that only witnesses link to another, and that no router has answered for long.
     pub is_cut_off: bool,
+    /// The newest version that it knows to be in use. Its process can no longer go back to a program that lacks that.
+    pub version: Version,
 }
 
 /// A node's part in an epoch.
@@ -214,10 +218,18 @@ impl Clocks {
 }
 
 impl Header {
+    /// The version in which it is written.
+    pub fn version(&self) -> Version {
+        match self {
+            Self::Frame(FrameHeader { heartbeat: Some(heartbeat), .. }) => heartbeat.report.version,
+            _ => FIRST_OF_THIS_LAYOUT,
+        }
+    }
+
     /// Replaces `out` with the whole datagram.
     pub fn encode(&self, piece: [&[u8]; 2], out: &mut Vec<u8>) {
         out.clear();
-        out.push(VERSION);
+        out.push(self.version().0 as u8);
         postcard::to_io(self, &mut *out).expect("a header always serializes");
         out.extend_from_slice(piece[0]);
         out.extend_from_slice(piece[1]);
@@ -237,8 +249,10 @@ impl Header {
         if Digest::default().then(body).0 != u64::from_le_bytes(*checksum) {
             return Err(Malformed("a datagram's checksum is wrong"));
         }
-        let Some((&VERSION, rest)) = body.split_first() else {
-            return Err(Malformed("a datagram is of another version; run one version on all nodes"));
+        let is_spoken =
+            |byte: u8| (FIRST_OF_THIS_LAYOUT..=Versions::own().newest).contains(&Version(byte.into()));
+        let Some((_, rest)) = body.split_first().filter(|(version, _)| is_spoken(**version)) else {
+            return Err(Malformed("a datagram is of a version that this program does not speak"));
         };
         postcard::take_from_bytes(rest).map_err(|_| Malformed("a datagram's header cannot be read"))
     }
@@ -290,6 +304,7 @@ mod tests {
             can_replace: true,
             wants_successor: true,
             is_cut_off: true,
+            version: Version::CURRENT,
         };
         let (time, lag) = (UnixTime(most), Some((Incarnation(most), i64::MIN)));
         let clocks = Clocks {

@@ -1,9 +1,10 @@
 //! What a proposer can be asked for, and the record that each call would put after the current one.
 
 use bytes::Bytes;
-use types::{Configuration, MachineTime, UnixTime, tagged};
+use types::{Configuration, MachineTime, UnixTime};
 
 use crate::quorum::most_tolerance;
+use crate::record::{configuration_in, versions_in};
 use crate::{Record, Seat, VoterId, value_of};
 
 /// Is given a new value and then the current one. No value may follow itself.
@@ -54,6 +55,12 @@ impl Call {
         }
     }
 
+    /// The swap of the cluster's record. It succeeds only on the very revision from which `value` was made.
+    pub fn swap_cluster(value: Bytes) -> Self {
+        let follows: Follows = |next, current| matches!([next, current].map(versions_in), [Some(next), Some(current)] if current.revision.checked_add(1) == Some(next.revision));
+        Self::Swap { value, follows }
+    }
+
     /// The rebuilding of a shard's chain from the `newest` configuration that its processes know.
     pub fn rebuild(newest: &Configuration, f: u8, time: UnixTime) -> Self {
         let follows: Follows = |newest, current| {
@@ -79,7 +86,7 @@ impl Call {
 }
 
 fn compare(next: &[u8], current: &[u8], test: fn(&Configuration, &Configuration) -> bool) -> bool {
-    matches!([next, current].map(tagged::decode), [Ok(next), Ok(current)] if test(&next, &current))
+    matches!([next, current].map(configuration_in), [Ok(next), Ok(current)] if test(&next, &current))
 }
 
 /// What a voter wants of every record.

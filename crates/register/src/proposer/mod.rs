@@ -148,7 +148,7 @@ impl Proposer {
 
     /// Takes a voter's reply.
     pub fn handle(&mut self, now: Moment, reply: Reply) {
-        let Reply { tag, chain, from, clock, answer } = reply;
+        let Reply { tag, chain, from, clock, answer, .. } = reply;
         if tag.asker != self.own || chain != self.chain {
             return;
         }

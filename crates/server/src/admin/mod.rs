@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use config::{Address, Cluster};
 use net::metrics::Histogram;
-use net::{Link, NetError, Service, Terms};
+use net::versions::OlderReader;
+use net::{Link, Mismatch, NetError, Service, Terms};
 use protocol::recover::{Consent, Testimonies};
 use protocol::{State, Status};
 use router::{ForwarderStatus, RouterStats};
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use storage::DiskFault;
 use tls::{Role, TrustError};
 use types::fault_injection::Faults;
-use types::{Budgets, Configuration, Epoch, MemberId, NodeId, ShardId};
+use types::{Budgets, Configuration, Epoch, MemberId, NodeId, ShardId, Version, Versions};
 
 pub use self::lineup::Lineup;
 pub use crate::datagrams::DatagramStats;
@@ -27,7 +28,8 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A command that is killed must not hold up the next for ever.
 pub const LEAVING_FOR: Duration = Duration::from_secs(20);
 
-const TERMS: Terms = Terms { service: Service::Admin, message_bytes: 1 << 20, timeout: CALL_TIMEOUT };
+/// A spare's report has about 2 KiB for each of its witnesses.
+const TERMS: Terms = Terms { service: Service::Admin, message_bytes: 4 << 20, timeout: CALL_TIMEOUT };
 
 /// A running node's account of itself.
 pub type NodeReport = Report<Status>;
@@ -173,6 +175,19 @@ pub struct Room {
     pub taken: Budgets,
 }
 
+/// What a process runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    /// Such as `0.2.0`.
+    pub name: String,
+    /// The versions that it speaks.
+    pub speaks: Versions,
+    /// The version that it knows to be in use.
+    pub in_use: Option<Version>,
+    /// Readers of older releases that have called it lately.
+    pub older_readers: Vec<OlderReader>,
+}
+
 /// What a process does once its node has drained.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AfterDrain {
@@ -199,12 +214,12 @@ pub enum AdminError {
         cause: NetError,
     },
     /// The node runs a release that this one cannot talk with.
-    #[error("cannot talk with {name}: {}", NetError::OtherVersion(*.version))]
+    #[error("cannot talk with {name}: {mismatch}")]
     OtherVersion {
         /// The node.
         name: String,
-        /// Its version of the protocol.
-        version: u16,
+        /// The versions.
+        mismatch: Mismatch,
     },
     /// The node said no.
     #[error("{name} refused: {reason}")]
@@ -231,6 +246,7 @@ enum Request {
     IsLeaving,
     FindSuccessor,
     GiveUp(MemberId, Epoch),
+    Release,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -243,6 +259,7 @@ enum Reply {
     Room(Option<Room>),
     Raised(ShardId),
     IsLeaving(bool),
+    Release(Release),
 }
 
 /// What the node is doing.
@@ -253,6 +270,14 @@ pub fn status(cluster: &Cluster, node: NodeId) -> Result<NodeReport, AdminError>
 /// What a node or a router is doing.
 pub fn process_status(cluster: &Cluster, process: NodeId) -> Result<ProcessReport, AdminError> {
     Line::to(cluster, process)?.process_status()
+}
+
+/// What the process runs.
+pub fn release(cluster: &Cluster, process: NodeId, timeout: Duration) -> Result<Release, AdminError> {
+    Line::with_timeout(cluster, process, timeout)?.call(&Request::Release, |reply| match reply {
+        Reply::Release(release) => Some(release),
+        _ => None,
+    })
 }
 
 /// The newest configuration that the node's replica has seen.
@@ -385,7 +410,7 @@ impl Line {
             Ok(reply) => {
                 open(reply).ok_or(AdminError::Unreachable { name, address, cause: NetError::Stranger })
             }
-            Err(NetError::OtherVersion(version)) => Err(AdminError::OtherVersion { name, version }),
+            Err(NetError::OtherVersion(mismatch)) => Err(AdminError::OtherVersion { name, mismatch }),
             Err(cause) => Err(AdminError::Unreachable { name, address, cause }),
         }
     }

@@ -11,9 +11,9 @@ use net::host::Priority;
 use protocol::recover::Consent;
 use storage::DiskFaults;
 use tls::{Credentials, Identity};
-use types::Budgets;
+use types::{Budgets, Versions};
 
-use super::{AfterDrain, CALL_TIMEOUT, LEAVING_FOR, ProcessReport, Reply, Request, Room, TERMS};
+use super::{AfterDrain, CALL_TIMEOUT, LEAVING_FOR, ProcessReport, Release, Reply, Request, Room, TERMS};
 use crate::inbox::{Inbox, Input, Order, Responder};
 use crate::{NodeError, feed, threads};
 
@@ -70,6 +70,12 @@ impl AdminService {
                 tracing::info!("{operator} has raised the budgets to {budgets:?}, by slot {slot}");
                 Some(Reply::Raised(shard))
             }
+            Request::Release => Some(Reply::Release(Release {
+                name: Versions::release().into(),
+                speaks: Versions::own(),
+                in_use: net::versions::in_use(),
+                older_readers: net::versions::older_readers(),
+            })),
             Request::FindSuccessor => self.ask(Order::FindSuccessor).map(|()| Reply::Done),
             Request::GiveUp(lost, epoch) => {
                 if !self.ask(|done| Order::GiveUp(lost, epoch, done))? {

@@ -63,6 +63,7 @@ impl Subject<'_> {
             [("cluster", &*cluster), ("node", &name), ("shard", &shard), ("version", &self.report.version)];
         page.gauges("node_info", "Which process this is; a spare or a router on its own has no shard")
             .sample(&labels, 1);
+        page.versions();
         page.flag("entry_point", "1 if gateways connect to this process", self.is_entry_point());
         page.gauge("uptime_seconds", "How long the process has run", self.report.uptime.as_secs_f64());
         page.gauges("state", "1 for what the node is doing");

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Ranges;
-use crate::{Ended, Lineage, Slot, UnixTime};
+use crate::{Ended, Lineage, ShardId, Slot, UnixTime};
 
 /// Where a serving replica stands. It may have been evicted and not know it, so this never says where the shard ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,16 @@ pub struct Scrubbed {
     pub next: Option<Slot>,
 }
 
-/// A reader's question. It is sent after the number of its shard, as a process may have become a replica of another.
+/// A reader's message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCall {
+    /// The shard that it means, as a process may have become a replica of another.
+    pub shard: ShardId,
+    /// What it asks.
+    pub call: Call,
+}
+
+/// A reader's question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
     /// How much do you have?

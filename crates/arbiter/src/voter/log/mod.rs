@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 pub use frames::{Contents, FORMAT, Snapshot, decode, encode};
 use register::{Chain, ChainState, DiskId, VoterId};
-use types::ClusterId;
+use types::{ClusterId, Versions};
 
 use crate::ArbiterError;
 
@@ -72,6 +72,10 @@ impl Log {
                 (1, 0, DiskId(rand::random()), Vec::new())
             }
         };
+        let of_cluster = states.iter().rfind(|it| it.chain == Chain::Cluster);
+        if let Some(versions) = of_cluster.and_then(|it| it.record.as_ref()?.versions()) {
+            Versions::own().expect(versions.version_in_use)?;
+        }
         let capacity = LEAST_BYTES + shards * BYTES_PER_SHARD;
         let files =
             [create(&paths[0], capacity).map_err(failed)?, create(&paths[1], capacity).map_err(failed)?];

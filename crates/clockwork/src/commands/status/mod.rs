@@ -512,7 +512,9 @@ fn state(report: &Found) -> &'static str {
 fn version(report: &Found) -> Option<String> {
     match report {
         Ok(report) => Some(report.version.clone()),
-        Err(AdminError::OtherVersion { version, .. }) => Some(format!("protocol {version}")),
+        Err(AdminError::OtherVersion { mismatch, .. }) => {
+            Some(format!("protocol {}", mismatch.theirs.newest))
+        }
         Err(_) => None,
     }
 }

@@ -109,7 +109,11 @@ fn a_reply_that_was_on_its_way_when_the_node_testified_is_discarded() {
         }
         now
     };
-    let reply = |epoch| ArbiterReply::Current { configuration: configuration(epoch), clocks: vec![] };
+    let reply = |epoch| ArbiterReply::Current {
+        configuration: configuration(epoch),
+        clocks: vec![],
+        version_in_use: Default::default(),
+    };
 
     let now = run_until_it_asks(&mut node);
     assert_eq!(node.testify().configuration, None);

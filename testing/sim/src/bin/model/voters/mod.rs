@@ -184,8 +184,10 @@ impl State {
     fn introduce_voters(&self, proposer: &mut Proposer, own: Incarnation) {
         for voter in &self.voters {
             let (tag, from) = (Tag { asker: own, step: 0 }, voter.1.seat().clone());
-            proposer
-                .handle(Moment(0), Reply { tag, chain: CHAIN, from, clock: clock(), answer: Answer::Lacks });
+            proposer.handle(
+                Moment(0),
+                Reply { tag, chain: CHAIN, from, clock: clock(), versions: None, answer: Answer::Lacks },
+            );
         }
     }
 
@@ -293,7 +295,14 @@ impl Model for Bounds {
                     let (tag, from) = (Tag { asker: own(caller), step: 0 }, first.seats[0].clone());
                     proposer.handle(
                         Moment(0),
-                        Reply { tag, chain: CHAIN, from, clock: clock(), answer: Answer::Later(first) },
+                        Reply {
+                            tag,
+                            chain: CHAIN,
+                            from,
+                            clock: clock(),
+                            versions: None,
+                            answer: Answer::Later(first),
+                        },
                     );
                 }
                 state.introduce_voters(&mut proposer, own(caller));

@@ -1,0 +1,108 @@
+//! Keeping a program out of a cluster whose version it does not speak (Rule U2), and taking up a newer version (Rule U4).
+//!
+//! A process with a disk hears of the version in every reply of the voters. Routers and edges do not call the voters, so they
+//! read it from the nodes' greetings.
+
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use config::Cluster;
+use net::host::Priority;
+use net::{Connection, Terms};
+use rand::seq::IteratorRandom;
+use tls::Credentials;
+use types::{Admission, NodeId, Version, Versions, WrongRelease};
+
+use crate::inbox::{Inbox, Input};
+use crate::{NodeError, PEER_TERMS, threads};
+
+/// In a process's `data_dir`. It has the version in use as a decimal number, once an older program could misread the folder.
+const MARK: &str = "version";
+
+/// How often a router or an edge greets one node.
+const GREET_EVERY: Duration = Duration::from_secs(5);
+/// How long that may take.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often it tries until a node has told it the version.
+const GREET_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+/// Fails if this program cannot work in the folder of `me`, or in its cluster. It comes before anything is written.
+pub(crate) fn check_at_start(
+    cluster: &Cluster,
+    me: NodeId,
+    credentials: &Credentials,
+) -> Result<(), NodeError> {
+    let marked = read_mark(&cluster.node(me).data_dir.join(MARK))?;
+    marked.map_or(Ok(()), |it| Versions::own().expect(it).map(|()| net::versions::take_up(it)))?;
+    Ok(arbiter::check_release(cluster, credentials)?)
+}
+
+fn read_mark(path: &Path) -> Result<Option<Version>, NodeError> {
+    match fs::read_to_string(path).and_then(|text| text.trim().parse().map_err(io::Error::other)) {
+        Ok(number) => Ok(Some(Version(number))),
+        // Whatever else is wrong with the folder is better said when it is opened.
+        Err(_) if !path.exists() => Ok(None),
+        Err(cause) => Err(NodeError::VersionFile { path: path.into(), cause }),
+    }
+}
+
+/// Stands between the voters and the members of one process.
+pub(crate) struct Gate {
+    admission: Admission,
+    mark: PathBuf,
+}
+
+impl Gate {
+    pub(crate) fn new(cluster: &Cluster, me: NodeId) -> Self {
+        Self { admission: Admission::new(Versions::own()), mark: cluster.node(me).data_dir.join(MARK) }
+    }
+
+    /// A member may see `report` only after this. So the folder is marked before anything of a newer version gets into it.
+    pub(crate) fn pass(&mut self, report: &arbiter::Report) -> Result<(), NodeError> {
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        self.admission.join(report.versions)?;
+        let _turn = ONE_AT_A_TIME.lock().expect("a panic stops the process");
+        let Some(version) = report.version_in_use().filter(|&it| Some(it) > net::versions::in_use()) else {
+            return Ok(());
+        };
+        Versions::own().expect(version)?;
+        if version > Versions::own().oldest {
+            durable::replace(&self.mark, format!("{version}\n").as_bytes(), 0o600)
+                .map_err(|cause| NodeError::VersionFile { path: self.mark.clone(), cause })?;
+            tracing::info!(
+                "the cluster uses version {version}, so this process cannot go back to an older release"
+            );
+        }
+        net::versions::take_up(version);
+        Ok(())
+    }
+}
+
+/// Has a router end once it is of the wrong release.
+pub(crate) fn start_watch(cluster: Cluster, credentials: Credentials, inbox: Inbox) -> Result<(), NodeError> {
+    let watch = move || inbox.post(Input::Failed(watch_version(&cluster, &credentials).into()));
+    threads::spawn("version", Priority::Normal, watch)
+}
+
+/// For a router or an edge. It returns only if the cluster uses a version that this program does not speak.
+pub fn watch_version(cluster: &Cluster, credentials: &Credentials) -> WrongRelease {
+    let (mut follower, terms) = (cluster.follow(), Terms { timeout: GREETING_TIMEOUT, ..PEER_TERMS });
+    loop {
+        let cluster = follower.look();
+        let greet = |node| {
+            let address = cluster.node(node).transfer.resolve().ok()?;
+            Connection::greeting_of(address, &cluster.identity_of(node), terms, credentials).ok()?.in_use
+        };
+        if let Some(in_use) = cluster.grid.with_disks().iter().choose(&mut rand::rng()).and_then(greet) {
+            match Versions::own().expect(in_use) {
+                Ok(()) => net::versions::take_up(in_use),
+                // That node is behind.
+                Err(_) if Some(in_use) < net::versions::in_use() => {}
+                Err(why) => return why,
+            }
+        }
+        thread::sleep(if net::versions::in_use().is_some() { GREET_EVERY } else { GREET_AGAIN_AFTER });
+    }
+}
