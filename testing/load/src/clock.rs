@@ -41,3 +41,9 @@ impl Clock {
         self.origin_time + (instant - self.origin)
     }
 }
+
+/// How long this machine's cores have waited for their host's since it started. Latencies follow that more than anything else.
+pub fn stolen_seconds() -> f64 {
+    use procfs::CurrentSI;
+    procfs::KernelStats::current().ok().and_then(|it| it.total.steal_ms()).unwrap_or(0) as f64 / 1e3
+}

@@ -15,7 +15,7 @@ use config::{Address, Cluster};
 use indicatif::{ProgressBar, ProgressStyle};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::traffic::Mix;
+use crate::traffic::{Mix, Pattern};
 use crate::{Accounts, Counts, Generated, Load, Part, Plan, Progress, Report, Sharing, Source, Stage};
 
 /// Opens accounts, then sends a trace or generated traffic, open loop, and reports the latency
@@ -49,7 +49,7 @@ pub struct Args {
 
     /// Send this trace; `-` reads standard input
     #[arg(long, value_name = "FILE", group = "source", help_heading = "What to send")]
-    #[arg(conflicts_with_all = ["seconds", "seed", "hot_share", "mix"])]
+    #[arg(conflicts_with_all = ["seconds", "seed", "hot_share", "mix", "pattern"])]
     trace: Option<PathBuf>,
     /// Generate R requests a second, on average; several, with commas, make a staircase
     #[arg(long, value_name = "R", group = "source", requires = "seconds", help_heading = "What to send")]
@@ -67,6 +67,9 @@ pub struct Args {
     /// Which kinds of request to generate
     #[arg(long, value_enum, default_value_t, help_heading = "What to send")]
     mix: Mix,
+    /// How to spread them
+    #[arg(long, value_enum, default_value_t, help_heading = "What to send")]
+    pattern: Pattern,
 
     /// Write every request and its answer here, for `clockwork check`
     #[arg(long, value_name = "FILE", help_heading = "Checking")]
@@ -123,6 +126,8 @@ impl Args {
     fn plan(&self) -> Plan {
         let Self { accounts: count, opening_balance, limit, profile_bytes, .. } = *self;
         Plan {
+            extra: None,
+            records_hottest: true,
             accounts: Accounts { count, opening_balance, limit, profile_bytes },
             gateways: self.gateways,
             threads: self.threads,
@@ -152,9 +157,15 @@ impl Args {
         let duration = self.seconds.context("give --trace, or --rate and --seconds")?;
         // Short enough to survive a JSON reader that keeps numbers as doubles.
         let seed = self.seed.unwrap_or_else(|| rand::random::<u64>() >> 16);
-        let Self { hot_share, mix, .. } = *self;
-        let step =
-            |(&rate, step)| Generated { rate, duration, seed: seed.wrapping_add(step), hot_share, mix };
+        let Self { hot_share, mix, pattern, .. } = *self;
+        let step = |(&rate, step)| Generated {
+            rate,
+            duration,
+            seed: seed.wrapping_add(step),
+            hot_share,
+            mix,
+            pattern,
+        };
         Ok(Source::Steps(self.rate.iter().zip(0..).map(step).collect()))
     }
 }

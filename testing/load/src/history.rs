@@ -139,17 +139,23 @@ fn is_final_refusal(outcome: Outcome) -> bool {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Share {
     highest_hash: u64,
+    /// Accounts up to this are recorded whatever their hash.
+    hottest: u64,
 }
 
 impl Share {
     pub fn new(share: f64) -> Self {
-        Self { highest_hash: (share * u64::MAX as f64) as u64 }
+        Self { highest_hash: (share * u64::MAX as f64) as u64, hottest: HOTTEST_ACCOUNTS }
+    }
+
+    pub fn with_hottest(self, records_them: bool) -> Self {
+        Self { hottest: if records_them { HOTTEST_ACCOUNTS } else { 0 }, ..self }
     }
 
     #[inline]
     pub fn includes(self, account: AccountId) -> bool {
         self.highest_hash == u64::MAX
-            || account.0 <= HOTTEST_ACCOUNTS
+            || account.0 <= self.hottest
             || xxh3_64(&account.0.to_le_bytes()) <= self.highest_hash
     }
 }

@@ -37,11 +37,11 @@ mod worker_pool;
 
 pub use accounts::profile;
 pub use audit::Audited;
-pub use clock::history_time;
+pub use clock::{history_time, stolen_seconds};
 pub use history::{Exchange, Phase};
 pub use part::Part;
 pub use parts::{Checked, PartFigures, PartReport, Sharing};
-pub use plan::{Accounts, Generated, Plan, Source};
+pub use plan::{Accounts, Extra, Generated, Plan, Source};
 pub use progress::{Progress, Stage};
 pub use report::{Latency, Report};
 pub use run::Load;

@@ -11,7 +11,7 @@ use types::Request;
 
 use crate::part::Part;
 use crate::parts::Sharing;
-use crate::traffic::{Mix, Shape};
+use crate::traffic::{Mix, Pattern, Shape};
 
 /// The accounts that a run works on, and how to open those that are missing.
 #[derive(Clone, Copy, Debug)]
@@ -46,12 +46,14 @@ pub struct Generated {
     pub hot_share: f64,
     /// Which kinds of request are sent.
     pub mix: Mix,
+    /// How they are spread.
+    pub pattern: Pattern,
 }
 
 impl Generated {
     /// The default mix, with no account hotter than the Zipf law makes it.
     pub fn new(rate: f64, duration: Duration, seed: u64) -> Self {
-        Self { rate, duration, seed, hot_share: 0.0, mix: Mix::All }
+        Self { rate, duration, seed, hot_share: 0.0, mix: Mix::All, pattern: Pattern::Usual }
     }
 
     pub(crate) fn expected_requests(self, part: Part) -> u64 {
@@ -59,7 +61,7 @@ impl Generated {
     }
 
     pub(crate) fn shape(self, plan: &Plan) -> Shape {
-        let Self { rate, duration, seed, hot_share, mix } = self;
+        let Self { rate, duration, seed, hot_share, mix, pattern } = self;
         let Accounts { count, opening_balance, limit, .. } = plan.accounts;
         let funds = opening_balance.abs_diff(limit);
         Shape {
@@ -72,6 +74,7 @@ impl Generated {
             part: plan.part(),
             hot_share,
             mix,
+            pattern,
         }
     }
 }
@@ -97,11 +100,22 @@ impl Source {
     }
 }
 
+/// What every account gets when it is opened, so that none is plain. Neither changes an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+pub enum Extra {
+    /// A hold of one minor unit, which is added to its balance
+    Hold,
+    /// A cap that no payment reaches
+    Control,
+}
+
 /// Everything about a run but its cluster and its source.
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// The accounts to open and use.
     pub accounts: Accounts,
+    /// What each gets besides. Only for a new cluster, and a mix without holds.
+    pub extra: Option<Extra>,
     /// How many gateways send, each on connections of its own.
     pub gateways: u32,
     /// How many threads they share. `None` chooses from the cores and the rate.
@@ -116,6 +130,8 @@ pub struct Plan {
     pub history: Option<PathBuf>,
     /// The share of accounts that the history records.
     pub history_share: f64,
+    /// Whether it records the hottest accounts too, which have about 7% of the requests.
+    pub records_hottest: bool,
     /// For a history in a file system of memory: this many bytes are taken before the load, because the first
     /// touch of memory can be slower than a history grows.
     pub history_reserve: u64,
@@ -148,6 +164,8 @@ impl Plan {
             settle: Duration::from_secs(Self::SETTLE_SECONDS),
             history: None,
             history_share: 1.0,
+            records_hottest: true,
+            extra: None,
             history_reserve: 0,
             history_memory: 0,
             packs_hot_account: false,

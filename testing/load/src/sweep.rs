@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use client::Completion;
-use types::{AccountId, Class, Kind, Outcome, Request, RequestId, UnixTime};
+use types::{AccountId, Class, Instruction, Kind, Outcome, Request, RequestId, UnixTime};
 
 use crate::accounts::write_profile;
 use crate::clock::Clock;
@@ -30,6 +30,9 @@ const NAP: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Question {
     Open,
+    /// Every attempt has this ID, so that only one hold is placed.
+    PlaceHold(RequestId),
+    SetCap,
     Read,
     ReadProfile,
 }
@@ -99,6 +102,13 @@ impl Window {
         }
         Some(attempt.completed(now, completion))
     }
+}
+
+/// The kind, the amount and the payload of its request.
+fn parts_of(instruction: Instruction) -> (Kind, u64, Vec<u8>) {
+    let buffer = &mut [0; _];
+    let Request { kind, amount, payload, .. } = instruction.request(AccountId(0), RequestId(0), buffer);
+    (kind, amount, payload.into())
 }
 
 pub(crate) struct Sweeper<'a> {
@@ -201,12 +211,16 @@ impl Sweeper<'_> {
                 let payload = [&limit.to_le_bytes()[..], &vec![0; profile_bytes.into()]].concat();
                 (Kind::OPEN, opening_balance as u64, payload)
             }
+            Question::PlaceHold(_) => {
+                parts_of(Instruction::PlaceHold { amount: 1, lifetime_millis: 86_400_000, up_to: false })
+            }
+            Question::SetCap => parts_of(Instruction::SetPaymentCap(Some(i64::MAX as u64))),
             Question::Read => (Kind::READ, 0, Vec::new()),
             Question::ReadProfile => (Kind::READ_PROFILE, 0, Vec::new()),
         };
         let profile_bytes = if question == Question::Read { 0 } else { usize::from(profile_bytes) };
         let allowed = window.allowed.min(most_bytes / (Request::HEAD_BYTES + profile_bytes));
-        let id = self.fresh_id(now, window);
+        let id = if let Question::PlaceHold(id) = question { id } else { self.fresh_id(now, window) };
         while self.gateways.in_flight() < allowed
             && let Some((tag, account)) = window.next_to_send(accounts)
         {

@@ -4,6 +4,8 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use config::Override;
+use load::Extra;
+use load::traffic::Pattern;
 
 use crate::bench::scenario::Scenario;
 
@@ -48,6 +50,9 @@ pub struct Args {
     /// The voters [default: one fewer than twice the replicas]
     #[arg(long, value_name = "N", help_heading = "Cluster", value_parser = clap::value_parser!(u8).range(1..))]
     pub(crate) voters: Option<u8>,
+    /// Play three sites with this round trip between them
+    #[arg(long, value_name = "MS", help_heading = "Cluster")]
+    pub(crate) sites_apart_ms: Option<u64>,
     /// Set any key of the cluster file. Sizes otherwise fit this machine, as for `dev`
     #[arg(long = "set", value_name = "KEY=VALUE", help_heading = "Cluster")]
     pub(crate) overrides: Vec<Override>,
@@ -84,6 +89,12 @@ pub struct Args {
     /// Account 1 takes this share of the requests
     #[arg(long, value_name = "F", default_value_t = 0.0, help_heading = "Load")]
     pub(crate) hot_share: f64,
+    /// How the requests are spread
+    #[arg(long, value_enum, default_value_t, help_heading = "Load")]
+    pub(crate) pattern: Pattern,
+    /// Give every account this, so that none is plain
+    #[arg(long, value_enum, value_name = "EXTRA", help_heading = "Load")]
+    pub(crate) on_every_account: Option<Extra>,
     /// How many threads the gateways share [default: from the cores and the rate]
     #[arg(long, value_name = "N", help_heading = "Load")]
     pub(crate) threads: Option<NonZero<usize>>,

@@ -25,6 +25,8 @@ pub(crate) struct History {
     file: File,
     /// The share of accounts that it records.
     pub share: f64,
+    /// Whether it has space for the hottest accounts too.
+    pub records_hottest: bool,
     /// How much of it should be touched before the load.
     pub reserve: u64,
     /// Whether the account that takes `--hot-share` is too large to be recorded in full.
@@ -64,19 +66,20 @@ impl History {
         // These are shares of all requests.
         let others = (1.0 - setup.hot_share) * (1.0 - HOTTEST_SHARE);
         let (hottest, fitting) = (1.0 - others - packed_share, space as f64 / most as f64);
-        ensure!(
-            fitting >= hottest,
-            "the history of the hottest accounts alone would take {}, and there is space for {}; lower --seconds, \
-             --rate or --hot-share",
-            Bytes(hottest * most as f64),
-            Bytes(space as f64)
-        );
+        let records_hottest = fitting >= hottest;
+        let (hottest, others) = if records_hottest { (hottest, others) } else { (0.0, hottest + others) };
         let share = if fitting >= hottest + others { 1.0 } else { (fitting - hottest) / others };
         let share = args.history_share.map_or(share, |asked| asked.min(share));
         let reserve = bytes(Duration::ZERO) as f64 * (hottest + others * share);
         let file = tempfile::tempfile_in(&folder)
             .with_context(|| format!("cannot create the history in {}", folder.display()))?;
-        Ok(Self { file, share, reserve: if is_in_memory { reserve as u64 } else { 0 }, packs_hot_account })
+        Ok(Self {
+            file,
+            share,
+            records_hottest,
+            reserve: if is_in_memory { reserve as u64 } else { 0 },
+            packs_hot_account,
+        })
     }
 
     pub fn path(&self) -> PathBuf {

@@ -11,7 +11,6 @@ use load::{Plan, Progress, Source, Span, Stage};
 use tempfile::TempDir;
 use types::NodeSet;
 
-use crate::Layout;
 use crate::bench::Args;
 use crate::bench::history::History;
 use crate::bench::sample::{Sample, Sampler};
@@ -20,6 +19,7 @@ use crate::bench::setup::Setup;
 use crate::bench::units::Count;
 use crate::bench::usage::Usage;
 use crate::rig::Harness;
+use crate::{Layout, Process};
 
 const BETWEEN_LINES: Duration = Duration::from_secs(10);
 const REPLACE_AFTER: &str = "replace_after_millis";
@@ -70,7 +70,9 @@ impl<'a> Measurement<'a> {
         let is_hasty =
             setup.scenario == Scenario::Replace && !args.overrides.iter().any(|it| it.sets(REPLACE_AFTER));
         let layout = if is_hasty { layout.set(REPLACE_AFTER, 5_000) } else { layout };
-        let harness = Harness::create(binary, &args.parent(), "bench", &layout.with_voters(setup.voters))?;
+        let layout =
+            layout.with_voters(setup.voters).with_sites(args.sites_apart_ms.map(Duration::from_millis));
+        let harness = Harness::create(binary, &args.parent(), "bench", &layout)?;
         let (harness, began) = (harness.interrupted_by(interrupt), Instant::now());
         Ok(Self { setup, harness, sampler: None, began, opening: Duration::ZERO, told_at: began })
     }
@@ -84,6 +86,8 @@ impl<'a> Measurement<'a> {
             threads: setup.threads,
             history: Some(history.path()),
             history_share: history.share,
+            records_hottest: history.records_hottest,
+            extra: setup.on_every_account,
             history_reserve: history.reserve,
             packs_hot_account: history.packs_hot_account,
             audit: history.share < 1.0 || matches!(setup.scenario, Scenario::Wipe | Scenario::Replace),
@@ -101,7 +105,8 @@ impl<'a> Measurement<'a> {
 
         let shortest = setup.steps.iter().map(|step| step.measured.end - step.measured.start).min();
         let period = (shortest.unwrap_or_default() / 60).clamp(load::TICK, Duration::from_secs(1));
-        self.sampler = Some(Sampler::start(self.harness.cluster().clone(), period)?);
+        let voters = (0..setup.voters).filter_map(|voter| self.harness.local().pid(Process::Voter(voter)));
+        self.sampler = Some(Sampler::start(self.harness.cluster().clone(), voters.collect(), period)?);
         self.start_nodes(setup.grid.processes())
     }
 

@@ -32,6 +32,7 @@ pub struct Report {
     finding: Finding,
     /// The share of accounts whose every answer was checked.
     checked_share: f64,
+    checked_hottest: bool,
     check: check::Report,
     audit: Option<Audited>,
     profiles_verified: u64,
@@ -94,6 +95,7 @@ impl Report {
             steps,
             finding,
             checked_share: history.share,
+            checked_hottest: history.records_hottest,
             check: history.check(setup, run.retry_window, run.load.packed.as_ref())?,
             levels: run.samples.iter().map(level).collect(),
             audit: run.load.audit,
@@ -139,7 +141,8 @@ impl Report {
         let verdict = if self.is_sound() { "clean" } else { "FAILED" };
         write!(f, "check     {verdict}: {} answers, ", Count(self.check.records as f64))?;
         if self.checked_share < 1.0 {
-            write!(f, "of {:.1}% of the accounts and the hottest", 100.0 * self.checked_share)?;
+            let hottest = if self.checked_hottest { " and the hottest" } else { "" };
+            write!(f, "of {:.1}% of the accounts{hottest}", 100.0 * self.checked_share)?;
         } else {
             write!(f, "every one")?;
         }

@@ -48,6 +48,7 @@ pub(crate) struct Sample {
     /// The threads of this process that make the load.
     pub load: Threads,
     pub disk_bytes: u64,
+    pub stolen_s: f64,
 }
 
 impl Sample {
@@ -65,7 +66,7 @@ pub(crate) struct Sampler {
 }
 
 impl Sampler {
-    pub fn start(cluster: Cluster, period: Duration) -> io::Result<Self> {
+    pub fn start(cluster: Cluster, voters: Vec<u32>, period: Duration) -> io::Result<Self> {
         let (starts, started) = sync_channel(cluster.grid.size());
         let frozen = Arc::<Mutex<NodeSet>>::default();
         let spared = Arc::clone(&frozen);
@@ -75,7 +76,7 @@ impl Sampler {
                 match started.recv_timeout(due.saturating_duration_since(Instant::now())) {
                     Ok((node, pid)) => drop(pids.insert(node, pid)),
                     Err(RecvTimeoutError::Timeout) => {
-                        samples.push(sample(&cluster, &pids, &spared));
+                        samples.push(sample(&cluster, &pids, &voters, &spared));
                         due = (due + period).max(Instant::now());
                     }
                     Err(RecvTimeoutError::Disconnected) => return samples,
@@ -103,22 +104,28 @@ impl Sampler {
 }
 
 /// The times come first, as they are quick to read and must match the instant.
-fn sample(cluster: &Cluster, pids: &BTreeMap<NodeId, u32>, frozen: &Mutex<NodeSet>) -> Sample {
+fn sample(
+    cluster: &Cluster,
+    pids: &BTreeMap<NodeId, u32>,
+    voters: &[u32],
+    frozen: &Mutex<NodeSet>,
+) -> Sample {
     let at = Instant::now();
     let mut load = Process::myself().map(|myself| threads(&myself)).unwrap_or_default();
     load.retain(|_, (name, _)| name.starts_with("load"));
     let running: Vec<_> = pids.iter().filter_map(|(&node, &pid)| Some((node, pid, look_at(pid)?))).collect();
+    let voters = Vec::from_iter(voters.iter().filter_map(|&pid| Some((pid, look_at(pid)?))));
 
     let frozen = frozen.lock().expect("nothing panics while it holds the set");
     let ask = |(node, pid, sample): (NodeId, u32, NodeSample)| {
         let report = (!frozen.contains(node)).then(|| admin::status(cluster, node).ok()).flatten();
         (pid, NodeSample { report: report.filter(|report| report.pid == pid), ..sample })
     };
-    let nodes = running.into_iter().map(ask).collect();
+    let nodes = running.into_iter().map(ask).chain(voters).collect();
     drop(frozen);
 
     let folders = cluster.nodes.iter().chain(&cluster.spares).map(|node| disk_bytes(&node.data_dir));
-    Sample { at, nodes, load, disk_bytes: folders.sum() }
+    Sample { at, nodes, load, disk_bytes: folders.sum(), stolen_s: load::stolen_seconds() }
 }
 
 fn look_at(pid: u32) -> Option<NodeSample> {
@@ -168,7 +175,7 @@ mod tests {
         silent.set_nonblocking(true).unwrap();
         let pids = BTreeMap::from([(NodeId(0), std::process::id())]);
         let is_asked = |frozen| {
-            assert_eq!(sample(local.cluster(), &pids, &Mutex::new(frozen)).nodes.len(), 1);
+            assert_eq!(sample(local.cluster(), &pids, &[], &Mutex::new(frozen)).nodes.len(), 1);
             silent.accept().is_ok()
         };
         assert!(!is_asked(grid.nodes()));

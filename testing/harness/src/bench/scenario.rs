@@ -17,7 +17,7 @@ use crate::bench::comeback::Comeback;
 use crate::bench::history::History;
 use crate::bench::measurement::{Measurement, Run};
 use crate::bench::overload::Overload;
-use crate::bench::setup::OVERTIME;
+use crate::bench::setup::{OVERTIME, Setup};
 use crate::bench::units::{Bytes, Count, Seconds, ratio};
 use crate::bench::usage::Usage;
 
@@ -146,7 +146,8 @@ fn until_the_end(measurement: &Measurement<'_>, run: &Run, from: Instant) -> Ran
 
 fn take_away(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
     measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
-    let voter = measurement.setup.with_voter.then_some(Process::Voter(0));
+    let Setup { with_voter, grid, voters, .. } = *measurement.setup;
+    let voter = with_voter.then_some(Process::Voter(grid.replicas.min(voters) - 1));
     let victims = voter.into_iter().chain(measurement.setup.victims().iter().map(Process::Node));
     if measurement.setup.scenario == Scenario::Freeze {
         measurement.sampler().spare(measurement.setup.victims());

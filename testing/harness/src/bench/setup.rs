@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
-use load::traffic::Mix;
-use load::{Accounts, Generated};
+use load::traffic::{Mix, Pattern};
+use load::{Accounts, Extra, Generated};
 use serde::Serialize;
 use types::{Grid, HashKey, NodeSet, Settings};
 
@@ -50,6 +50,8 @@ pub(crate) struct Setup {
     pub profile_bytes: u16,
     pub gateways: u32,
     pub hot_share: f64,
+    pub pattern: Pattern,
+    pub on_every_account: Option<Extra>,
     pub seed: u32,
     pub seconds: u32,
     pub warm_seconds: u32,
@@ -103,6 +105,8 @@ impl Setup {
             profile_bytes,
             gateways: args.gateways.unwrap_or(rounded(PEAK_GATEWAYS * scale)),
             hot_share,
+            pattern: args.pattern,
+            on_every_account: args.on_every_account,
             seed: args.seed.unwrap_or_else(rand::random),
             seconds,
             warm_seconds,
@@ -147,6 +151,7 @@ impl Setup {
                 seed,
                 hot_share: self.hot_share,
                 mix: Mix::Authorize,
+                pattern: self.pattern,
             }
         });
         generated.collect()
@@ -227,6 +232,12 @@ impl fmt::Display for Setup {
         }
         if self.hot_share > 0.0 {
             write!(f, " (one takes {:.0}%)", 100.0 * self.hot_share)?;
+        }
+        if let Some(extra) = self.on_every_account {
+            write!(f, " (each with a {})", format!("{extra:?}").to_lowercase())?;
+        }
+        if self.pattern != Pattern::Usual {
+            write!(f, ", pattern {}", format!("{:?}", self.pattern).to_lowercase())?;
         }
         let rates: Vec<_> = self.steps.iter().map(|step| Count(step.rate.into()).to_string()).collect();
         write!(f, ", {gateways} gateways, {}/s, {seconds} s, seed {seed}", rates.join(", "))

@@ -53,7 +53,7 @@ impl fmt::Display for Spread {
     }
 }
 
-/// Cores, memory and disk are those of all nodes, spares and routers. The other figures are over all replicas.
+/// Cores, memory and disk are those of all nodes, spares, routers and voters. The other figures are over all replicas.
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Usage {
     /// From the first sample in the span to the last.
@@ -62,6 +62,8 @@ pub(crate) struct Usage {
     node_cores_by_thread: BTreeMap<String, Cores>,
     load_cores: Cores,
     load_cores_by_thread: BTreeMap<String, Cores>,
+    /// How long the machine's cores waited for their host's.
+    steal_s: f64,
     /// The most in each third of the span.
     memory_bytes: [u64; 3],
     disk_bytes: [u64; 3],
@@ -153,6 +155,7 @@ impl Usage {
         });
         let mut usage = Self {
             seconds,
+            steal_s: last.stolen_s - first.stolen_s,
             memory_bytes: series.most_by_third(Sample::memory_bytes),
             disk_bytes: series.most_by_third(|sample| sample.disk_bytes),
             bytes_per_idempotency_entry: ratio(
@@ -206,13 +209,20 @@ impl Usage {
     /// The lines of the summary, for a span that decided so many requests a second.
     pub fn describe(&self, f: &mut fmt::Formatter<'_>, decided_per_s: f64) -> fmt::Result {
         const THREADS_SHOWN: usize = 6;
-        writeln!(f, "cores     nodes {}; load {}", self.node_cores, self.load_cores)?;
-        let mut threads: Vec<_> =
-            self.node_cores_by_thread.iter().filter(|(_, it)| it.total() >= 0.005).collect();
-        threads.sort_by(|(_, a), (_, b)| b.total().total_cmp(&a.total()));
-        let threads =
-            threads.iter().map(|(name, cores)| format!("{name} {:.2}+{:.2}", cores.user, cores.system));
-        writeln!(f, "threads   {}", threads.take(THREADS_SHOWN).collect::<Vec<_>>().join(", "))?;
+        writeln!(
+            f,
+            "cores     nodes {}; load {}; steal {:.2} s",
+            self.node_cores, self.load_cores, self.steal_s
+        )?;
+        for (title, threads) in
+            [("threads", &self.node_cores_by_thread), ("of load", &self.load_cores_by_thread)]
+        {
+            let mut threads = Vec::from_iter(threads.iter().filter(|(_, it)| it.total() >= 0.005));
+            threads.sort_by(|(_, a), (_, b)| b.total().total_cmp(&a.total()));
+            let threads =
+                threads.iter().map(|(name, cores)| format!("{name} {:.2}+{:.2}", cores.user, cores.system));
+            writeln!(f, "{title:<9} {}", threads.take(THREADS_SHOWN).collect::<Vec<_>>().join(", "))?;
+        }
         let [memory, disk] = [self.memory_bytes, self.disk_bytes]
             .map(|thirds| thirds.map(|bytes| Bytes(bytes as f64).to_string()).join(", "));
         writeln!(f, "by third  memory {memory}; disk {disk}")?;

@@ -50,8 +50,11 @@ impl Run {
     /// What all parts must agree on. The seed is not among it: part 0's is taken.
     fn orders(&self) -> String {
         let plan = &self.plan;
-        let steps: Vec<_> =
-            self.steps.iter().map(|step| (step.rate, step.duration, step.hot_share, step.mix)).collect();
+        let steps: Vec<_> = self
+            .steps
+            .iter()
+            .map(|step| (step.rate, step.duration, step.hot_share, step.mix, step.pattern))
+            .collect();
         let history = plan.history.as_ref().map(|_| plan.history_share);
         let (parts, gateways, accounts) = (plan.part().count(), plan.gateways, plan.accounts);
         format!("{parts} parts, {gateways} gateways, {accounts:?}, traffic {steps:?}, history {history:?}")

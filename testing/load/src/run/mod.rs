@@ -66,7 +66,8 @@ impl Run {
         let audit =
             plan.audit.then(|| self.sweeper(Stage::ReadingFirst)?.starting_balances(opened)).transpose()?;
         let audit = audit.map(|balances| Audit::new(balances, !self.steps.is_empty()));
-        let mut recorder = Recorder::new(plan.accounts.count, history, Share::new(plan.history_share), audit);
+        let share = Share::new(plan.history_share).with_hottest(plan.records_hottest);
+        let mut recorder = Recorder::new(plan.accounts.count, history, share, audit);
         let sent = self.load(source, &mut recorder, |connected| connected.map(|()| None))?;
 
         let stopped_early = self.control.is_stopped();

@@ -2,12 +2,14 @@
 
 use std::sync::Mutex;
 
-use types::AccountId;
+use anyhow::ensure;
+use types::{AccountId, Outcome, RequestId};
 
 use super::Run;
 use crate::accounts::{numbered, was_opened};
 use crate::gateways::Gateways;
 use crate::history::Exchange;
+use crate::plan::Extra;
 use crate::progress::Stage;
 use crate::sweep::{Question, Sweeper};
 use crate::worker_pool::{Worker, WorkerPool};
@@ -29,7 +31,9 @@ impl Run {
         };
         let numbers = part.index() * count..(part.index() + 1) * count;
         let gateways = Gateways::new(&self.endpoints, numbers, self.plan.deadline, clock)?;
-        let (accounts, control) = (self.plan.accounts, &*self.control);
+        let (mut accounts, control) = (self.plan.accounts, &*self.control);
+        accounts.opening_balance +=
+            i64::from(stage == Stage::Opening && self.plan.extra == Some(Extra::Hold));
         Ok(Sweeper { gateways, accounts, part, clock, control, timeout, retry_window })
     }
 
@@ -64,9 +68,23 @@ impl Run {
         let (mut sweeper, mut opened) = (self.sweeper(Stage::Looking)?, 0);
         sweeper.gateways.wait_until_serving(self.plan.wait, &self.control)?;
         if let Some(places) = sweeper.left_to_open()? {
-            self.sweep_together((Stage::Opening, Question::Open), numbered(places), |open| {
+            self.sweep_together((Stage::Opening, Question::Open), numbered(places.clone()), |open| {
                 was_opened(open).map(|is_new| opened += u64::from(is_new))
             })?;
+            if let Some(extra) = self.plan.extra {
+                let question = match extra {
+                    Extra::Hold => Question::PlaceHold(RequestId::new(self.clock.now().millis(), 0)),
+                    Extra::Control => Question::SetCap,
+                };
+                self.sweep_together((Stage::Opening, question), numbered(places), |answer| {
+                    ensure!(
+                        answer.outcome == Outcome::OK,
+                        "an account's hold or cap was declined as `{}`",
+                        answer.outcome
+                    );
+                    Ok(())
+                })?;
+            }
         }
         Ok(opened)
     }

@@ -1,7 +1,8 @@
-//! Which gateway sends a request. Gateway 0 is nine times as busy as the last.
+//! Which gateway sends a request. Gateway 0 is the busiest.
 
 use rand::Rng;
 
+use super::Pattern;
 use crate::part::Part;
 
 /// With this many signposts for each gateway, a search nearly always ends where it begins.
@@ -18,10 +19,12 @@ pub(super) struct GatewayShares {
 }
 
 impl GatewayShares {
-    pub fn new(gateways: u32, part: Part) -> Self {
-        // A uniform `u` would pick the gateway `0.2 u + 0.8 u²` of the way along. This is the inverse.
-        let share_before =
-            |gateway| ((0.04 + 3.2 * f64::from(gateway) / f64::from(gateways)).sqrt() - 0.2) / 1.6;
+    pub fn new(gateways: u32, part: Part, pattern: Pattern) -> Self {
+        let share_before = |gateway: u32| match pattern {
+            Pattern::Together => f64::from(gateway + 1).log(f64::from(gateways) + 1.0),
+            // A uniform `u` would pick the gateway `0.2 u + 0.8 u²` of the way along. This is the inverse.
+            _ => ((0.04 + 3.2 * f64::from(gateway) / f64::from(gateways)).sqrt() - 0.2) / 1.6,
+        };
         let running_shares = part.among(gateways).scan(0.0, |sum, gateway| {
             *sum += share_before(gateway + 1) - share_before(gateway);
             Some(*sum)

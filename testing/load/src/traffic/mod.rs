@@ -51,6 +51,18 @@ impl Mix {
     }
 }
 
+/// How requests are spread over accounts, gateways and time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum Pattern {
+    /// A few accounts are hot, and the busiest gateway sends nine times as much as the quietest
+    #[default]
+    Usual,
+    /// Every account is as likely as any other, so that no cache helps
+    Even,
+    /// The gateways' sizes follow Zipf's law, and all their requests fall due together, every 2 ms
+    Together,
+}
+
 /// Everything that generated traffic depends on.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -72,12 +84,15 @@ pub struct Shape {
     pub hot_share: f64,
     /// Which kinds of request are sent.
     pub mix: Mix,
+    /// How they are spread.
+    pub pattern: Pattern,
 }
 
 /// Takes a shape's `hot_share`.
 pub(crate) const HOT_ACCOUNT: AccountId = AccountId(1);
 /// One account in this many spends so much at a time that it soon runs dry, however rich it was opened.
 const SPENDTHRIFT_EVERY: u64 = 31;
+const FLUSH_EVERY_NS: u64 = 2_000_000;
 /// The low bits of a generated ID count the arrivals that carry it.
 const SENDINGS_MASK: u128 = 0b11;
 
@@ -134,7 +149,7 @@ impl Traffic {
             source.clone()
         };
         let (bursts, rankings, mut random) = (stream(0), stream(1), stream(1 + shape.part.index()));
-        let gateways = GatewayShares::new(shape.gateways, shape.part);
+        let gateways = GatewayShares::new(shape.gateways, shape.part, shape.pattern);
         let mut pace = Pace::new(shape.rate * gateways.share(), bursts);
         Self {
             shape,
@@ -202,6 +217,9 @@ impl Traffic {
     fn draw_account(&mut self, at_ns: u64) -> AccountId {
         if self.shape.hot_share > 0.0 && self.random.random::<f64>() < self.shape.hot_share {
             return HOT_ACCOUNT;
+        }
+        if self.shape.pattern == Pattern::Even {
+            return AccountId(self.random.random_range(1..=self.shape.accounts).into());
         }
         self.popularity.draw(at_ns, &mut self.random)
     }
@@ -272,6 +290,10 @@ impl Iterator for Traffic {
 
     #[inline]
     fn next(&mut self) -> Option<Arrival> {
-        Some(self.next_endlessly()).filter(|arrival| arrival.at_ns < self.end_ns)
+        let mut arrival = Some(self.next_endlessly()).filter(|arrival| arrival.at_ns < self.end_ns)?;
+        if self.shape.pattern == Pattern::Together {
+            arrival.at_ns -= arrival.at_ns % FLUSH_EVERY_NS;
+        }
+        Some(arrival)
     }
 }

@@ -12,6 +12,7 @@ fn shape() -> Shape {
         gateways: 20,
         part: Part::WHOLE,
         hot_share: 0.0,
+        pattern: Pattern::Usual,
         mix: Mix::All,
     }
 }
@@ -125,4 +126,19 @@ fn the_parts_have_the_same_hot_accounts_and_burst_together() {
         (count_by(Traffic::new(shape()), hundredth), count_by(parts().flatten(), hundredth));
     let bursts: Vec<_> = whole.iter().filter(|&(_, &count)| count > 800).collect();
     assert!(!bursts.is_empty() && bursts.iter().all(|(time, _)| together[time] > 700));
+}
+
+#[test]
+fn the_other_patterns_have_no_hot_account_or_one_large_gateway_and_common_flushes() {
+    let share_of_commonest = |pattern, key: fn(&Arrival) -> u64| {
+        let mut counts = std::collections::BTreeMap::<u64, f64>::new();
+        Traffic::new(Shape { pattern, ..shape() }).for_each(|it| *counts.entry(key(&it)).or_default() += 1.0);
+        counts.values().copied().fold(0.0, f64::max) / counts.values().sum::<f64>()
+    };
+    let [usual, even] = [Pattern::Usual, Pattern::Even].map(|it| share_of_commonest(it, |it| it.account.0));
+    assert!(even < usual / 10.0, "{even} against {usual}");
+    let [usual, together] =
+        [Pattern::Usual, Pattern::Together].map(|it| share_of_commonest(it, |it| it.gateway.into()));
+    assert!(together > 2.0 * usual, "{together} against {usual}");
+    assert_eq!(share_of_commonest(Pattern::Together, |it| it.at_ns % FLUSH_EVERY_NS), 1.0);
 }
