@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use archive::{Archive, ArchiveError};
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -43,17 +42,14 @@ impl Unanswered {
 #[derive(Debug)]
 pub struct Archived {
     archive: Archive,
-    /// For a request that is found to be late on the client's thread.
-    pub runtime: Handle,
     lookups: Arc<Semaphore>,
     complaint: Complaint,
 }
 
 impl Archived {
-    pub fn new(archive: Archive, runtime: Handle) -> Self {
+    pub fn new(archive: Archive) -> Self {
         Self {
             archive: archive.with_patience(LOOKUP_TIMEOUT),
-            runtime,
             lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
             complaint: Complaint::default(),
         }

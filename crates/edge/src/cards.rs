@@ -72,7 +72,7 @@ impl Cards {
     /// The card with this number. It is without a link only if no key of the cluster leads to one.
     pub(crate) async fn find(&self, caller: &Caller, number: u64) -> Result<FoundCard, Outcome> {
         let found = self.find_with(&self.key(), caller, number).await;
-        if found == Err(Outcome::WRONG_CARD_KEY) && self.reload() {
+        if found == Err(Outcome::WRONG_CARD_KEY) && self.reload().await {
             return self.find_with(&self.key(), caller, number).await;
         }
         found
@@ -111,15 +111,19 @@ impl Cards {
     /// Has the ledger know the key, before a card is linked under it.
     pub(crate) async fn register(&self, client: &Client) -> Result<(), Outcome> {
         match self.key().register(client).await {
-            Err(Outcome::WRONG_CARD_KEY) if self.reload() => self.key().register(client).await,
+            Err(Outcome::WRONG_CARD_KEY) if self.reload().await => self.key().register(client).await,
             registered => registered,
         }
     }
 
     /// Returns whether the file could be read.
-    fn reload(&self) -> bool {
-        let loaded = tokio::task::block_in_place(|| CardKey::load(&self.file));
-        loaded.map(|key| self.state().key = Arc::new(key)).is_ok()
+    async fn reload(&self) -> bool {
+        let file = self.file.clone();
+        let Ok(Ok(key)) = tokio::task::spawn_blocking(move || CardKey::load(&file)).await else {
+            return false;
+        };
+        self.state().key = Arc::new(key);
+        true
     }
 }
 

@@ -24,6 +24,7 @@ mod order;
 mod port;
 mod share;
 mod stream;
+mod workers;
 
 use std::io;
 use std::sync::Arc;
@@ -31,7 +32,6 @@ use std::time::Duration;
 
 use archive::Archive;
 use client::{Client, Credentials};
-use tokio::runtime::Runtime;
 
 use archived::Archived;
 pub use cards::Cards;
@@ -41,14 +41,15 @@ pub use order::Order;
 pub use port::{ListenerKind, Port, PortError};
 use share::Shares;
 pub use stream::Stream;
+use workers::Workers;
 
 /// Enough for a call that has just begun: ten seconds for its body, and two for the ledger.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// An edge, with a thread for each core.
+/// An edge. Its threads run until the process ends.
 #[derive(Debug)]
 pub struct Edge {
-    runtime: Runtime,
+    workers: Workers,
     credentials: Credentials,
     cards: Option<Arc<Cards>>,
     metrics: Arc<Metrics>,
@@ -62,10 +63,10 @@ pub struct Edge {
 impl Edge {
     /// An edge that serves nothing yet.
     pub fn new(credentials: Credentials) -> io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().thread_name("edge").enable_all().build()?;
+        net::host::keep_freed_memory();
         let (metrics, closing, readiness) = Default::default();
         Ok(Self {
-            runtime,
+            workers: Workers::start()?,
             credentials,
             archive: None,
             cards: None,
@@ -79,7 +80,7 @@ impl Edge {
 
     /// Has the ports that are opened from now on answer lookups and settle late requests with `archive`.
     pub fn use_archive(&mut self, archive: Archive) {
-        self.archive = Some(Arc::new(Archived::new(archive, self.runtime.handle().clone())));
+        self.archive = Some(Arc::new(Archived::new(archive)));
     }
 
     /// Answers `/metrics`, `/healthz` and `/readyz` from now on.
@@ -111,13 +112,16 @@ impl Edge {
                 port.emptied().await;
             }
         };
-        match self.runtime.block_on(async { tokio::time::timeout(DRAIN_TIMEOUT, emptied).await }) {
+        match self
+            .workers
+            .least_busy()
+            .runtime
+            .block_on(async { tokio::time::timeout(DRAIN_TIMEOUT, emptied).await })
+        {
             Ok(()) => tracing::info!("drained: every request that was taken has been answered"),
             Err(_) => {
                 tracing::warn!("hanging up on the callers that are still busy after {DRAIN_TIMEOUT:?}")
             }
         }
-        // Dropping it would wait for each lookup in an archive that has fallen silent, whose caller has long been answered.
-        self.runtime.shutdown_background();
     }
 }

@@ -38,8 +38,8 @@ impl Readiness {
 
 pub fn serve(listener: TcpListener, edge: &Edge) -> io::Result<()> {
     let (metrics, readiness) = (Arc::clone(&edge.metrics), Arc::clone(&edge.readiness));
-    let (runtime, closing, credentials) =
-        (edge.runtime.handle().clone(), edge.closing.clone(), edge.credentials.clone());
+    let (workers, closing, credentials) =
+        (edge.workers.clone(), edge.closing.clone(), edge.credentials.clone());
     let cards = edge.cards.clone();
     let key = move || cards.as_ref().and_then(|cards| cards.fit());
     let get = move |path: &str| match path {
@@ -53,7 +53,7 @@ pub fn serve(listener: TcpListener, edge: &Edge) -> io::Result<()> {
             ),
         },
         // A restart cures nothing that is wrong with the cluster, so this asks only about the edge.
-        "/healthz" => verdict("running", (!runs_tasks(&runtime)).then_some("stuck")),
+        "/healthz" => verdict("running", (!workers.runtimes().all(runs_tasks)).then_some("stuck")),
         "/readyz" => verdict("serving", readiness.objection(&closing, key())),
         _ => Response::text(Response::NOT_FOUND, "try /metrics, /healthz or /readyz"),
     };

@@ -9,14 +9,14 @@ use client::{Client, Credentials};
 use net::{HandshakeQueue, HandshakeQueueLimits, RoleQuotas};
 use socket2::{SockRef, TcpKeepalive};
 use tls::{Dismissal, Peer, Session};
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::archived::Archived;
-use crate::caller::Caller;
+use crate::caller::{Caller, Connection};
 use crate::closing::Closing;
 use crate::metrics::Metrics;
 use crate::share::Shares;
+use crate::workers::Workers;
 use crate::{Cards, Edge, Stream, http, iso8583};
 
 const MAX_CONNECTIONS: usize = 4_096;
@@ -98,7 +98,7 @@ impl Port {
             quotas: RoleQuotas::new(capacity),
             shares: Arc::clone(&edge.shares),
             server: http::Server::new(),
-            runtime: edge.runtime.handle().clone(),
+            workers: edge.workers.clone(),
             metrics: Arc::clone(&edge.metrics),
             closing: edge.closing.clone(),
         };
@@ -157,7 +157,7 @@ struct Acceptor {
     quotas: RoleQuotas,
     shares: Arc<Shares>,
     server: http::Server,
-    runtime: Handle,
+    workers: Workers,
     metrics: Arc<Metrics>,
     closing: Closing,
 }
@@ -192,22 +192,24 @@ impl Acceptor {
             return Ok(());
         };
         let holder = session.as_ref().map_or(self.credentials.identity(), |it| it.peer().identity());
-        let caller = Caller::new(
-            self.client.clone(),
-            holder.role(),
-            self.shares.of(holder),
-            self.listener_kind,
-            Arc::clone(&self.metrics),
-        )
-        .with_name(peer.map(|peer| peer.identity().name()))
-        .with_cards(self.cards.clone())
-        .with_archive(self.archive.clone());
+        let worker = self.workers.least_busy();
+        let caller = Caller::new(Connection {
+            client: self.client.clone(),
+            worker: Arc::clone(&worker),
+            role: holder.role(),
+            share: self.shares.of(holder),
+            listener_kind: self.listener_kind,
+            metrics: Arc::clone(&self.metrics),
+            name: peer.map(|peer| peer.identity().name().into()),
+            cards: self.cards.clone(),
+            archive: self.archive.clone(),
+        });
         let dismissal = peer.map(Peer::dismissal);
         let options = SockRef::from(&socket);
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
         options.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
 
-        let _runtime = self.runtime.enter();
+        let _runtime = worker.runtime.enter();
         let (stream, listener_kind, server) =
             (Stream::new(socket, session)?, self.listener_kind, self.server.clone());
         let (metrics, closing) = (Arc::clone(&self.metrics), self.closing.clone());

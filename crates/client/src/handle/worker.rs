@@ -2,13 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use types::{Moment, Outcome, Request};
 
 use crate::{Completion, Driver, Endpoints, Error, GatewayIndex, Options, Reply, Waker};
+
+/// While requests keep coming, the thread takes them this often, and rests between. Otherwise each would cost a wake-up and a
+/// packet of its own, only to wait at the node for its slot.
+const ROUND: Duration = Duration::from_micros(200);
 
 type Callback = Box<dyn FnOnce(Reply) + Send>;
 
@@ -90,9 +94,11 @@ impl Worker {
 }
 
 fn run(mut driver: Driver<Callback>, index: GatewayIndex, jobs: &Receiver<Job>, is_served: &AtomicBool) {
+    let mut busy_until = Moment(0);
     loop {
         // Only what is there now, so that busy callers cannot keep the thread from its sockets.
-        for _ in 0..=jobs.len() {
+        let (start, waiting) = (driver.now(), jobs.len());
+        for _ in 0..=waiting {
             match jobs.try_recv() {
                 Ok(Job { head, payload, submitted, timeout, done }) => {
                     let deadline = driver.moment_of(submitted) + timeout;
@@ -103,8 +109,13 @@ fn run(mut driver: Driver<Callback>, index: GatewayIndex, jobs: &Receiver<Job>, 
                 Err(_) => break,
             }
         }
-        driver.poll(Moment(u64::MAX), |_, completion| deliver(completion)).expect("an open poll can be read");
+        let is_busy = waiting > 0 && start < mem::replace(&mut busy_until, start + 2 * ROUND);
+        let until = if is_busy { start } else { Moment(u64::MAX) };
+        driver.poll(until, |_, completion| deliver(completion)).expect("an open poll can be read");
         is_served.store(driver.gateway(index).active().is_some(), Ordering::Relaxed);
+        if is_busy {
+            thread::sleep(start + ROUND - driver.now());
+        }
     }
 }
 

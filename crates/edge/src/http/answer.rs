@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use client::{Decision, Reply};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use types::{AccountId, Currency, Kind, Outcome};
 use utoipa::ToSchema;
 
@@ -132,12 +132,18 @@ struct OpenHold {
 }
 
 /// A 64-bit integer, in a string so that JavaScript does not round it.
-#[derive(Debug, Serialize, ToSchema)]
-#[schema(pattern = "^-?[0-9]+$")]
-pub(super) struct Integer(String);
+#[derive(Debug, ToSchema)]
+#[schema(value_type = String, pattern = "^-?[0-9]+$")]
+pub(super) struct Integer(i128);
+
+impl Serialize for Integer {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(itoa::Buffer::new().format(self.0))
+    }
+}
 
 pub(super) fn integer(value: impl Into<i128>) -> Integer {
-    Integer(value.into().to_string())
+    Integer(value.into())
 }
 
 impl Answer {

@@ -47,7 +47,8 @@ fn refuse_unheeded(parts: &Parts) -> Result<(), Problem> {
     if parts.uri.query().is_some_and(|query| !query.is_empty()) {
         return Err(Problem::malformed("query", "this path takes no parameters"));
     }
-    let unheeded = UNHEEDED_HEADERS.into_iter().find(|&name| parts.headers.contains_key(name));
+    let is_sent = |name: &&str| parts.headers.keys().any(|sent| sent.as_str().eq_ignore_ascii_case(name));
+    let unheeded = UNHEEDED_HEADERS.into_iter().find(is_sent);
     unheeded.map_or(Ok(()), |name| Err(Problem::malformed(name, "this header is not supported")))
 }
 
@@ -189,6 +190,10 @@ fn is_json(content_type: &HeaderValue) -> bool {
 
 /// Reads one JSON object.
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    // Keeping track of the place is slow, and only a mistake needs it.
+    if let Ok(JsonObject(value)) = serde_json::from_slice(body) {
+        return Ok(value);
+    }
     let mut reader = serde_json::Deserializer::from_slice(body);
     let JsonObject(value) = serde_path_to_error::deserialize(&mut reader).map_err(|error| {
         let path = error.path().to_string();

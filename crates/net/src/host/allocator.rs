@@ -6,6 +6,8 @@
 
 #![allow(unsafe_code)]
 
+use std::hint::black_box;
+
 /// Call it before the process's threads are started.
 #[cfg(target_env = "gnu")]
 pub fn keep_freed_memory() {
@@ -27,21 +29,27 @@ pub fn keep_freed_memory() {
 #[cfg(not(target_env = "gnu"))]
 pub fn keep_freed_memory() {}
 
-/// Touches about this much of the calling thread's heap, so that a backlog will find it ready.
-///
-/// It asks for huge pages there. A thread's connections lie all over its heap, and in a virtual machine translating
-/// their addresses is a large part of each cache miss.
+/// Asks for huge pages in about this much of the calling thread's heap. A thread's connections lie all over its heap, and in
+/// a virtual machine translating their addresses is a large part of each cache miss.
+pub fn use_huge_pages_for_heap(mebibytes: usize) {
+    black_box(pieces_of_heap(mebibytes));
+}
+
+/// The same, and touches them, so that a backlog will find them ready.
 pub fn touch_heap(mebibytes: usize) {
+    let mut pieces = pieces_of_heap(mebibytes);
+    pieces.iter_mut().for_each(|piece| piece.resize(piece.capacity(), 1));
+    black_box(pieces);
+}
+
+fn pieces_of_heap(mebibytes: usize) -> Vec<Vec<u8>> {
     const PIECE_MEBIBYTES: usize = 16;
-    let touched_piece = |first: usize| {
-        let mut piece = Vec::<u8>::with_capacity(PIECE_MEBIBYTES.min(mebibytes - first) << 20);
+    let piece = |first: usize| {
+        let mut piece = Vec::with_capacity(PIECE_MEBIBYTES.min(mebibytes - first) << 20);
         ask_for_huge_pages(&mut piece);
-        piece.resize(piece.capacity(), 1);
         piece
     };
-    drop(std::hint::black_box(
-        (0..mebibytes).step_by(PIECE_MEBIBYTES).map(touched_piece).collect::<Vec<_>>(),
-    ));
+    (0..mebibytes).step_by(PIECE_MEBIBYTES).map(piece).collect()
 }
 
 fn ask_for_huge_pages(memory: &mut Vec<u8>) {

@@ -10,7 +10,7 @@ mod scheduling;
 mod sockets;
 mod time_slice;
 
-pub use allocator::{keep_freed_memory, touch_heap};
+pub use allocator::{keep_freed_memory, touch_heap, use_huge_pages_for_heap};
 pub use capacity::{free_disk, raise_descriptor_limit, resident_memory, usable_cores, usable_memory};
 pub use interrupts::avoid_disk_interrupts;
 pub use priority::Priority;

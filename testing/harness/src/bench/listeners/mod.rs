@@ -1,6 +1,6 @@
-//! Measures one edge: single authorizations over TLS, open loop, with every answer checked.
+//! Measures one edge: authorizations over TLS, open loop, with every answer checked.
 //!
-//! Request `n` is due at `n / rate` and belongs to connection `n % connections`. Latency runs from that time, so a
+//! Request `n` is due at `n / rate` and the connections take the calls in turn. Latency runs from that time, so a
 //! connection that falls behind counts against the edge.
 
 mod http;
@@ -20,6 +20,7 @@ use client::{Client, Credentials, Endpoints, Options, Pending, Reply, Role};
 use config::Address;
 use edge::Stream;
 pub use report::Report;
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use tls::Session;
 use tokio::time::Instant;
 use types::{AccountId, Annotations, Currency, Grid, Outcome, Position, RequestId};
@@ -52,6 +53,9 @@ pub struct Args {
     /// [default: 2000 for HTTP, which has one request in flight on each, and 16 for ISO 8583]
     #[arg(long)]
     connections: Option<NonZero<usize>>,
+    /// For HTTP: send batches of this many, and not single authorizations
+    #[arg(long, value_name = "N")]
+    batch: Option<NonZero<usize>>,
     /// Print the report as one JSON object
     #[arg(long)]
     pub json: bool,
@@ -65,6 +69,7 @@ enum Listener {
 
 /// Runs the benchmark on processes of the `clockwork` at `binary`.
 pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
+    anyhow::ensure!(args.batch.is_none() || args.listener == Listener::Http, "only HTTP has batches");
     net::host::raise_descriptor_limit();
     let parent = std::env::temp_dir();
     let layout = Layout::filling(GRID, net::host::usable_memory().min(8 << 30), &parent)?;
@@ -90,6 +95,7 @@ pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
     let sessions =
         (0..connections).map(|_| connect(&address, &gateway, &issuer)).collect::<Result<_, _>>()?;
     let pid = harness.local().pid(Process::Edge).context("the edge has ended")?;
+    leave_cores_of(pid)?;
     let spent_before = report::processor_seconds(pid)?;
     let load = tokio::runtime::Runtime::new()?.block_on(send(args, sessions, clock))?;
     let spent = report::processor_seconds(pid)? - spent_before;
@@ -97,6 +103,16 @@ pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
     let reads = sweep(clock, |account| client.balance(account))?;
     let verdict = check::check_all(&[&load, &reads], &check::Terms::new(ACCOUNTS, OPENING_BALANCE, 0))?;
     Ok(Report::new(args.rate.get(), &load, spent, &verdict))
+}
+
+/// Keeps this thread, and those that it starts, off the cores of another process, unless that leaves them fewer than it has.
+fn leave_cores_of(pid: u32) -> anyhow::Result<()> {
+    let (theirs, mut ours) = (sched_getaffinity(Pid::from_raw(pid.cast_signed()))?, sched_getaffinity(None)?);
+    (0..CpuSet::MAX_CPU).filter(|&core| theirs.is_set(core)).for_each(|core| ours.unset(core));
+    if ours.count() >= theirs.count() {
+        sched_setaffinity(None, &ours)?;
+    }
+    Ok(())
 }
 
 /// Sends a request for every account, beside the edge. The records are those of final reads.
@@ -131,15 +147,18 @@ fn connect(
 
 async fn send(args: &Args, sessions: Vec<(TcpStream, Session)>, clock: Clock) -> anyhow::Result<Vec<Record>> {
     let (rate, connections) = (u64::from(args.rate.get()), sessions.len());
+    let (count, batch) = (rate * u64::from(args.seconds.get()), args.batch.map(NonZero::get));
+    let in_a_call = batch.unwrap_or(1);
     let start_ns = clock.now() + 1_000_000_000;
     let mut tasks = tokio::task::JoinSet::new();
     for (gateway, (socket, session)) in (0..).zip(sessions) {
         let (stream, listener) = (Stream::new(socket, Some(session))?, args.listener);
-        let numbers = (u64::from(gateway)..rate * u64::from(args.seconds.get())).step_by(connections);
+        let firsts = (u64::from(gateway) * in_a_call as u64..count).step_by(connections * in_a_call);
+        let numbers = firsts.flat_map(move |first| (first..count).take(in_a_call));
         tasks.spawn(async move {
             let records = numbers.map(|it| payment(start_ns + it * 1_000_000_000 / rate, gateway)).collect();
             match listener {
-                Listener::Http => http::converse(stream, records, clock).await,
+                Listener::Http => http::converse(stream, records, batch, clock).await,
                 Listener::Iso8583 => iso8583::converse(stream, records, clock).await,
             }
         });
