@@ -3,8 +3,8 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use types::Kind;
 use types::gateway::Reason;
+use types::{Digest, Kind};
 
 use crate::holder::Holder;
 use crate::send_window::Phase;
@@ -65,8 +65,12 @@ impl Shared {
         self.counters.connections.add(1);
         self.counters.connections_ever.add(1);
         let ordinal = self.counters.connections_ever.get();
+        // Each round gives every thread one connection, but begins anywhere: gateways that start together dial their
+        // homes and their standbys in a pattern, which would leave some threads with all the busy connections.
+        let threads = self.config.threads as u64;
+        let first = Digest(0).then(&(ordinal / threads).to_le_bytes()).0 % threads;
         Ok(Admitted {
-            io_thread: ordinal as usize % self.config.threads,
+            io_thread: ((first + ordinal) % threads) as usize,
             permissions: caller.permissions,
             holder: self.holders.enter(
                 caller.holder.to_string(),
