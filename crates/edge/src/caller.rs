@@ -128,7 +128,8 @@ impl Caller {
         } else if is_beyond_share {
             sent.end(Reply::Refused(Outcome::OVERLOADED));
         } else {
-            let replies = worker.replies.clone();
+            // Boxed, or the client's thread would free a large callback, under the lock of this thread's heap.
+            let (replies, sent) = (worker.replies.clone(), Box::new(sent));
             client.submit(request, move |reply| _ = replies.send((sent, reply)));
         }
         async { reply.await.expect("the client ends every request") }

@@ -22,7 +22,7 @@ const HEAP_MEBIBYTES: usize = 32;
 pub(crate) struct Worker {
     pub runtime: Handle,
     /// It holds at most one for each request that this worker's connections have in flight.
-    pub replies: UnboundedSender<(Sent, Reply)>,
+    pub replies: UnboundedSender<(Box<Sent>, Reply)>,
 }
 
 /// The threads run until the process ends. Clones share them.

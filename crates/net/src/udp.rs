@@ -277,10 +277,10 @@ impl Departures {
         self.runs.is_empty()
     }
 
-    /// Whether waiting for more would save no call.
+    /// Whether waiting for more would save little, and hold up those that are ready.
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.runs.len() >= BATCH / 2
+        self.runs.len() >= BATCH / 4
     }
 
     /// Whether `length` more bytes would exceed what one run can hold.

@@ -38,26 +38,28 @@ impl Wakeup {
 
     /// Returns when another thread rings, `socket` is readable or `timeout` has passed, and now and then sooner.
     pub fn wait(&self, socket: Option<BorrowedFd<'_>>, timeout: Duration) {
-        self.wait_for_either([socket, None], timeout);
+        self.wait_for_any(socket, timeout);
     }
 
-    /// As [`wait`](Self::wait), for two sockets. Returns which of them may be readable.
-    pub fn wait_for_either(&self, sockets: [Option<BorrowedFd<'_>>; 2], timeout: Duration) -> [bool; 2] {
-        let mut may_be_readable = sockets.map(|socket| socket.is_some());
+    /// As [`wait`](Self::wait), for several sockets. Returns whether one may be readable.
+    pub fn wait_for_any<'a>(
+        &'a self,
+        sockets: impl IntoIterator<Item = BorrowedFd<'a>>,
+        timeout: Duration,
+    ) -> bool {
+        let watch = |socket| PollFd::from_borrowed_fd(socket, PollFlags::IN);
+        let mut watched: Vec<_> = [self.event.as_fd()].into_iter().chain(sockets).map(watch).collect();
+        // After a ring nothing is looked at, so any may be.
+        let mut may_be_readable = true;
         if self.state.swap(ASLEEP, Ordering::AcqRel) != RUNG {
-            let event = self.event.as_fd();
-            let mut watched = [Some(event), sockets[0], sockets[1]]
-                .map(|fd| PollFd::from_borrowed_fd(fd.unwrap_or(event), PollFlags::IN));
-            let count = if sockets[1].is_some() { 3 } else { 2 };
-            match poll(&mut watched[..count], Timespec::try_from(timeout).ok().as_ref()) {
+            match poll(&mut watched, Timespec::try_from(timeout).ok().as_ref()) {
                 Ok(_) | Err(Errno::INTR) => {}
                 Err(error) => panic!("a thread cannot wait for its sockets: {error}"),
             }
-            let [was_rung, first, second] = watched.map(|fd| !fd.revents().is_empty());
-            if was_rung {
-                rustix::io::read(event, &mut [0; 8]).expect("a readable eventfd can be read");
+            if !watched[0].revents().is_empty() {
+                rustix::io::read(&self.event, &mut [0; 8]).expect("a readable eventfd can be read");
             }
-            may_be_readable = [may_be_readable[0] && first, may_be_readable[1] && second];
+            may_be_readable = watched[1..].iter().any(|socket| !socket.revents().is_empty());
         }
         self.state.swap(AWAKE, Ordering::AcqRel);
         may_be_readable

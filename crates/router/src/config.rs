@@ -15,7 +15,7 @@ pub struct RouterConfig {
     pub grid: Grid,
     /// The node.
     pub me: NodeId,
-    /// How many threads share the connections, from 1 to [`MAX_IO_THREADS`](crate::MAX_IO_THREADS).
+    /// How many [`Sessions`](crate::Sessions) share the connections, and so the most threads that serve them: from 1 to [`MAX_IO_THREADS`](crate::MAX_IO_THREADS).
     pub threads: usize,
     /// The most that the unanswered requests for any one shard may [cost](types::Request::cost), over all connections.
     pub in_flight_limit: usize,

@@ -23,6 +23,8 @@ use crate::{Admitted, Path, path};
 
 /// Enough to take in what a pause has left, so that no note on a stream makes those datagrams seem lost.
 const DATAGRAM_READS_IN_AN_ITERATION: usize = 128;
+/// So many reads of streams take about as long as one batch of datagrams.
+const STREAMS_IN_A_FLUSH: usize = 16;
 /// A read takes about as long as so many bytes of messages, even if it brings none.
 const BYTES_FOR_A_READ: usize = 512;
 /// And so does each piece that is decrypted, which may have a single byte.
@@ -176,6 +178,9 @@ impl<S: Stream> Sessions<S> {
                 first_passed_over.get_or_insert(place);
             }
             place += 1;
+            if place % STREAMS_IN_A_FLUSH == 0 {
+                intake.flush();
+            }
             Ok(true)
         });
         self.connections.begin_next_visit_at(first_passed_over.unwrap_or(0));

@@ -33,19 +33,17 @@ impl Machine {
         processes > self.cores * MOST_FOR_A_CORE
     }
 
-    /// Gateways spread over all nodes, so a larger grid needs fewer on each.
+    /// The most that a router may put to work. Half the cores are left for the core thread, the disk and the kernel's work
+    /// on packets. Gateways spread over all nodes, so a larger grid needs fewer on each.
     pub(crate) fn router_threads(self, grid: Grid, me: NodeId) -> usize {
-        const ENOUGH_FOR_A_CLUSTER: usize = 8;
-        const ENOUGH_FOR_A_NODE: usize = 4;
-        if me.is_router() {
-            // Its machine is its own, but for one core for the core thread and some for the kernel's work on packets.
-            return (self.cores / 2).clamp(1, ENOUGH_FOR_A_NODE);
-        }
-        if grid.routers > 0 {
-            return 1;
-        }
-        let share = ENOUGH_FOR_A_CLUSTER.div_ceil(grid.shards.into()).min(ENOUGH_FOR_A_NODE);
-        (self.cores / 4).clamp(1, share)
+        /// So many are about half busy with all of 2,000 gateways.
+        const ENOUGH: usize = 8;
+        let share = match grid.routers {
+            0 => ENOUGH.div_ceil(grid.shards.into()),
+            _ if me.is_router() => ENOUGH,
+            _ => 1,
+        };
+        (self.cores / 2).clamp(1, share)
     }
 
     /// One thread touches about 0.5 GB of new memory each second, which is slower than a copy arrives.

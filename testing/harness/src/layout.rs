@@ -151,8 +151,8 @@ impl Layout {
 
     /// A node by itself would size its router as if it had the machine to itself, and a network with few packets.
     fn sharing_cores(self, cores: usize) -> Self {
-        /// One replica set's routers must be able to take all gateways. More threads than that only cost.
-        const CORES_FOR_A_THREAD: usize = 8;
+        /// One replica set's routers must be able to take all gateways. Until they must, half of their threads rest.
+        const CORES_FOR_A_THREAD: usize = 4;
         /// The routers then take about a sixth of the machine. With a third more they are too busy to be prompt.
         const MESSAGES_PER_S_FOR_A_CORE: usize = 16_000;
         const MOST_CORES: usize = 64;

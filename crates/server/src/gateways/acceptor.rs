@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
-use net::{HandshakeQueue, RoleQuotas, Wakeup};
+use net::{HandshakeQueue, RoleQuotas};
 use router::io::Stream;
 use router::{Admitted, Caller, Permissions};
 use rustix::process::{getpriority_process, setpriority_process};
@@ -12,15 +12,10 @@ use types::gateway::Outbox;
 use super::Common;
 use super::stream::TlsStream;
 
-/// The way to one I/O thread.
-pub struct IoThreadInbox {
-    pub arrivals: Sender<(TlsStream, Admitted)>,
-    pub wakeup: Arc<Wakeup>,
-}
-
 pub struct Acceptor {
     pub common: Arc<Common>,
-    pub inboxes: Vec<IoThreadInbox>,
+    /// By group.
+    pub arrivals: Vec<Sender<(TlsStream, Admitted)>>,
     pub quotas: RoleQuotas,
 }
 
@@ -51,10 +46,10 @@ impl Acceptor {
         match self.common.shared.admit_connection(&caller) {
             Ok(admitted) => {
                 stream.keep_until_closed(permit);
-                let inbox = &self.inboxes[admitted.io_thread];
+                let group = admitted.io_thread;
                 // This fails only when the router has closed.
-                _ = inbox.arrivals.send((stream, admitted));
-                inbox.wakeup.ring();
+                _ = self.arrivals[group].send((stream, admitted));
+                self.common.crew.ring(group);
             }
             Err(goodbye) => {
                 let mut outbox = Outbox::default();

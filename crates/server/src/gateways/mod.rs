@@ -4,12 +4,15 @@
 //! thread holds the other end, [`RouterHandle`], and never waits for a socket or a lock.
 //!
 //! ```text
-//! acceptor --> I/O threads, each with a router::Sessions == handoff ==> RouterHandle (the core thread)
-//!                stream: a TCP socket and TLS            <== handoff ==
+//! acceptor --> groups, each with a router::Sessions == handoff ==> RouterHandle (the core thread)
+//!                stream: a TCP socket and TLS       <== handoff ==
 //!                socket: UDP, for all of its connections
+//!              served by a crew of I/O threads, as many as the load needs
 //! ```
 
 mod acceptor;
+mod crew;
+mod group;
 mod handoff;
 mod io_thread;
 mod read_timer;
@@ -18,9 +21,9 @@ mod stream;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -32,11 +35,13 @@ use router::{
 use tls::Credentials;
 use types::{Moment, ShardMap};
 
-use self::acceptor::{Acceptor, IoThreadInbox};
+use self::acceptor::Acceptor;
+use self::crew::Crew;
+use self::group::{Group, Queues};
 use self::handoff::{BundleReceiver, BundleSender};
-use self::io_thread::{IoThread, Queues};
+use self::io_thread::IoThread;
 
-/// New connections that may wait for one I/O thread. More wait in the listener's backlog.
+/// New connections that may wait for one group. More wait in the listener's backlog.
 const QUEUED_ARRIVALS: usize = 256;
 /// The heap that an I/O thread prepares for its connections, in a router that is busy enough to have several.
 const BUSY_HEAP_MEBIBYTES: usize = 12;
@@ -71,6 +76,7 @@ impl Default for Limits {
 #[derive(Debug)]
 struct Common {
     shared: Arc<Shared>,
+    crew: Crew,
     origin: Instant,
     is_closed: AtomicBool,
     /// When the core next takes requests, as it last said.
@@ -116,35 +122,52 @@ pub fn open_with_limits(
     }
     let shared = Arc::new(Shared::new(config, limits.connected));
     let controller = Controller::new(Arc::clone(&shared));
-    let common =
-        Arc::new(Common { shared, origin: Instant::now(), is_closed: false.into(), intake: 0.into() });
+    let common = Arc::new(Common {
+        shared,
+        crew: Crew::new(config.threads)?,
+        origin: Instant::now(),
+        is_closed: false.into(),
+        intake: 0.into(),
+    });
     let mut sockets = bind_datagrams(listener.local_addr()?, config.threads).into_iter();
-    let (mut io_threads, mut inboxes, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut groups, mut inboxes, mut ends) = (Vec::new(), Vec::new(), Vec::new());
     for number in 0..config.threads as u8 {
         let (arrive, arrivals) = crossbeam_channel::bounded(QUEUED_ARRIVALS);
         let ((give_requests, requests), (answers, take_answers)) = (handoff::channel(), handoff::channel());
         let queues = Queues { requests: give_requests, answers: take_answers, wake_core: Arc::clone(&wake) };
-        let io_thread = IoThread::new(number, Arc::clone(&common), arrivals, queues, sockets.next())?;
-        inboxes.push(IoThreadInbox { arrivals: arrive, wakeup: io_thread.wakeup() });
-        ends.push(IoThreadChannels { requests, answers, wakeup: io_thread.wakeup() });
-        io_threads.push(io_thread);
+        groups.push(Mutex::new(Group::new(
+            number,
+            Arc::clone(&common.shared),
+            arrivals,
+            queues,
+            sockets.next(),
+        )?));
+        inboxes.push(arrive);
+        ends.push(GroupChannels { requests, answers });
     }
     let handshake_queue = HandshakeQueue::new(listener, credentials, limits.handshake_queue)?;
     let quotas = RoleQuotas::new(limits.connected.connections);
-    let acceptor = Acceptor { common: Arc::clone(&common), inboxes, quotas };
+    let acceptor = Acceptor { common: Arc::clone(&common), arrivals: inboxes, quotas };
 
     let mut router = RouterHandle {
         common,
-        io_threads: ends,
+        groups: ends,
         controller,
         wake_acceptor: handshake_queue.wakeup(),
         threads: Vec::new(),
     };
     let heap_mebibytes = if config.threads > 1 { BUSY_HEAP_MEBIBYTES } else { 0 };
-    for (number, io_thread) in io_threads.into_iter().enumerate() {
+    let groups = Arc::from(groups);
+    for number in 0..config.threads {
+        let io_thread = IoThread {
+            number,
+            common: Arc::clone(&router.common),
+            groups: Arc::clone(&groups),
+            slot: config.slot,
+        };
         router.threads.push(thread::Builder::new().name(format!("router-{number}")).spawn(move || {
             net::host::touch_heap(heap_mebibytes);
-            io_thread.run(config.slot);
+            io_thread.run();
         })?);
     }
     router
@@ -153,9 +176,9 @@ pub fn open_with_limits(
     Ok(router)
 }
 
-/// A socket for each I/O thread, or none: a router works without datagrams, at about twice the cost.
-fn bind_datagrams(address: SocketAddr, io_threads: usize) -> Vec<UdpSocket> {
-    net::udp::bind_steered(address, io_threads).unwrap_or_else(|error| {
+/// A socket for each group, or none: a router works without datagrams, at about twice the cost.
+fn bind_datagrams(address: SocketAddr, groups: usize) -> Vec<UdpSocket> {
+    net::udp::bind_steered(address, groups).unwrap_or_else(|error| {
         tracing::warn!(
             "gateways will use TCP alone, as UDP at {address} cannot be had ({error}); free that port"
         );
@@ -167,28 +190,27 @@ fn bind_datagrams(address: SocketAddr, io_threads: usize) -> Vec<UdpSocket> {
 #[derive(Debug)]
 pub struct RouterHandle {
     common: Arc<Common>,
-    io_threads: Vec<IoThreadChannels>,
+    groups: Vec<GroupChannels>,
     controller: Controller,
     wake_acceptor: Arc<Wakeup>,
     threads: Vec<JoinHandle<()>>,
 }
 
 #[derive(Debug)]
-struct IoThreadChannels {
+struct GroupChannels {
     requests: BundleReceiver<Parcel>,
     answers: BundleSender<Verdict>,
-    wakeup: Arc<Wakeup>,
 }
 
 impl RouterHandle {
     /// Passes on the requests that have been admitted. Each of their tickets must come back to `answer` exactly once.
     pub fn take_parcels(&mut self, mut sink: impl FnMut(Parcel, &[u8])) {
-        self.io_threads.iter().for_each(|io_thread| io_thread.requests.take(&mut sink));
+        self.groups.iter().for_each(|group| group.requests.take(&mut sink));
     }
 
     /// Keeps a verdict and its results for the next `flush`.
     pub fn answer(&mut self, verdict: Verdict, results: &[u8]) {
-        self.io_threads[router::io_thread_of(verdict.ticket)].answers.push(verdict, results);
+        self.groups[router::io_thread_of(verdict.ticket)].answers.push(verdict, results);
     }
 
     /// How many of those answers have had each outcome, by its number.
@@ -212,9 +234,9 @@ impl RouterHandle {
     /// This is also the core's heartbeat. Unless it is called in every slot, the router falls silent.
     pub fn flush(&mut self, serving: Option<ShardMap>) {
         let has_changed = self.controller.advance(self.common.now(), serving);
-        for io_thread in &mut self.io_threads {
-            if io_thread.answers.flush() || has_changed {
-                io_thread.wakeup.ring();
+        for (number, group) in self.groups.iter_mut().enumerate() {
+            if group.answers.flush() || has_changed {
+                self.common.crew.ring(number);
             }
         }
     }
@@ -233,7 +255,7 @@ impl RouterHandle {
 impl Drop for RouterHandle {
     fn drop(&mut self) {
         self.common.is_closed.store(true, SeqCst);
-        self.io_threads.iter().for_each(|io_thread| io_thread.wakeup.ring());
+        self.common.crew.ring_all();
         self.wake_acceptor.ring();
         for thread in self.threads.drain(..) {
             // A thread that panicked has said so already.

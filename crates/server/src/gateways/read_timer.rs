@@ -48,7 +48,9 @@ impl ReadTimer {
         self.last_input = had_input.then_some(span.start).or(self.last_input);
         self.aim = (had_input && (served.is_some() || follows_input)).then(|| {
             // The core's times move a little, which must not make one intake look like the next.
-            let earliest = served.map_or(span.end, |aim| aim + self.slot / 2).max(span.end + self.lead);
+            let next = served.map_or(span.end, |aim| aim + self.slot / 2);
+            // A flood may not take all of the time from the answers.
+            let earliest = next.max(span.end + self.lead + (span.end - span.start).saturating_sub(self.slot));
             let slot = self.slot.as_nanos() as u64;
             earliest + Duration::from_nanos((intake.0 % slot + slot - earliest.0 % slot) % slot)
         });

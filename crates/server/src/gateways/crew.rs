@@ -1,0 +1,152 @@
+//! How many of a router's I/O threads are at work.
+//!
+//! A survivor needs twice the threads that it needed before, and needs them within milliseconds. But each thread at work
+//! costs about a fourteenth of a core, since it wakes in every slot to a cold cache. So the connections are divided into as many
+//! groups as there are threads, and the first few threads share the groups. A thread that finds no rest doubles their number.
+//! It falls again when all agree that fewer would do.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use net::Wakeup;
+use types::Moment;
+
+/// The crew grows when a thread has been this busy for this long.
+const GROW_AT_PERCENT: usize = 95;
+const GROW_AFTER: Duration = Duration::from_millis(4);
+/// It shrinks when, over this long, no thread of the smaller crew would have been this busy.
+const SHRINK_BELOW_PERCENT: usize = 66;
+const SHRINK_AFTER: Duration = Duration::from_millis(50);
+
+#[derive(Debug)]
+pub struct Crew {
+    /// By thread.
+    wakeups: Vec<Wakeup>,
+    /// Group `g` is served by thread `g % size`.
+    size: AtomicUsize,
+    /// When a thread last found that fewer would not do.
+    needed_at: AtomicU64,
+}
+
+/// How busy one thread has been, since the crew got its present size.
+pub struct Timesheet {
+    size: usize,
+    to_grow: Span,
+    to_shrink: Span,
+}
+
+#[derive(Clone, Copy)]
+struct Span {
+    since: Moment,
+    busy: Duration,
+}
+
+impl Timesheet {
+    pub fn new(size: usize, now: Moment) -> Self {
+        let span = Span { since: now, busy: Duration::ZERO };
+        Self { size, to_grow: span, to_shrink: span }
+    }
+}
+
+impl Span {
+    /// Once it has lasted for `length`, returns what percentage of it was work, and begins anew.
+    fn add(&mut self, work: &Range<Moment>, length: Duration) -> Option<usize> {
+        self.busy += work.end - work.start;
+        let elapsed = Some(work.end - self.since).filter(|&elapsed| elapsed >= length)?;
+        let percent = self.busy.as_nanos() * 100 / elapsed.as_nanos();
+        *self = Self { since: work.end, busy: Duration::ZERO };
+        Some(percent as usize)
+    }
+}
+
+impl Crew {
+    /// It starts with one of the `threads` at work.
+    pub fn new(threads: usize) -> io::Result<Self> {
+        let wakeups = (0..threads).map(|_| Wakeup::new()).collect::<Result<_, _>>()?;
+        Ok(Self { wakeups, size: 1.into(), needed_at: 0.into() })
+    }
+
+    pub fn size(&self) -> usize {
+        self.size.load(SeqCst)
+    }
+
+    pub fn wakeup(&self, thread: usize) -> &Wakeup {
+        &self.wakeups[thread]
+    }
+
+    /// Wakes the thread that serves `group`. If that is just changing, the next looks at the group anyway.
+    pub fn ring(&self, group: usize) {
+        self.wakeups[group % self.size()].ring();
+    }
+
+    pub fn ring_all(&self) {
+        self.wakeups.iter().for_each(Wakeup::ring);
+    }
+
+    /// Learns that a thread has been at `work`, and changes the size if that is called for.
+    pub fn note_work(&self, timesheet: &mut Timesheet, work: Range<Moment>) {
+        let (size, groups) = (timesheet.size, self.wakeups.len());
+        if timesheet.to_grow.add(&work, GROW_AFTER) >= Some(GROW_AT_PERCENT) {
+            self.resize(size, groups.min(2 * size), work.end);
+        }
+        let Some(percent) = timesheet.to_shrink.add(&work, SHRINK_AFTER).filter(|_| size > 1) else { return };
+        let (each, then_each) = (groups.div_ceil(size), groups.div_ceil(size - 1));
+        if percent * then_each >= SHRINK_BELOW_PERCENT * each {
+            self.needed_at.store(work.end.0, Relaxed);
+        } else if work.end - Moment(self.needed_at.load(Relaxed)) > 2 * SHRINK_AFTER {
+            self.resize(size, groups.div_ceil(then_each), work.end);
+        }
+    }
+
+    fn resize(&self, from: usize, to: usize, now: Moment) {
+        self.needed_at.store(now.0, Relaxed);
+        if from != to && self.size.compare_exchange(from, to, SeqCst, SeqCst).is_ok() {
+            self.ring_all();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOT: Duration = Duration::from_millis(1);
+
+    /// The sizes that `crew` goes through in a second, each with the millisecond in which it begins, while its groups
+    /// have so many microseconds of work in each.
+    fn sizes(crew: &Crew, second: u32, micros: [u64; 8]) -> Vec<(u32, usize)> {
+        let (mut sizes, mut timesheets) = (Vec::new(), Vec::new());
+        for millis in 0..1_000 {
+            let (now, size) = (Moment(0) + SLOT * (1_000 * second + millis), crew.size());
+            if timesheets.len() != size {
+                sizes.push((millis, size));
+                timesheets = (0..size).map(|_| Timesheet::new(size, now)).collect();
+            }
+            for (thread, timesheet) in timesheets.iter_mut().enumerate() {
+                let work = Duration::from_micros(micros[thread..].iter().step_by(size).sum());
+                crew.note_work(timesheet, now..now + work.min(SLOT));
+            }
+        }
+        sizes
+    }
+
+    #[test]
+    fn it_grows_within_milliseconds_and_shrinks_step_by_step() {
+        let crew = Crew::new(8).unwrap();
+        assert_eq!(sizes(&crew, 0, [50; 8]), [(0, 1)]);
+        assert_eq!(sizes(&crew, 1, [260; 8]), [(0, 1), (4, 2), (8, 4)]);
+        assert_eq!(sizes(&crew, 2, [520; 8]), [(0, 4), (4, 8)]);
+        let falling: Vec<_> = sizes(&crew, 3, [50; 8]).into_iter().map(|(_, size)| size).collect();
+        assert_eq!(falling, [8, 4, 3, 2, 1]);
+    }
+
+    #[test]
+    fn idle_threads_do_not_give_a_busy_one_more_groups() {
+        let crew = Crew::new(8).unwrap();
+        sizes(&crew, 0, [520; 8]);
+        assert_eq!(sizes(&crew, 1, [10, 10, 10, 10, 10, 600, 10, 10]), [(0, 8)]);
+    }
+}
