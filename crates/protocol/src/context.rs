@@ -184,6 +184,7 @@ impl Context {
             grid: Grid::new(2, 1),
             me: NodeId(0),
             place: types::Place::default(),
+            own_site: types::NodeSet::EMPTY,
             has_room: true,
             settings: types::Settings::default(),
             tuning: types::Tuning::default(),

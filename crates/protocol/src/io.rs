@@ -25,6 +25,8 @@ pub struct Config {
     pub me: NodeId,
     /// Where that runs.
     pub place: Place,
+    /// The processes that were in its site when it started. There are none in a cluster without sites.
+    pub own_site: types::NodeSet,
     /// Whether that has the memory and the disk to take a lost replica's place.
     pub has_room: bool,
     /// Must equal those in the arbiter's configuration.

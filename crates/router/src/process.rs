@@ -265,7 +265,10 @@ impl Process {
         let can_serve = match self.replica() {
             Some(replica) => replica.is_serving(),
             None => {
-                self.draining_since.is_none() && !self.is_router_dormant() && self.forwarder.reaches_a_shard()
+                self.draining_since.is_none()
+                    && !self.is_router_dormant()
+                    && self.forwarder.reaches_a_shard()
+                    && !self.forwarder.is_in_sick_site()
             }
         };
         can_serve && !self.forwarder.is_starting()

@@ -178,6 +178,7 @@ fn protocol_config(
         grid: cluster.grid,
         me,
         place: cluster.place_of(me),
+        own_site: cluster.own_site.as_ref().map(|site| cluster.processes_in(site)).unwrap_or_default(),
         has_room,
         settings: cluster.settings,
         tuning: cluster.tuning,

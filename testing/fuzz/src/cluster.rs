@@ -124,6 +124,7 @@ impl Cluster {
             grid,
             me,
             place: types::Place::of_its_own(me),
+            own_site: types::NodeSet::EMPTY,
             has_room: false,
             settings,
             tuning: self.tuning,

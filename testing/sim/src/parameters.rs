@@ -46,6 +46,8 @@ pub enum Profile {
     BadSpare,
     /// Up to f machines fail in any way and stay so, amid false alarms, and the rest must serve. It runs only when it is named.
     LastingFaults,
+    /// Sites are 2 to 70 ms apart. After false alarms and sickness one is lost, and the rest must serve. It runs only when it is named.
+    Sites,
     /// Partitions come and go, and f voters come back with old or empty disks behind one. It runs only when it is named.
     OldArbiter,
     /// Amid false alarms and power cuts, f machines lose their feeds again and again. It runs only when it is named.
@@ -216,6 +218,9 @@ impl Parameters {
             parameters.add_spares(rng);
         }
         parameters.add_voters(rng);
+        if profile == Profile::Sites {
+            parameters.add_sites(rng);
+        }
         parameters
     }
 
@@ -277,6 +282,7 @@ impl Profile {
                 | Self::OneShard
                 | Self::Changes
                 | Self::Divergence
+                | Self::Sites
                 | Self::Large
                 | Self::Huge
                 | Self::StalePeer

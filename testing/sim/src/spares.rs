@@ -71,6 +71,7 @@ impl Profile {
             Self::Destruction
                 | Self::Replacement
                 | Self::BadSpare
+                | Self::Sites
                 | Self::LastingFaults
                 | Self::OldArbiter
                 | Self::LostFeed

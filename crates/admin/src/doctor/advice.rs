@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use protocol::Timing;
 use serde::Serialize;
 use types::Tuning;
 
@@ -31,6 +32,8 @@ pub struct Baseline {
     pub mtu: Option<usize>,
     /// Whether the host is for a router on its own, which syncs nothing.
     pub is_router: bool,
+    /// Whether it is for a spare, which closes no slots.
+    pub is_spare: bool,
 }
 
 /// The settings that suit one host.
@@ -59,7 +62,7 @@ impl Advice {
         let (slot_micros, why_slot) = choose_slot(findings, baseline);
         let (silence_micros, why_silence) = choose_silence(findings, baseline);
         let slots = |slot| silence_micros.div_ceil(slot).max(u64::from(baseline.tuning.loss_bound) + 1);
-        let (skew_bound_micros, why_skew) = choose_skew_bound(findings);
+        let (skew_bound_micros, why_skew) = choose_skew_bound(findings, baseline);
         let mut advice = Self {
             slot_micros,
             crash_after: slots(slot_micros),
@@ -143,12 +146,15 @@ fn choose_silence(findings: &Findings, baseline: &Baseline) -> (u64, String) {
 
 /// A clock is read across a link, and nobody can tell how a round trip divides between its two directions. So a slot clock
 /// may be half a round trip from the one that it follows, and two of them a whole one from each other.
-fn choose_skew_bound(findings: &Findings) -> (u64, String) {
+///
+/// A spare may be far away, and its distance must not be added to every answer.
+fn choose_skew_bound(findings: &Findings, baseline: &Baseline) -> (u64, String) {
     let usual = u64::from(Tuning::default().skew_bound_micros);
-    let round_trips = findings.links.iter().filter_map(|link| Some(link.traffic?.round_trip.p50_micros));
+    let links = findings.links.iter().filter(|link| !baseline.is_spare && !link.is_to_spare());
+    let round_trips = links.filter_map(|link| Some(link.traffic?.round_trip.p50_micros));
     let longest = round_trips.max();
     let bound = longest.unwrap_or(0).next_multiple_of(100).max(usual);
-    let cause = longest.map_or("no link was measured".into(), |longest| {
+    let cause = longest.map_or("no link between slot clocks was measured".into(), |longest| {
         format!("clocks may differ by a round trip, and the longest usually takes {}", millis(longest))
     });
     (
@@ -161,7 +167,7 @@ fn skew_warning(advised: u64, baseline: &Baseline) -> Option<String> {
     let present = u64::from(baseline.tuning.skew_bound_micros);
     let harm = if present < advised {
         "positions on different shards may not follow real time"
-    } else if present > MARGIN * advised {
+    } else if present > MARGIN * advised && !baseline.is_spare {
         "every answer waits longer than these links need"
     } else {
         return None;
@@ -223,7 +229,12 @@ fn link_warnings(link: &LinkFindings, baseline: &Baseline) -> Vec<String> {
         }];
     };
     let assumed_mtu = baseline.mtu.or(link.route_mtu).filter(|&assumed| assumed > traffic.mtu);
+    // The distance between sites was chosen, so only what comes on top of it is a defect.
+    let distance = baseline.tuning.min_sites.map_or(0, |_| traffic.round_trip.p50_micros);
     let warnings = [
+        (Duration::from_micros(distance) > Timing::LONGEST_ROUND_TRIP).then(|| {
+ format!("A round trip to {name} takes {}. Sites may be at most {:?} apart.", millis(distance), Timing::LONGEST_ROUND_TRIP)
+ }),
         assumed_mtu.map(|assumed| {
             format!("A node would send {name} packets of {assumed} bytes, which do not arrive. Set mtu = {}.", traffic.mtu)
         }),
@@ -234,7 +245,7 @@ fn link_warnings(link: &LinkFindings, baseline: &Baseline) -> Vec<String> {
                 traffic.longest_loss
             )
         }),
-        (traffic.round_trip.p99_micros > SLOW_MICROS).then(|| {
+        (traffic.round_trip.p99_micros > distance + SLOW_MICROS).then(|| {
             format!(
                 "One round trip to {name} in a hundred takes over {}, and every answer waits for one.",
                 millis(traffic.round_trip.p99_micros)
@@ -281,6 +292,7 @@ mod tests {
             tuning: Tuning::default(),
             mtu: None,
             is_router: false,
+            is_spare: false,
         };
         set(&mut baseline);
         Advice::new(&findings, &baseline)
@@ -315,6 +327,27 @@ mod tests {
         assert!(matches!(&far.warnings[..], [only] if only.contains("may not follow real time")), "{far:?}");
         let wide = advise_with(|baseline| baseline.tuning.skew_bound_micros = 2_000, |_, _| {});
         assert!(matches!(&wide.warnings[..], [only] if only.contains("Make it 500")), "{wide:?}");
+    }
+
+    #[test]
+    fn a_distant_spare_does_not_widen_the_skew_bound() {
+        let far = Spread { p50_micros: 70_000, p99_micros: 71_000, max_micros: 72_000 };
+        let of_node = advise_with(
+            |baseline| baseline.tuning.min_sites = Some(2),
+            |findings, near| {
+                let traffic = Some(Traffic { round_trip: far, ..*near });
+                findings.links.push(LinkFindings {
+                    name: "spare0".into(),
+                    route_mtu: None,
+                    traffic,
+                    is_heard: true,
+                });
+            },
+        );
+        assert_eq!((of_node.skew_bound_micros, of_node.warnings), (500, vec![]));
+        let of_spare =
+            advise_with(|baseline| baseline.is_spare = true, |_, traffic| traffic.round_trip = far);
+        assert_eq!(of_spare.skew_bound_micros, 500);
     }
 
     #[test]

@@ -33,6 +33,13 @@ pub struct LinkFindings {
     pub is_heard: bool,
 }
 
+impl LinkFindings {
+    /// Whether it leads to a spare, for which no answer waits and whose slot clock nobody follows.
+    pub(crate) fn is_to_spare(&self) -> bool {
+        self.name.starts_with(tls::Role::Spare.name())
+    }
+}
+
 /// What passed over a link.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Traffic {

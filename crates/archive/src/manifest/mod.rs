@@ -5,6 +5,8 @@
 
 mod earlier;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use client::feed::{Change, Progress};
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -89,6 +91,9 @@ pub struct Member {
     pub last_commit: u64,
     /// The time of that by its own clock, which decides nothing.
     pub seen: UnixTime,
+    /// The shards that it cannot reach.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unreached: BTreeSet<ShardId>,
 }
 
 /// What the archive has of one shard.
@@ -233,9 +238,24 @@ impl Manifest {
         entry.extent.times.1 < self.horizon
     }
 
-    /// The shards of the archiver at this `rank` among the archivers.
-    pub fn shards_of(&self, rank: usize) -> impl Iterator<Item = ShardId> + use<> {
-        (rank..self.tracks.len()).step_by(self.archivers.len()).map(|index| ShardId(index as u16))
+    /// The shards of the archiver at this `rank` among the archivers. They are dealt out in turn, and one that its archiver
+    /// cannot reach passes to the next that can.
+    pub fn shards_of(&self, rank: usize) -> impl Iterator<Item = ShardId> {
+        let count = self.archivers.len();
+        (0..self.tracks.len() as u16).map(ShardId).filter(move |shard| {
+            let in_turn = (0..count).map(|step| (shard.index() + step) % count);
+            in_turn.min_by_key(|&it| self.archivers[it].unreached.contains(shard)) == Some(rank)
+        })
+    }
+
+    /// Notes the shards that the archiver at this `rank` cannot reach, and ends the term if that moves any.
+    pub fn set_unreached(&mut self, rank: usize, unreached: BTreeSet<ShardId>) {
+        let division = |it: &Self| {
+            Vec::from_iter((0..it.archivers.len()).map(|rank| Vec::from_iter(it.shards_of(rank))))
+        };
+        let before = division(self);
+        self.archivers[rank].unreached = unreached;
+        self.term += u64::from(division(self) != before);
     }
 }
 

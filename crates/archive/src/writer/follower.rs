@@ -84,6 +84,11 @@ pub fn follow(
         let (contact, sources, has_ended) = (contact.clone(), sources.clone(), ending.0.clone());
         move || contact.keep(&sources, &has_ended)
     });
+    spawn({
+        let (contact, writer, sources, has_ended) =
+            (contact.clone(), writer.clone(), sources.clone(), ending.0.clone());
+        move || contact.find_unreached(&writer, &sources, &has_ended)
+    });
     let follower = Follower { writer, sources, options, is_stopped, end, contact };
     let followed = follower.follow(cluster).and_then(|()| follower.finish(&notices));
     if followed.is_err() {

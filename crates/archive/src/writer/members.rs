@@ -3,7 +3,7 @@
 //! Each commits at least every second or two, and takes off the list any other whose last commit stays the same for [`SILENCE`] by its own clock.
 //! Being wrong about that is harmless: the other's next commit fails, as the term has changed, and it joins again.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fs, process, thread};
 
 use client::feed::Sources;
-use types::{ClusterId, UnixTime};
+use types::{ClusterId, ShardId, UnixTime};
 
 use super::Writer;
 use super::work::Work;
@@ -30,7 +30,15 @@ impl Writer {
     pub(super) fn join(&self, cluster: ClusterId) -> Result<()> {
         let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned();
         let (id, pid) = (self.id, process::id());
-        let member = Member { id, host, pid, pid_space: pid_space(), last_commit: 0, seen: UnixTime(0) };
+        let member = Member {
+            id,
+            host,
+            pid,
+            pid_space: pid_space(),
+            last_commit: 0,
+            seen: UnixTime(0),
+            unreached: BTreeSet::new(),
+        };
         let join = |manifest: &mut Manifest| {
             if manifest.cluster != cluster {
                 return Err(ArchiveError::OtherCluster(manifest.cluster));
@@ -83,6 +91,7 @@ impl Work<'_> {
             self.remove_member(|it| {
                 it.id != writer.id && (silent.contains(&it.last_commit) || has_ended(it))
             })?;
+            self.tell_unreached(contact)?;
             if writer.committed_at.lock().unwrap().elapsed() >= BETWEEN_HEARTBEATS {
                 self.commit(|_| Ok(true))?;
             }
@@ -93,6 +102,15 @@ impl Work<'_> {
                 return error;
             }
         }
+    }
+
+    fn tell_unreached(&self, contact: &Contact) -> Result<bool> {
+        let unreached = contact.unreached.lock().unwrap().clone();
+        self.commit(|manifest| {
+            let rank =
+                self.writer.rank_in(manifest).filter(|&it| manifest.archivers[it].unreached != unreached);
+            Ok(rank.map(|rank| manifest.set_unreached(rank, unreached.clone())).is_some())
+        })
     }
 
     fn remove_member(&self, is_gone: impl Fn(&Member) -> bool) -> Result<()> {
@@ -123,16 +141,38 @@ fn has_ended(member: &Member) -> bool {
         && member.pid_space == pid_space()
 }
 
-/// When any shard last answered this archiver. One that reaches the archive and not the cluster must not keep its shards.
-pub(super) struct Contact(Mutex<Instant>);
+/// Which shards answer this archiver. It must not keep those that do not, as another archiver may reach them.
+pub(super) struct Contact {
+    /// When any shard last answered.
+    answered_at: Mutex<Instant>,
+    unreached: Mutex<BTreeSet<ShardId>>,
+}
 
 impl Contact {
     pub fn new() -> Self {
-        Self(Mutex::new(Instant::now()))
+        Self { answered_at: Mutex::new(Instant::now()), unreached: Mutex::default() }
     }
 
     pub fn is_cut_off(&self) -> bool {
-        self.0.lock().unwrap().elapsed() >= CUT_OFF
+        self.answered_at.lock().unwrap().elapsed() >= CUT_OFF
+    }
+
+    /// Asks each shard whose archive stands still, and each that failed to answer last time, until the archiver `has_ended`.
+    pub fn find_unreached(&self, writer: &Writer, sources: &Sources, has_ended: &AtomicBool) {
+        let sources = sources.clone().with_patience(Duration::ZERO);
+        while !has_ended.load(Ordering::Relaxed) {
+            let before = writer.head();
+            thread::sleep(CUT_OFF);
+            let after = writer.head();
+            for shard in sources.shards().take_while(|_| !has_ended.load(Ordering::Relaxed)) {
+                let stands_still = before.tracks.get(shard.index()) == after.tracks.get(shard.index());
+                if stands_still || self.unreached.lock().unwrap().contains(&shard) {
+                    let answers = sources.lineage(shard).is_ok();
+                    let mut unreached = self.unreached.lock().unwrap();
+                    _ = if answers { unreached.remove(&shard) } else { unreached.insert(shard) };
+                }
+            }
+        }
     }
 
     /// Asks one shard for as long as it answers, and then the next, until the archiver `has_ended`.
@@ -141,7 +181,7 @@ impl Contact {
             (Vec::from_iter(sources.shards()), sources.clone().with_patience(Duration::ZERO));
         for &shard in shards.iter().cycle().take_while(|_| !has_ended.load(Ordering::Relaxed)) {
             while !has_ended.load(Ordering::Relaxed) && sources.lineage(shard).is_ok() {
-                *self.0.lock().unwrap() = Instant::now();
+                *self.answered_at.lock().unwrap() = Instant::now();
                 thread::sleep(BETWEEN_FLUSHES);
             }
             thread::sleep(BETWEEN_REFRESHES);
@@ -162,6 +202,7 @@ mod tests {
             pid_space: None,
             last_commit,
             seen: UnixTime(0),
+            unreached: BTreeSet::new(),
         };
         let (mut watch, start) = (Watch::default(), Instant::now());
         assert_eq!(watch.silent(&[member(1, 10), member(2, 11)], start), [0; 0]);

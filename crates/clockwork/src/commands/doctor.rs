@@ -65,7 +65,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     }
     let findings = Examination { folder: &folder, address, peers, timeout, length }.run()?;
     let is_router = place.is_some_and(|(_, process)| process.is_router());
-    let advice = Advice::new(&findings, &Baseline { is_router, ..baseline(cluster.as_ref()) });
+    let is_spare = place.is_some_and(|(_, process)| process.is_spare());
+    let advice = Advice::new(&findings, &Baseline { is_router, is_spare, ..baseline(cluster.as_ref()) });
     if args.json {
         say!("{}", json!({ "findings": findings, "advice": advice }));
     } else {
@@ -125,6 +126,7 @@ fn baseline(cluster: Option<&Cluster>) -> Baseline {
         tuning,
         mtu: None,
         is_router: false,
+        is_spare: false,
     };
     let Some(cluster) = cluster else { return usual };
     let (present_slot, tuning, mtu) = (cluster.settings.slot(), cluster.tuning, cluster.mtu);

@@ -28,6 +28,7 @@ mod procedures;
 mod requests;
 mod routers;
 mod shipping;
+mod sites;
 mod spares;
 mod support;
 mod voters;

@@ -107,6 +107,7 @@ pub struct Node {
     told_view: ShardView,
     /// As of the last tick.
     id_room: Option<types::IdRoom>,
+    sick_replica: Option<ReplicaId>,
     senders: senders::Senders,
     local_replies: VecDeque<(u64, Reply)>,
     peers: Peers,
@@ -199,6 +200,7 @@ impl Node {
             new_attempts: Vec::new(),
             told_view: ShardView::default(),
             id_room: None,
+            sick_replica: None,
             senders: Default::default(),
             local_replies: VecDeque::new(),
             peers: Peers::default(),

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use types::ReplicaId;
+
 use super::Node;
+use crate::membership::failure_detector::Evidence;
 use crate::membership::path_health::Verdict;
 use crate::recovery::join::Sources;
 
@@ -12,6 +15,28 @@ impl Node {
         self.cx.set_round_trip(self.round_trip());
         let is_disk_late = self.shard_state.copy().is_some_and(|copy| copy.log().disk_is_late(&self.cx));
         self.peers.judge_paths(&self.cx, is_disk_late);
+        self.sick_replica = self.replica_of_sick_site().filter(|_| self.hears_router_of_own_site());
+    }
+
+    /// One that is kept out for its poor path, and whose site has no member.
+    fn replica_of_sick_site(&self) -> Option<ReplicaId> {
+        let configuration = self.configuration.as_ref()?;
+        let evidence = Evidence { configuration, peers: &self.peers, own: &self.report };
+        let has_member = |zone| {
+            configuration
+                .members
+                .keys()
+                .any(|it| configuration.places.get(it).is_some_and(|it| it.zone == zone))
+        };
+        let mut sick = evidence.sick_joiners(&self.cx).replicas().iter();
+        sick.find(|&it| self.peers.heard(it).is_some_and(|it| !has_member(it.report.place.zone)))
+    }
+
+    fn hears_router_of_own_site(&self) -> bool {
+        let (cx, routers) = (&self.cx, self.cx.config.own_site & self.cx.grid().router_ids());
+        // An idle router goes through all the nodes in turn.
+        let lately = cx.timing.hung + cx.timing.ping_spacing * cx.grid().size() as u32;
+        routers.iter().filter_map(|it| self.routers.get(&it)).any(|it| cx.since(it.heard_at) < lately)
     }
 
     /// Leaves out the `sources` to which the path is poor, unless they are the only ones. A stream waits long for each lost packet.

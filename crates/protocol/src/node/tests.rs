@@ -26,6 +26,7 @@ fn started_with(me: NodeId, tuning: Tuning) -> Node {
         grid: Grid::new(2, 1),
         me,
         place: types::Place::default(),
+        own_site: types::NodeSet::EMPTY,
         has_room: true,
         settings: Settings::default(),
         tuning,

@@ -340,6 +340,7 @@ mod tests {
         let shard_map = Some(ShardMap::new(HashKey::new([u8::MAX; 16]), u16::MAX));
         let top_senders = TopSenders::decode(&mut Reader::new(&[u8::MAX; 256])).ok();
         let view = Some(ShardView {
+            sick: Some(ReplicaId(u8::MAX)),
             epoch: Epoch(most),
             members: report.hears.replicas(),
             replacements: (report.hears.filter(ReplicaId::is_home), report.hears.replicas()),

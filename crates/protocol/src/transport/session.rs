@@ -138,6 +138,8 @@ pub struct ShardView {
     pub is_member: bool,
     /// Whether routers should send it new requests.
     pub is_serving: bool,
+    /// A replica whose site the shard has left for being sick, if the routers of this one's site can take over.
+    pub sick: Option<types::ReplicaId>,
     /// Which shard has each account, once it has seen a configuration.
     pub shard_map: Option<ShardMap>,
     /// How much space its ledger has for new IDs, unless that is plenty.

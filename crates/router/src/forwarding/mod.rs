@@ -41,6 +41,8 @@ pub struct ForwarderConfig {
     pub grid: Grid,
     /// The process that the router runs in: a node, or a router of its own.
     pub me: NodeId,
+    /// As in [`protocol::Config`].
+    pub own_site: NodeSet,
     /// What all processes share.
     pub settings: Settings,
     /// Its own choices.
@@ -53,8 +55,9 @@ pub struct ForwarderConfig {
 
 impl From<&protocol::Config> for ForwarderConfig {
     fn from(config: &protocol::Config) -> Self {
-        let &protocol::Config { grid, me, settings, tuning, receive_buffer_bytes, seed, .. } = config;
-        Self { grid, me, settings, tuning, receive_buffer_bytes, seed: !seed }
+        let &protocol::Config { grid, me, own_site, settings, tuning, receive_buffer_bytes, seed, .. } =
+            config;
+        Self { grid, me, own_site, settings, tuning, receive_buffer_bytes, seed: !seed }
     }
 }
 
@@ -440,6 +443,12 @@ impl Forwarder {
         self.shard_map.is_some() && self.routes.iter().any(is_open)
     }
 
+    /// Whether every shard has left its site for being sick. No two sites can be left by all, so some routers always stay.
+    pub fn is_in_sick_site(&self) -> bool {
+        self.cx.config.tuning.min_sites.is_some()
+            && self.routes.iter().all(|route| route.has_left_own_site(&self.cx))
+    }
+
     /// Whether it is an entry point that is still opening its routes. Gateways would be refused for the last of them.
     pub fn is_starting(&self) -> bool {
         self.is_starting
@@ -485,7 +494,15 @@ mod tests {
     fn forwarder(me: NodeId) -> Forwarder {
         let (settings, tuning) = (Settings { shards: GRID.shards, ..Settings::default() }, Tuning::default());
         Forwarder::new(
-            ForwarderConfig { grid: GRID, me, settings, tuning, receive_buffer_bytes: 1 << 20, seed: 1 },
+            ForwarderConfig {
+                grid: GRID,
+                me,
+                own_site: NodeSet::EMPTY,
+                settings,
+                tuning,
+                receive_buffer_bytes: 1 << 20,
+                seed: 1,
+            },
             at(0),
         )
     }

@@ -1,6 +1,6 @@
 //! A router's dealings with one shard: which replica gets the next batch, and when an attempt is given up.
 //!
-//! A router prefers one replica set, so that the shards' replicas share the routers evenly. It learns the members from
+//! A router prefers its own site, or else one replica set, so that the shards' replicas share the routers evenly. It learns the members from
 //! the replicas themselves, which tell it of a new epoch at once.
 //!
 //! Every replica that it knows of may have been replaced. So while none serves, it also *probes* the spares that could
@@ -265,7 +265,7 @@ impl Route {
             (
                 cx.awake < target.avoided_until,
                 !target.is_local(),
-                target.distance(cx),
+                !cx.config.own_site.contains(target.node),
                 (index + count - home % count) % count,
             )
         })
@@ -274,6 +274,12 @@ impl Route {
     /// How long a datagram takes to the replicas that are in use.
     pub fn delay(&self) -> Option<Duration> {
         self.targets.iter().filter(|target| target.has_unanswered()).find_map(Target::delay)
+    }
+
+    /// Whether the shard has left this router's site for being sick.
+    pub fn has_left_own_site(&self, cx: &Context) -> bool {
+        let sick = self.choice(cx).and_then(|index| self.targets[index].view.sick);
+        self.targets.iter().any(|it| Some(it.id) == sick && cx.config.own_site.contains(it.node))
     }
 
     pub fn longest_round_trip(&self) -> Duration {

@@ -92,11 +92,6 @@ impl Target {
         self.session.as_ref()?.delay()
     }
 
-    /// The round trip in whole milliseconds, if the cluster has sites. Within a site that is none.
-    pub fn distance(&self, cx: &Context) -> Option<u128> {
-        cx.config.tuning.min_sites.map(|_| self.delay().map_or(u128::MAX, |way| (way * 2).as_millis()))
-    }
-
     /// Makes an attempt. If this is the local replica, the caller hands it the batch that is returned.
     pub fn attempt(&mut self, cx: &mut Context, mut pending: Pending) -> &protocol::Batch {
         pending.batch.attempt = cx.next_attempt();

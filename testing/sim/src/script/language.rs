@@ -289,6 +289,8 @@ pub enum Condition {
     Stuck { node: String },
     /// The node is a member, and says that it cannot serve.
     Stalled { node: String },
+    /// The router sends its gateways elsewhere.
+    Withdrawn { router: String },
     /// The joiner has chosen this node to fetch from.
     Fetching { joiner: String, source: String },
     /// The node says that its disk is hung.

@@ -398,6 +398,7 @@ impl<'a> Player<'a> {
             Condition::Answers => world.unfinished_errands() == 0,
             Condition::Stuck { node } => status(node).is_some_and(|status| status.stuck.is_some()),
             Condition::Stalled { node } => status(node).is_some_and(|status| status.state == State::Stalled),
+            Condition::Withdrawn { router } => !self.named(router).iter().any(|it| world.serves_gateways(it)),
             Condition::Fetching { joiner, source } => {
                 status(joiner).and_then(|it| it.progress?.source).map(NodeSet::only)
                     == Some(self.named(source))

@@ -126,6 +126,10 @@ impl World {
         }
     }
 
+    pub fn serves_gateways(&self, process: NodeId) -> bool {
+        self.hosts[process].process.as_ref().is_some_and(|it| it.core.is_serving())
+    }
+
     pub fn disk_trouble(&mut self, node: NodeId) -> &mut DiskTrouble {
         &mut self.hosts[node].trouble
     }

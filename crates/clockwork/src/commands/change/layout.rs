@@ -70,21 +70,26 @@ pub struct NewHost {
 
 #[derive(Debug, clap::Args)]
 pub struct NewSite {
-    /// The site of the new hosts, in a cluster with sites
-    #[arg(long)]
-    site: Option<String>,
+    /// In a cluster with sites: the site of the new hosts, or one for each of them
+    #[arg(long, value_name = "SITE,...", value_delimiter = ',')]
+    site: Vec<String>,
 }
 
 impl NewSite {
-    pub fn place(&self, process: &str, draft: Draft) -> Draft {
-        let key = format!("{}.site", config::table_of(process));
-        draft.with(self.site.as_deref().map(|it| Override::new(&key, toml::Value::from(it))).as_slice())
+    /// Puts the processes with these `names` in their sites.
+    pub fn place(&self, names: impl IntoIterator<Item = String>, draft: Draft) -> anyhow::Result<Draft> {
+        let (names, sites) = (Vec::from_iter(names), &self.site);
+        ensure!(sites.len() <= 1 || sites.len() == names.len(), "give --site one site, or one for each host");
+        let key = |(name, site): (&String, &String)| {
+            Override::new(&format!("{}.site", config::table_of(name)), toml::Value::from(&**site))
+        };
+        Ok(draft.with(&Vec::from_iter(names.iter().zip(sites.iter().cycle()).map(key))))
     }
 }
 
 impl NewHost {
     /// The old `machine` and `zone` say nothing of the new host.
-    pub fn place(&self, cluster: &Cluster, process: &str, draft: Draft) -> Draft {
+    pub fn place(&self, cluster: &Cluster, process: &str, draft: Draft) -> anyhow::Result<Draft> {
         let there = cluster.processes().filter(|it| it.frames.host() == self.host);
         // The process itself is among them if only its ports change.
         let neighbour = there.max_by_key(|it| (it.name == process, it.machine.is_some()));
@@ -94,7 +99,7 @@ impl NewHost {
                 Some(Override::new(&key, format_args!("{:?}", name.as_ref()?)))
             });
         let draft = draft.with_place_like(process, neighbour.map(|it| &*it.name));
-        self.site.place(process, draft.with(&given.collect::<Vec<_>>()))
+        self.site.place([process.to_owned()], draft.with(&given.collect::<Vec<_>>()))
     }
 }
 
@@ -135,8 +140,9 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     let moved = NodeSet::only(process);
     let addresses = addresses_on([&*args.host.host], args.port)?;
     let draft = || {
-        Draft::read(path)
-            .map(|draft| args.host.place(&before, &args.node, draft).with_node(&args.node, &addresses[0]))
+        anyhow::Ok(
+            args.host.place(&before, &args.node, Draft::read(path)?)?.with_node(&args.node, &addresses[0]),
+        )
     };
     draft()?.check(path)?;
     let mut successor = None;
@@ -232,17 +238,20 @@ fn add(
     let Grid { replicas, shards, routers, spares } = before.grid;
     ensure!(hosts.len() == usize::from(shards), "a replica has {shards} nodes; give --hosts one for each");
     ensure!(
-        site.site.is_some() != before.sites().is_empty(),
+        site.site.is_empty() == before.sites().is_empty(),
         "give --site if the cluster has sites, and only then"
     );
     let grid = config::grid(replicas + 1, shards, routers.into(), spares.into())?;
     let added = grid.nodes() - before.grid.nodes();
-    let mut draft = with_replicas(file, &before, grid.replicas)?;
+    let mut draft =
+        site.place(added.iter().map(|it| grid.name(it)), with_replicas(file, &before, grid.replicas)?)?;
     for (node, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), port)?) {
         let (name, peer) = (grid.name(node), grid.name(grid.node(ReplicaId(0), grid.shard_of(node))));
-        draft = site.place(&name, draft.with_node(&name, &addresses).with_folder_like(&name, &peer));
+        draft = draft.with_node(&name, &addresses).with_folder_like(&name, &peer);
     }
-    draft.check(&file.path).with_context(|| {
+    // A layout that is wrong for the sites gets its own advice, when it is written.
+    let any_layout = before.tuning.min_sites.map(|_| Override::new("stops_with_site", true));
+    draft.clone().with(any_layout.as_slice()).check(&file.path).with_context(|| {
         format!(
             "the fixed settings do not allow {} replicas; restore a backup into a new cluster",
             grid.replicas

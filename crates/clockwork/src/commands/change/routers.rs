@@ -62,9 +62,9 @@ fn add(AddArgs { cluster: file, hosts, site, port, output_mode }: &AddArgs) -> a
     let routers = config::grid(replicas, shards, usize::from(routers) + hosts.len(), 0)?.routers;
     let grid = Grid { routers, ..before.grid };
     let added = grid.router_ids() - before.grid.router_ids();
-    let mut draft = Draft::read(&file.path)?;
+    let mut draft = site.place(added.iter().map(|it| grid.name(it)), Draft::read(&file.path)?)?;
     for (router, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), *port)?) {
-        draft = site.place(&grid.name(router), draft.with_node(&grid.name(router), &addresses));
+        draft = draft.with_node(&grid.name(router), &addresses);
     }
     let after = write(&draft, file, *output_mode)?;
     let issued = issue(&after, added, *output_mode)?;

@@ -106,7 +106,7 @@ impl PlaceArgs {
         let host = &*self.host.host;
         let addresses = addresses_on([host], self.port.unwrap_or_else(|| first_free_port(cluster, host)))?;
         let draft = Draft::read(&self.cluster.path)?.with_voter(number, &for_voter(&addresses[0]));
-        Ok(self.host.place(cluster, &config::voter_name(number), draft))
+        self.host.place(cluster, &config::voter_name(number), draft)
     }
 
     fn finish(&self, draft: &Draft, number: u8) -> anyhow::Result<()> {

@@ -94,6 +94,7 @@ fn a_reply_that_was_on_its_way_when_the_node_testified_is_discarded() {
         grid: GRID,
         me: NodeId(0),
         place: types::Place::default(),
+        own_site: types::NodeSet::EMPTY,
         has_room: true,
         settings: Settings::default(),
         tuning: Tuning::default(),

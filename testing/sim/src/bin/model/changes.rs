@@ -26,6 +26,7 @@ use self::bounds::{Bounds, name, names};
 use self::process::{Known, Node, Process, Role};
 use crate::model::SHARD;
 
+pub const TWO_SITES: &str = "no epoch answers from one site alone (Rule 22)";
 pub const ANSWERS_STAND: &str = "no epoch begins short of an answer, unless its loss was accepted";
 pub const WHOLE_NEEDS_NO_LEASE: &str = "a whole shard lists no folder that has lost its place";
 pub const NO_FORK: &str = "no epoch answers after a later one has";
@@ -197,6 +198,7 @@ impl Changes {
         let consent =
             Consent { shard: SHARD, epoch: configuration.epoch, keep_through: proposer.end()?.slot };
         let view = View {
+            spans_sites: !self.bounds.site.is_empty(),
             overdue: overdue - of_use,
             lost: (world.given_up & configuration.listed()).without(by) - of_use,
             loss_accepted: accepts_loss.then_some(consent),
@@ -322,9 +324,10 @@ impl Changes {
         }
     }
 
-    /// Beyond f failed disks a cold start may take an old one for the truth.
+    /// Beyond f failed disks, or those of one site, a cold start may take an old one for the truth.
     fn answers_stand(&self, world: &World) -> bool {
-        let failures = (world.lost | world.old).len();
+        let failed = world.lost | world.old;
+        let failures = if failed.iter().all(|it| self.bounds.site.contains(&it)) { 0 } else { failed.len() };
         let is_beyond = self.bounds.files.iter().any(|it| failures >= it.replicas.into());
         let (stored, Some((end, last))) = (&world.stored, &world.answered) else { return true };
         let is_excused = stored.ended.iter().any(|it| it.epoch >= last.epoch && it.loss.is_some());
@@ -410,6 +413,11 @@ impl Model for Changes {
                 !stored.is_whole() || (stored.outside_replicas - stored.roster(most_sets)).is_empty()
             }),
             Property::always(NO_FORK, |_, world: &World| !world.has_forked),
+            Property::always(TWO_SITES, |model: &Self, world: &World| {
+                !has_answered(world, |it| {
+                    it.members.keys().all(|it| model.bounds.site.contains(&it.as_replica()))
+                })
+            }),
             Property::always(ANSWERS_STAND, Self::answers_stand),
             Property::sometimes("an added process answers", |model: &Self, world: &World| {
                 has_answered(world, |it| it.members.keys().any(|&member| !model.bounds.files[0].has(member)))

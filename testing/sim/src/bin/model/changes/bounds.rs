@@ -46,6 +46,8 @@ pub struct Bounds {
     pub has_stranger: bool,
     /// Two processes that share a machine.
     pub pair: Option<(ReplicaId, ReplicaId)>,
+    /// Processes that share a site, if the cluster has sites. Each of the others has one of its own.
+    pub site: &'static [ReplicaId],
     /// The last epoch. A run begins in epoch 1, with every replica a member.
     pub epochs: u8,
     /// How often a process starts again.
@@ -69,6 +71,7 @@ impl Bounds {
             files,
             has_stranger: false,
             pair: None,
+            site: &[],
             epochs: 3,
             restarts: 0,
             losses: 0,
@@ -93,7 +96,8 @@ impl Bounds {
     pub fn place(&self, node: ReplicaId) -> Place {
         let machine = |process| self.pair.filter(|pair| pair.1 == process).map_or(process, |pair| pair.0);
         let own = machine(node.as_replica());
-        Place { machine: own.0.into(), host: own.0.into(), zone: own.0.into() }
+        let zone = if self.site.contains(&own) { self.site[0] } else { own };
+        Place { machine: own.0.into(), host: own.0.into(), zone: zone.0.into() }
     }
 }
 
@@ -116,6 +120,8 @@ impl fmt::Display for Bounds {
         let options = [
             self.has_stranger.then(|| "another shard's node".to_owned()),
             self.pair.map(|(first, second)| format!("{} beside {}", name(second), name(first))),
+            (!self.site.is_empty())
+                .then(|| format!("a site of {}", names(self.site.iter().copied().collect()))),
             self.replaces.then(|| "replacement".to_owned()),
             self.gives_up.then(|| "give-up".to_owned()),
             self.accepts_loss.then(|| "accept-loss".to_owned()),

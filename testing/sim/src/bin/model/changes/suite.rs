@@ -29,8 +29,18 @@ const WALKED_FILES: [&[File]; 14] = [
     &[file(3, 1), file(2, 1), file(3, 1)],
 ];
 
+/// A site has a replica and a spare, and may lose both disks.
+pub const SITE_IS_LOST: Bounds = Bounds {
+    site: &[REPLICA_1, SPARE_0],
+    restarts: 2,
+    losses: 2,
+    accepts_loss: false,
+    ..Bounds::least(TWO_SPARES)
+};
+
 /// Those for which every run is tried.
-pub const SEARCHED: [Bounds; 7] = [
+pub const SEARCHED: [Bounds; 8] = [
+    SITE_IS_LOST,
     Bounds { epochs: 4, ..Bounds::least(SPARE_ADDED) },
     Bounds { epochs: 4, ..Bounds::least(SPARE_REMOVED) },
     Bounds::least(REPLICA_ADDED),
@@ -42,7 +52,14 @@ pub const SEARCHED: [Bounds; 7] = [
 
 /// Those that are only walked through.
 pub fn walked() -> impl Iterator<Item = Bounds> {
-    WALKED_FILES.into_iter().flat_map(faults)
+    let sites = [(TWO_SPARES, SITE_IS_LOST.site), (THREE_REPLICAS, &[REPLICA_1, SPARE_0, SPARE_1])];
+    let sites = sites.map(|(files, site)| Bounds {
+        site,
+        losses: site.len() as u8,
+        accepts_loss: false,
+        ..Bounds::deep(files)
+    });
+    WALKED_FILES.into_iter().flat_map(faults).chain(sites)
 }
 
 /// An accepted loss excuses any lost answer, so the first of these do without one.

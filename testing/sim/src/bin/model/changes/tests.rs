@@ -4,7 +4,7 @@ use types::planted::Bug;
 
 use super::bounds::Bounds;
 use super::suite::*;
-use super::{ANSWERS_STAND, Changes, NO_FORK};
+use super::{ANSWERS_STAND, Changes, NO_FORK, TWO_SITES};
 use crate::search::search;
 use crate::tests::{MOST_WALKS, assert_kept, broken_promise};
 use crate::walk::walk;
@@ -34,6 +34,7 @@ fn mistakes_with_leases_and_cold_starts_are_caught() {
     for (bug, bounds, promise) in [
         (Bug::AnswerWithoutLease, loss, NO_FORK),
         (Bug::AnswerBeforeFence, loss, NO_FORK),
+        (Bug::CopiesShareSite, SITE_IS_LOST, TWO_SITES),
         (Bug::LossFromAnyFolder, loss, NO_FORK),
         (Bug::ColdStartFromAnyDisk, Bounds { old_disks: 1, accepts_loss: false, ..loss }, ANSWERS_STAND),
     ] {

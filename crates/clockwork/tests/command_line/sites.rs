@@ -1,0 +1,80 @@
+//! Layouts with sites, and processes that reach only a part of a cluster.
+
+use config::{Cluster, Draft, Override};
+use harness::Layout;
+use harness::rig::Harness;
+use types::{Grid, NodeId, NodeSet};
+
+use crate::support::{Background, CommandLine, clockwork, eventually};
+
+const NODES: &str = "init --no-archive --no-configuration --hosts 127.0.1.1,127.0.2.1";
+const THREE_SITES: &str =
+    "--spares 127.0.3.1 --site east=127.0.1.1 --site west=127.0.2.1 --site north=127.0.3.1";
+const TWO_SITES: &str =
+    "--spares 127.0.1.2,127.0.2.2 --site east=127.0.1.1,127.0.1.2 --site west=127.0.2.1,127.0.2.2";
+
+#[test]
+fn init_refuses_a_layout_that_the_loss_of_one_site_would_stop() {
+    let init = |more: &str| clockwork(tempfile::tempdir().unwrap().path(), &format!("{NODES} {more}"));
+    init(THREE_SITES).exits(0).says("without any one site").says("synced in two sites");
+    init(&THREE_SITES.replace(" --site north=127.0.3.1", "")).fails_with("spare0 is in none");
+    init(&format!("{THREE_SITES},127.0.1.1")).fails_with("127.0.1.1 twice");
+    init(&format!("{THREE_SITES},127.0.3.2 --routers 127.0.3.1,127.0.3.2"))
+        .fails_with("north would leave no router");
+    init("--spares 127.0.3.1 --site east=127.0.1.1,127.0.2.1 --site north=127.0.3.1 --accept-weaker stops-with-site")
+        .fails_with("losing site east would lose answers");
+
+    init(&format!("{TWO_SITES} --site north=127.0.3.1")).fails_with("a spare in a third site");
+    let weaker = format!("{TWO_SITES} --accept-weaker copies-share-site");
+    init(&format!("{weaker} --site north=127.0.3.1")).exits(0).says("may be in one site only");
+    init(&weaker).fails_with("east would leave no quorum");
+    init(&format!("{weaker},stops-with-site")).exits(0).says("They stop if site east is lost");
+}
+
+#[test]
+fn a_later_change_is_refused_in_the_same_way() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |line: &str| clockwork(folder.path(), line);
+    run(&format!("{NODES} {THREE_SITES}")).exits(0);
+    run("move spare0 --host 127.0.1.2 --site east").fails_with("for lack of a second site");
+    run("move spare0 --host 127.0.3.2").fails_with("give it a `site`");
+    run("voter add --host 127.0.2.2 --site west").fails_with("west would leave no quorum");
+    run("routers add --hosts 127.0.1.2,127.0.1.3 --site east").fails_with("east would leave no router");
+    run("routers add --hosts 127.0.1.2,127.0.2.2 --site east,west").exits(0);
+
+    let seen_from =
+        |site: &str| Cluster::load(&folder.path().join("cluster.toml")).unwrap().seen_from(Some(site.into()));
+    let near = seen_from("west").unwrap().follow_gateways()().near;
+    assert_eq!(near, NodeSet::only(NodeId(1)).with(NodeId::router(1)));
+    assert!(seen_from("south").unwrap_err().to_string().contains("has east, north, west"));
+}
+
+#[test]
+fn archivers_swap_the_shards_that_they_cannot_reach() {
+    let harness = Harness::started(&Layout::small(Grid::new(1, 2)).with_feed());
+    harness.run("archive --to out --until-now").exits(0);
+    // Each has a file that leads it to the wrong node for one shard. The newer archiver is dealt the first shard.
+    let mut archivers = [("r0s1", NodeId(0)), ("r0s0", NodeId(1))].map(|(name, other)| {
+        let file = harness.path().join(format!("without-{name}.toml"));
+        std::fs::copy(harness.local().file(), &file).unwrap();
+        let wrong = Override::new(
+            &format!("nodes.{name}.admin"),
+            harness.cluster().node(other).metrics.to_string().replace("127.0.0.1", "localhost"),
+        );
+        Draft::read(&file).unwrap().with(&[wrong]).write(&file).unwrap();
+        let mut archiver =
+            Background::start(harness.path(), &format!("archive --to out --cluster without-{name}.toml"));
+        archiver.wait_for("archiving the feed of shards");
+        archiver
+    });
+    for account in 1..=16 {
+        harness.decide(&format!("open --account {account} --balance 1")).exits(0);
+    }
+    archivers[1].wait_for("archiving the feed of shards [1]");
+    for account in 1..=16 {
+        eventually("the archive to have every account", || {
+            let ran = clockwork(harness.path(), &format!("lookup --archive out --account {account} --json"));
+            (ran.code == Some(0) && ran.json()["changes"][0]["amount"] == 1).then_some(())
+        });
+    }
+}
