@@ -347,6 +347,53 @@ tests:
               summary: "No spare stands by for shard 0, so the next failure stops it"
               runbook: docs/runbook.md#clockworknospareleft
 
+  - name: fires for a site that has all the copies, a voter too many, or the last router
+    interval: 15s
+    input_series:
+      - series: clockwork_site_vital{job="clockwork", instance="a", site="east", shard="0", harm="lose answers"}
+        values: 1x80
+      - series: clockwork_voter_quorum{job="clockwork", instance="v0"}
+        values: 3x80
+      - series: clockwork_site_info{job="clockwork", instance="v0", site="east", role="voter"}
+        values: 1x80
+      - series: clockwork_site_info{job="clockwork", instance="v1", site="west", role="voter"}
+        values: 1x80
+      - series: clockwork_site_info{job="clockwork", instance="v2", site="north", role="voter"}
+        values: 1x80
+      - series: clockwork_site_info{job="clockwork", instance="v3", site="north", role="voter"}
+        values: 1x80
+      - series: clockwork_site_info{job="clockwork", instance="r0", site="east", role="router"}
+        values: 1x80
+      - series: clockwork_site_info{job="clockwork", instance="r1", site="west", role="router"}
+        values: 1x80
+      - series: clockwork_ready{job="clockwork", instance="r1"}
+        values: 1x80
+      - series: clockwork_path_poor{job="clockwork", instance="a", peer="r1s0"}
+        values: 1x80
+    alert_rule_test:
+      - alertname: ClockworkSiteVital
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, site: east, harm: lose answers, severity: critical }
+            exp_annotations:
+              summary: Losing site east would now lose answers
+              runbook: docs/runbook.md#clockworksitevital
+          - exp_labels: { job: clockwork, site: north, harm: stop payments, severity: critical }
+            exp_annotations:
+              summary: Losing site north would now stop payments
+              runbook: docs/runbook.md#clockworksitevital
+          - exp_labels: { job: clockwork, site: west, harm: stop payments, severity: critical }
+            exp_annotations:
+              summary: Losing site west would now stop payments
+              runbook: docs/runbook.md#clockworksitevital
+      - alertname: ClockworkPathPoor
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, peer: r1s0, severity: warning }
+            exp_annotations:
+              summary: The path between a and r1s0 is poor
+              runbook: docs/runbook.md#clockworkpathpoor
+
   - name: fires for a witness that is nearly full
     interval: 15s
     input_series:

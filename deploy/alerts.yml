@@ -123,6 +123,30 @@ groups:
           summary: "Shard {{ $labels.shard }} has given up a replica, so its older state has a copy fewer"
           runbook: docs/runbook.md#clockworkreplicalost
 
+      - alert: ClockworkSiteVital
+        # A shard needs the site, or too few voters run elsewhere, or no router serves elsewhere.
+        expr: |
+          max by (job, site, harm) (clockwork_site_vital) or label_replace(
+            count by (job) (clockwork_site_info{role="voter"})
+              - on (job) group_right count by (job, site) (clockwork_site_info{role="voter"})
+              < on (job) group_left max by (job) (clockwork_voter_quorum)
+            or count by (job, site) (clockwork_site_info{role="router"} and on (job, instance) clockwork_ready == 1)
+              == on (job) group_left count by (job) (clockwork_site_info{role="router"} and on (job, instance) clockwork_ready == 1),
+            "harm", "stop payments", "", "")
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Losing site {{ $labels.site }} would now {{ $labels.harm }}"
+          runbook: docs/runbook.md#clockworksitevital
+
+      - alert: ClockworkPathPoor
+        expr: clockwork_path_poor == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The path between {{ $labels.instance }} and {{ $labels.peer }} is poor"
+          runbook: docs/runbook.md#clockworkpathpoor
+
       - alert: ClockworkNoSpareLeft
         expr: >
           (min by (job, shard) (clockwork_shard_standbys and on (job, instance) clockwork_ready == 1)

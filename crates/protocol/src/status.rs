@@ -68,6 +68,11 @@ pub struct Status {
     pub contradictor: Option<crate::Contradictor>,
     /// How far the farthest slot clock, of a peer or a voter of another shard, is ahead of its own (or behind, if negative).
     pub skew_nanos: i64,
+    /// The round trip that its timeouts allow for: to its farthest peer, or to a quorum of the voters.
+    pub round_trip: std::time::Duration,
+    /// The peers to which its paths are poor.
+    #[serde(with = "types::node_list")]
+    pub poor_paths: NodeSet,
     /// Why the others should do without it, if they can.
     #[serde(default, deserialize_with = "tagged::or_default")]
     pub unhealthy: Option<Unhealthy>,

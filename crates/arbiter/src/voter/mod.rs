@@ -63,9 +63,11 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
     });
     let (followed, seat, own) = (cluster.clone(), store.seat(), credentials.clone());
     thread::spawn(move || run_steward(&followed, seat, own, &is_surveyed));
-    let shards = cluster.grid.shards;
+    let follower = std::sync::Mutex::new(cluster.follow());
     thread::spawn(move || {
-        net::http::serve(metrics, move |path| monitor::get(path, &store, shards, &credentials))
+        net::http::serve(metrics, move |path| {
+            monitor::get(path, &store, follower.lock().expect("a look does not panic").look(), &credentials)
+        })
     });
 
     let ending = end.recv().expect("the port is served for ever")?;

@@ -2,17 +2,18 @@
 
 use std::time::UNIX_EPOCH;
 
+use config::Cluster;
 use net::http::Response;
 use net::metrics::Exposition;
 use tls::Credentials;
 
 use super::Store;
 
-/// Answers a `GET` in a cluster with so many `shards`.
-pub(super) fn get(path: &str, store: &Store, shards: u16, credentials: &Credentials) -> Response {
+/// Answers a `GET` for a voter of `cluster`.
+pub(super) fn get(path: &str, store: &Store, cluster: &Cluster, credentials: &Credentials) -> Response {
     let summaries = store.summaries();
     // Each shard has a chain, and so has the cluster.
-    let chains = summaries.len().max(usize::from(shards) + 1);
+    let chains = summaries.len().max(usize::from(cluster.grid.shards) + 1);
     let named = summaries.iter().filter(|it| it.is_named).count();
     match path {
         "/metrics" => {
@@ -25,6 +26,15 @@ pub(super) fn get(path: &str, store: &Store, shards: u16, credentials: &Credenti
                 named,
             );
             page.counter("voter_syncs", "How often the voter has synced its log", store.syncs());
+            page.gauge(
+                "voter_quorum",
+                "How many voters of the cluster file make a majority",
+                cluster.voters.len() / 2 + 1,
+            );
+            page.gauges("site_info", "The site of this process, in a cluster with sites");
+            if let Some(site) = &cluster.own_site {
+                page.sample(&[("site", site), ("role", "voter")], 1);
+            }
             let expires =
                 credentials.certificate().expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
             page.gauge(

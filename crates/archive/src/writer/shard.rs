@@ -235,7 +235,8 @@ impl ShardFollower {
         self.writer.commit(self.term, |manifest| {
             // The shard's own archiver must begin again from the new track.
             let rank = self.writer.rank_in(manifest).ok_or(ArchiveError::Overtaken)?;
-            manifest.term += u64::from(!manifest.shards_of(rank).any(|own| own == shard));
+            let is_own = manifest.shards_of(rank).any(|own| own == shard);
+            manifest.term += u64::from(!is_own);
             let track = manifest.tracks.get_mut(shard.index()).filter(|track| **track == before);
             *track.ok_or(ArchiveError::Overtaken)? = after;
             if let Some((kept, resumed)) = given_up {

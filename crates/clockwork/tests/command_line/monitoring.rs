@@ -81,6 +81,26 @@ fn the_metrics_follow_payments_and_a_failover() {
 }
 
 #[test]
+fn the_metrics_and_status_name_the_sites_that_cannot_be_lost() {
+    let layout =
+        Layout::small(Grid { spares: 1, ..PAIR }).with_sites(Some(std::time::Duration::from_millis(2)));
+    let mut harness = Harness::started(&layout);
+    let wait_for_vital = |harness: &Harness, expected: &[&str]| {
+        crate::support::status_when(harness.path(), "those sites to be vital", |status| {
+            let vital =
+                status["sites"].as_array().unwrap().iter().filter(|it| it["loss_stops_payments"] == true);
+            status["serving"] == true && vital.map(|it| &it["name"]).eq(expected)
+        })
+    };
+    wait_for_vital(&harness, &[]);
+    eventually("the round trip", || (metric(&harness, R0S0, "round_trip_seconds") >= 0.002).then_some(()));
+    harness.kill("spare0");
+    wait_for_vital(&harness, &["site0", "site1"]);
+    let line = r#"clockwork_site_vital{site="site1",shard="0",harm="stop payments"} 1"#;
+    eventually(line, || get(&harness, R0S0, "/metrics").filter(|page| page.1.contains(line)));
+}
+
+#[test]
 fn the_metrics_show_a_fault_of_the_disk_until_it_is_cleared() {
     let harness = Harness::serving();
     harness.run("fault disk r0s0 slow --micros 1").exits(0);

@@ -8,7 +8,7 @@ use super::{CatchUp, LocalCopy, Node, Role, ShardState};
 use crate::membership::failure_detector::Evidence;
 use crate::ordering::replica::Replica;
 use crate::ordering::witness::Witness;
-use crate::transport::datagram::{Report, Standing};
+use crate::transport::datagram::{Report, Standing, Verdict};
 use crate::{Event, Heard, Now, Progress, Stage, State, Status, Unhealthy};
 
 impl Node {
@@ -248,6 +248,8 @@ impl Node {
             lead_nanos: self.lead_over_wall_clock(now),
             contradictor: self.contradictor,
             skew_nanos: self.worst_skew(now),
+            round_trip: self.round_trip(),
+            poor_paths: processes(self.peers.with_path(..=Verdict::Poor)),
             unhealthy: self.report.unhealthy,
             holdup: self.holdups.current,
             stuck: self.reconfiguration.stuck(),

@@ -1,5 +1,6 @@
 //! Which processes serve a shard, as its configuration or one of its members tells it.
 
+use config::{Cluster, ShardLayout, SiteRisk};
 use protocol::Status;
 use types::{Configuration, Epoch, Grid, NodeSet, ReplicaSet};
 
@@ -25,6 +26,20 @@ pub struct Lineup {
 }
 
 impl Lineup {
+    /// The sites that a shard cannot do without just now, by the `status` of a replica that is a member.
+    pub fn site_risks(cluster: &Cluster, status: &Status) -> Vec<SiteRisk> {
+        let &Status { shard, members, roster, recruits, hears, standbys, .. } = status;
+        let known = cluster.grid.with_disks();
+        let [members, replicas, standbys] =
+            [members, (roster - recruits) & hears, standbys].map(|it| it & known);
+        let applies = cluster.tuning.min_sites.is_some() && status.state == protocol::State::Serving;
+        if applies {
+            cluster.risks_to_shard(ShardLayout { shard, members, replicas, standbys })
+        } else {
+            Vec::new()
+        }
+    }
+
     /// What the arbiter's configuration says.
     pub fn recorded(configuration: &Configuration, grid: Grid) -> Self {
         let processes = |ids: ReplicaSet| grid.nodes_of(configuration.shard, ids);

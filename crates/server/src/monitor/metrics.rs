@@ -19,8 +19,8 @@ const STATES: [State; 6] =
 /// All that the metrics are made from.
 pub(super) struct Subject<'a> {
     pub(super) cluster: &'a Cluster,
-    /// As the cluster file has them now, since the first may have been added while this process ran.
-    pub(super) spares: u16,
+    /// As its file is now, since processes may have been added or moved while this one ran.
+    pub(super) latest: &'a Cluster,
     pub(super) me: NodeId,
     pub(super) report: &'a ProcessReport,
     pub(super) disk_fault: DiskFault,
@@ -37,6 +37,7 @@ impl Subject<'_> {
         self.core_thread(&mut page);
         self.router(&mut page);
         self.datagrams(&mut page);
+        super::sites::render(self.latest, self.me, self.report.status.as_ref(), &mut page);
         if let Some(status) = &self.report.status {
             self.membership(status, &mut page);
             self.copies(status, &mut page);
@@ -121,7 +122,7 @@ impl Subject<'_> {
     fn copies(&self, status: &Status, page: &mut Exposition) {
         let (grid, lineup, shard) = (self.cluster.grid, Lineup::known_to(status), status.shard.0.to_string());
         page.gauge("min_copies", "On how many machines every answer is synced", lineup.min_copies);
-        page.gauge("spares", "How many spares the cluster should have", self.spares);
+        page.gauge("spares", "How many spares the cluster should have", self.latest.grid.spares);
         let lost = (lineup.lost()
             | (status.overdue - lineup.recruits).filter(|_| lineup.recruits.is_empty()))
         .filter(|_| !lineup.is_whole);

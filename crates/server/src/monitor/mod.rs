@@ -7,6 +7,7 @@ mod arbiter_probe;
 mod latest_report;
 mod metrics;
 mod page;
+mod sites;
 
 use std::net::TcpListener;
 
@@ -82,7 +83,7 @@ impl Monitor {
     fn metrics(&self, report: &ProcessReport) -> Response {
         let subject = Subject {
             cluster: &self.cluster,
-            spares: self.directory.grid().spares,
+            latest: &self.directory.cluster(),
             me: self.me,
             report,
             disk_fault: self.disk_faults.as_ref().map_or(DiskFault::None, DiskFaults::get),

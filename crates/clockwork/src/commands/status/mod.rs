@@ -5,6 +5,7 @@ mod archivers;
 mod copies;
 mod edges;
 mod extremes;
+mod sites;
 mod voters;
 
 use std::collections::BTreeMap;
@@ -190,6 +191,7 @@ impl<'a> Overview<'a> {
             "nodes": nodes,
             "routers": routers,
             "spares": spares,
+            "sites": self.sites_to_json(),
             "voters": self.voters_to_json(),
             "edges": self.edges.iter().map(Edge::to_json).collect::<Vec<_>>(),
             "archivers": self.archiving.as_ref().map(Archiving::to_json).unwrap_or_default(),
@@ -336,6 +338,7 @@ impl<'a> Overview<'a> {
         };
         notes.extend(self.lacks_router().then(|| "no router serves, so no gateway is served".into()));
         notes.extend(self.notes_on_voters());
+        notes.extend(self.notes_on_sites());
         notes.extend(self.notes_on_copies());
         for (node, report) in self.nodes.iter().chain(&self.spares).chain(&self.routers) {
             let named = |remark| format!("{}: {remark}", self.cluster.grid.name(*node));
