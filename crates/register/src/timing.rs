@@ -12,6 +12,13 @@ pub const LEAST_BACKOFF: Duration = Duration::from_millis(2);
 /// The doubling ends here, so that a call has several tries.
 pub const MOST_BACKOFF: Duration = Duration::from_millis(100);
 
+/// On top of that it waits for about this many round trips to its quorum, of which a rival's round takes two. A call has as many
+/// more.
+pub const BACKOFF_ROUND_TRIPS: u32 = 4;
+
+/// A step that takes longer than this has met a pause or a slow disk, as no voter may be further away.
+pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(100);
+
 /// How often a steward asks every voter what it has.
 pub const SURVEY_EVERY: Duration = Duration::from_secs(1);
 

@@ -36,7 +36,7 @@ fn a_later_change_is_refused_in_the_same_way() {
     let folder = tempfile::tempdir().unwrap();
     let run = |line: &str| clockwork(folder.path(), line);
     run(&format!("{NODES} {THREE_SITES}")).exits(0);
-    run("move spare0 --host 127.0.1.2 --site east").fails_with("for lack of a second site");
+    run("move spare0 --host 127.0.1.2 --site east").fails_with("east would stop shard 0");
     run("move spare0 --host 127.0.3.2").fails_with("give it a `site`");
     run("voter add --host 127.0.2.2 --site west").fails_with("west would leave no quorum");
     run("routers add --hosts 127.0.1.2,127.0.1.3 --site east").fails_with("east would leave no router");

@@ -150,7 +150,7 @@ mod tests {
     #[test]
     fn a_hundredth_lost_is_good_and_a_twentieth_is_poor_until_long_after() {
         let (cx, path) = (&mut with_sites(), &mut PathHealth::default());
-        assert_eq!(run(cx, path, 750, 100), Verdict::Unproven);
+        assert_eq!(run(cx, path, 750, 100), Verdict::Clean);
         assert_eq!(run(cx, path, 250, 100), Verdict::Good);
         assert_eq!(run(cx, path, 500, 20), Verdict::Failing);
         assert_eq!(run(cx, path, 9_000, 100), Verdict::Poor);

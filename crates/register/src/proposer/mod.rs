@@ -20,7 +20,7 @@ use types::{Digest, Incarnation, MachineTime, Moment};
 
 use crate::quorum::{is_quorum, most_tolerance};
 use crate::record::everybody;
-use crate::timing::{LEAST_BACKOFF, MOST_BACKOFF, RESEND};
+use crate::timing::{BACKOFF_ROUND_TRIPS, LEAST_BACKOFF, LONGEST_ROUND_TRIP, MOST_BACKOFF, RESEND};
 use crate::{Answer, Ask, Ballot, Chain, Peer, Rank, Record, Reply, Request, Seat, Tag, VoterId};
 
 /// Makes the calls of one process on one chain, one at a time.
@@ -37,6 +37,8 @@ pub struct Proposer {
     /// The highest counter of a ballot that it has used or met.
     counter: u64,
     steps: u64,
+    /// How long the last two steps took to get their quorums.
+    step_times: [Option<Duration>; 2],
     running: Option<Running>,
     requests: VecDeque<(Peer, Request)>,
     outcome: Option<Outcome>,
@@ -69,6 +71,7 @@ impl Proposer {
             heard: BTreeMap::new(),
             counter: 0,
             steps: 0,
+            step_times: [None; 2],
             running: None,
             requests: VecDeque::new(),
             outcome: None,
@@ -102,7 +105,7 @@ impl Proposer {
         let running = Running {
             call,
             first_step: self.steps + 1,
-            gives_up_at: now + self.timeout,
+            gives_up_at: now + self.timeout + self.time_for_distance(),
             clocks: BTreeMap::new(),
             setbacks: 0,
             has_met_pending: false,
@@ -209,6 +212,7 @@ impl Proposer {
     fn begin_step(&mut self, now: Moment, mut running: Running, ask: Ask) {
         self.steps += 1;
         running.round.advance(ask, self.steps);
+        running.round.asked_at = now;
         self.send(now, &mut running.round);
         self.running = Some(running);
     }
@@ -284,15 +288,22 @@ impl Proposer {
     fn give_way(&self, now: Moment, running: &mut Running) {
         if running.round.retry_at.is_none() {
             let doubled = LEAST_BACKOFF.saturating_mul(2u32.saturating_pow(running.setbacks));
-            let span = doubled.max(now - running.round.began).min(MOST_BACKOFF);
+            let span = doubled.max(now - running.round.began).min(MOST_BACKOFF) + self.time_for_distance();
             let luck = self.random() as u8;
             running.round.retry_at = Some(now + span / 2 + span * u32::from(luck) / 256);
             running.setbacks += 1;
         }
     }
 
+    /// Without this, rivals with distant voters would each begin again before any round could end.
+    fn time_for_distance(&self) -> Duration {
+        let round_trip = self.step_times.into_iter().flatten().min().unwrap_or_default();
+        round_trip.min(LONGEST_ROUND_TRIP).saturating_sub(LEAST_BACKOFF) * BACKOFF_ROUND_TRIPS
+    }
+
     /// Goes on from a step that has its quorum.
     fn conclude(&mut self, now: Moment, mut running: Running) {
+        self.step_times = [Some(now - running.round.asked_at), self.step_times[0]];
         let next = match running.round.ask.clone() {
             Ask::Accept(_, record) => return self.announce(now, running, record),
             // Rule V5: whatever may have been chosen is finished first.

@@ -14,6 +14,8 @@ pub(super) struct Round {
     /// The number in the tags of those requests.
     pub step: u64,
     pub began: Moment,
+    /// When its present step did.
+    pub asked_at: Moment,
     pub resend_at: Moment,
     /// When to give it up, if something has shown that it may not end.
     pub retry_at: Option<Moment>,
@@ -32,6 +34,7 @@ impl Round {
             ask: Ask::Read,
             step: 0,
             began: now,
+            asked_at: now,
             resend_at: now,
             retry_at: None,
             accepted: None,

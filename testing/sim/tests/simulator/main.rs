@@ -49,6 +49,11 @@ fn every_shard_decides_while_f_faults_last() {
 }
 
 #[test]
+fn the_other_sites_serve_without_one_that_is_lost() {
+    demand_scenario_passes(Profile::Sites, 0..12);
+}
+
+#[test]
 fn voters_that_go_back_behind_a_partition_forget_no_answer() {
     demand_scenario_passes(Profile::OldArbiter, 0..20);
 }
