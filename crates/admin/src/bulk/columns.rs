@@ -12,7 +12,7 @@ pub(crate) struct Columns {
 }
 
 /// A line, read as a header.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Header {
     /// As the file spells them.
     names: Vec<String>,

@@ -2,8 +2,10 @@
 
 mod columns;
 mod history;
+mod lanes;
 mod late;
 mod observer;
+mod read_ahead;
 mod records;
 mod sender;
 mod source;
@@ -11,8 +13,10 @@ mod source;
 pub(crate) use columns::Columns;
 pub use history::again_if_outrun;
 pub(crate) use history::{Branches, History};
+pub use lanes::Lanes;
 pub(crate) use late::{deliver, patiently};
 pub use observer::{Observer, Pass};
+pub(crate) use read_ahead::{CHUNKS_AHEAD, read_ahead};
 pub use records::Line;
 pub(crate) use records::{ROUNDED, Records};
 pub use sender::Sender;

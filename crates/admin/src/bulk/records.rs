@@ -3,12 +3,11 @@
 //! The header decides how the file is read: it is the first line that has the required columns, by any of the separators. No column
 //! needs a line break, and a stray quote would hide the rows behind it in one field, so a row is always one line.
 
-use std::io::{BufRead, BufReader, Chain, Cursor, Read};
+use std::io::{BufRead, BufReader, Chain, Cursor, Empty, Read};
 use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
 use csv_core::{ReadRecordResult, ReaderBuilder, Terminator};
-use types::Digest;
 
 use super::columns::{Columns, Header};
 
@@ -17,6 +16,7 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 const HEAD_BYTES: u64 = 64 << 10;
 const HEAD_LINES: usize = 32;
 const MOST_ROW_BYTES: u64 = 1 << 20;
+const CHUNK_LINES: u64 = 2_048;
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// What is wrong with a field that [is rounded](Records::rounded_among).
@@ -116,11 +116,40 @@ impl<R: Read> Records<R> {
         Ok(None)
     }
 
-    fn read_line(&mut self) -> anyhow::Result<bool> {
-        self.text.clear();
+    /// Takes the next 2,048 lines, or fewer if they are long, for another thread to read.
+    pub fn take_chunk(&mut self) -> anyhow::Result<Option<Records<Empty>>> {
+        let (line, mut text) = (self.line, Vec::new());
+        while self.line.0 < line.0 + CHUNK_LINES
+            && text.len() < BUFFER_BYTES
+            && self.append_line(&mut text)? > 0
+        {}
+        Ok((!text.is_empty()).then(|| Records {
+            input: BufReader::new(Cursor::new(text).chain(std::io::empty())),
+            ending: self.ending,
+            line,
+            text: Vec::new(),
+            fields: Fields::new(self.fields.separator),
+            bytes_read: 0,
+            header: self.header.clone(),
+            header_text: self.header_text.clone(),
+            remarks: Vec::new(),
+        }))
+    }
+
+    /// Returns how many bytes the next line has, with its ending.
+    fn append_line(&mut self, text: &mut Vec<u8>) -> anyhow::Result<u64> {
         self.line.0 += 1;
-        let read = self.input.by_ref().take(MOST_ROW_BYTES).read_until(self.ending, &mut self.text);
+        let read = self.input.by_ref().take(MOST_ROW_BYTES).read_until(self.ending, text);
         let bytes = read.with_context(|| format!("cannot read line {}", self.line.0))? as u64;
+        self.bytes_read += bytes;
+        Ok(bytes)
+    }
+
+    fn read_line(&mut self) -> anyhow::Result<bool> {
+        let mut text = std::mem::take(&mut self.text);
+        text.clear();
+        let bytes = self.append_line(&mut text)?;
+        self.text = text;
         ensure!(bytes < MOST_ROW_BYTES, "line {} has over {MOST_ROW_BYTES} bytes", self.line.0);
         self.text.pop_if(|last| *last == self.ending);
         ensure!(
@@ -128,7 +157,6 @@ impl<R: Read> Records<R> {
             "line {} has a line break of another kind within it; save the file with one kind of line ending",
             self.line.0
         );
-        self.bytes_read += bytes;
         Ok(bytes > 0)
     }
 
@@ -137,9 +165,9 @@ impl<R: Read> Records<R> {
         self.bytes_read
     }
 
-    /// `before`, continued with the present row as it is written.
-    pub fn digest(&self, before: Digest) -> Digest {
-        self.fields.iter().fold(before, Digest::then)
+    /// Those of the present row, as they are written.
+    pub fn fields(&self) -> impl Iterator<Item = &[u8]> {
+        self.fields.iter()
     }
 
     /// How many fields the present row has and how many it should have, if those differ. An amount such as `1,250` moves the
@@ -202,6 +230,8 @@ fn find_header(head: &[u8], ending: u8, columns: &Columns) -> anyhow::Result<(Li
 /// The fields of one line, without their quotes.
 #[derive(Debug)]
 struct Fields {
+    separator: u8,
+    /// Its `clone` leaves out some of its tables, so a copy must be built anew.
     parser: csv_core::Reader,
     bytes: Vec<u8>,
     ends: Vec<usize>,
@@ -211,7 +241,7 @@ struct Fields {
 impl Fields {
     fn new(separator: u8) -> Self {
         let parser = ReaderBuilder::new().delimiter(separator).terminator(Terminator::Any(b'\n')).build();
-        Self { parser, bytes: Vec::new(), ends: Vec::new(), count: 0 }
+        Self { separator, parser, bytes: Vec::new(), ends: Vec::new(), count: 0 }
     }
 
     /// Takes a line without its ending. False if a quote is left open.

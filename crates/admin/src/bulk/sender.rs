@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::num::NonZero;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -197,12 +198,27 @@ impl Sender {
         in_flight.into_iter().for_each(|(_, pending, request)| request.finish_attempt(pending));
     }
 
+    /// How many requests one with such a profile counts as.
+    pub(super) fn weight_of(profile_bytes: usize) -> usize {
+        1 + profile_bytes / BYTES_FOR_A_REQUEST
+    }
+
+    /// How many requests may go in this `time`, but at least one.
+    pub(super) fn weight_within(&self, time: Duration) -> usize {
+        (time.as_nanos() / self.between_requests.as_nanos().max(1)).max(1) as usize
+    }
+
+    /// Takes the next stretch of time for so many requests.
+    pub(super) fn reserve(&self, weight: usize) -> Range<Instant> {
+        let mut next_due = self.next_due.lock().expect("nothing panics with it");
+        let due = (Instant::now() - LONGEST_BURST).max(*next_due);
+        *next_due = due + self.between_requests * weight as u32;
+        due..*next_due
+    }
+
     /// Sleeps until the next request may go, and returns the time.
     fn await_pace(&mut self, profile_bytes: usize) -> Instant {
-        let (now, mut next_due) = (Instant::now(), self.next_due.lock().expect("nothing panics with it"));
-        let due = (now - LONGEST_BURST).max(*next_due);
-        *next_due = due + self.between_requests * (1 + profile_bytes / BYTES_FOR_A_REQUEST) as u32;
-        drop(next_due);
+        let (due, now) = (self.reserve(Self::weight_of(profile_bytes)).start, Instant::now());
         // A sleep for each request would cost more than the request.
         if due > now + LONGEST_BURST {
             thread::sleep(due - now);

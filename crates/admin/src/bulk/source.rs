@@ -38,6 +38,11 @@ impl<'a> Source<'a> {
 
     /// How far through the file `records` are, from 0 to 1.
     pub fn share(&self, records: &Records<File>) -> f64 {
-        records.bytes_read() as f64 / self.bytes as f64
+        self.share_of(records.bytes_read())
+    }
+
+    /// The same after so many bytes.
+    pub fn share_of(&self, bytes_read: u64) -> f64 {
+        bytes_read as f64 / self.bytes as f64
     }
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use types::{ClusterId, Digest, RequestId};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::bulk::{Branches, Line};
 
@@ -20,7 +20,10 @@ pub struct Bookmark {
     pub reached: Line,
     /// The lines whose accounts are somebody else's, or will be if they appear.
     pub conflicts: BTreeSet<Line>,
-    /// The lines that were being sent when it was saved, or whose fate an earlier run could not tell.
+    /// The lines that were being sent when it was saved, as the first and the last of each run. The next run is unsure of them.
+    #[serde(default)]
+    pub sending: Vec<(Line, Line)>,
+    /// The lines whose fate an earlier run could not tell.
     pub unsure: BTreeSet<Line>,
     /// The time in the IDs of the latest batch.
     pub sent_millis: u64,
@@ -45,7 +48,7 @@ impl Bookmark {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(start),
             read => read.with_context(|| format!("cannot read {name}"))?,
         };
-        let found: Self = serde_json::from_slice(&text).with_context(|| {
+        let mut found: Self = serde_json::from_slice(&text).with_context(|| {
             format!("{name} is no bookmark of this version's import; choose another --bookmark")
         })?;
         ensure!(found.cluster == start.cluster, "{name} is of another cluster; choose another --bookmark");
@@ -54,7 +57,22 @@ impl Bookmark {
             "the file has changed since its import began; finish with the old file and put new lines in one of \
              their own, or remove {name}, after which accounts that have been used count as conflicts"
         );
+        let sent = found.sending.drain(..).flat_map(|(first, last)| first.0..=last.0.min(found.reached.0));
+        found.unsure.extend(sent.map(Line));
         Ok(found)
+    }
+
+    /// Takes note that these lines, which are in order, are about to be sent.
+    pub fn begin_batch(&mut self, lines: impl Iterator<Item = Line>, sent_millis: u64) {
+        self.sending.clear();
+        self.sent_millis = sent_millis;
+        for line in lines {
+            self.reached = self.reached.max(line);
+            match self.sending.last_mut() {
+                Some((_, last)) if last.0 + 1 == line.0 => *last = line,
+                _ => self.sending.push((line, line)),
+            }
+        }
     }
 
     /// `has_kept_all` is whether the account's shard still has the bookmark's history.
@@ -72,7 +90,7 @@ impl Bookmark {
 
     /// The ID with which the latest batch opens the account of `line`.
     pub fn id_of(&self, line: Line) -> RequestId {
-        RequestId::new(self.sent_millis, xxh3_128(format!("import {} {}", self.rows, line.0).as_bytes()))
+        RequestId::new(self.sent_millis, xxh3_128_with_seed(self.rows.as_bytes(), line.0))
     }
 
     /// Replaces the file whole, so that a crash leaves the old bookmark or the new.

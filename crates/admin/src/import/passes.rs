@@ -1,18 +1,26 @@
 //! Checking the rows against the ledger, and opening their accounts.
 
+use std::io::Empty;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use client::{Annotations, Client, ClusterId, Outcome, Pending, RequestId, Statement};
+use client::{Client, ClusterId, Outcome, RequestId, Statement};
 use serde::Serialize;
+use types::{AccountId, Kind, Position, Request};
 
-use crate::bulk::{History, Line, Observer, Pass, Sender, Settled, Source};
+use crate::bulk::{CHUNKS_AHEAD, History, Lanes, Line, Observer, Pass, Sender, Source, read_ahead};
 use crate::import::bookmark::{Bookmark, Opener};
 use crate::import::survey::{Repeats, survey};
 use crate::import::{Flaw, Row, Rows};
 
-/// The rows between two bookmarks.
-const BATCH_ROWS: usize = 16_384;
+/// A batch is what lies between two bookmarks. It has at least this many chunks, which are 16,384 short rows, and as many
+/// more as can be sent in about this time.
+const LEAST_BATCH_CHUNKS: usize = 8;
+const BATCH_TIME: Duration = Duration::from_millis(250);
+/// Accounts that exist are compared with their rows so many at a time, by a sender with this part of its usual requests in flight.
+const COMPARED_ROWS: usize = 16_384;
+const PART_IN_FLIGHT: usize = 8;
 
 /// What became of the rows. The last five add up to the first.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -35,12 +43,14 @@ pub struct Tally {
 pub struct Import<'a, O> {
     source: Source<'a>,
     sender: Sender,
+    lanes: Lanes,
     observer: O,
     bookmark: Bookmark,
     bookmark_path: &'a Path,
     history: History,
     /// Whether each line's account is still to be opened.
     is_missing: Vec<bool>,
+    last_line: Line,
     /// The size of the file's first profile.
     profile_bytes: Option<usize>,
     needed_memory: u64,
@@ -54,6 +64,7 @@ impl<'a, O: Observer> Import<'a, O> {
         bookmark_path: &'a Path,
         cluster: ClusterId,
         sender: Sender,
+        lanes: Lanes,
         mut observer: O,
     ) -> anyhow::Result<Self> {
         let source = Source::at(file)?;
@@ -61,12 +72,14 @@ impl<'a, O: Observer> Import<'a, O> {
         let bookmark = Bookmark::load(bookmark_path, cluster, digest)?;
         let mut import = Self {
             source,
-            sender,
+            sender: sender.one_of(PART_IN_FLIGHT),
+            lanes,
             observer,
             bookmark,
             bookmark_path,
             history: History::default(),
             is_missing: Vec::new(),
+            last_line: Line(0),
             profile_bytes: None,
             needed_memory: 0,
             tally: Tally::default(),
@@ -85,34 +98,81 @@ impl<'a, O: Observer> Import<'a, O> {
         self.needed_memory
     }
 
+    /// Makes one `pass` over the file: `handle` gets batch after batch of what `read` makes of the rows.
+    fn in_batches<T: Send + 'static>(
+        &mut self,
+        pass: Pass,
+        read: impl Fn(Line, &Rows<Empty>) -> Option<T> + Send + Sync + 'static,
+        mut handle: impl FnMut(&mut Self, &mut [Vec<T>]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut chunks = read_ahead(Rows::new(self.source.open()?)?.0, move |records| {
+            let (mut rows, mut chunk) = (Rows(records), Vec::new());
+            while let Some(line) = rows.advance()? {
+                chunk.extend(read(line, &rows));
+            }
+            Ok(chunk)
+        })?;
+        let mut count = LEAST_BATCH_CHUNKS;
+        loop {
+            let began = Instant::now();
+            let (mut batch, ends): (Vec<_>, Vec<_>) =
+                chunks.by_ref().take(count).collect::<anyhow::Result<_>>()?;
+            let Some(&bytes_read) = ends.last() else { return Ok(()) };
+            handle(self, &mut batch)?;
+            self.observer.advanced(pass, self.source.share_of(bytes_read));
+            let wanted = if began.elapsed() < BATCH_TIME { 2 * count } else { count / 2 };
+            count = wanted.clamp(LEAST_BATCH_CHUNKS, CHUNKS_AHEAD);
+        }
+    }
+
     fn check_rows(&mut self, mut repeats: Repeats) -> anyhow::Result<()> {
-        let (mut rows, mut batch) = (Rows::new(self.source.open()?)?, Vec::new());
-        while let Some(line) = rows.advance()? {
-            self.tally.rows += 1;
-            let earlier = rows.account().and_then(|account| repeats.earlier_than(line, account));
-            let row = rows.row().and_then(|row| self.keep_profile_size(row));
-            let row = row.and_then(|row| earlier.map_or(Ok(row), |earlier| Err(Flaw::Duplicate(earlier))));
-            self.needed_memory += row.as_ref().map_or(0, Row::memory);
-            batch.push((line, row));
-            if self.tally.rows.is_multiple_of(BATCH_ROWS as u64) {
-                self.check_batch(std::mem::take(&mut batch))?;
-                self.observer.advanced(Pass::Checking, self.source.share(&rows.0));
+        let read = |line, rows: &Rows<_>| {
+            let row = rows.row();
+            let account = row.as_ref().map_or_else(|_| rows.account(), |row| Some(row.account));
+            Some(Unchecked { line, account, row })
+        };
+        self.in_batches(Pass::Checking, read, |import, batch| import.check_batch(batch, &mut repeats))
+    }
+
+    /// Finds what is wrong with a row, given the rows before it.
+    fn check_within_file(&mut self, Unchecked { line, account, row }: &mut Unchecked, repeats: &mut Repeats) {
+        (self.tally.rows, self.last_line) = (self.tally.rows + 1, *line);
+        let earlier = account.and_then(|account| repeats.earlier_than(*line, account));
+        let Ok(sound) = row else { return };
+        let found = sound.profile.len();
+        let expected = if found == 0 { 0 } else { *self.profile_bytes.get_or_insert(found) };
+        match earlier {
+            _ if found != expected => *row = Err(Flaw::ProfileSize { found, expected }),
+            Some(earlier) => *row = Err(Flaw::Duplicate(earlier)),
+            None => self.needed_memory += sound.memory(),
+        }
+    }
+
+    /// The cheapest read shows that an account is missing, as most are. Only the others are looked at in full.
+    fn check_batch(&mut self, batch: &mut [Vec<Unchecked>], repeats: &mut Repeats) -> anyhow::Result<()> {
+        let reads = self.lanes.settle(&mut self.sender, batch, |_| RequestId::default(), Unchecked::read)?;
+        let reads = || reads.iter().flatten();
+        let accounts = batch.iter().flatten().map(|it| it.account.unwrap_or_default());
+        self.follow_history(accounts.zip(reads().map(|read| read.position)))?;
+        let mut others = Vec::new();
+        for (unchecked, read) in batch.iter_mut().flatten().zip(reads()) {
+            self.check_within_file(unchecked, repeats);
+            let Unchecked { line, row, .. } = &*unchecked;
+            match row {
+                Ok(_) if read.outcome == Outcome::UNKNOWN_ACCOUNT => self.note(*line, Found::Missing),
+                Ok(_) if self.opener_of(*line, read.position) == Opener::ThisImport => {
+                    self.note(*line, Found::Done)
+                }
+                _ => others.push((*line, row)),
             }
         }
-        self.check_batch(batch)
+        others.chunks(COMPARED_ROWS).try_for_each(|rows| self.check_in_full(rows))
     }
 
-    fn keep_profile_size(&mut self, row: Row) -> Result<Row, Flaw> {
-        let found = row.profile.len();
-        let expected = if found == 0 { 0 } else { *self.profile_bytes.get_or_insert(found) };
-        if found == expected { Ok(row) } else { Err(Flaw::ProfileSize { found, expected }) }
-    }
-
-    fn check_batch(&mut self, batch: Vec<(Line, Result<Row, Flaw>)>) -> anyhow::Result<()> {
-        let sound: Vec<_> =
-            batch.iter().filter_map(|(line, row)| Some((*line, row.as_ref().ok()?))).collect();
+    fn check_in_full(&mut self, rows: &[(Line, &Result<Row, Flaw>)]) -> anyhow::Result<()> {
+        let sound: Vec<_> = rows.iter().filter_map(|(line, row)| Some((*line, row.as_ref().ok()?))).collect();
         let mut findings = self.look_up(&sound)?.into_iter();
-        for (line, row) in &batch {
+        for (line, row) in rows {
             let found = row.as_ref().map_or_else(
                 |&flaw| Found::Wrong(flaw),
                 |_| findings.next().expect("each row was looked up"),
@@ -122,17 +182,23 @@ impl<'a, O: Observer> Import<'a, O> {
         Ok(())
     }
 
+    /// Whose the account of `line` is, which was found at this position.
+    fn opener_of(&self, line: Line, found_at: Position) -> Opener {
+        self.bookmark.opener_of(line, self.history.has_kept_all(found_at.shard()))
+    }
+
     /// Compares each row with its account, unless the bookmark says that this import opened that.
     fn look_up(&mut self, rows: &[(Line, &Row)]) -> anyhow::Result<Vec<Found>> {
         let summaries =
             self.sender.settle(rows, |_| 0, |client, _, (_, row)| client.read_summary(row.account))?;
-        self.follow_history(rows.iter().map(|&(_, row)| row), &summaries)?;
+        self.follow_history(
+            rows.iter().zip(&summaries).map(|((_, row), it)| (row.account, it.decision.position)),
+        )?;
         let (mut findings, mut others) = (Vec::new(), Vec::new());
         for (index, (&(line, row), summary)) in rows.iter().zip(summaries).enumerate() {
             let statement = summary.decision.statement();
             findings.push(if statement.is_some() { Found::Done } else { Found::Missing });
-            let opener =
-                self.bookmark.opener_of(line, self.history.has_kept_all(summary.decision.position.shard()));
+            let opener = self.opener_of(line, summary.decision.position);
             let statement = statement.filter(|_| opener != Opener::ThisImport);
             others.extend(statement.map(|statement| (index, row, statement, opener)));
         }
@@ -150,7 +216,9 @@ impl<'a, O: Observer> Import<'a, O> {
             }
         }
         // The account exists, so this changes nothing. It is `ok` only as the first answer to the request that opened it.
-        let replies = self.sender.settle_once(&unsure, |client, &(.., id, row)| open(client, id, row))?;
+        let replies = self
+            .sender
+            .settle_once(&unsure, |client, &(.., id, row)| client.send(row.opening(id, &mut Vec::new())))?;
         for (&(index, field, ..), reply) in unsure.iter().zip(replies) {
             if reply.outcome() != Outcome::OK {
                 findings[index] = Found::Wrong(Flaw::InDoubt(field));
@@ -159,13 +227,14 @@ impl<'a, O: Observer> Import<'a, O> {
         Ok(findings)
     }
 
-    fn follow_history<'row>(
-        &mut self,
-        rows: impl Iterator<Item = &'row Row>,
-        answers: &[Settled],
-    ) -> anyhow::Result<()> {
-        let answers: Vec<_> =
-            rows.zip(answers).map(|(row, it)| (row.account, it.decision.position)).collect();
+    fn follow_history(&mut self, answers: impl Iterator<Item = (AccountId, Position)>) -> anyhow::Result<()> {
+        // One answer speaks for all of its shard and slot.
+        let mut latest = Vec::new();
+        let answers = Vec::from_iter(answers.filter(|(_, position)| {
+            let shard = position.shard().index();
+            latest.resize(latest.len().max(shard + 1), None);
+            latest[shard].replace(position.slot) != Some(position.slot)
+        }));
         self.history.follow(&answers, &mut self.bookmark.branches, &mut self.sender)
     }
 
@@ -200,45 +269,40 @@ impl<'a, O: Observer> Import<'a, O> {
 
     /// Makes the last pass, which opens every account whose line is right.
     pub fn open(mut self) -> anyhow::Result<Tally> {
-        let (mut rows, mut batch, mut last) = (Rows::new(self.source.open()?)?, Vec::new(), Line(0));
-        while let Some(line) = rows.advance()? {
-            last = line;
-            if self.is_missing.get(line.0 as usize) == Some(&true) {
-                batch.extend(rows.row().map(|row| (line, row)));
-            }
-            if batch.len() == BATCH_ROWS {
-                self.open_batch(&std::mem::take(&mut batch))?;
-                self.observer.advanced(Pass::Opening, self.source.share(&rows.0));
-            }
-        }
-        self.open_batch(&batch)?;
+        let is_missing = std::mem::take(&mut self.is_missing);
+        let read = move |line: Line, rows: &Rows<_>| {
+            Some((line, is_missing.get(line.0 as usize)?.then(|| rows.row())?.ok()?))
+        };
+        self.in_batches(Pass::Opening, read, |import, batch| import.open_batch(batch))?;
         self.source.check_unchanged()?;
-        self.bookmark.reached = last;
+        (self.bookmark.reached, self.bookmark.sending) = (self.last_line, Vec::new());
         self.bookmark.save(self.bookmark_path)?;
         Ok(self.tally)
     }
 
-    fn open_batch(&mut self, batch: &[(Line, Row)]) -> anyhow::Result<()> {
-        let Some(&(last, _)) = batch.last() else { return Ok(()) };
+    fn open_batch(&mut self, batch: &[Vec<(Line, Row)>]) -> anyhow::Result<()> {
+        let rows = || batch.iter().flatten();
+        if rows().next().is_none() {
+            return Ok(());
+        }
         self.source.check_unchanged()?;
-        self.bookmark.reached = self.bookmark.reached.max(last);
-        self.bookmark.unsure.extend(batch.iter().map(|&(line, _)| line));
-        self.bookmark.sent_millis = self.sender.dated_back_millis();
+        self.bookmark.begin_batch(rows().map(|&(line, _)| line), self.sender.dated_back_millis());
         self.bookmark.save(self.bookmark_path)?;
 
-        let answers = self.sender.settle_from(
+        let answers = self.lanes.settle(
+            &mut self.sender,
             batch,
             |(line, _)| self.bookmark.id_of(*line),
-            |(_, row)| row.profile.len(),
-            |client, id, (_, row)| open(client, id, row),
+            |(_, row), id, buffer| row.opening(id, buffer),
         )?;
-        self.follow_history(batch.iter().map(|(_, row)| row), &answers)?;
+        let answered = || rows().zip(answers.iter().flatten());
+        self.follow_history(answered().map(|((_, row), answer)| (row.account, answer.position)))?;
         let mut existing = Vec::new();
-        for ((line, row), Settled { decision, was_in_doubt }) in batch.iter().zip(answers) {
+        for ((line, row), answer) in answered() {
             self.tally.to_open -= 1;
-            match decision.outcome {
+            match answer.outcome {
                 Outcome::OK => self.note(*line, Found::Opened),
-                Outcome::ACCOUNT_EXISTS => existing.push(((*line, row), was_in_doubt)),
+                Outcome::ACCOUNT_EXISTS => existing.push(((*line, row), answer.was_in_doubt)),
                 outcome => bail!("line {}: {}", line.0, why_declined(outcome)),
             }
         }
@@ -248,6 +312,7 @@ impl<'a, O: Observer> Import<'a, O> {
     /// For accounts that have appeared since the file was checked. Each says whether an earlier attempt may have opened it.
     fn compare(&mut self, existing: Vec<((Line, &Row), bool)>) -> anyhow::Result<()> {
         let rows: Vec<_> = existing.iter().map(|&(row, _)| row).collect();
+        self.bookmark.unsure.extend(rows.iter().map(|&(line, _)| line));
         for (((line, _), was_in_doubt), found) in existing.into_iter().zip(self.look_up(&rows)?) {
             let found = match found {
                 Found::Missing => bail!("line {}: the ledger has lost its account; run this again", line.0),
@@ -270,9 +335,18 @@ enum Found {
     Wrong(Flaw),
 }
 
-fn open(client: &Client, id: RequestId, row: &Row) -> Pending {
-    let annotations = Annotations { currency: row.currency, ..Annotations::default() };
-    client.with_annotations(&annotations).open(row.account, id, row.balance, row.limit, &row.profile)
+/// A line that has only been read.
+struct Unchecked {
+    line: Line,
+    /// Its number, whatever else is wrong with it.
+    account: Option<AccountId>,
+    row: Result<Row, Flaw>,
+}
+
+impl Unchecked {
+    fn read<'a>(&self, id: RequestId, _: &'a mut Vec<u8>) -> Request<'a> {
+        Request { kind: Kind::READ, id, account: self.account.unwrap_or_default(), amount: 0, payload: &[] }
+    }
 }
 
 fn why_declined(outcome: Outcome) -> String {

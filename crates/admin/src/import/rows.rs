@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use types::{AccountId, Currency, Request};
+use types::{AccountId, Annotations, Currency, Kind, Request, RequestId};
 
 use crate::bulk::{Columns, Line, ROUNDED, Records};
 
@@ -28,6 +28,19 @@ pub struct Row {
 }
 
 impl Row {
+    /// The request that opens it, whose payload is kept in `buffer`.
+    pub(crate) fn opening<'a>(&self, id: RequestId, buffer: &'a mut Vec<u8>) -> Request<'a> {
+        buffer.clear();
+        let mut kind = Kind::OPEN;
+        if self.currency.is_some() {
+            kind.0 |= Kind::ANNOTATED;
+            Annotations { currency: self.currency, ..Annotations::default() }.encode(buffer);
+        }
+        buffer.extend(self.limit.to_le_bytes());
+        buffer.extend(&self.profile);
+        Request { kind, id, account: self.account, amount: self.balance.cast_unsigned(), payload: buffer }
+    }
+
     /// What it takes of `account_memory`.
     pub(crate) fn memory(&self) -> u64 {
         let label = if self.profile.is_empty() { 0 } else { ledger::LABEL_BYTES };

@@ -4,11 +4,11 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use admin::bulk::{Sender, again_if_outrun};
+use admin::bulk::{Lanes, Sender, again_if_outrun};
 use admin::import::{Import, Tally};
 use anyhow::ensure;
 
-use super::request::connect_for_a_file;
+use super::request::{connect_for_a_file, endpoints_for_a_file};
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say, size};
 use crate::progress::Progress;
@@ -32,8 +32,8 @@ pub struct Args {
     /// Import the lines that are right even if others are wrong
     #[arg(long)]
     skip_errors: bool,
-    /// Requests a second. Each account takes two, and one more for each 128 bytes of its profile
-    #[arg(long, value_name = "R", default_value = "200000")]
+    /// The most requests a second. It sends fewer when answers slow down. Each account takes two, and one more for each 128 bytes of its profile
+    #[arg(long, value_name = "R", default_value = "20000000")]
     rate: NonZero<u32>,
     /// Where to note how far it has come [default: FILE.csv.bookmark]
     #[arg(long, value_name = "FILE")]
@@ -52,7 +52,8 @@ fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let client = connect_for_a_file(&cluster)?;
     let sender = Sender::new(client, args.rate, cluster.settings.retry_window());
     let bookmark = args.bookmark.clone().unwrap_or_else(|| args.file.with_added_extension("bookmark"));
-    let import = Import::check(&args.file, &bookmark, cluster.id, sender, Progress::new(&args.file))?;
+    let lanes = Lanes::connect(|| endpoints_for_a_file(&cluster))?;
+    let import = Import::check(&args.file, &bookmark, cluster.id, sender, lanes, Progress::new(&args.file))?;
     let space = cluster.budgets.account_memory.saturating_mul(cluster.grid.shards.into());
     ensure!(
         import.needed_memory() <= space,

@@ -127,6 +127,23 @@ fn a_conflict_in_the_interrupted_batch_is_reported_by_every_later_run() {
 }
 
 #[test]
+fn an_account_that_somebody_else_opens_after_the_check_of_a_resumed_import_is_reported() {
+    let harness = Harness::started(&Layout::small(PAIR));
+    write_accounts(&harness, 1_000);
+    let import_through = |index| {
+        let import = Background::start(harness.path(), "import accounts.csv --rate 200");
+        eventually("the opening", || (balance(&harness, index) != 0).then_some(()));
+        import
+    };
+    import_through(0).end_with(Signal::KILL);
+    // The killed run may still have a few requests under way.
+    let missing = (0..).step_by(50).find(|&index| balance(&harness, index) == 0).unwrap();
+    let mut import = import_through(missing + 50);
+    harness.decide(&format!("open --account {} --balance 1", FIRST + 999)).exits(0);
+    import.wait_for("1 wrong, 0 still to open");
+}
+
+#[test]
 fn accounts_that_the_ledger_has_lost_are_opened_again_whatever_the_bookmark_says() {
     let mut harness = Harness::started(&Layout::small(PAIR));
     write_accounts(&harness, 100);

@@ -305,9 +305,17 @@ pub fn connect(cluster: &Cluster, credentials: client::Credentials) -> Result<Cl
 
 /// An issuer's gateway for a tool that sends a file, which waits for a node as long as it does for an answer.
 pub fn connect_for_a_file(cluster: &Cluster) -> anyhow::Result<Client> {
+    Ok(Client::connect_within(
+        endpoints_for_a_file(cluster)?,
+        Options::default(),
+        admin::bulk::Sender::TIMEOUT,
+    )?)
+}
+
+/// Where such a gateway connects.
+pub fn endpoints_for_a_file(cluster: &Cluster) -> anyhow::Result<Endpoints> {
     let credentials = cluster.credentials_for(Role::Issuer)?.watch()?;
-    let endpoints = Endpoints::follow(credentials, cluster.follow_gateways())?;
-    Ok(Client::connect_within(endpoints, Options::default(), admin::bulk::Sender::TIMEOUT)?)
+    Ok(Endpoints::follow(credentials, cluster.follow_gateways())?)
 }
 
 fn prepare(command: &Command) -> anyhow::Result<Ready<'_>> {
