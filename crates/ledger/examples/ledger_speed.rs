@@ -41,11 +41,11 @@ struct Options {
     #[arg(long, default_value_t = 3_000)]
     in_slot: u64,
     /// How many slots each kind of traffic lasts.
-    #[arg(long, default_value_t = 5_000)]
+    #[arg(long, default_value_t = 2_000)]
     slots: u64,
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 8)]
     id_gib: u64,
-    #[arg(long, default_value_t = 5_000)]
+    #[arg(long, default_value_t = 120_000)]
     retry_window_millis: u64,
     /// With none, the ledger uses ordinary pages and takes its own faults.
     #[arg(long, default_value_t = 4)]
@@ -189,13 +189,13 @@ impl Run {
         calls.report("undoing", entries * self.options.in_slot, "command");
     }
 
-    /// Takes a snapshot with four polls in each slot.
+    /// Takes a snapshot with sixteen polls in each slot.
     fn snapshot_under_load(&mut self) -> (Image, Vec<Part>) {
         let (mut applies, mut polls, mut parts) = (Calls::default(), Calls::default(), Vec::new());
         polls.time(|| self.ledger.begin_snapshot(2 << 20));
         self.last = self.ledger.applied();
         let image = loop {
-            if polls.0.len() % 4 == 0 {
+            if polls.0.len() % 16 == 0 {
                 self.pay(&mut applies, Traffic::Even);
             }
             match polls.time(|| self.ledger.poll_snapshot()) {

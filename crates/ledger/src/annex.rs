@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use types::cache::Address;
 use types::packed::{append, take, unpack};
 use types::{AccountId, Facts, Malformed, NO_CAP, Plain, Reader, RequestId, Statement};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,6 +13,7 @@ use zerocopy::{FromBytes, FromZeros, IntoBytes};
 use crate::accounts::Account;
 use crate::pool::{Handle, Pool};
 use crate::purchase::Purchase;
+use crate::region::fetch_batch;
 use crate::trail::Balances;
 use crate::undo::{Map, UndoStep, Value};
 use crate::{Memory, OutOfMemory};
@@ -139,6 +139,7 @@ impl Annex {
 }
 
 #[derive(Clone, Copy, FromZeros)]
+#[repr(C)]
 struct ListedHold {
     id: u128,
     hold: Hold,
@@ -219,11 +220,6 @@ impl Annexes {
         self.annexes.count() == 0
     }
 
-    /// Whether any account has.
-    pub fn has_controls(&self) -> bool {
-        *self.controlled > 0
-    }
-
     pub fn hold_count(&self) -> u64 {
         self.holds.count() as u64
     }
@@ -270,15 +266,18 @@ impl Annexes {
         self.annexes.edit(handle)
     }
 
+    /// Brings the annexes of a batch of `accounts` into the cache, if they may be needed, and the first hold of each.
     #[inline]
-    pub fn address_of(&self, account: &Account) -> Address {
-        Address::of(self.annex(account))
-    }
-
-    /// Where its first hold is, if it has any.
-    #[inline]
-    pub fn address_of_holds(&self, account: &Account) -> Address {
-        self.annex(account).first_hold.map_or_else(Address::default, |first| Address::of(&self.holds[first]))
+    pub fn fetch<'a>(&self, accounts: impl Iterator<Item = &'a Account> + Clone, needs_holds: bool) {
+        let needs_holds = needs_holds && self.hold_count() > 0;
+        if needs_holds || *self.controlled > 0 {
+            fetch_batch(accounts.clone(), |account| &self.annex(account).held);
+        }
+        if needs_holds {
+            let holds = accounts.filter_map(|account| self.annex(account).first_hold);
+            fetch_batch(holds.clone(), |first| &self.holds[first].id);
+            fetch_batch(holds, |first| &self.holds[first].next);
+        }
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 //! An account and an ID are each a cache miss, which takes several times as long as deciding the command. So a batch first
 //! hashes all its keys, then takes the misses of all at once, and only then are the commands executed, in order.
 
-use types::{HashUse, Kind, Requests};
+use types::{AccountId, HashUse, Kind, RequestId, Requests};
 
 use crate::accounts::Lookups;
 use crate::idempotency::{Framed, RequestKey};
@@ -52,7 +52,7 @@ impl Batch {
     }
 
     #[inline(never)]
-    fn prefetch(&mut self, state: &State, requests: Requests) {
+    fn prefetch(&mut self, state: &mut State, requests: Requests) {
         let Self { accounts, id_halves: [low, high], id_hashes, keys } = self;
         let (mut count, mut needs_holds) = (0, false);
         for (index, request) in (0..BATCH).zip(requests) {
@@ -63,11 +63,11 @@ impl Batch {
         }
         state.hash_key.hash_columns(HashUse::Table, [&accounts.numbers, low, high], &mut id_hashes[..count]);
         for index in 0..count {
-            let id = types::RequestId(u128::from(high[index]) << 64 | u128::from(low[index]));
-            keys[index] = RequestKey::hashed(types::AccountId(accounts.numbers[index]), id, id_hashes[index]);
+            let id = RequestId(u128::from(high[index]) << 64 | u128::from(low[index]));
+            keys[index] = RequestKey::hashed(AccountId(accounts.numbers[index]), id, id_hashes[index]);
         }
-        prefetch_batch(&keys[..count], |key| state.idempotency_table.address_of(key));
         state.accounts.look_up(accounts, count);
-        state.accounts.prefetch_annexes(accounts, count, needs_holds);
+        prefetch_batch(&keys[..count], |key| state.idempotency_table.address_of(key));
+        state.accounts.fetch_annexes(accounts, count, needs_holds);
     }
 }

@@ -18,7 +18,7 @@ use crate::undo::Store;
 use crate::{Memory, OutOfMemory};
 
 /// How many commands, or loaded records, have their memory fetched together.
-pub const BATCH: usize = 64;
+pub const BATCH: usize = 128;
 
 const HUGE_PAGE: usize = 2 << 20;
 /// A region is warmed ahead by half its size, within these limits, so that a small ledger stays small.
@@ -171,4 +171,19 @@ pub fn prefetch_batch<T>(batch: impl IntoIterator<Item = T>, mut address_of: imp
         count += 1;
     }
     addresses[..count].iter().for_each(|address| address.prefetch());
+}
+
+/// Works out all the places first, and then reads each, so that their cache misses overlap.
+///
+/// A processor may drop a prefetch when it has many under way, but not a read.
+#[inline]
+pub fn fetch_batch<'a, T, F: Copy + 'a>(
+    batch: impl IntoIterator<Item = T>,
+    field_of: impl FnMut(T) -> &'a F,
+) {
+    let (mut fields, mut count) = ([None; BATCH], 0);
+    for (place, field) in fields.iter_mut().zip(batch.into_iter().map(field_of)) {
+        (*place, count) = (Some(field), count + 1);
+    }
+    fields[..count].iter().flatten().for_each(|&&field| _ = std::hint::black_box(field));
 }

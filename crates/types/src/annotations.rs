@@ -108,6 +108,7 @@ impl<'a> Annotations<'a> {
     }
 
     /// Whether every text is printable ASCII, and short enough.
+    #[inline]
     pub fn is_valid(&self) -> bool {
         let fits = |(text, most): (&str, usize)| {
             text.len() <= most && text.bytes().all(|byte| (b' '..=b'~').contains(&byte))
@@ -144,6 +145,7 @@ impl<'a> Annotations<'a> {
     }
 
     /// Takes what `encode` wrote.
+    #[inline(always)]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         const WRONG: Malformed = Malformed("a request's annotations make no sense");
         let present = reader.u8()?;
@@ -240,7 +242,7 @@ impl<'a> Request<'a> {
     }
 
     /// The request without its annotations, and those. `None` if they are malformed.
-    #[inline]
+    #[inline(always)]
     pub fn split(self) -> Option<(Self, Annotations<'a>)> {
         if self.kind.0 & Kind::ANNOTATED == 0 {
             return Some((self, Annotations::default()));

@@ -15,12 +15,14 @@ pub use table::Row;
 use table::Table;
 
 use crate::annex::Annexes;
-use crate::region::{BATCH, prefetch_batch};
+use crate::region::BATCH;
 use crate::undo::{Saved, UndoStep};
 use crate::{Memory, OutOfMemory};
 
 /// What an account is charged of `account_memory`. Its share of the table is somewhat less.
 pub const ACCOUNT_BYTES: u64 = 80;
+
+const LATELY_OPENED_WORDS: usize = 32;
 
 /// An account's number, with its hash and a guess at its row.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +30,8 @@ pub struct AccountKey {
     number: AccountId,
     hash: AccountHash,
     guess: Row,
+    /// Whether the latest look-up has shown that there was no such account then.
+    was_absent: bool,
 }
 
 /// A batch of accounts that are [looked up](Accounts::look_up) together.
@@ -36,11 +40,18 @@ pub struct Lookups {
     keyed: [u64; BATCH],
     hashes: [AccountHash; BATCH],
     guesses: [Row; BATCH],
+    absent: [bool; BATCH],
 }
 
 impl Lookups {
     pub fn new() -> Self {
-        Self { numbers: [0; _], keyed: [0; _], hashes: [AccountHash(0); _], guesses: [Row::ANY; _] }
+        Self {
+            numbers: [0; _],
+            keyed: [0; _],
+            hashes: [AccountHash(0); _],
+            guesses: [Row::ANY; _],
+            absent: [false; _],
+        }
     }
 
     #[inline(always)]
@@ -48,6 +59,7 @@ impl Lookups {
         AccountKey {
             number: AccountId(self.numbers[index]),
             hash: self.hashes[index],
+            was_absent: self.absent[index],
             guess: self.guesses[index],
         }
     }
@@ -64,6 +76,8 @@ pub struct Accounts {
     /// Each row as it was before it changed.
     edited: Saved<Account>,
     opened: Saved<AccountId>,
+    /// A bit is set for each account that has been opened since the latest look-up. Many hashes share one.
+    lately_opened: [u64; LATELY_OPENED_WORDS],
     snapshot: Snapshot,
     /// These only keep their memory from one use to the next.
     listed: Vec<Row>,
@@ -91,6 +105,7 @@ impl Accounts {
             annexes: Annexes::new(budget * Budgets::MOST_GROWTH, most, memory)?,
             edited: Saved::default(),
             opened: Saved::default(),
+            lately_opened: [0; _],
             snapshot: Snapshot::default(),
             listed: Vec::new(),
             moving: Moving::default(),
@@ -155,33 +170,45 @@ impl Accounts {
     }
 
     pub fn key(&self, number: AccountId) -> AccountKey {
-        AccountKey { number, hash: AccountHash::of(&self.hash_key, number), guess: Row::ANY }
+        AccountKey {
+            number,
+            hash: AccountHash::of(&self.hash_key, number),
+            guess: Row::ANY,
+            was_absent: false,
+        }
     }
 
-    /// Makes the keys of the first `count` numbers, and brings their rows into the cache.
-    pub fn look_up(&self, Lookups { numbers, keyed, hashes, guesses }: &mut Lookups, count: usize) {
+    /// Makes the keys of the first `count` numbers, and brings their rows into the cache. The keys serve until the next look-up.
+    pub fn look_up(
+        &mut self,
+        Lookups { numbers, keyed, hashes, guesses, absent }: &mut Lookups,
+        count: usize,
+    ) {
         self.hash_key.hash_columns(HashUse::Bucket, [numbers], &mut keyed[..count]);
         hashes
             .iter_mut()
             .zip(&keyed[..count])
             .for_each(|(hash, &keyed)| *hash = AccountHash::from_keyed(keyed));
-        self.table.guess_all(numbers, hashes, &mut guesses[..count]);
+        self.table.guess_all(numbers, hashes, &mut guesses[..count], absent);
+        self.lately_opened.fill(0);
     }
 
-    /// Starts to bring their controls into the cache too, and their holds if those are needed.
-    pub fn prefetch_annexes(&self, lookups: &Lookups, count: usize, needs_holds: bool) {
-        let accounts = || lookups.guesses[..count].iter().map(|&row| &self.table[row]);
-        if self.annexes.has_controls() || (needs_holds && !self.annexes.is_empty()) {
-            prefetch_batch(accounts(), |account| self.annexes.address_of(account));
-        }
-        if needs_holds && self.annexes.hold_count() > 0 {
-            prefetch_batch(accounts(), |account| self.annexes.address_of_holds(account));
-        }
+    /// Brings their controls into the cache too, and their holds if those are needed.
+    pub fn fetch_annexes(&self, lookups: &Lookups, count: usize, needs_holds: bool) {
+        self.annexes.fetch(lookups.guesses[..count].iter().map(|&row| &self.table[row]), needs_holds);
     }
 
     #[inline(always)]
     pub fn find(&self, key: AccountKey) -> Option<Row> {
-        if self.table[key.guess].is(key.number) { Some(key.guess) } else { self.search(key.hash, key.number) }
+        if self.table[key.guess].is(key.number) {
+            return Some(key.guess);
+        }
+        let (word, bit) = bit_of(key.hash);
+        if key.was_absent && self.lately_opened[word] & bit == 0 {
+            None
+        } else {
+            self.search(key.hash, key.number)
+        }
     }
 
     #[inline(never)]
@@ -212,6 +239,8 @@ impl Accounts {
         if self.count == self.most {
             return None;
         }
+        let (word, bit) = bit_of(key.hash);
+        self.lately_opened[word] |= bit;
         self.count += 1;
         self.cards += u64::from(account.is_card());
         self.opened.save(|| key.number);
@@ -240,20 +269,17 @@ impl Accounts {
     fn cut(&mut self, hash: AccountHash, choose: impl FnOnce(&mut [u64]) -> u64) {
         let Moving { mut accounts, mut hashes, mut words } = std::mem::take(&mut self.moving);
         self.table.list(self.table.groups_around(hash), &mut self.listed);
-        accounts.extend(self.listed.iter().map(|&row| {
-            let mut account = self.table[row];
-            account.set_skipped(!self.snapshot.is_owed(row, &account));
-            account
-        }));
+        accounts.extend(self.listed.iter().map(|&row| self.table[row]));
+        for (account, &row) in accounts.iter_mut().zip(&self.listed) {
+            account.set_skipped(!self.snapshot.is_owed(row, account));
+        }
         words.extend(accounts.iter().map(|account| account.number().0));
         hashes.resize(words.len(), 0);
         self.hash_key.hash_columns(HashUse::Bucket, [&words], &mut hashes);
         hashes.iter_mut().for_each(|hash| *hash = AccountHash::from_keyed(*hash).0);
 
         words.copy_from_slice(&hashes);
-        let first_new = self.table.all_groups().end;
         self.table.cut(AccountHash(choose(&mut words)));
-        (first_new..self.table.all_groups().end).for_each(|group| self.table.prefetch(group));
         for (account, &hash) in accounts.iter().zip(&hashes) {
             self.place(AccountHash(hash), account).expect("they all fitted in one segment");
         }
@@ -285,6 +311,31 @@ impl Accounts {
             true if self.table.is_empty_around(cut) => self.table.cut(cut),
             true => self.cut(cut, |_| cut.0),
             false => {}
+        }
+    }
+}
+
+#[inline(always)]
+fn bit_of(hash: AccountHash) -> (usize, u64) {
+    ((hash.0 >> 6) as usize % LATELY_OPENED_WORDS, 1 << (hash.0 % 64))
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{ShardId, ShardMap};
+
+    use super::*;
+
+    #[test]
+    fn the_table_takes_less_than_accounts_are_charged_at_any_size_and_share_of_the_buckets() {
+        let hash_key = HashKey::derived_from(b"test");
+        for shards in [1, 16] {
+            let mut accounts = Accounts::new(4 << 20, hash_key, &Memory::default()).unwrap();
+            for number in ShardMap::new(hash_key, shards).accounts_of(ShardId(shards / 2), 0).take(200_000) {
+                accounts.open(accounts.key(number), Account::new(number, 0, 0)).unwrap();
+                let bytes = 128 * accounts.table.all_groups().len() as u64;
+                assert!(accounts.count() < 20_000 || bytes < accounts.count() * ACCOUNT_BYTES, "{bytes}");
+            }
         }
     }
 }

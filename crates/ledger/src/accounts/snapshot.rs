@@ -19,7 +19,7 @@ use super::table::GROUP_ROWS;
 use super::{Account, Accounts, Lookups, Row};
 use crate::annex::Annexes;
 use crate::image::Sum;
-use crate::region::{BATCH, prefetch_batch};
+use crate::region::BATCH;
 use crate::scan::Scan;
 use crate::{Part, PartKey};
 
@@ -155,16 +155,15 @@ impl Accounts {
             let groups = unvisited.start..unvisited.end.min(unvisited.start + BATCH / GROUP_ROWS);
             unvisited.start = groups.end;
             table.list(groups.clone(), listed);
-            groups.clone().for_each(|group| table.prefetch(group + groups.len()));
             if !annexes.is_empty() {
-                prefetch_batch(&*listed, |&row| annexes.address_of(&table[row]));
-                prefetch_batch(&*listed, |&row| annexes.address_of_holds(&table[row]));
+                annexes.fetch(listed.iter().map(|&row| &table[row]), true);
                 let items =
                     |&row| table[row].annex.map_or(0, |_| 1 + usize::from(annexes.open_holds(&table[row])));
                 work += ANNEX_ACCOUNTS * listed.iter().map(items).sum::<usize>();
             }
             work += listed.len().max(groups.len());
             for &row in &*listed {
+                table.prefetch(row.group() + BATCH / GROUP_ROWS);
                 match &mut table[row] {
                     account if account.is_skipped() => account.set_skipped(false),
                     account => snapshot.write(account, annexes),

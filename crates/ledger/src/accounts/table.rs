@@ -36,6 +36,9 @@ const ACCOUNTS_PER_SEGMENT_GROUP: usize = 256;
 /// Cuts outlast the openings that are undone. Address space is free, so there is twice the need, and this many more.
 const SPARE_SEGMENTS: usize = 256;
 
+/// The search for a vacant row seldom goes further.
+const VACANCY_GROUPS_FETCHED: usize = 3;
+
 /// A place in the table: four times a group's number, plus 1, 2 or 3. Opening an account may move any other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Row(usize);
@@ -186,8 +189,14 @@ impl Table {
     }
 
     /// Sets each of `rows` to where that account almost certainly is, if it exists, and brings into the cache what finding or
-    /// inserting it takes. The searches take each step together, so that their cache misses overlap.
-    pub fn guess_all(&self, numbers: &[u64], hashes: &[AccountHash], rows: &mut [Row]) {
+    /// inserting it takes. The searches take each step together, so that their cache misses overlap. Those that `are_absent` certainly are.
+    pub fn guess_all(
+        &self,
+        numbers: &[u64],
+        hashes: &[AccountHash],
+        rows: &mut [Row],
+        are_absent: &mut [bool; BATCH],
+    ) {
         for (row, &hash) in rows.iter_mut().zip(hashes) {
             *row = Row::new(self.home_of(hash), 0);
         }
@@ -206,12 +215,23 @@ impl Table {
             searching.iter().for_each(|index| self.prefetch(rows[index].group()));
             searching.retain(|index| self[rows[index]].number().0 != numbers[index]);
         }
-        for index in absent.iter() {
-            let segment = std::mem::replace(&mut rows[index], Row::ANY).group() >> self.group_bits;
-            let vacancy = self.group_in(segment, self.segments[segment].vacancy.into());
-            self.prefetch(vacancy);
-            self.prefetch(vacancy + 1);
+        let mut vacancies = [0; BATCH];
+        are_absent.fill(false);
+        absent.retain(|index| {
+            are_absent[index] = true;
+            let last = std::mem::replace(&mut rows[index], Row::ANY).group();
+            vacancies[index] = self.next_vacancy(last >> self.group_bits);
+            self.vacancy_in(last).place() == 0
+        });
+        for further in 0..VACANCY_GROUPS_FETCHED {
+            absent.iter().for_each(|index| self.prefetch(vacancies[index] + further));
         }
+    }
+
+    /// The group where the search for a vacant row of this segment begins.
+    #[inline(always)]
+    fn next_vacancy(&self, segment: usize) -> usize {
+        self.group_in(segment, self.segments[segment].vacancy.into())
     }
 
     /// Adds an account that is not there yet. `None` if its segment must be cut first.
@@ -226,7 +246,7 @@ impl Table {
         let mut row = self.vacancy_in(home);
         if row.place() == 0 {
             let head = row;
-            row = self.vacancy_in(self.group_in(segment, self.segments[segment].vacancy.into()));
+            row = self.vacancy_in(self.next_vacancy(segment));
             while row.place() == 0 {
                 row = self.vacancy_in(self.group_in(segment, row.group() + 1));
             }
@@ -277,14 +297,16 @@ impl Table {
 
     /// Empties the segment of `cut`, and divides it just before that hash. The caller inserts its accounts again.
     pub fn cut(&mut self, cut: AccountHash) {
-        if !self.is_empty_around(cut) {
-            let groups = self.groups_around(cut);
-            self.segments[groups.start >> self.group_bits] = Segment::default();
-            self.groups[groups].zero();
-        }
+        let (old, new, is_empty) = (self.groups_around(cut), self.groups.len().., self.is_empty_around(cut));
         if self.directory.cut(cut) {
             self.segments.push(Segment::default());
             self.groups.grow_to(self.segments.len() << self.group_bits);
+        }
+        if !is_empty {
+            self.segments[old.start >> self.group_bits] = Segment::default();
+            self.groups[old].zero();
+            // It is zeros already, but this brings it into the cache faster than its accounts would.
+            self.groups[new].zero();
         }
     }
 }

@@ -112,11 +112,11 @@ impl<'a> LiveAccount<'a> {
         self.now_millis + day - (self.now_millis + day - start) % day
     }
 
-    /// A plain authorization, whose answer does not repeat the amount.
+    /// A plain authorization. Returns the day against which it counts.
     #[inline(always)]
-    pub fn authorize(&mut self, amount: u64) -> Decided {
+    pub fn authorize(&mut self, amount: u64) -> Result<Day, Outcome> {
         let amount = self.approvable(amount, amount, 0)?;
-        Ok(Detail { day: self.spend(amount), ..Detail::default() })
+        Ok(self.spend(amount))
     }
 
     pub fn credit(&mut self, amount: u64) -> Decided {

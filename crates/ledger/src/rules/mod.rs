@@ -739,7 +739,7 @@ fn decide_plainly(live: &mut LiveAccount, valid: &Valid, earlier: &Earlier) -> D
                 leaving,
             );
         }
-        Change::Authorize(amount) => live.authorize(amount),
+        Change::Authorize(amount) => live.authorize(amount).map(|day| Detail { day, ..Detail::default() }),
         Change::Credit(amount) => live.credit(amount),
         Change::Instruction(instruction) => live.follow(id, instruction),
         _ => unreachable!("the others do not change an account that exists"),

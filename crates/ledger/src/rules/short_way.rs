@@ -7,11 +7,11 @@
 use types::{Annotations, Kind, Outcome, Request};
 
 use super::{Change, Command, State, is_timely};
+use crate::annex::Day;
 use crate::idempotency::{Detail, Framed, StoredResponse};
-use crate::live_account::Decided;
 
 impl State {
-    /// Returns the outcome and the balance, or `None` if it has done nothing.
+    /// For a valid command without its annotations. Returns the outcome and the balance, or `None` if it has done nothing.
     #[inline(always)]
     pub(super) fn decide_shortly(
         &mut self,
@@ -21,12 +21,12 @@ impl State {
         now_millis: u64,
     ) -> Option<(Outcome, i64)> {
         let request @ Request { kind, id, account, .. } = command.request;
-        if !request.is_valid() || !is_timely(id, now_millis) || annotations.is_retry_only {
+        if !is_timely(id, now_millis) || annotations.is_retry_only {
             return None;
         }
-        let change = Change::parse(&request)?;
         let reservation = self.idempotency_table.claim(&command.key, kind, now_millis)?;
-        let (decided, balance): (Decided, _) = match change {
+        let change = Change::parse(&request)?;
+        let (outcome, balance, day) = match change {
             Change::Authorize(amount) => {
                 let row = self.find_account(command)?;
                 if annotations.currency.is_some() && annotations.currency != self.accounts.get(row).currency()
@@ -35,23 +35,29 @@ impl State {
                 }
                 let mut live = self.live(row, now_millis);
                 live.is_card_blocked = annotations.is_card_blocked;
-                (live.authorize(amount), live.balance())
+                match live.authorize(amount) {
+                    Ok(day) => (Outcome::OK, live.balance(), day),
+                    Err(decline) => (decline, live.balance(), Day::UNCOUNTED),
+                }
             }
             Change::Open { balance, limit, profile } if self.has_room_for_any_request() => {
                 let opened =
                     self.open_account(command, (balance, limit), annotations.currency, profile).ok()?;
                 self.notes.iter_mut().for_each(|notes| notes.effects.push(opened));
-                (Ok(Detail::default()), balance)
+                (Outcome::OK, balance, Day::UNCOUNTED)
             }
             _ => return None,
         };
-        let (outcome, day) =
-            decided.map_or_else(|decline| (decline, Default::default()), |it| (Outcome::OK, it.day));
-        self.note_cap_day(framed, day);
-        let (terms, detail) = (change.terms(&self.hash_key, &request), Detail { day, ..Detail::default() });
-        let detail = detail.if_needed(kind, outcome);
-        let stored_response = StoredResponse { account, id, kind, terms, outcome, balance, framed, detail };
-        self.idempotency_table.remember(reservation, &command.key, &stored_response);
+        let terms = change.terms(&self.hash_key, &request);
+        let stored = |detail| StoredResponse { account, id, kind, terms, outcome, balance, framed, detail };
+        // With a call of its own, the usual answer is encoded from registers.
+        if day == Day::UNCOUNTED && matches!(outcome, Outcome::OK | Outcome::INSUFFICIENT_FUNDS) {
+            self.idempotency_table.remember(reservation, &command.key, &stored(None));
+        } else {
+            self.note_cap_day(framed, day);
+            let detail = Detail { day, ..Detail::default() }.if_needed(kind, outcome);
+            self.idempotency_table.remember(reservation, &command.key, &stored(detail));
+        }
         Some((outcome, balance))
     }
 
@@ -63,9 +69,19 @@ impl State {
         framed: Framed,
         now_millis: u64,
     ) -> Option<(Outcome, i64)> {
-        let is_short =
-            matches!(Kind(command.request.kind.0 & !Kind::ANNOTATED), Kind::AUTHORIZE | Kind::OPEN);
-        let (request, annotations) = is_short.then(|| command.request.split())??;
-        self.decide_shortly(&Command { request, ..*command }, &annotations, framed, now_millis)
+        let kind = Kind(command.request.kind.0 & !Kind::ANNOTATED);
+        if !matches!(kind, Kind::AUTHORIZE | Kind::OPEN) {
+            return None;
+        }
+        let split = command.request.split();
+        let (Request { payload, .. }, annotations) = split.as_ref()?;
+        let request = Request { kind, payload, ..command.request };
+        // Each kind gets its own translation, without the other's branches.
+        let of_kind = |kind| Command { request: Request { kind, ..request }, ..*command };
+        match kind {
+            _ if !request.is_valid() => None,
+            Kind::OPEN => self.decide_shortly(&of_kind(Kind::OPEN), annotations, framed, now_millis),
+            _ => self.decide_shortly(&of_kind(Kind::AUTHORIZE), annotations, framed, now_millis),
+        }
     }
 }

@@ -4,6 +4,7 @@ mod budgets;
 mod clearing;
 mod collisions;
 mod forgetting;
+mod growing;
 mod holds;
 mod loading;
 mod model;

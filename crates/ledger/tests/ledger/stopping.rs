@@ -4,7 +4,7 @@ use types::{Entry, Instruction, Kind, Settings};
 
 use crate::support::{Ask, Shard};
 
-const ACCOUNTS: u64 = 300;
+const ACCOUNTS: u64 = 600;
 
 /// Two ledgers that leave trails and have the same accounts: one that never stops, and one that does.
 fn twins() -> [Shard; 2] {
@@ -54,10 +54,10 @@ fn with_no_time_at_all_each_call_applies_a_few_commands_and_the_entry_still_ends
         let mut before = ledger.stats().idempotency_entries;
         while !ledger.apply_while(&entry, || false, &mut *results) {
             assert!(!ledger.can_begin_snapshot());
-            assert!(ledger.stats().idempotency_entries - before <= 64);
+            assert!(ledger.stats().idempotency_entries - before <= 128);
             before = ledger.stats().idempotency_entries;
         }
-        assert!(ledger.stats().idempotency_entries - before <= 64);
+        assert!(ledger.stats().idempotency_entries - before <= 128);
     });
     assert_eq!(replies, steady.replies_to(&entry, |ledger, results| ledger.apply(&entry, results)));
     assert_same(&mut steady, &mut stopping);
