@@ -3,11 +3,11 @@
 //! The ledger's thread has no time to spare, so it keeps only the answers that it has made anyway, and notes the
 //! little that they do not tell. Another thread joins those to the entry's commands.
 
-use types::feed::{BlockHeader, BlockWriter, Change, Detail, FeedPosition};
+use types::feed::{Block, BlockHeader, BlockWriter, Change, Detail, FeedPosition};
 use types::{
     AccountId, Annotations, Answer, Class, EncodedAnnotations, Entry, Event, Exception, Fact, HashKey, Kind,
-    Outcome, Point, Position, ProfileKey, Request, RequestId, Requests, Resolution, Results, ShardId, Slot,
-    Unwrapped,
+    Outcome, Point, Position, ProfileKey, Reader, Request, RequestId, Requests, Resolution, Results, ShardId,
+    Slot, Unwrapped,
 };
 
 use crate::annex::Day;
@@ -96,9 +96,9 @@ impl Trail {
 
     /// Whether the entry's block of the feed has any change.
     pub fn has_changes(&self) -> bool {
-        let mut has_changes = !self.notes.expiries.is_empty();
-        self.for_each_decision(|_| has_changes = true);
-        has_changes
+        let mut block = Vec::new();
+        self.encode(&mut block);
+        Block::take(&mut block.into()).expect("it was just made").has_changes()
     }
 
     /// Appends the entry's block of the feed to `out`.
@@ -109,7 +109,7 @@ impl Trail {
         // An account gives back its expired holds before it does anything else, and ledger time stands still
         // within an entry. So wherever in the entry an expiry was noticed, it may as well have come first.
         self.expiries().for_each(|change| block.push(&change));
-        self.for_each_decision(|change| block.push(&change));
+        self.push_decisions(&mut block);
         block.finish();
     }
 
@@ -134,14 +134,22 @@ impl Trail {
         })
     }
 
-    fn for_each_decision(&self, mut sink: impl FnMut(Change)) {
+    fn push_decisions(&self, block: &mut BlockWriter) {
         let (mut rest, mut effects) = (&self.results[..], self.notes.effects.iter().copied());
         let mut events = self.notes.events.iter().copied();
-        for (sequencer, commands) in self.entry.frames() {
+        for (sequencer, mut commands) in self.entry.frames() {
             let position = |index| Position::new(self.slot(), self.shard, sequencer, index);
-            let mut results = Results::new(position(0), rest);
-            for (request, index) in Requests::new(commands).zip(0..) {
+            let mut index = 0;
+            while let Some(request) = Requests::new(commands).next() {
+                if request.kind == Kind::AUTHORIZE
+                    && let count @ 1.. = self.push_usual(position(index), &mut commands, &mut rest, block)
+                {
+                    index += count;
+                    continue;
+                }
+                let mut results = Results::new(position(index), rest);
                 let answer = results.take().expect("every command has its answer");
+                let mut sink = |change| block.push(&change);
                 let is_first = answer.outcome.class() == Class::Decided && answer.position == position(index);
                 match (request.kind.base(), is_first) {
                     (Kind::AUTHORIZE, true) if request.kind == Kind::AUTHORIZE => {
@@ -162,9 +170,34 @@ impl Trail {
                     (kind, true) if kind.is_read() => {}
                     (_, true) => sink(self.any_decision(request, &answer, &mut effects)),
                 }
+                (commands, rest, index) = (&commands[request.encoded_len()..], results.rest(), index + 1);
             }
-            rest = results.rest();
         }
+    }
+
+    /// Takes the plain authorizations with which `commands` begin, as far as each was decided in its own place and nothing is
+    /// noted of it. Returns how many it took. Nearly all commands are such, and they and their `results` have fixed lengths.
+    fn push_usual(
+        &self,
+        first: Position,
+        commands: &mut &[u8],
+        results: &mut &[u8],
+        block: &mut BlockWriter,
+    ) -> u32 {
+        const RESULT_BYTES: usize = 10;
+        let unnoted =
+            places_to_next(&self.notes.reduced, first).min(places_to_next(&self.notes.cap_days, first));
+        let heads = commands.as_chunks::<{ Request::HEAD_BYTES }>().0.iter();
+        let pairs = heads.zip(results.as_chunks::<RESULT_BYTES>().0).take(unnoted);
+        let decisions = pairs.map_while(|(command, result)| {
+            let request = Request::decode(&mut Reader::new(command)).ok()?;
+            let Answer { outcome, balance, .. } = Results::new(Position::default(), result).take().ok()?;
+            (request.kind == Kind::AUTHORIZE && outcome.class() == Class::Decided)
+                .then_some((request, outcome, balance))
+        });
+        let count = block.push_usual(first.into(), decisions);
+        (*commands, *results) = (&commands[count * Request::HEAD_BYTES..], &results[count * RESULT_BYTES..]);
+        count as u32
     }
 
     /// Its answer tells all.
@@ -262,6 +295,12 @@ impl Trail {
 #[inline]
 fn noted_at<T: Copy>(notes: &[(Position, T)], position: Position) -> Option<T> {
     notes.binary_search_by_key(&position, |&(it, _)| it).ok().map(|index| notes[index].1)
+}
+
+/// How many commands of a frame come before the next that has a note, from `position` on.
+fn places_to_next<T>(notes: &[(Position, T)], position: Position) -> usize {
+    let next = notes.get(notes.partition_point(|(it, _)| *it < position));
+    next.map_or(usize::MAX, |(it, _)| (it.place - position.place) as usize)
 }
 
 fn with_effect(change: Change, Balances { available, posted, arrears }: Balances) -> Change {

@@ -14,7 +14,10 @@ macro_rules! integers {
         #[doc = concat!("Takes a little-endian `", stringify!($name), "`.")]
         #[inline]
         pub fn $name(&mut self) -> Result<$name, Malformed> {
-            self.array().map($name::from_le_bytes)
+            // By way of `array`, whose result is not aligned, a `u128` would be loaded in five pieces.
+            let (head, rest) = self.0.split_first_chunk().ok_or(Self::SHORT)?;
+            self.0 = rest;
+            Ok($name::from_le_bytes(*head))
         }
     )*};
 }

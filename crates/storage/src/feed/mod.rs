@@ -29,6 +29,7 @@ pub use self::remake::{Allowance, Remake};
 pub use self::repair::FeedRepair;
 use self::segment::{Mark, Segment, read_sound_pages, sound_runs};
 use self::segment_set::SegmentSet;
+use crate::buffer::PAGE;
 use crate::error::{ReadError, survive};
 use crate::folder::{FEED, Folder, NamedFile, REQUEST_BYTES};
 use crate::{Access, Disk, DiskFile, StoreError};
@@ -214,14 +215,44 @@ impl<D: Disk> Feed<D> {
             self.close(folder, old.segment)?;
         }
         let bytes = self.segment_bytes().max(least_bytes);
-        self.make_space(folder, bytes, None)?;
         let segment = Segment { after, through: after, is_open: true, filled: 0, bytes };
         folder.remove(&segment.name())?;
-        let file = folder.create(&segment.name(), bytes, Access::Buffered)?;
+        let reused = self.reuse_oldest(folder, segment)?;
+        self.make_space(folder, bytes, None)?;
+        let file = reused.map_or_else(|| folder.create(&segment.name(), bytes, Access::Buffered), Ok)?;
         // Recovery goes on from the newest segment, so a power cut must not keep that and lose one before it.
         folder.sync_directory(FEED)?;
         self.segment_set().insert(segment);
+        let old = self.segment_set().newest_uncached();
+        // A file that fails here is left to the scrub.
+        _ = old.map(|old| folder.open(&old.name(), Access::Buffered)?.drop_cached_pages());
         Ok(Tip::new(file, segment))
+    }
+
+    /// If the oldest segment must go for the `new` one, gives that its file. Removing a file makes the disk discard its
+    /// blocks, and the log's syncs wait behind that for milliseconds.
+    ///
+    /// The blocks that are left in it lie before the new segment, so nobody takes them for its own.
+    fn reuse_oldest(
+        &self,
+        folder: &Folder<D>,
+        new: Segment,
+    ) -> Result<Option<NamedFile<D::File>>, StoreError> {
+        let suits = |segment_set: &SegmentSet, old: &Segment| {
+            [old.bytes, new.bytes] == [self.segment_bytes(); 2]
+                && !old.is_open
+                && old.through <= new.after
+                && !segment_set.is_being_read(old)
+                && !segment_set.damage.contains_key(&old.after)
+        };
+        let Some(old) = self.take_oldest(new.bytes, suits) else { return Ok(None) };
+        folder.rename_if_present(&old.name(), &new.name())?;
+        let file = survive(folder.open(&new.name(), Access::Buffered))?.ok();
+        let whole = file.filter(|file| file.bytes().is_ok_and(|bytes| bytes == new.bytes));
+        if whole.is_none() {
+            folder.remove(&new.name())?;
+        }
+        Ok(whole)
     }
 
     /// Names a segment as ending for good, or removes it if it is empty.
@@ -241,19 +272,22 @@ impl<D: Disk> Feed<D> {
 
     /// Removes the oldest segments until `bytes` more are within the budget. The one named `tip` stays.
     fn make_space(&self, folder: &Folder<D>, bytes: u64, tip: Option<String>) -> Result<(), StoreError> {
-        loop {
-            let mut segment_set = self.segment_set();
-            let is_over = segment_set.bytes() + bytes > self.budget;
-            let last = self.last_to_drop(segment_set.archived);
-            let may_go = |it: &Segment| Some(it.name()) != tip && (it.through <= last || it.is_empty());
-            let Some(oldest) = segment_set.oldest().filter(|oldest| is_over && may_go(oldest)) else {
-                return Ok(());
-            };
-            segment_set.remove(&oldest);
-            segment_set.removed_through = segment_set.removed_through.max(oldest.through);
-            drop(segment_set);
+        while let Some(oldest) = self.take_oldest(bytes, |_, it| Some(it.name()) != tip) {
             folder.remove(&oldest.name())?;
         }
+        Ok(())
+    }
+
+    /// Takes the oldest segment out of the feed, if it `suits`, may be dropped, and must be for `bytes` more to fit.
+    fn take_oldest(&self, bytes: u64, suits: impl Fn(&SegmentSet, &Segment) -> bool) -> Option<Segment> {
+        let mut segment_set = self.segment_set();
+        let is_over = segment_set.bytes() + bytes > self.budget;
+        let last = self.last_to_drop(segment_set.archived);
+        let may_go = |it: &Segment| suits(&segment_set, it) && (it.through <= last || it.is_empty());
+        let oldest = segment_set.oldest().filter(|oldest| is_over && may_go(oldest))?;
+        segment_set.remove(&oldest);
+        segment_set.removed_through = segment_set.removed_through.max(oldest.through);
+        Some(oldest)
     }
 }
 
@@ -264,8 +298,12 @@ impl<F: DiskFile> Tip<F> {
 
     fn write(&mut self) -> Result<(), StoreError> {
         if !self.pending.is_empty() {
-            self.file.write_at(self.segment.filled, &self.pending)?;
-            self.segment.filled += self.pending.len() as u64;
+            let (start, end) = (self.segment.filled, self.segment.filled + self.pending.len() as u64);
+            // For a part of a page, the kernel would first read the rest from the disk.
+            let padded_end = end.next_multiple_of(PAGE as u64).min(self.segment.bytes);
+            self.pending.resize((padded_end - start) as usize, 0);
+            self.file.write_at(start, &self.pending)?;
+            self.segment.filled = end;
             self.pending.clear();
         }
         if self.segment.filled - self.synced >= MOST_UNSYNCED_BYTES { self.sync() } else { Ok(()) }
@@ -274,5 +312,32 @@ impl<F: DiskFile> Tip<F> {
     fn sync(&mut self) -> Result<(), StoreError> {
         self.synced = self.segment.filled;
         self.file.sync()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn a_file_that_is_being_read_is_not_written_over() {
+        for is_being_read in [false, true] {
+            let folder = Folder::new(MemoryDisk::new(0));
+            let feed =
+                Feed::open(&folder, &Tuning { feed_bytes: LEAST_SEGMENTS, ..Tuning::default() }).unwrap();
+            feed.begin(&folder, Slot(0), &[]).unwrap();
+            let fill_a_file = |number: u8| {
+                let after = Slot(number.into());
+                feed.grow(|tip| feed.push(&folder, tip, (after, after.next()), &[number])).unwrap();
+            };
+            (0..2).for_each(fill_a_file);
+            let oldest = feed.segment_set().oldest().unwrap();
+            let _reading = is_being_read.then(|| feed.segment_set().begin_reading(&oldest));
+            let (file, mut found) = (folder.open(&oldest.name(), Access::Buffered).ok().unwrap(), [0]);
+            (2..20).for_each(fill_a_file);
+            assert!(file.read_at(0, &mut found).is_ok());
+            assert_eq!(found == [0], is_being_read);
+        }
     }
 }

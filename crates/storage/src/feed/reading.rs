@@ -90,28 +90,33 @@ impl<D: Disk> Feed<D> {
     /// The blocks that come next `after` one slot, but none past another.
     pub(super) fn read(&self, folder: &Folder<D>, after: Slot, through: Slot) -> Result<Found, StoreError> {
         // The lock keeps the file from being renamed meanwhile. Once open, it outlives its name.
-        let segment_set = self.segment_set();
+        let mut segment_set = self.segment_set();
         let Some(segment) = segment_set.following(after) else {
             let is_gap = segment_set.all().any(|it| it.after > after);
             return Ok(if is_gap { Found::Gap } else { Found::Page(Bytes::new()) });
         };
+        let _reading = segment_set.begin_reading(&segment);
         let (file, mut mark) =
             (folder.open(&segment.name(), Access::Buffered), segment_set.mark_before(&segment, after));
+        let is_old = segment_set.newest_uncached().is_some_and(|it| segment.after <= it.after);
         drop(segment_set);
-        Ok(
-            match survive(
-                file.and_then(|file| read_page(&file, &segment, &mut mark, Run { after, through })),
-            )? {
-                Ok(blocks) => {
-                    self.segment_set().bookmark(&segment, mark);
-                    Found::Page(blocks)
-                }
-                Err(reason) => {
-                    self.segment_set().damage.insert(segment.after, reason);
-                    Found::Damage
-                }
-            },
-        )
+        let read = file.and_then(|file| {
+            let blocks = read_page(&file, &segment, &mut mark, Run { after, through })?;
+            if is_old && mark.slot == segment.through {
+                _ = file.drop_cached_pages();
+            }
+            Ok(blocks)
+        });
+        Ok(match survive(read)? {
+            Ok(blocks) => {
+                self.segment_set().bookmark(&segment, mark);
+                Found::Page(blocks)
+            }
+            Err(reason) => {
+                self.segment_set().damage.insert(segment.after, reason);
+                Found::Damage
+            }
+        })
     }
 
     /// A whole segment that has the entry of slot `gap`. The replica that asked takes only the sound blocks from it.

@@ -42,8 +42,9 @@ impl<D: Disk> Feed<D> {
         choose: impl FnOnce(&SegmentSet) -> Option<Segment>,
     ) -> Result<Option<(Segment, Bytes)>, StoreError> {
         // The lock keeps the file from being renamed meanwhile. Once open, it outlives its name.
-        let segment_set = self.segment_set();
+        let mut segment_set = self.segment_set();
         let Some(segment) = choose(&segment_set) else { return Ok(None) };
+        let _reading = segment_set.begin_reading(&segment);
         let file = survive(folder.open(&segment.name(), Access::Buffered))?;
         drop(segment_set);
         let contents = file.as_ref().map_or(Ok(Bytes::new()), |file| read_from_disk(file, segment.filled))?;

@@ -1,4 +1,4 @@
-//! One file of the feed: an unbroken run of blocks, and then zeros.
+//! One file of the feed: an unbroken run of blocks, and then zeros, or the older blocks that it is being written over.
 
 use std::ops::Range;
 
@@ -127,6 +127,7 @@ pub(super) fn read_sound_pages<F: DiskFile>(
             }
         }
     }
+    _ = file.drop_cached_pages();
     Ok((contents.into(), is_readable))
 }
 

@@ -1,6 +1,7 @@
 //! Which segments a replica has, and so where its feed has gaps. This file does no I/O.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 
 use types::Slot;
 use types::feed::Run;
@@ -9,6 +10,9 @@ use super::segment::{Mark, Segment};
 
 /// Enough for every reader that a node admits.
 const BOOKMARKS: usize = 256;
+/// Readers that keep up find this many in the page cache. A cache that went on growing would keep touching new memory, which
+/// delays every thread of a virtual machine.
+const CACHED_SEGMENTS: usize = 4;
 
 /// Segments may overlap, as replicas end theirs at different slots and get some from each other.
 #[derive(Default)]
@@ -17,6 +21,8 @@ pub(super) struct SegmentSet {
     segments: BTreeMap<String, Segment>,
     /// Where the latest reads ended, each in the segments that begin after some slot. They spare a search.
     bookmarks: VecDeque<(Slot, Mark)>,
+    /// The `after` of each segment that somebody is reading.
+    readings: Vec<Weak<Slot>>,
     /// The damage that awaits repair, by the `after` of its segment. That outlasts the renaming of an open one.
     pub damage: BTreeMap<Slot, String>,
     /// The damage that has been repaired, and is yet to be reported.
@@ -109,6 +115,24 @@ impl SegmentSet {
     pub fn newest_through(&self, slot: Slot) -> Option<Segment> {
         let earlier = self.with_entries().filter(|segment| segment.after < slot);
         earlier.max_by_key(|segment| segment.through.min(slot))
+    }
+
+    /// While the result lives, nothing is written over the file of `segment`.
+    #[must_use]
+    pub fn begin_reading(&mut self, segment: &Segment) -> Arc<Slot> {
+        let reading = Arc::new(segment.after);
+        self.readings.retain(|it| it.strong_count() > 0);
+        self.readings.push(Arc::downgrade(&reading));
+        reading
+    }
+
+    pub fn is_being_read(&self, segment: &Segment) -> bool {
+        self.readings.iter().filter_map(Weak::upgrade).any(|after| *after == segment.after)
+    }
+
+    /// The newest segment that is too old for the page cache.
+    pub fn newest_uncached(&self) -> Option<Segment> {
+        self.all().nth_back(CACHED_SEGMENTS)
     }
 
     /// Where to start looking in `segment` for what follows `slot`.

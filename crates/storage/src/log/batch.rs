@@ -25,6 +25,8 @@ const DENSE: u32 = 1 << 31;
 pub struct Batch {
     pub(super) place: Range<LogPosition>,
     pub(super) contents: Contents,
+    /// The [`stored_body`] of each entry.
+    pub(super) bodies: Vec<Bytes>,
 }
 
 /// Proof that a batch is on disk. Only [`Store::run`](crate::Store::run) can make one.
@@ -69,9 +71,9 @@ pub(super) fn entry_bytes(body_bytes: usize) -> usize {
     4 * 8 + 2 + 4 + body_bytes
 }
 
-/// What the entry takes of a batch, which is at most the [`entry_bytes`] of its body.
-pub(super) fn stored_bytes(entry: &Entry) -> usize {
-    entry_bytes(dense::length(entry).min(entry.body.len()))
+/// The entry's body in its dense form, or as it is if that is no shorter.
+pub(super) fn stored_body(entry: &Entry, scratch: &mut Vec<u8>) -> Bytes {
+    dense::encode(entry, scratch).unwrap_or_else(|| entry.body.clone())
 }
 
 pub(super) fn bytes_on_disk(note_bytes: usize, entry_bytes: usize) -> u64 {
@@ -109,7 +111,7 @@ impl Batch {
     pub(super) fn pack(&self, ring: Ring, buffer: &mut Buffer) {
         buffer.resize(self.bytes() as usize);
         let mut packer = Packer { sectors: buffer, at: 0 };
-        self.contents.encode(|bytes| packer.put(bytes));
+        self.contents.encode_with(self.bodies.iter().cloned(), |bytes| packer.put(bytes));
         packer.sectors[packer.at..].fill(0);
         ring.stamp(self.place.start, buffer.as_chunks_mut().0);
     }
@@ -122,20 +124,23 @@ impl Contents {
     }
 
     /// Hands its bytes to `put`, piece by piece.
-    pub(crate) fn encode(&self, mut put: impl FnMut(&[u8])) {
+    pub(crate) fn encode(&self, put: impl FnMut(&[u8])) {
+        let mut scratch = Vec::new();
+        self.encode_with(self.entries.iter().map(|entry| stored_body(entry, &mut scratch)), put);
+    }
+
+    fn encode_with(&self, bodies: impl Iterator<Item = Bytes>, mut put: impl FnMut(&[u8])) {
         let notes = self.notes.encode();
         put(&self.committed.0.to_le_bytes());
         put(&(notes.len() as u32).to_le_bytes());
         put(&notes);
         put(&(self.entries.len() as u32).to_le_bytes());
-        let mut dense = Vec::new();
-        for entry @ Entry { epoch, point, time, rules, body } in &self.entries {
+        for (Entry { epoch, point, time, rules, body }, stored) in self.entries.iter().zip(bodies) {
             put([epoch.0, point.slot.0, point.digest.0, time.0].map(u64::to_le_bytes).as_flattened());
             put(&rules.0.to_le_bytes());
-            dense::encode(entry, &mut dense);
-            let (form, stored) = if dense.len() < body.len() { (DENSE, &dense[..]) } else { (0, &body[..]) };
+            let form = if stored.len() < body.len() { DENSE } else { 0 };
             put(&(form | stored.len() as u32).to_le_bytes());
-            put(stored);
+            put(&stored);
         }
     }
 

@@ -14,6 +14,8 @@
 //! The fields are the ID's low 80 bits, the account and the amount. The last two go without their leading zero
 //! bytes, and the header's low six bits say how many are left.
 
+use bytes::Bytes;
+use types::packed::{pack, unpack};
 use types::{AccountId, Entry, Kind, Malformed, Reader, Request, RequestId, Requests};
 
 const SAME_TIME: u8 = 0;
@@ -23,126 +25,107 @@ const VERBATIM: u8 = 3;
 const FORM_SHIFT: u32 = 6;
 const UNIQUE_BYTES: usize = 10;
 const MILLIS_BYTES: usize = 6;
-
-/// Takes the dense form, or only its length.
-trait Sink {
-    fn put(&mut self, bytes: &[u8]);
-
-    /// Takes the low `width` bytes.
-    fn put_low(&mut self, value: u64, width: usize);
-
-    fn put_verbatim(&mut self, bytes: &[u8]) {
-        if !bytes.is_empty() {
-            self.put(&[VERBATIM << FORM_SHIFT]);
-            self.put(&(bytes.len() as u32).to_le_bytes());
-            self.put(bytes);
-        }
-    }
-}
-
-impl Sink for Vec<u8> {
-    fn put(&mut self, bytes: &[u8]) {
-        self.extend_from_slice(bytes);
-    }
-
-    /// A copy of a fixed length has no branch that depends on the value.
-    fn put_low(&mut self, value: u64, width: usize) {
-        let end = self.len() + width;
-        self.extend_from_slice(&value.to_le_bytes());
-        self.truncate(end);
-    }
-}
-
-impl Sink for usize {
-    fn put(&mut self, bytes: &[u8]) {
-        *self += bytes.len();
-    }
-
-    fn put_low(&mut self, _: u64, width: usize) {
-        *self += width;
-    }
-}
+/// The longest piece that stands for a command.
+const MOST_COMMAND_BYTES: usize = 2 + MILLIS_BYTES + UNIQUE_BYTES + 2 * 8;
+const VERBATIM_HEADER_BYTES: usize = 5;
 
 /// What the last command without a payload had.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Last {
     kind: u8,
     millis: u64,
 }
 
 impl Last {
-    #[inline]
-    fn put(&mut self, Request { kind, id, account, amount, .. }: Request<'_>, sink: &mut impl Sink) {
-        let step = i8::try_from(id.millis() as i64 - self.millis as i64).ok().filter(|_| kind.0 == self.kind);
-        let form = step.map_or(ANY_TIME, |step| if step == 0 { SAME_TIME } else { NEAR_TIME });
-        let [account_more, amount_more] = [account.0, amount].map(|value| (value | 1).ilog2() as u8 / 8);
-        sink.put(&[form << FORM_SHIFT | amount_more << 3 | account_more]);
-        match step {
-            Some(step) => sink.put_low(step as u64, usize::from(step != 0)),
-            None => {
-                sink.put_low(id.millis(), MILLIS_BYTES);
-                sink.put(&[kind.0]);
-            }
+    /// Writes the pieces for the `commands` up to the first that has a payload, if they fit. Returns how many bytes it has taken,
+    /// and how many written.
+    #[inline(never)]
+    fn put_run(&mut self, commands: &[u8], out: &mut [u8]) -> Option<(usize, usize)> {
+        let (mut last, mut taken, mut written) = (*self, 0, 0);
+        for head in commands.as_chunks::<{ Request::HEAD_BYTES }>().0 {
+            let Ok(request) = Request::decode(&mut Reader::new(head)) else { break };
+            written += last.put(request, out[written..].first_chunk_mut()?);
+            taken += head.len();
         }
-        sink.put(&id.0.to_le_bytes()[..UNIQUE_BYTES]);
-        sink.put_low(account.0, usize::from(account_more) + 1);
-        sink.put_low(amount, usize::from(amount_more) + 1);
+        *self = last;
+        Some((taken, written))
+    }
+
+    /// Writes the command's piece at the start of `out`, and returns its length. No branch depends on a width, or on whether
+    /// the millisecond is the same, as neither can be predicted.
+    #[inline(always)]
+    fn put(&mut self, request: Request<'_>, out: &mut [u8; MOST_COMMAND_BYTES]) -> usize {
+        let Request { kind, id, account, amount, .. } = request;
+        let step = i8::try_from(id.millis().wrapping_sub(self.millis).cast_signed());
+        let (form, at) = match step {
+            Ok(step) if kind.0 == self.kind => {
+                out[1] = step.cast_unsigned();
+                (if step == 0 { SAME_TIME } else { NEAR_TIME }, 1 + usize::from(step != 0))
+            }
+            _ => {
+                out[1..][..MILLIS_BYTES].copy_from_slice(&id.millis().to_le_bytes()[..MILLIS_BYTES]);
+                out[1 + MILLIS_BYTES] = kind.0;
+                (ANY_TIME, 2 + MILLIS_BYTES)
+            }
+        };
+        out[at..][..UNIQUE_BYTES].copy_from_slice(&id.0.to_le_bytes()[..UNIQUE_BYTES]);
+        let (widths, length) = pack([account.0, amount], &mut out[at + UNIQUE_BYTES..][..2 * 8]);
+        out[0] = form << FORM_SHIFT | widths as u8;
         *self = Self { kind: kind.0, millis: id.millis() };
+        at + UNIQUE_BYTES + length
     }
 
     #[inline]
     fn take(&mut self, head: u8, reader: &mut Reader) -> Result<Request<'static>, Malformed> {
-        match head >> FORM_SHIFT {
-            SAME_TIME => {}
-            NEAR_TIME => self.millis = self.millis.wrapping_add_signed((reader.u8()? as i8).into()),
-            _ => *self = Self { millis: take_low(reader, MILLIS_BYTES)?, kind: reader.u8()? },
+        if head >> FORM_SHIFT == ANY_TIME {
+            let [millis] = unpack(MILLIS_BYTES as u32 - 1, reader)?;
+            *self = Self { millis, kind: reader.u8()? };
+        } else {
+            let is_near = head >> FORM_SHIFT == NEAR_TIME;
+            let step = i64::from(reader.clone().u8()?.cast_signed()) * i64::from(is_near);
+            reader.bytes(is_near.into())?;
+            self.millis = self.millis.wrapping_add_signed(step);
         }
         let unique = u128::from(reader.u64()?) | u128::from(reader.u16()?) << 64;
-        Ok(Request {
-            kind: Kind(self.kind),
-            id: RequestId::new(self.millis, unique),
-            account: AccountId(take_low(reader, usize::from(head & 7) + 1)?),
-            amount: take_low(reader, usize::from(head >> 3 & 7) + 1)?,
-            payload: &[],
-        })
+        let [account, amount] = unpack(head.into(), reader)?;
+        let (kind, id) = (Kind(self.kind), RequestId::new(self.millis, unique));
+        Ok(Request { kind, id, account: AccountId(account), amount, payload: &[] })
     }
 }
 
-#[inline]
-fn take_low(reader: &mut Reader, width: usize) -> Result<u64, Malformed> {
-    Ok(reader.bytes(width)?.iter().rfold(0, |value, &byte| value << 8 | u64::from(byte)))
+/// Writes the piece for `bytes` at the start of `out`, if it fits, and returns its length.
+fn put_verbatim(bytes: &[u8], out: &mut [u8]) -> Option<usize> {
+    let (header, rest) = out.split_first_chunk_mut::<VERBATIM_HEADER_BYTES>()?;
+    header[0] = VERBATIM << FORM_SHIFT;
+    header[1..].copy_from_slice(&(bytes.len() as u32).to_le_bytes());
+    rest.get_mut(..bytes.len())?.copy_from_slice(bytes);
+    Some(VERBATIM_HEADER_BYTES + bytes.len())
 }
 
-/// Any bytes can be put, as whatever is not a command without a payload goes verbatim.
-fn put_body(entry: &Entry, sink: &mut impl Sink) {
-    let (mut last, mut put_until, mut frame_end) = (Last::default(), 0, 0);
+/// The dense form of the entry's body, if that is shorter. The body may be any bytes, as whatever is not a command without a
+/// payload goes verbatim. `scratch` is only kept to be used again.
+pub(super) fn encode(entry: &Entry, scratch: &mut Vec<u8>) -> Option<Bytes> {
+    scratch.resize(scratch.len().max(entry.body.len() + MOST_COMMAND_BYTES), 0);
+    let (body, out) = (&entry.body[..], &mut scratch[..]);
+    let (mut last, mut length, mut put_until, mut frame_end) = (Last::default(), 0, 0, 0);
     for (_, commands) in entry.frames() {
         let mut at = frame_end + Entry::FRAME_OVERHEAD;
         frame_end = at + commands.len();
-        for request in Requests::new(commands) {
-            if request.payload.is_empty() {
-                sink.put_verbatim(&entry.body[put_until..at]);
-                last.put(request, sink);
-                put_until = at + Request::HEAD_BYTES;
+        while let Some(request) = Requests::new(&body[at..frame_end]).next() {
+            if !request.payload.is_empty() {
+                at += request.encoded_len();
+                continue;
             }
-            at += request.encoded_len();
+            length += put_verbatim(&body[put_until..at], &mut out[length..])?;
+            let (taken, written) = last.put_run(&body[at..frame_end], &mut out[length..])?;
+            (at, length) = (at + taken, length + written);
+            put_until = at;
         }
     }
-    sink.put_verbatim(&entry.body[put_until..]);
-}
-
-/// How long the dense form of the entry's body is. It may be longer than the body.
-pub(super) fn length(entry: &Entry) -> usize {
-    let mut length = 0;
-    put_body(entry, &mut length);
-    length
-}
-
-/// Makes `dense` the dense form of the entry's body.
-pub(super) fn encode(entry: &Entry, dense: &mut Vec<u8>) {
-    dense.clear();
-    dense.reserve(entry.body.len());
-    put_body(entry, dense);
+    if put_until < body.len() {
+        length += put_verbatim(&body[put_until..], &mut out[length..])?;
+    }
+    (length < body.len()).then(|| Bytes::copy_from_slice(&out[..length]))
 }
 
 /// The body that has this dense form.
@@ -194,10 +177,10 @@ mod tests {
             }
             body.extend(tail);
             let entry = Entry::new(Digest(0), Epoch(1), Slot(1), UnixTime(0), body.into());
-            let mut dense = Vec::new();
-            encode(&entry, &mut dense);
-            prop_assert_eq!(dense.len(), length(&entry));
-            prop_assert_eq!(decode(&dense).unwrap(), entry.body);
+            if let Some(dense) = encode(&entry, &mut vec![0xa5; 100]) {
+                prop_assert!(dense.len() < entry.body.len());
+                prop_assert_eq!(decode(&dense).unwrap(), entry.body);
+            }
         }
     }
 }

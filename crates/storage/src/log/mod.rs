@@ -1,7 +1,7 @@
 //! The log: one file used as a ring, written in batches, one at a time.
 //!
-//! This file is the half that does no I/O. It runs on the protocol's thread, so it copies and checksums
-//! nothing: a [`Batch`] only shares the entries' bodies.
+//! This file is the half that does no I/O. It runs on the protocol's thread, and passes over an entry
+//! only once, to make the dense form that gives its length. Sectors and checksums are left to the disk's thread.
 
 mod batch;
 mod dense;
@@ -13,6 +13,7 @@ mod ring;
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use types::{Configuration, Entry, Epoch, Point, Slot};
 
 pub(crate) use batch::Contents;
@@ -35,8 +36,11 @@ pub struct Log {
     ring: Ring,
     index: Index,
     pending: Contents,
+    /// The bodies of the pending entries, as they will be stored.
+    pending_bodies: Vec<Bytes>,
     /// The encoded length of the pending entries.
     pending_bytes: usize,
+    scratch: Vec<u8>,
     /// Where the pending batch will go.
     head: LogPosition,
     /// The last live entry before the pending batch.
@@ -101,7 +105,9 @@ impl Log {
             ring,
             index,
             pending: Contents::default(),
+            pending_bodies: Vec::new(),
             pending_bytes: 0,
+            scratch: Vec::new(),
             head: live.end,
             written: end,
             synced_head: live.end,
@@ -134,15 +140,18 @@ impl Log {
     pub fn append_entry(&mut self, entry: &Entry) {
         assert!(self.has_space_for(entry.body.len()), "an entry is appended only when there is room");
         assert!(entry.point.slot > self.end().slot, "entries go in the order of their slots");
-        self.pending_bytes += batch::stored_bytes(entry);
+        let body = batch::stored_body(entry, &mut self.scratch);
+        self.pending_bytes += batch::entry_bytes(body.len());
+        self.pending_bodies.push(body);
         self.pending.entries.push(entry.clone());
     }
 
     /// Voids every entry so far whose slot is after `keep`'s (Rule 9).
     pub fn append_trim(&mut self, keep: Point) {
         assert!(keep.slot <= self.end().slot, "a trim cannot lengthen the log");
-        while let Some(voided) = self.pending.entries.pop_if(|entry| entry.point.slot > keep.slot) {
-            self.pending_bytes -= batch::stored_bytes(&voided);
+        self.pending.entries.retain(|entry| entry.point.slot <= keep.slot);
+        for voided in self.pending_bodies.drain(self.pending.entries.len()..) {
+            self.pending_bytes -= batch::entry_bytes(voided.len());
         }
         self.committed = self.committed.min(keep.slot);
         if keep.slot < self.written.slot {
@@ -204,7 +213,7 @@ impl Log {
         }
         self.pending_bytes = 0;
         let contents = Contents { committed: self.committed, ..std::mem::take(&mut self.pending) };
-        Some(Batch { place, contents })
+        Some(Batch { place, contents, bodies: std::mem::take(&mut self.pending_bodies) })
     }
 
     /// An empty batch to follow the last entries, if they are synced and nothing else is to be written.
@@ -216,7 +225,11 @@ impl Log {
         }
         self.ends_with_entries = false;
         let contents = Contents::default();
-        Some(Batch { place: self.take_place(batch::bytes_on_disk(contents.notes.bytes(), 0)), contents })
+        Some(Batch {
+            place: self.take_place(batch::bytes_on_disk(contents.notes.bytes(), 0)),
+            contents,
+            bodies: Vec::new(),
+        })
     }
 
     /// Moves the head over the pending batch, which takes so many `bytes`.

@@ -278,3 +278,29 @@ fn extending_passes_over_what_the_source_has_lost() {
     assert!(reach(&peer).oldest > Slot(1));
     assert_eq!(reach(&rig).oldest, reach(&peer).oldest);
 }
+
+#[test]
+fn a_full_feed_writes_over_its_oldest_files_and_stays_whole_through_a_power_cut_at_any_step() {
+    let (full, mut rig) = copy_with_feed(0);
+    log_entries(&mut rig, 60);
+    feed_and_checkpoint(&mut rig).unwrap();
+    for seed in 0..240 {
+        let disk = MemoryDisk::new(seed);
+        disk.restore(&full.snapshot());
+        let mut rig = start(&disk, Job::Recover);
+        let first = rig.write(10).point.slot;
+        log_entries(&mut rig, 8);
+        disk.fail_after(Some(seed % 40));
+        _ = feed_and_checkpoint(&mut rig);
+        drop(rig);
+        disk.crash();
+
+        let mut rig = start(&disk, Job::Recover);
+        log_entries(&mut rig, 8);
+        // With no space at all, no file can be made.
+        disk.set_capacity(Some(0));
+        rig.store.run(Job::AppendFeed(rig.state.ledger.take_trails(usize::MAX))).unwrap();
+        scrub(&rig);
+        assert!(read_whole(&rig) < first && !reach(&rig).has_gap, "seed {seed}");
+    }
+}

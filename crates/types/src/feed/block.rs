@@ -15,12 +15,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Change, Detail, FeedPosition};
 use crate::packed::{pack, unpack, unzigzag, zigzag};
 use crate::{
-    AccountId, Branch, Digest, EncodedAnnotations, Epoch, Kind, Malformed, Outcome, Point, Reader, RequestId,
-    Slot, UnixTime,
+    AccountId, Branch, Digest, EncodedAnnotations, Epoch, Kind, Malformed, Outcome, Point, Reader, Request,
+    RequestId, Slot, UnixTime,
 };
 
 const PREFIX_BYTES: usize = 12;
 const UNIQUE_BYTES: usize = 10;
+const NUMBERS_AT: usize = 2 + UNIQUE_BYTES;
+/// The most of a change up to its kind and outcome.
+const MOST_START_BYTES: usize = NUMBERS_AT + 4 * 8 + 8 + 2;
 
 /// `place i64` follows, as it is not the one after the last.
 const HAS_PLACE: u16 = 1 << 12;
@@ -44,6 +47,36 @@ const HAS_DETAIL: u8 = 1 << 3;
 #[inline]
 fn usual_change(kind: Kind, outcome: Outcome, amount: i64) -> i64 {
     if (kind, outcome) == (Kind::AUTHORIZE, Outcome::OK) { amount.wrapping_neg() } else { 0 }
+}
+
+#[inline]
+fn flag(flag: u16, is_set: bool) -> u16 {
+    flag * u16::from(is_set)
+}
+
+/// Writes a change up to where the `flags` add to it, and returns that length. `millis` is the block's time.
+#[inline(always)]
+fn put_start(
+    out: &mut [u8; MOST_START_BYTES],
+    millis: u64,
+    unusual_place: Option<i64>,
+    (Request { kind, id, account, amount, .. }, outcome, balance): (Request, Outcome, i64),
+    flags: u16,
+) -> usize {
+    let age = millis.wrapping_sub(id.millis()).cast_signed();
+    let (widths, length) = pack([zigzag(age), account.0, amount, zigzag(balance)], &mut out[NUMBERS_AT..]);
+    let has_kind = (kind, outcome) != (Kind::AUTHORIZE, Outcome::OK);
+    let head = widths as u16 | flag(HAS_PLACE, unusual_place.is_some()) | flag(HAS_KIND, has_kind) | flags;
+    out[..2].copy_from_slice(&head.to_le_bytes());
+    out[2..NUMBERS_AT].copy_from_slice(&id.0.to_le_bytes()[..UNIQUE_BYTES]);
+    let mut end = NUMBERS_AT + length;
+    if let Some(place) = unusual_place {
+        out[end..][..8].copy_from_slice(&place.to_le_bytes());
+        end += 8;
+    }
+    // These are written even if they do not count, as no branch can predict a decline.
+    out[end..][..2].copy_from_slice(&[kind.0, outcome.0]);
+    end + 2 * usize::from(has_kind)
 }
 
 /// Which entry a block tells of.
@@ -73,6 +106,7 @@ impl BlockHeader {
 pub struct BlockWriter<'a> {
     out: &'a mut Vec<u8>,
     start: usize,
+    millis: u64,
     next_place: i64,
 }
 
@@ -87,19 +121,13 @@ impl<'a> BlockWriter<'a> {
         let words = [after.slot.0, after.digest.0, point.slot.0, point.digest.0, epoch.0, time.0];
         out.extend(words.map(u64::to_le_bytes).as_flattened());
         out.extend([branch_first.slot.0, branch_first.digest.0].map(u64::to_le_bytes).as_flattened());
-        Self { out, start, next_place: 0 }
+        Self { out, start, millis: time.millis(), next_place: 0 }
     }
 
     /// Adds a change of the header's slot and time.
-    #[inline]
     pub fn push(&mut self, change: &Change) {
-        const FIELDS: usize = 2 + UNIQUE_BYTES;
-        let &Change { position, id, kind, outcome, amount, available_change, posted_change, .. } = change;
-        let age = change.time.millis().wrapping_sub(id.millis()).cast_signed();
-        let mut fixed = [0; FIELDS + 4 * 8];
-        let numbers = [zigzag(age), change.account.0, amount.cast_unsigned(), zigzag(change.balance)];
-        let (widths, length) = pack(numbers, &mut fixed[FIELDS..]);
-        let flag = |flag, is_set: bool| flag * u16::from(is_set);
+        let &Change { position, id, account, kind, outcome, amount, balance, .. } = change;
+        let &Change { available_change, posted_change, .. } = change;
         let extras = (HAS_ARREARS * u8::from(change.arrears_change != 0))
             | (HAS_ANNOTATIONS * u8::from(!change.annotations.as_bytes().is_empty()));
         let is_usual =
@@ -108,23 +136,15 @@ impl<'a> BlockWriter<'a> {
             | (HAS_TERMS * u8::from(change.terms != 0))
             | (HAS_CAP_DAY * u8::from(change.cap_day != 0))
             | (HAS_DETAIL * u8::from(change.detail.is_some()));
-        let head = widths as u16
-            | flag(HAS_PLACE, position.place != self.next_place)
-            | flag(HAS_KIND, (kind, outcome) != (Kind::AUTHORIZE, Outcome::OK))
-            | flag(HAS_CHANGES, !is_usual)
-            | flag(HAS_RARITIES, rarities != 0);
-        fixed[..2].copy_from_slice(&head.to_le_bytes());
-        fixed[2..FIELDS].copy_from_slice(&id.0.to_le_bytes()[..UNIQUE_BYTES]);
-        self.out.extend_from_slice(&fixed[..FIELDS + length]);
+        let request = Request { kind, id, account, amount: amount.cast_unsigned(), payload: &[] };
+        let flags = flag(HAS_CHANGES, !is_usual) | flag(HAS_RARITIES, rarities != 0);
+        let mut fixed = [0; MOST_START_BYTES];
+        let place = Some(position.place).filter(|&place| place != self.next_place);
+        let length = put_start(&mut fixed, self.millis, place, (request, outcome, balance), flags);
+        self.out.extend_from_slice(&fixed[..length]);
         self.next_place = position.next().place;
 
-        if head & HAS_PLACE != 0 {
-            self.out.extend(position.place.to_le_bytes());
-        }
-        if head & HAS_KIND != 0 {
-            self.out.extend([kind.0, outcome.0]);
-        }
-        if head & HAS_CHANGES != 0 {
+        if !is_usual {
             let (widths, length) = pack([available_change, posted_change].map(zigzag), &mut fixed);
             self.out.push(widths as u8 | extras);
             self.out.extend_from_slice(&fixed[..length]);
@@ -135,11 +155,40 @@ impl<'a> BlockWriter<'a> {
         }
         if rarities != 0 {
             self.out.push(rarities);
-            self.out.extend(change.hold.iter().flat_map(|hold| hold.0.to_le_bytes()));
-            let numbers = [change.terms, change.cap_day].into_iter().filter(|&number| number != 0);
-            self.out.extend(numbers.flat_map(u64::to_le_bytes));
+            if let Some(hold) = change.hold {
+                self.out.extend_from_slice(&hold.0.to_le_bytes());
+            }
+            for number in [change.terms, change.cap_day].into_iter().filter(|&number| number != 0) {
+                self.out.extend_from_slice(&number.to_le_bytes());
+            }
             change.detail.iter().for_each(|detail| detail.encode(self.out));
         }
+    }
+
+    /// Adds the changes of requests in a row, from the position `first` on, and returns how many there were. Each comes with its
+    /// outcome and the balance, has no payload, and did only what is usual.
+    #[inline(never)]
+    pub fn push_usual<'r>(
+        &mut self,
+        first: FeedPosition,
+        decisions: impl Iterator<Item = (Request<'r>, Outcome, i64)>,
+    ) -> usize {
+        const GROWTH_BYTES: usize = 16 * MOST_START_BYTES;
+        let mut place = Some(first.place).filter(|&place| place != self.next_place);
+        let (millis, mut end, mut count) = (self.millis, self.out.len(), 0);
+        for decision in decisions {
+            if self.out.len() - end < MOST_START_BYTES {
+                self.out.resize(end + GROWTH_BYTES, 0);
+            }
+            let fixed = self.out[end..].first_chunk_mut().expect("there is space");
+            end += put_start(fixed, millis, place.take(), decision, 0);
+            count += 1;
+        }
+        self.out.truncate(end);
+        if count > 0 {
+            self.next_place = first.place + count as i64;
+        }
+        count
     }
 
     /// Ends the block.
