@@ -1,9 +1,9 @@
 //! The threads that run one member's disk jobs.
 //!
-//! Appends have a thread to themselves, because every answer waits for one. All other jobs share a pool that
+//! Appends have threads to themselves, because every answer waits for one. All other jobs share a pool that
 //! gives way to it. The threads end, and so let go of the folder, when the core thread drops their queues.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use config::Cluster;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use ledger::{Ledger, Memory, Warmer};
 use net::host::Priority;
-use storage::{Activity, Device, Done, FileDisk, Identity, Job, Queue, Store, StoreError};
+use storage::{Activity, Device, Done, FileDisk, Identity, Job, Log, Queue, Store, StoreError};
 use types::{MemberId, NodeId};
 
 use crate::inbox::{Inbox, Input};
@@ -43,7 +43,8 @@ enum DiskTask {
 pub(crate) struct DiskQueues {
     activity: Arc<OnceLock<Activity>>,
     store: SharedStore,
-    log: Sender<DiskTask>,
+    /// A thread that waits on the other kind of channel first spins and yields, and these wait once a slot.
+    log: Vec<mpsc::SyncSender<DiskTask>>,
     bulk: Sender<DiskTask>,
 }
 
@@ -52,13 +53,14 @@ pub(crate) struct UnopenedDisk {
     pub(crate) life: Life,
     activity: Arc<OnceLock<Activity>>,
     store: SharedStore,
-    log: Receiver<DiskTask>,
+    log: Vec<mpsc::Receiver<DiskTask>>,
     bulk: Receiver<DiskTask>,
 }
 
 impl DiskQueues {
     pub(crate) fn new(life: Life) -> (Self, UnopenedDisk) {
-        let [(log, log_tasks), (bulk, bulk_tasks)] = [(); 2].map(|()| bounded(QUEUE_CAPACITY));
+        let (log, log_tasks) = (0..Log::LANES).map(|_| mpsc::sync_channel(1)).unzip();
+        let (bulk, bulk_tasks) = bounded(QUEUE_CAPACITY);
         let (store, activity) = (SharedStore::default(), Arc::default());
         (
             Self { activity: Arc::clone(&activity), store: store.clone(), log, bulk },
@@ -67,11 +69,13 @@ impl DiskQueues {
     }
 
     pub(crate) fn run(&self, job: Job) {
-        let queue = match job.queue() {
-            Queue::Log => &self.log,
-            Queue::Bulk => &self.bulk,
-        };
-        Self::push(queue, DiskTask::Run(job));
+        match job.queue() {
+            Queue::Log(lane) => {
+                let sent = self.log[lane].try_send(DiskTask::Run(job));
+                assert!(!matches!(sent, Err(mpsc::TrySendError::Full(_))), "a lane has one batch at a time");
+            }
+            Queue::Bulk => self.push(DiskTask::Run(job)),
+        }
     }
 
     pub(crate) fn store(&self) -> &SharedStore {
@@ -80,12 +84,12 @@ impl DiskQueues {
 
     /// Unmapping gigabytes takes many slots.
     pub(crate) fn discard(&self, ledger: Box<Ledger>) {
-        Self::push(&self.bulk, DiskTask::Discard(ledger));
+        self.push(DiskTask::Discard(ledger));
     }
 
     /// Frees the space of a copy that did not fit.
     pub(crate) fn discard_copy(&self) {
-        Self::push(&self.bulk, DiskTask::DiscardCopy);
+        self.push(DiskTask::DiscardCopy);
     }
 
     /// Whether the disk has got on with anything since the last look.
@@ -94,8 +98,11 @@ impl DiskQueues {
     }
 
     /// If the folder could not be opened, nobody takes the task, and the error that ends the member is on its way.
-    fn push(queue: &Sender<DiskTask>, task: DiskTask) {
-        assert!(!queue.try_send(task).is_err_and(|error| error.is_full()), "the jobs in flight are bounded");
+    fn push(&self, task: DiskTask) {
+        assert!(
+            !self.bulk.try_send(task).is_err_and(|error| error.is_full()),
+            "the jobs in flight are bounded"
+        );
     }
 }
 
@@ -121,17 +128,20 @@ impl Folders {
             }
         };
         store.get_or_init(|| opened);
-        let pool = |name, priority, size, tasks: Receiver<DiskTask>| {
-            (0..size).try_for_each(|_| {
-                let (store, tasks, inbox) = (store.clone(), tasks.clone(), inbox.clone());
-                let warmer = self.warmer.clone();
-                threads::spawn(name, priority, move || work(life, store.wait(), &warmer, &tasks, &inbox))
+        let worker = || (store.clone(), self.warmer.clone(), inbox.clone());
+        for tasks in log {
+            let (store, warmer, inbox) = worker();
+            threads::spawn("disk-log", Priority::Urgent, move || {
+                work(life, store.wait(), &warmer, tasks, &inbox)
+            })?;
+        }
+        let size = if life.member.replica.is_witness() { BULK_THREADS_OF_A_WITNESS } else { BULK_THREADS };
+        (0..size).try_for_each(|_| {
+            let ((store, warmer, inbox), tasks) = (worker(), bulk.clone());
+            threads::spawn("disk-bulk", Priority::Background, move || {
+                work(life, store.wait(), &warmer, tasks, &inbox)
             })
-        };
-        let is_witness = life.member.replica.is_witness();
-        pool("disk-log", Priority::Urgent, 1, log)?;
-        let size = if is_witness { BULK_THREADS_OF_A_WITNESS } else { BULK_THREADS };
-        pool("disk-bulk", Priority::Background, size, bulk)
+        })
     }
 
     fn open(&self, member: MemberId, activity: &OnceLock<Activity>) -> Result<Store<FileDisk>, StoreError> {
@@ -148,7 +158,7 @@ fn work(
     life: Life,
     store: &Store<FileDisk>,
     warmer: &Warmer,
-    disk_tasks: &Receiver<DiskTask>,
+    disk_tasks: impl IntoIterator<Item = DiskTask>,
     inbox: &Inbox,
 ) {
     for disk_task in disk_tasks {

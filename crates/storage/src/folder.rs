@@ -155,10 +155,6 @@ impl<D: Disk> Folder<D> {
 }
 
 impl<F: DiskFile> NamedFile<F> {
-    pub fn renamed(self, path: String) -> Self {
-        Self { path, ..self }
-    }
-
     pub fn bytes(&self) -> Result<u64, ReadError> {
         self.file.bytes().map_err(|cause| ReadError::of(self.path.clone(), cause))
     }

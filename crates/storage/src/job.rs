@@ -20,6 +20,8 @@ use crate::{
 pub enum Job {
     /// Write and sync a batch of the log.
     Append(Batch),
+    /// Write blank sectors over the log's first lap, up to here.
+    StampLog(LogPosition),
     /// Load the checkpoint and replay the log.
     Recover,
     /// Give up this folder's state before copying another's: durably mark it blank, and remove its files.
@@ -196,8 +198,8 @@ pub enum Job {
 /// Which threads run a job, so that a sync of the log never waits for a thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Queue {
-    /// Appends, one at a time.
-    Log,
+    /// The appends of one [lane](crate::Log::LANES), one at a time.
+    Log(usize),
     /// All else, in parallel and in any order.
     Bulk,
 }
@@ -213,7 +215,7 @@ impl Job {
 
     /// Where it should run.
     pub fn queue(&self) -> Queue {
-        if matches!(self, Self::Append(_)) { Queue::Log } else { Queue::Bulk }
+        if let Self::Append(batch) = self { Queue::Log(batch.lane()) } else { Queue::Bulk }
     }
 }
 
@@ -222,6 +224,8 @@ impl Job {
 pub enum Done {
     /// Of `Append`.
     Synced(Synced),
+    /// Of `StampLog`.
+    LogStamped,
     /// Of `Recover` and `Install`.
     Recovered(Recovery),
     /// Of `Clear`.

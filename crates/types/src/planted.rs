@@ -174,8 +174,6 @@ pub enum Bug {
     TrustWipedWitness,
     /// A witness whose base has just moved judges its ring by the old base, and stays full.
     FullAfterBaseMoved,
-    /// A log whose next batch is full counts as out of space.
-    FullBatchIsFullLog,
     /// A witness logs more beyond the commit than a replica's log can take.
     WitnessOutrunsReplicas,
     /// A standby keeps the log that it has, whatever `witness_bytes` says.

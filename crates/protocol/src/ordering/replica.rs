@@ -195,6 +195,7 @@ impl Replica {
                 feed.retention.handle_noted(cx, unconfirmed_bytes)
             }
             (Done::FeedScrubbed(scrubbed), Some(feed)) => feed.handle_scrubbed(cx, scrubbed),
+            (Done::LogStamped, _) => self.log.file.handle_stamped(),
             (Done::Synced(synced), _) => self.log.handle_synced(cx, synced),
             (other, _) => self.checkpoints.handle_disk(cx, &mut self.ledger, other),
         }

@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use storage::{Job, Log, LogPosition, Synced};
+use storage::{Batch, Job, Log, LogPosition, Synced};
 use types::planted::Bug;
 use types::{Configuration, Entry, Epoch, Moment, Point, Slot};
 
@@ -36,6 +36,8 @@ pub struct ShardLog {
     log_moved: Moment,
     /// When it was last seen not to be waiting for this node's own disk.
     disk_moved: Moment,
+    /// When each batch in flight began.
+    begun_at: VecDeque<Moment>,
     /// When the last batch was synced.
     synced_at: Moment,
     /// Whether an entry is waiting for space.
@@ -56,6 +58,7 @@ impl ShardLog {
             logged_epoch,
             log_moved: cx.awake,
             disk_moved: cx.awake,
+            begun_at: VecDeque::new(),
             synced_at: cx.awake,
             is_blocked: false,
             is_write_refused: false,
@@ -98,8 +101,7 @@ impl ShardLog {
     /// entry only waits for the next batch.
     pub fn admits(&mut self, body_bytes: usize) -> bool {
         let admits = self.file.has_space_for(body_bytes) && !self.is_backed_up;
-        self.is_blocked =
-            !admits && (self.file.fits_batch(body_bytes) || Bug::FullBatchIsFullLog.is_planted());
+        self.is_blocked = !admits && self.file.fits_batch(body_bytes);
         admits
     }
 
@@ -190,9 +192,17 @@ impl ShardLog {
             self.disk_moved = cx.awake;
         }
         if let Some(batch) = self.file.poll_batch() {
-            cx.run(Job::Append(batch));
+            self.begin(cx, batch);
+        }
+        if let Some(end) = self.file.poll_stamp() {
+            cx.run(Job::StampLog(end));
         }
         self.is_write_refused = !self.file.is_writing() && !self.file.is_synced();
+    }
+
+    fn begin(&mut self, cx: &mut Context, batch: Batch) {
+        self.begun_at.push_back(cx.awake);
+        cx.run(Job::Append(batch));
     }
 
     /// Follows the last entries with an empty batch once no others come, so that damage to them cannot pass for a torn write.
@@ -202,7 +212,7 @@ impl ShardLog {
             && let Some(batch) = self.file.poll_end_mark()
         {
             (self.log_moved, self.disk_moved) = (cx.awake, cx.awake);
-            cx.run(Job::Append(batch));
+            self.begin(cx, batch);
         }
     }
 
@@ -226,6 +236,7 @@ impl ShardLog {
 
     pub fn handle_synced(&mut self, cx: &Context, synced: Synced) {
         self.file.handle_synced(synced);
+        self.begun_at.drain(..self.begun_at.len() - self.file.batches_in_flight());
         (self.log_moved, self.disk_moved, self.synced_at) = (cx.awake, cx.awake, cx.awake);
     }
 
@@ -243,7 +254,7 @@ impl ShardLog {
 
     /// Whether a write has taken as long as makes a member late.
     pub fn disk_is_late(&self, cx: &Context) -> bool {
-        self.file.is_writing() && cx.since(self.disk_moved) > cx.timing.late
+        self.begun_at.front().is_some_and(|&begun| cx.since(begun) > cx.timing.late)
     }
 
     /// Whether all that it has yet to write is a configuration or a seal, and that has found no space.

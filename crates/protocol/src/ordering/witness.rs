@@ -280,6 +280,7 @@ impl Witness {
     /// Returns whether the log was given up. What takes its place has not been trimmed by any later configuration.
     pub fn handle_disk(&mut self, cx: &mut Context, done: Done) -> bool {
         match done {
+            Done::LogStamped => self.log.file.handle_stamped(),
             Done::Synced(synced) => self.log.handle_synced(cx, synced),
             Done::Published => {
                 let Move { to, skips } = self.moving.take().expect("only a new start is published");
@@ -360,6 +361,17 @@ mod tests {
         };
         let restarted = Witness::new(&cx, *stretch);
         assert_eq!((restarted.base(), restarted.on_every_replica()), (held, Some(held)));
+    }
+
+    #[test]
+    fn a_log_whose_next_batch_is_full_is_not_out_of_space() {
+        let (mut cx, _, _, mut witness) = installed();
+        while witness.log.admits(0) {
+            let end = witness.log.end();
+            let entry = Entry::new(end.digest, Epoch(0), end.slot.next(), UnixTime(0), Default::default());
+            witness.log.append(&mut cx, entry);
+        }
+        assert!(!witness.log.is_out_of_space());
     }
 
     #[test]

@@ -106,7 +106,7 @@ impl FileDisk {
     }
 
     fn wrap(&self, name: &str, file: File, access: Access) -> io::Result<OpenFile> {
-        if access == Access::Direct {
+        if access != Access::Buffered {
             match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
                 // This file system has no direct I/O. After a failed sync its cache may show pages that the
                 // disk never got, so at least those are dropped.
@@ -116,7 +116,8 @@ impl FileDisk {
         }
         Ok(OpenFile {
             file,
-            is_log: name == LOG,
+            is_log: name == LOG && access != Access::Unpaced,
+            is_paced: access != Access::Unpaced,
             faults: self.faults(),
             activity: self.activity(),
             io_priority: Arc::clone(&self.device.io_priority),
@@ -206,6 +207,7 @@ impl Disk for FileDisk {
 pub struct OpenFile {
     file: File,
     is_log: bool,
+    is_paced: bool,
     activity: Activity,
     faults: DiskFaults,
     io_priority: Arc<IoPriority>,
@@ -224,7 +226,7 @@ impl DiskFile for OpenFile {
         self.faults.before_write()?;
         if self.is_log {
             self.io_priority.note_log_write(bytes.len());
-        } else {
+        } else if self.is_paced {
             // This waits for as long as the sync of any log on the device hangs.
             self.activity.count(|| self.io_priority.give_way(bytes.len()));
         }

@@ -27,6 +27,8 @@ pub enum Access {
     Buffered,
     /// In whole, aligned pages, which bypass the page cache.
     Direct,
+    /// The same, but its writes neither wait for a sync of the log nor count as the log's.
+    Unpaced,
 }
 
 /// One data folder. Names are relative to it, and `""` is the folder itself.

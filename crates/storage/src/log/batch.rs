@@ -3,8 +3,6 @@
 //! A batch counts wholly or not at all, so the order of the calls that built it need not be kept. It contains
 //! at most one trim, one configuration and one seal, which bounds it however long it waits.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use types::{
@@ -12,8 +10,7 @@ use types::{
 };
 
 use super::dense;
-use super::ring::{HEADER, PAYLOAD, Ring};
-use crate::LogPosition;
+use super::ring::{HEADER, PAYLOAD, Place, Ring};
 use crate::buffer::{Buffer, PAGE};
 use crate::disk::SECTOR;
 
@@ -23,7 +20,8 @@ const DENSE: u32 = 1 << 31;
 /// One write to the log.
 #[derive(Debug)]
 pub struct Batch {
-    pub(super) place: Range<LogPosition>,
+    pub(super) place: Place,
+    pub(super) lane: usize,
     pub(super) contents: Contents,
     /// The [`stored_body`] of each entry.
     pub(super) bodies: Vec<Bytes>,
@@ -31,7 +29,7 @@ pub struct Batch {
 
 /// Proof that a batch is on disk. Only [`Store::run`](crate::Store::run) can make one.
 #[derive(Debug)]
-pub struct Synced(pub(super) Range<LogPosition>);
+pub struct Synced(pub(super) Place);
 
 /// Laid out as `committed u64 | length u32 | notes (tagged) | count u32 | entries`, and then zeros.
 #[derive(Debug, Default)]
@@ -107,13 +105,18 @@ impl Batch {
         self.place.end - self.place.start
     }
 
+    /// Which of the log's [lanes](crate::Log::LANES) writes it. No other batch in flight has the same.
+    pub fn lane(&self) -> usize {
+        self.lane
+    }
+
     /// Makes `buffer` the sectors to write.
     pub(super) fn pack(&self, ring: Ring, buffer: &mut Buffer) {
         buffer.resize(self.bytes() as usize);
         let mut packer = Packer { sectors: buffer, at: 0 };
         self.contents.encode_with(self.bodies.iter().cloned(), |bytes| packer.put(bytes));
         packer.sectors[packer.at..].fill(0);
-        ring.stamp(self.place.start, buffer.as_chunks_mut().0);
+        ring.stamp(self.place.start, self.place.start - self.place.synced_to, buffer.as_chunks_mut().0);
     }
 }
 

@@ -1,13 +1,14 @@
 //! Tells the true end of the log from damage that looks like one (Rule 11).
 //!
 //! Reading stops at the first batch that is not whole. If its sync never finished, nobody relied on it and
-//! it can be dropped. If it did, dropping it would lose answers. A write that was cut off leaves a narrow
+//! it can be dropped. If it did, dropping it would lose answers. Writes that were cut off leave a narrow
 //! pattern, and anything else is damage:
 //!
-//! - Each of the batch's sectors is either current or stale, and at least one is stale.
-//! - No later batch has a sector anywhere, because a batch starts only once the one before is synced.
+//! - No sector anywhere says that the log was synced beyond the start of that batch. So the only later batch is one that
+//!   was in flight with it. Whole or not, nobody relied on that either, as batches count as durable only in order.
+//! - Every sector of the two is either current or stale, and at least one of the first is stale.
 //!
-//! A garbled sector outside that batch is corruption in dead space, and harms nobody. If no sector says that there
+//! A garbled sector outside them is corruption in dead space, and harms nobody. If no sector says that there
 //! is such a batch, its first page decides, since every batch fills at least one. That page is never one of zeros by right,
 //! as even in the first lap it is stamped before the log may end there.
 
@@ -16,20 +17,20 @@ use std::ops::Range;
 use types::planted::Bug;
 
 use super::file::Sectors;
-use super::ring::{Found, whole_pages};
+use super::ring::{Found, Place, whole_pages};
 use super::{LogFile, LogPosition};
 use crate::DiskFile;
 use crate::buffer::PAGE;
 use crate::disk::SECTOR;
 use crate::error::ReadError;
 
-/// Every sector this close to the end is examined. It is about twice the largest batch.
+/// Every sector this close to the end is examined. It is about twice the most that is ever in flight.
 const NEAR_BYTES: u64 = 32 << 20;
 /// How many pages are sampled from the rest of the ring.
 const PROBES: u64 = 256;
 
 /// Examines `free`, which runs from the end of the last whole batch to where the ring contains live data again.
-/// Returns the place of a torn batch, if there is one.
+/// Returns what the batches that were cut off have taken of it, if any did.
 pub(crate) fn examine_end<F: DiskFile>(
     log: &LogFile<F>,
     free: Range<LogPosition>,
@@ -38,7 +39,8 @@ pub(crate) fn examine_end<F: DiskFile>(
     if Bug::TruncateCorruption.is_planted() {
         return Ok(Some(near).filter(|near| !near.is_empty()));
     }
-    let mut evidence = Evidence { free: free.clone(), torn: None, first_stale: None, garbled: Vec::new() };
+    let mut evidence =
+        Evidence { free: free.clone(), torn: Vec::new(), first_stale: None, garbled: Vec::new() };
     evidence.gather(log, near.clone())?;
     let stride = whole_pages((free.end - near.end) / PROBES);
     for probe in (near.end.0..free.end.0).step_by(stride as usize).map(LogPosition) {
@@ -49,7 +51,8 @@ pub(crate) fn examine_end<F: DiskFile>(
 
 struct Evidence {
     free: Range<LogPosition>,
-    torn: Option<Range<LogPosition>>,
+    /// The batches that have a current sector, in order.
+    torn: Vec<Place>,
     first_stale: Option<LogPosition>,
     /// The first few garbled sectors, in order.
     garbled: Vec<LogPosition>,
@@ -68,7 +71,8 @@ impl Evidence {
                 Found::Overwritten => {
                     return Err(log.damage(position, "a lap that the manifest is too old for"));
                 }
-                Found::Current(batch) if self.could_be_torn(&batch) => self.torn = Some(batch),
+                Found::Current(batch) if self.torn.last() == Some(&batch) => {}
+                Found::Current(batch) if self.could_be_torn(batch) => self.torn.push(batch),
                 Found::Current(_) => {
                     return Err(log.damage(self.free.start, "a broken batch before later ones"));
                 }
@@ -77,24 +81,26 @@ impl Evidence {
         Ok(())
     }
 
-    fn could_be_torn(&self, batch: &Range<LogPosition>) -> bool {
-        batch.start == self.free.start
+    fn could_be_torn(&self, batch: Place) -> bool {
+        batch.synced_to <= self.free.start
             && batch.end <= self.free.end
-            && self.torn.as_ref().is_none_or(|torn| torn == batch)
+            && self.torn.last().map_or(batch.start >= self.free.start, |before| batch.start == before.end)
     }
 
     fn evaluate(self) -> Result<Option<Range<LogPosition>>, (LogPosition, &'static str)> {
         let end = self.free.start;
         let garbled_before = |limit| self.garbled.iter().filter(|position| **position < limit).count();
-        match &self.torn {
+        let torn = self.torn.last().map(|last| end..last.end);
+        let end_of_first = self.torn.first().map(|it| if it.start == end { it.end } else { it.start });
+        match &torn {
             Some(torn) if garbled_before(torn.end) > 0 => Err((self.garbled[0], "a corrupt sector")),
-            Some(torn) if self.first_stale.is_none_or(|stale| stale >= torn.end) => {
+            Some(_) if self.first_stale.is_none_or(|stale| Some(stale) >= end_of_first) => {
                 Err((end, "a batch that reads differently each time"))
             }
             None if garbled_before(end + PAGE as u64) >= Self::SECTORS_IN_PAGE / 2 => {
                 Err((end, "a corrupt page"))
             }
-            _ => Ok(self.torn),
+            _ => Ok(torn),
         }
     }
 }

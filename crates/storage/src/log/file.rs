@@ -1,19 +1,20 @@
 //! Writing and reading the log's file.
 
 use std::ops::Range;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use types::Entry;
 
-use super::ring::{Found, HEADER, PAYLOAD, Ring, Sector, whole_pages};
-use super::{Batch, Contents, LogPosition, LogRead, LogScrub, Synced};
+use super::ring::{Found, HEADER, PAYLOAD, Place, Ring, Sector, whole_pages};
+use super::{Batch, Contents, Log, LogPosition, LogRead, LogScrub, Synced};
 use crate::buffer::{Buffer, PAGE};
 use crate::disk::SECTOR;
 use crate::error::{ReadError, survive};
 use crate::folder::{Folder, LOG, NamedFile, REQUEST_BYTES, ROOT, SCRATCH};
 use crate::{Access, Disk, DiskFile, StoreError};
 
-/// How far the first lap is stamped ahead of small batches: this part of the ring, within the bounds.
+/// How far small batches stamp the first lap ahead, if no job of its own has done so: this part of the ring, within the bounds.
 const RINGS_FOR_LEAD: u64 = 16;
 const LEAST_LEAD_BYTES: u64 = 16 << 10;
 const USUAL_LEAD_BYTES: u64 = 256 << 10;
@@ -21,17 +22,35 @@ const USUAL_LEAD_BYTES: u64 = 256 << 10;
 const MOST_LEAD_BYTES: u64 = 2 << 20;
 
 pub(crate) struct LogFile<F> {
+    /// For all but batches.
     file: NamedFile<F>,
+    lanes: Vec<Mutex<Lane<F>>>,
     pub ring: Ring,
     /// Before this offset the file durably has stamped sectors, and none of the zeros that it was made with.
     stamped_to: AtomicU64,
-    /// The end of the last batch.
-    head: AtomicU64,
+    /// Held by whoever stamps beyond that. No batch lies there.
+    blanks: Mutex<Buffer>,
+    written: Mutex<Written>,
+}
+
+/// What one batch in flight is written with. Each has opened the file by itself, as the kernel reports a failed
+/// write only once to each who did.
+struct Lane<F> {
+    file: NamedFile<F>,
+    sectors: Buffer,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Written {
+    /// The end of the batches in a row.
+    head: LogPosition,
+    /// A batch that has overtaken the one before it.
+    early: Option<Place>,
 }
 
 fn label(ring: Ring) -> Buffer {
     let mut page = Buffer::zeros(PAGE);
-    ring.stamp(LogPosition::default(), page.as_chunks_mut().0);
+    ring.stamp(LogPosition::default(), 0, page.as_chunks_mut().0);
     page
 }
 
@@ -86,37 +105,54 @@ impl<F: DiskFile> LogFile<F> {
         if !found.chunks(SECTOR).zip(label(ring).chunks(SECTOR)).any(|(found, expected)| found == expected) {
             return Err(ReadError::Damage(format!("{} is not the log that the manifest names", file.path)));
         }
-        Ok(Self { file, ring, stamped_to: AtomicU64::new(0), head: AtomicU64::new(0) })
+        let others = (1..Log::LANES).map(|_| folder.open(LOG, Access::Direct));
+        let lane = |file| Mutex::new(Lane { file, sectors: Buffer::default() });
+        Ok(Self {
+            lanes: others.chain([Ok(file)]).map(|file| file.map(lane)).collect::<Result<_, _>>()?,
+            file: folder.open(LOG, Access::Unpaced)?,
+            ring,
+            stamped_to: AtomicU64::new(0),
+            blanks: Mutex::default(),
+            written: Mutex::default(),
+        })
     }
 
     pub(super) fn damage(&self, position: LogPosition, what: &str) -> ReadError {
         ReadError::Damage(format!("{} has {what} at position {position}", self.file.path))
     }
 
-    fn write(&self, position: LogPosition, bytes: &[u8]) -> Result<(), StoreError> {
+    fn write(&self, file: &NamedFile<F>, position: LogPosition, bytes: &[u8]) -> Result<(), StoreError> {
         // Telling a torn write from corruption rests on both (Rule 11).
         let is_whole = (position.0 | bytes.len() as u64).is_multiple_of(PAGE as u64);
         assert!(is_whole, "the log is written in whole pages");
         assert!(bytes.len() as u64 <= self.ring.bytes(), "a write never overlaps itself in the ring");
         let (offset, fitting) = self.ring.locate(position, bytes.len());
         let (first, wrapped) = bytes.split_at(fitting);
-        self.file.write_at(offset, first)?;
-        if wrapped.is_empty() { Ok(()) } else { self.file.write_at(0, wrapped) }
+        file.write_at(offset, first)?;
+        if wrapped.is_empty() { Ok(()) } else { file.write_at(0, wrapped) }
     }
 
-    /// Writes and syncs a batch. In the first lap, that sync also makes the blank sectors durable that the next ones need.
-    pub fn append(&self, batch: Batch, buffer: &mut Buffer) -> Result<Synced, StoreError> {
-        self.prepare_to_end_at(batch.place.end, buffer)?;
-        batch.pack(self.ring, buffer);
-        self.write(batch.place.start, buffer)?;
+    /// Writes and syncs a batch. If the first lap is running out of blank sectors, that sync also makes more of them durable.
+    pub fn append(&self, batch: Batch) -> Result<Synced, StoreError> {
+        let (place, Lane { file, sectors }) = (batch.place, &mut *self.lanes[batch.lane].lock().unwrap());
+        self.prepare_to_end_at(place.end)?;
+        batch.pack(self.ring, sectors);
+        self.write(file, place.start, sectors)?;
         let lead = lead(self.ring, batch.bytes());
-        if self.may_end_at(batch.place.end + lead / 2) {
-            self.file.sync()?;
+        if !self.may_end_at(place.end + lead / 2)
+            && let Ok(mut blanks) = self.blanks.try_lock()
+        {
+            self.stamp_and_sync(file, place.end + lead, &mut blanks)?;
         } else {
-            self.stamp_and_sync(batch.place.end + lead, buffer)?;
+            file.sync()?;
         }
-        self.head.store(batch.place.end.0, Relaxed);
-        Ok(Synced(batch.place))
+        let written = &mut *self.written.lock().unwrap();
+        if place.start == written.head {
+            written.head = written.early.take().unwrap_or(place).end;
+        } else {
+            written.early = Some(place);
+        }
+        Ok(Synced(place))
     }
 
     /// Whether no power cut can leave zeros before `end`, or in the page that follows. Recovery takes those for damage.
@@ -124,30 +160,38 @@ impl<F: DiskFile> LogFile<F> {
         self.stamped_to.load(Relaxed) >= self.ring.bytes().min(end.0 + PAGE as u64)
     }
 
-    /// Makes that so. No batch may be written meanwhile.
-    pub fn prepare_to_end_at(&self, end: LogPosition, buffer: &mut Buffer) -> Result<(), StoreError> {
-        if self.may_end_at(end) { Ok(()) } else { self.stamp_and_sync(end, buffer) }
+    /// Makes that so.
+    pub fn prepare_to_end_at(&self, end: LogPosition) -> Result<(), StoreError> {
+        if self.may_end_at(end) {
+            return Ok(());
+        }
+        self.stamp_and_sync(&self.file, end, &mut self.blanks.lock().unwrap())
     }
 
-    fn stamp_and_sync(&self, end: LogPosition, buffer: &mut Buffer) -> Result<(), StoreError> {
+    fn stamp_and_sync(
+        &self,
+        file: &NamedFile<F>,
+        end: LogPosition,
+        blanks: &mut Buffer,
+    ) -> Result<(), StoreError> {
         let unstamped = self.stamped_to.load(Relaxed)..self.ring.bytes().min(end.0 + PAGE as u64);
-        write_blanks(&self.file, self.ring, unstamped.clone(), buffer)?;
-        self.file.sync()?;
-        self.stamped_to.store(unstamped.end, Relaxed);
+        write_blanks(file, self.ring, unstamped.clone(), blanks)?;
+        file.sync()?;
+        self.stamped_to.fetch_max(unstamped.end, Relaxed);
         Ok(())
     }
 
-    /// Erases what is left of a torn batch, and makes all that was read durable. A new batch in that place
+    /// Erases what is left of torn batches, and makes all that was read durable. A new batch in that place
     /// could otherwise be completed, when torn in its turn, by sectors of the old one.
     pub fn settle(&self, end: LogPosition, torn: Option<Range<LogPosition>>) -> Result<(), ReadError> {
         if let Some(torn) = torn {
             let mut pages = Buffer::zeros((torn.end - torn.start) as usize);
             self.ring.erase(torn.start, &mut pages);
-            self.write(torn.start, &pages)?;
+            self.write(&self.file, torn.start, &pages)?;
         }
         let stamped_to = self.end_of_blanks(end)?;
         self.file.sync()?;
-        self.head.store(end.0, Relaxed);
+        self.written.lock().unwrap().head = end;
         self.stamped_to.store(stamped_to, Relaxed);
         Ok(())
     }
@@ -171,7 +215,7 @@ impl<F: DiskFile> LogFile<F> {
         folder: &Folder<impl Disk<File = F>>,
         kept_from: LogPosition,
     ) -> Result<Self, ReadError> {
-        let (ring, head) = (self.ring, LogPosition(self.head.load(Relaxed)));
+        let (ring, written @ Written { head, early }) = (self.ring, *self.written.lock().unwrap());
         let mut position = ring.oldest_beside(head);
         self.check(kept_from.max(position)..head)?;
         let name = format!("{SCRATCH}/{LOG}");
@@ -186,11 +230,15 @@ impl<F: DiskFile> LogFile<F> {
         }
         let stamped_to = self.stamped_to.load(Relaxed);
         write_blanks(&copy, ring, head.0..stamped_to, &mut pages)?;
+        for position in early.iter().flat_map(|it| (it.start.0..it.end.0).step_by(PAGE).map(LogPosition)) {
+            pages.resize(PAGE);
+            self.read_sound_pages(position, &mut pages, kept_from)?;
+            self.write(&copy, position, &pages)?;
+        }
         copy.sync()?;
         folder.rename(&name, LOG)?;
         folder.sync_directory(ROOT)?;
-        let file = copy.renamed(folder.describe(LOG));
-        Ok(Self { file, ring, stamped_to: AtomicU64::new(stamped_to), head: AtomicU64::new(head.0) })
+        Ok(Self { stamped_to: stamped_to.into(), written: written.into(), ..Self::open(folder, ring)? })
     }
 
     /// Reads `pages` from `start` on, and erases those before `kept_from` that are damaged.
@@ -330,7 +378,7 @@ impl<'a, F: DiskFile> Batches<'a, F> {
         let contents = Contents::decode(&payload.into())
             .map_err(|_| self.sectors.log.damage(place.start, "a malformed batch"))?;
         self.position = place.end;
-        Ok(Some(Stored { place, contents }))
+        Ok(Some(Stored { place: place.start..place.end, contents }))
     }
 }
 

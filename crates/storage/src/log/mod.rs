@@ -1,4 +1,6 @@
-//! The log: one file used as a ring, written in batches, one at a time.
+//! The log: one file used as a ring, written in batches.
+//!
+//! When a sync is slow, the next batch begins beside it. Batches count as durable only in their order.
 //!
 //! This file is the half that does no I/O. It runs on the protocol's thread, and passes over an entry
 //! only once, to make the dense form that gives its length. Sectors and checksums are left to the disk's thread.
@@ -11,6 +13,7 @@ mod index;
 mod replay;
 mod ring;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -23,12 +26,17 @@ pub(crate) use file::{Batches, LogFile, Stored};
 use index::{Index, Span};
 pub(crate) use replay::Replay;
 pub use ring::LogPosition;
+use ring::Place;
 pub(crate) use ring::Ring;
 
 use crate::buffer::PAGE;
 
 /// A batch takes no further entry beyond this many bytes, or an eighth of the ring.
 const BATCH_BYTES: u64 = 8 << 20;
+/// The first lap is stamped in steps of this many bytes, or a sixteenth of the ring. Each changes the file's
+/// metadata, which makes any sync that meets it slower.
+const STAMP_BYTES: u64 = 1 << 20;
+const MOST_STAMPS_AHEAD: u64 = 8;
 
 /// Builds the batches of a log, and knows where its entries are. Only recovery makes one.
 #[derive(Debug)]
@@ -45,6 +53,8 @@ pub struct Log {
     head: LogPosition,
     /// The last live entry before the pending batch.
     written: Point,
+    /// Oldest first. The first is not synced yet.
+    in_flight: VecDeque<InFlight>,
     /// The end of what is on disk. It is short of `head` just while a batch is in flight.
     synced_head: LogPosition,
     synced: Point,
@@ -53,6 +63,18 @@ pub struct Log {
     scrubbed_to: LogPosition,
     /// Whether a batch with entries may be the last one.
     ends_with_entries: bool,
+    /// How far jobs of their own have been asked to stamp the first lap, and whether one is at it.
+    stamped_to: LogPosition,
+    is_stamping: bool,
+}
+
+#[derive(Debug)]
+struct InFlight {
+    place: Place,
+    lane: usize,
+    /// The last live entry in it or before it.
+    written: Point,
+    is_synced: bool,
 }
 
 /// Where to find some entries. Made by [`Log::plan_read`].
@@ -98,6 +120,9 @@ impl LogScrub {
 }
 
 impl Log {
+    /// How many batches may be in flight.
+    pub const LANES: usize = 2;
+
     /// A log whose batches fill `live`, all on disk.
     fn resume(ring: Ring, mut index: Index, live: Range<LogPosition>, end: Point, committed: Slot) -> Self {
         index.reserve(ring.bytes() / PAGE as u64);
@@ -110,12 +135,15 @@ impl Log {
             scratch: Vec::new(),
             head: live.end,
             written: end,
+            in_flight: VecDeque::new(),
             synced_head: live.end,
             synced: end,
             committed,
             kept_from: live.start,
             scrubbed_to: live.start,
             ends_with_entries: false,
+            stamped_to: live.end,
+            is_stamping: false,
         }
     }
 
@@ -128,7 +156,8 @@ impl Log {
     /// manifest must already say that the log begins at [`Self::head`].
     pub fn restart(&mut self, base: Point) {
         assert!(!self.is_writing(), "a log restarts between two batches");
-        *self = Self::resume(self.ring, Index::new(base.slot), self.head..self.head, base, base.slot);
+        let empty = Self::resume(self.ring, Index::new(base.slot), self.head..self.head, base, base.slot);
+        *self = Self { is_stamping: self.is_stamping, ..empty };
     }
 
     /// The slot after which every live entry is still here.
@@ -158,6 +187,7 @@ impl Log {
             self.pending.notes.trim = Some(keep);
             self.index.trim(keep.slot);
             self.written = keep;
+            self.in_flight.iter_mut().for_each(|batch| batch.written = batch.written.min(keep));
             self.synced = self.synced.min(keep);
         }
     }
@@ -196,24 +226,44 @@ impl Log {
         self.committed = self.committed.max(slot.min(self.end().slot));
     }
 
-    /// The next batch to write, unless one is in flight, nothing is pending, or it would overwrite what is kept.
+    /// The next batch to write, unless nothing is pending, it must wait for one in flight, or it would overwrite what is kept.
     pub fn poll_batch(&mut self) -> Option<Batch> {
         self.assert_invariants();
-        if self.is_writing() || self.pending.is_empty() {
+        if self.in_flight.len() == Self::LANES || self.pending.is_empty() {
             return None;
         }
-        let bytes = batch::bytes_on_disk(self.pending.notes.bytes(), self.pending_bytes);
-        if bytes > self.free_bytes() {
+        let note_bytes = self.pending.notes.bytes();
+        let bytes = batch::bytes_on_disk(note_bytes, self.pending_bytes);
+        // No end mark follows a seal, so that must itself show that the entries before it were synced.
+        let may_overlap = note_bytes == 0 && self.bytes_after(self.synced_head) + bytes <= BATCH_BYTES;
+        if bytes > self.free_bytes() || self.is_writing() && !may_overlap {
             return None;
         }
         self.ends_with_entries = !self.pending.entries.is_empty();
-        let place = self.take_place(bytes);
+        let empty = self.begin_batch(bytes);
         if !self.pending.entries.is_empty() {
-            self.index.push(place.clone(), &self.pending.entries);
+            self.index.push(empty.place.start..empty.place.end, &self.pending.entries);
         }
         self.pending_bytes = 0;
         let contents = Contents { committed: self.committed, ..std::mem::take(&mut self.pending) };
-        Some(Batch { place, contents, bodies: std::mem::take(&mut self.pending_bodies) })
+        Some(Batch { contents, bodies: std::mem::take(&mut self.pending_bodies), ..empty })
+    }
+
+    /// How far to stamp the first lap now, so that no batch has to. The lead grows with the log, as many logs stay short.
+    pub fn poll_stamp(&mut self) -> Option<LogPosition> {
+        let (synced, step) = (self.synced_head, ring::whole_pages(STAMP_BYTES.min(self.ring.bytes() / 16)));
+        let wanted = synced + (synced.0 / step).min(MOST_STAMPS_AHEAD) * step;
+        let stamped = self.stamped_to.max(synced);
+        if self.is_stamping || stamped >= wanted || stamped.0 >= self.ring.bytes() {
+            return None;
+        }
+        (self.stamped_to, self.is_stamping) = (stamped + step, true);
+        Some(self.stamped_to)
+    }
+
+    /// Takes note that the job for that has ended.
+    pub fn handle_stamped(&mut self) {
+        self.is_stamping = false;
     }
 
     /// An empty batch to follow the last entries, if they are synced and nothing else is to be written.
@@ -224,25 +274,22 @@ impl Log {
             return None;
         }
         self.ends_with_entries = false;
-        let contents = Contents::default();
-        Some(Batch {
-            place: self.take_place(batch::bytes_on_disk(contents.notes.bytes(), 0)),
-            contents,
-            bodies: Vec::new(),
-        })
+        Some(self.begin_batch(batch::bytes_on_disk(0, 0)))
     }
 
-    /// Moves the head over the pending batch, which takes so many `bytes`.
-    fn take_place(&mut self, bytes: u64) -> Range<LogPosition> {
-        let place = self.head..self.head + bytes;
+    /// Moves the head over the pending batch, which takes so many `bytes`. Returns that batch without its contents.
+    fn begin_batch(&mut self, bytes: u64) -> Batch {
+        let place = Place { start: self.head, end: self.head + bytes, synced_to: self.synced_head };
+        let lane = self.in_flight.back().map_or(0, |other| (other.lane + 1) % Self::LANES);
         self.written = self.end();
         self.head = place.end;
+        self.in_flight.push_back(InFlight { place, lane, written: self.written, is_synced: false });
         assert!(
             self.ring.oldest_beside(self.head) <= self.kept_from,
             "a batch overwrites nothing that is kept"
         );
         self.index.forget_before(self.ring.oldest_beside(self.head));
-        place
+        Batch { place, lane, contents: Contents::default(), bodies: Vec::new() }
     }
 
     fn assert_invariants(&self) {
@@ -255,11 +302,18 @@ impl Log {
         assert_eq!(first.is_none(), self.pending_bytes == 0, "a batch's size counts just its entries");
     }
 
-    /// Takes note that the batch in flight is on disk.
+    /// Takes note that a batch is on disk. It counts once all before it do.
     pub fn handle_synced(&mut self, synced: Synced) {
-        assert_eq!(synced.0, self.synced_head..self.head, "the batch that is synced is the one in flight");
-        self.synced_head = self.head;
-        self.synced = self.written;
+        let batch = self.in_flight.iter_mut().find(|it| it.place == synced.0);
+        batch.expect("a batch that is synced was in flight").is_synced = true;
+        while let Some(durable) = self.in_flight.pop_front_if(|it| it.is_synced) {
+            (self.synced_head, self.synced) = (durable.place.end, durable.written);
+        }
+    }
+
+    /// How many batches have begun, and do not count as durable yet.
+    pub fn batches_in_flight(&self) -> usize {
+        self.in_flight.len()
     }
 
     /// The last live entry, or the checkpoint's point if there is none.

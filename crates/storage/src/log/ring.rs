@@ -2,7 +2,7 @@
 //!
 //! A disk writes a sector wholly or not at all, so a checksum for each sector tells a write that was torn
 //! from one that has rotted; a checksum for each batch could not. Each sector also says where in the log it
-//! belongs, which tells this lap from the last, and which batch it is part of.
+//! belongs, which tells this lap from the last, and which batch it is part of, and how far the log was synced when that began.
 //!
 //! A batch is only ever written over such sectors, which in the first lap are blank ones. So no torn write leaves zeros.
 
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::buffer::PAGE;
 use crate::disk::SECTOR;
 
-/// `checksum u32 | sector number u64 | index in the batch u32 | sectors in the batch u32`
+/// `checksum u32 | sector number u64 | index in the batch u32 | pages in the batch u16 | unsynced pages before it u16`
 pub(super) const HEADER: usize = 20;
 pub(super) const PAYLOAD: usize = SECTOR - HEADER;
 pub(super) type Sector = [u8; SECTOR];
@@ -51,11 +51,20 @@ pub(super) fn whole_pages(bytes: u64) -> u64 {
     (bytes / PAGE as u64).max(1) * PAGE as u64
 }
 
+/// What every sector of a batch says about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Place {
+    pub start: LogPosition,
+    pub end: LogPosition,
+    /// The log was durable up to here when the batch began. That is its start, unless the one before was still in flight.
+    pub synced_to: LogPosition,
+}
+
 /// What a sector turns out to be, when read for some position.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Found {
-    /// Written for that position, as part of the batch with this place.
-    Current(Range<LogPosition>),
+    /// Written for that position, as part of this batch.
+    Current(Place),
     /// Blank, erased, or left from an earlier lap.
     Stale,
     /// Written in a later lap.
@@ -106,14 +115,16 @@ impl Ring {
         (crc_fast::crc32_iscsi(&sector[4..]) ^ self.salt).to_le_bytes()
     }
 
-    /// Fills in the headers of a batch that starts at `start`.
-    pub(super) fn stamp(self, start: LogPosition, sectors: &mut [Sector]) {
-        let count = sectors.len() as u32;
+    /// Fills in the headers of a batch that starts at `start`, so many bytes after the end of what is synced.
+    pub(super) fn stamp(self, start: LogPosition, unsynced_bytes: u64, sectors: &mut [Sector]) {
+        let pages =
+            |bytes: u64| u16::try_from(bytes / PAGE as u64).expect("no batch is that long").to_le_bytes();
+        let counts = [pages(size_of_val(sectors) as u64), pages(unsynced_bytes)];
         for (sector, index) in sectors.iter_mut().zip(0u32..) {
             let number = start.0 / SECTOR as u64 + u64::from(index);
             sector[4..12].copy_from_slice(&number.to_le_bytes());
             sector[12..16].copy_from_slice(&index.to_le_bytes());
-            sector[16..HEADER].copy_from_slice(&count.to_le_bytes());
+            sector[16..HEADER].copy_from_slice(counts.as_flattened());
             let checksum = self.checksum(sector);
             sector[..4].copy_from_slice(&checksum);
         }
@@ -127,7 +138,7 @@ impl Ring {
         for (page, position) in pages.chunks_mut(PAGE).zip((start.0..).step_by(PAGE)) {
             let sectors = page.as_chunks_mut().0;
             match position.checked_sub(self.bytes) {
-                Some(lap_before) => self.stamp(LogPosition(lap_before), sectors),
+                Some(lap_before) => self.stamp(LogPosition(lap_before), 0, sectors),
                 None => sectors.fill(blank),
             }
         }
@@ -153,16 +164,18 @@ impl Ring {
     }
 
     /// Where an intact sector says that it and its batch belong.
-    fn claim(self, sector: &Sector) -> Option<(LogPosition, Range<LogPosition>)> {
+    fn claim(self, sector: &Sector) -> Option<(LogPosition, Place)> {
         let mut header = types::Reader::new(sector);
         if header.array() != Ok(self.checksum(sector)) {
             return None;
         }
         let own = header.u64().ok()?.checked_mul(SECTOR as u64)?;
         let before = u64::from(header.u32().ok()?) * SECTOR as u64;
-        let length = u64::from(header.u32().ok()?) * SECTOR as u64;
+        let length = u64::from(header.u16().ok()?) * PAGE as u64;
+        let unsynced = u64::from(header.u16().ok()?) * PAGE as u64;
         let start = own.checked_sub(before)?;
-        let batch = LogPosition(start)..LogPosition(start.checked_add(length)?);
-        (before < length && (start | length).is_multiple_of(PAGE as u64)).then_some((LogPosition(own), batch))
+        let [end, synced_to] = [start.checked_add(length)?, start.checked_sub(unsynced)?].map(LogPosition);
+        let batch = Place { start: LogPosition(start), end, synced_to };
+        (before < length && start.is_multiple_of(PAGE as u64)).then_some((LogPosition(own), batch))
     }
 }

@@ -7,7 +7,7 @@
 pub mod conversion;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock};
 
 use bytes::Bytes;
 use ledger::Memory;
@@ -41,7 +41,8 @@ pub struct Store<D: Disk> {
     parts: Parts,
     /// There from a recovery that finds the folder intact, until it is cleared.
     log: Mutex<Option<Arc<LogFile<D::File>>>>,
-    append_buffer: Mutex<Buffer>,
+    /// Shared by all who write to the log's file, and held alone by whoever replaces it.
+    log_writes: RwLock<()>,
     feed: Option<Feed<D>>,
     replayed_commands: AtomicU64,
 }
@@ -98,7 +99,7 @@ impl<D: Disk> Store<D> {
             log_bytes: if identity.replica.is_witness() { tuning.witness_bytes } else { tuning.log_bytes },
             parts,
             log: Mutex::default(),
-            append_buffer: Mutex::default(),
+            log_writes: RwLock::default(),
             replayed_commands: AtomicU64::new(0),
         })
     }
@@ -128,10 +129,10 @@ impl<D: Disk> Store<D> {
         let Self { folder, parts, .. } = self;
         Ok(match job {
             Job::Append(batch) => {
-                // The lock comes first, as whoever holds it may replace the file.
-                let mut buffer = self.append_buffer.lock().unwrap();
-                Done::Synced(self.log().append(batch, &mut buffer)?)
+                let _same_file = self.log_writes.read().unwrap();
+                Done::Synced(self.log().append(batch)?)
             }
+            Job::StampLog(end) => self.stamp_log(end).map(|()| Done::LogStamped)?,
             Job::Recover => Done::Recovered(self.recover()?),
             Job::Clear { keep } => Done::Cleared { present: self.clear(&keep)? },
             Job::Erase => self.erase().map(|()| Done::Erased)?,
@@ -153,7 +154,8 @@ impl<D: Disk> Store<D> {
                 Done::PartWritten { key: part.key, id }
             }
             Job::Publish { checkpoint, replay_from, configuration, born_in, on_every_replica } => {
-                self.prepare_log_to_begin_at(replay_from)?;
+                // The log may begin behind a batch that is still in flight, and that a power cut would leave unwritten.
+                self.stamp_log(replay_from)?;
                 self.publish(Published {
                     checkpoint,
                     replay_from,
@@ -267,18 +269,14 @@ impl<D: Disk> Store<D> {
             // If the open file is sound, another one has taken its name.
             log.scrub(scrub)?;
         }
-        let _no_append = self.append_buffer.lock().unwrap();
+        let _no_writes = self.log_writes.write().unwrap();
         *self.log.lock().unwrap() = Some(Arc::new(log.replace(&self.folder, scrub.kept_from)?));
         Ok(())
     }
 
-    /// A checkpoint may let the log begin behind a batch that is still in flight, and that a power cut would leave unwritten.
-    fn prepare_log_to_begin_at(&self, start: LogPosition) -> Result<(), StoreError> {
-        if self.log().may_end_at(start) {
-            return Ok(());
-        }
-        let mut buffer = self.append_buffer.lock().unwrap();
-        self.log().prepare_to_end_at(start, &mut buffer)
+    fn stamp_log(&self, end: LogPosition) -> Result<(), StoreError> {
+        let _same_file = self.log_writes.read().unwrap();
+        self.log().prepare_to_end_at(end)
     }
 
     fn feed(&self) -> &Feed<D> {

@@ -10,13 +10,13 @@ use crate::rig::{LOG_BYTES, PAGE, Rig, SECTOR, configuration, entry_after, intac
 /// So many commands make a batch of two pages.
 const TWO_PAGES: u64 = 120;
 
-fn assert_damaged(disk: &MemoryDisk, what: &str) {
+pub fn assert_damaged(disk: &MemoryDisk, what: &str) {
     let found = recover(disk);
     assert!(matches!(found, Recovery::Damaged { .. }), "{what}: {found:?}");
 }
 
 /// A log that has been round the ring, and whose next batch goes in its last page.
-fn about_to_wrap() -> (MemoryDisk, Rig) {
+pub fn about_to_wrap() -> (MemoryDisk, Rig) {
     let (disk, mut rig) = Rig::new();
     for _ in 0..2 * LOG_BYTES as usize / PAGE - 1 {
         rig.write(1);

@@ -43,7 +43,7 @@ fn skip_batch(disk: &MemoryDisk, rig: &mut Rig, commands: u64) {
     disk.crash_keeping(|| false);
 }
 
-fn replace_log(disk: &MemoryDisk, rig: &mut Rig) {
+pub fn replace_log(disk: &MemoryDisk, rig: &mut Rig) {
     disk.remove_file(FileKind::Log);
     let mend = Job::MendLog(rig.state.log.plan_scrub_of_file(PAGE));
     assert!(matches!(rig.store.run(mend), Ok(Done::LogMended { intact: true })));
@@ -109,6 +109,32 @@ fn a_log_that_was_replaced_is_stamped_like_the_old_one() {
     let mut rig = Rig::restart(disk.clone());
     assert_eq!(rig.state.log.end(), end);
     assert_zeros_are_damage(&disk, &mut rig, 1);
+}
+
+#[test]
+fn stamping_that_keeps_up_leaves_a_batch_one_write_and_one_sync() {
+    let (disk, mut rig) = log_after(&[300; 16], 0);
+    while rig.state.log.fullness() < 0.8 {
+        while let Some(end) = rig.state.log.poll_stamp() {
+            rig.store.run(Job::StampLog(end)).unwrap();
+            rig.state.log.handle_stamped();
+        }
+        disk.fail_after(Some(2));
+        rig.write(900);
+        disk.fail_after(None);
+    }
+    assert_zeros_are_damage(&disk, &mut rig, 900);
+}
+
+#[test]
+fn stamping_that_batches_have_overtaken_leaves_them_alone() {
+    let (disk, mut rig) = log_after(&[900; 4], 0);
+    let end = rig.state.log.poll_stamp().unwrap();
+    let last = [3_000; 2].map(|commands| rig.write(commands).point)[1];
+    rig.store.run(Job::StampLog(end)).unwrap();
+    assert_eq!(intact(recover(&disk)).log.end(), last);
+    let last = rig.write(3_000).point;
+    assert_eq!(intact(recover(&disk)).log.end(), last);
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -13,3 +13,4 @@ mod mending;
 mod model;
 mod rig;
 mod stretch;
+mod two_in_flight;

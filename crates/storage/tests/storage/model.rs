@@ -12,7 +12,7 @@ enum Step {
     Trim { dropped: usize },
     Commit { more: usize },
     Poll,
-    Finish,
+    Finish { is_newest: bool },
     Checkpoint,
     Read { back: usize, max_bytes: usize },
     Crash { steps: u64 },
@@ -24,10 +24,10 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
         2 => (0..5usize).prop_map(|dropped| Step::Trim { dropped }),
         4 => (0..5usize).prop_map(|more| Step::Commit { more }),
         6 => Just(Step::Poll),
-        6 => Just(Step::Finish),
+        6 => any::<bool>().prop_map(|is_newest| Step::Finish { is_newest }),
         2 => Just(Step::Checkpoint),
         4 => (0..20usize, 0..30_000usize).prop_map(|(back, max_bytes)| Step::Read { back, max_bytes }),
-        1 => (0..4u64).prop_map(|steps| Step::Crash { steps }),
+        1 => (0..16u64).prop_map(|steps| Step::Crash { steps }),
     ];
     prop::collection::vec(step, 0..400)
 }
@@ -56,17 +56,24 @@ impl History {
     }
 }
 
+struct InFlight {
+    /// `None` once it has been written.
+    batch: Option<Batch>,
+    history: History,
+    /// How many live entries are synced once it counts.
+    written: usize,
+}
+
 struct World {
     disk: MemoryDisk,
     rig: Rig,
     now: History,
-    in_flight: Option<(Batch, History)>,
+    in_flight: Vec<InFlight>,
     durable: History,
     /// How many entries the checkpoint has.
     checkpointed: usize,
-    /// How many live entries are synced, and how many will be once the batch in flight is.
+    /// How many live entries are synced.
     synced: usize,
-    written: usize,
     /// How many entries the checkpoint had at the last recovery.
     recovered_from: usize,
 }
@@ -79,11 +86,10 @@ impl World {
             rig: Rig::install(disk.clone(), LOG_BYTES),
             disk,
             now: empty.clone(),
-            in_flight: None,
+            in_flight: Vec::new(),
             durable: empty,
             checkpointed: 0,
             synced: 0,
-            written: 0,
             recovered_from: 0,
         }
     }
@@ -98,17 +104,18 @@ impl World {
             }
             Step::Poll => {
                 if let Some(batch) = self.rig.state.log.poll_batch() {
-                    assert!(self.in_flight.replace((batch, self.now.clone())).is_none());
-                    self.written = self.now.entries.len();
+                    let (history, written) = (self.now.clone(), self.now.entries.len());
+                    self.in_flight.push(InFlight { batch: Some(batch), history, written });
+                    assert!(self.in_flight.len() <= 2);
                 }
             }
-            Step::Finish => self.finish(),
+            Step::Finish { is_newest } => self.finish(is_newest),
             Step::Checkpoint => {
                 self.rig.checkpoint().unwrap();
                 self.checkpointed = self.now.committed;
                 self.durable.put_behind_checkpoint(&self.now, self.synced);
-                if let Some((_, history)) = &mut self.in_flight {
-                    history.put_behind_checkpoint(&self.now, self.written);
+                for InFlight { history, written, .. } in &mut self.in_flight {
+                    history.put_behind_checkpoint(&self.now, *written);
                 }
             }
             Step::Read { back, max_bytes } => {
@@ -131,17 +138,22 @@ impl World {
         let kept = self.now.entries.len().saturating_sub(dropped).max(self.now.committed);
         self.now.entries.truncate(kept);
         self.now.epoch += 1;
-        (self.synced, self.written) = (self.synced.min(kept), self.written.min(kept));
+        self.synced = self.synced.min(kept);
+        self.in_flight.iter_mut().for_each(|it| it.written = it.written.min(kept));
         self.rig.trim(self.now.point(kept));
         self.rig.state.configuration = configuration(self.now.epoch);
         self.rig.state.log.append_configuration(&self.rig.state.configuration);
     }
 
-    fn finish(&mut self) {
-        let Some((batch, history)) = self.in_flight.take() else { return };
+    fn finish(&mut self, is_newest: bool) {
+        let mut batches = self.in_flight.iter_mut().filter_map(|it| it.batch.take());
+        let Some(batch) = (if is_newest { batches.next_back() } else { batches.next() }) else { return };
         let Ok(Done::Synced(synced)) = self.rig.store.run(Job::Append(batch)) else { unreachable!() };
         self.rig.state.log.handle_synced(synced);
-        (self.durable, self.synced) = (history, self.written);
+        while self.in_flight.first().is_some_and(|it| it.batch.is_none()) {
+            let InFlight { history, written, .. } = self.in_flight.remove(0);
+            (self.durable, self.synced) = (history, written);
+        }
         assert!(self.rig.scrub_log());
     }
 
@@ -158,9 +170,11 @@ impl World {
 
     fn crash(&mut self, steps: u64) {
         let mut possible = vec![self.durable.clone()];
-        if let Some((batch, history)) = self.in_flight.take() {
+        let mut are_all_synced = true;
+        for (InFlight { batch, history, .. }, steps) in self.in_flight.drain(..).zip([steps % 4, steps / 4]) {
             self.disk.fail_after(Some(steps));
-            if self.rig.store.run(Job::Append(batch)).is_ok() {
+            are_all_synced &= batch.is_none_or(|batch| self.rig.store.run(Job::Append(batch)).is_ok());
+            if are_all_synced {
                 possible.clear();
             }
             possible.push(history);
@@ -176,7 +190,7 @@ impl World {
         self.now =
             possible.iter().find(is_found).unwrap_or_else(|| panic!("{found:?} is impossible")).clone();
         self.durable = self.now.clone();
-        (self.synced, self.written) = (self.now.entries.len(), self.now.entries.len());
+        self.synced = self.now.entries.len();
         self.recovered_from = self.checkpointed;
     }
 }
