@@ -19,7 +19,7 @@ mod time;
 mod transfers;
 mod wall_clocks;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
@@ -48,11 +48,11 @@ use crate::recovery::join::{CatchUp, CatchUpFailure, Rebuild, Shortage, Source};
 use crate::transport::MIN_DATAGRAM_BYTES;
 use crate::transport::datagram::{Report, Standing};
 use crate::transport::paths::Paths;
+use crate::transport::routers::Routers;
 use crate::transport::session::ShardView;
 use crate::{Action, AwakeClock, CallId, Config, Contradictor, Drain, Event, Now, Reply, Timing};
 pub use feed::FeedService;
 use holdups::Holdups;
-use routers::RouterPeer;
 use standby::Leaving;
 use wall_clocks::Reader;
 
@@ -90,19 +90,7 @@ pub struct Node {
     heard_committed: Point,
     shard_state: ShardState,
     sequencer: Sequencer,
-    /// The routers in other processes that it has heard of.
-    routers: BTreeMap<NodeId, RouterPeer>,
-    /// Those that may have a datagram coming.
-    routers_due: BTreeSet<NodeId>,
-    /// Those whose sessions may have work at the next tick. The rest cost nothing, however many they are.
-    routers_active: BTreeSet<NodeId>,
-    sessions_opened: u64,
-    /// When a router outside its shard last showed that it hears this replica.
-    reached_router_at: Option<Moment>,
-    /// When one last showed that its longest datagrams arrive.
-    padding_heard_at: Option<Moment>,
-    /// The numbers of the attempts that it has taken from them since the last `advance`.
-    new_attempts: Vec<u64>,
+    routers: Routers,
     /// What it last told routers of its shard.
     told_view: ShardView,
     /// As of the last tick.
@@ -191,13 +179,7 @@ impl Node {
             heard_committed: Point::default(),
             shard_state: ShardState::Recovering,
             sequencer: Sequencer::new(&cx),
-            routers: BTreeMap::new(),
-            routers_due: BTreeSet::new(),
-            routers_active: BTreeSet::new(),
-            sessions_opened: 0,
-            reached_router_at: None,
-            padding_heard_at: None,
-            new_attempts: Vec::new(),
+            routers: Routers::default(),
             told_view: ShardView::default(),
             id_room: None,
             sick_replica: None,
@@ -265,7 +247,7 @@ impl Node {
     /// Changes the size of the largest datagram for another process, whose network path has been found or has changed.
     pub fn set_datagram_bytes(&mut self, process: NodeId, bytes: usize) {
         assert!(bytes >= MIN_DATAGRAM_BYTES, "a heartbeat must fit a datagram");
-        self.set_router_datagram_bytes(process, bytes);
+        self.routers.set_datagram_bytes(process, bytes);
         if let Some(peer) = self.cx.grid().replica_id(process, self.shard()) {
             self.datagram_bytes.insert(peer, bytes);
         }

@@ -32,10 +32,7 @@ impl Node {
         if self.cx.since(self.senders.summed_at) < BETWEEN_SUMS {
             return;
         }
-        // What came through a router that has died is forgotten within a retry window.
-        let window = self.cx.config.settings.retry_window();
-        let heard = self.routers.values().filter(|router| self.cx.since(router.heard_at) < window);
-        let lists = heard.filter_map(|router| router.top_senders).chain([self.senders.local]);
+        let lists = self.routers.top_senders(&self.cx).chain([self.senders.local]);
         let own = if self.id_room.is_some() { TopSenders::sum(lists) } else { TopSenders::default() };
         let all = self.shard_state.open_mut().map_or(own, |open| open.exchange_senders(own));
         let told = |room: IdRoom| all.rounded(room.budget_bytes / IdRoom::BYTES_FOR_AN_ID / LEAST_PART);

@@ -36,7 +36,7 @@ impl Node {
         let (cx, routers) = (&self.cx, self.cx.config.own_site & self.cx.grid().router_ids());
         // An idle router goes through all the nodes in turn.
         let lately = cx.timing.hung + cx.timing.ping_spacing * cx.grid().size() as u32;
-        routers.iter().filter_map(|it| self.routers.get(&it)).any(|it| cx.since(it.heard_at) < lately)
+        routers.iter().filter_map(|it| self.routers.heard_at(it)).any(|at| cx.since(at) < lately)
     }
 
     /// Leaves out the `sources` to which the path is poor, unless they are the only ones. A stream waits long for each lost packet.

@@ -4,6 +4,7 @@
 pub mod datagram;
 pub(crate) mod link;
 pub(crate) mod paths;
+pub(crate) mod routers;
 pub mod session;
 
 pub use link::Message;
