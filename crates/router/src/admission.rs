@@ -13,7 +13,7 @@ use crate::holder::Holder;
 use crate::id_share::{Claim, Footprint, Period, Share};
 use crate::in_flight_limit::Rivalry;
 use crate::io::CoreQueues;
-use crate::packer::{Origin, Packer};
+use crate::packer::{FULL_COST, Origin, Packer};
 use crate::response_batch::{RequestGroup, ResponseBatch};
 use crate::shared::{Shared, Tally};
 
@@ -145,14 +145,18 @@ impl Admission {
         if !request.takes_id_memory() {
             return self.pack(group, tag, shard, request, intake);
         }
-        let footprint = Footprint::of(&request, intake.ledger_millis, &intake.shared.config);
-        let claim = Claim { shard, period: intake.period, caller, footprint };
-        let share = self.id_share(claim, intake.shared);
+        let is_crowded = intake.shared.crowding[shard.index()].is_some();
+        let share = if is_crowded { self.id_share(shard, caller, intake) } else { Share::Own };
         if share == Share::Beyond {
             return self.pack_for_retry_only(group, tag, shard, request, intake);
         }
         self.pack(group, tag, shard, request, intake)?;
-        self.holder.sent_ids.count(self.io_thread, claim, share);
+        let footprint = Footprint::of(&request, intake.ledger_millis, &intake.shared.config);
+        self.holder.sent_ids.count(
+            self.io_thread,
+            Claim { shard, period: intake.period, caller, footprint },
+            share,
+        );
         Ok(())
     }
 
@@ -165,12 +169,26 @@ impl Admission {
         if request.is_valid() { Ok(shard_map.shard_for(request.account)) } else { Err(Outcome::INVALID) }
     }
 
-    #[inline(always)]
-    fn id_share(&self, claim: Claim, shared: &Shared) -> Share {
-        shared.crowding[claim.shard.index()].get().map_or(Share::Own, |crowd| {
-            let in_flight = self.holder.in_flight(claim.shard) as u64;
-            self.holder.sent_ids.share(claim, &crowd, in_flight, shared.routers.get(), &shared.config)
-        })
+    /// Judging a claim takes as long as admitting a dozen requests. So a holder whose own share has space for a whole parcel
+    /// is not judged again during that parcel.
+    #[inline(never)]
+    fn id_share(&self, shard: ShardId, caller: &str, intake: &mut Intake<'_, impl CoreQueues>) -> Share {
+        let (shared, sent_ids) = (intake.shared, &self.holder.sent_ids);
+        let lane = intake.packer.lane(shard, shared, intake.core);
+        if caller.is_empty() && lane.has_room_for == Some(sent_ids.holder()) {
+            return Share::Own;
+        }
+        let Some(crowd) = shared.crowding[shard.index()].get() else { return Share::Own };
+        let claim = Claim { shard, period: intake.period, caller, footprint: Footprint::default() };
+        let share_after = |more: usize| {
+            let in_flight = (self.holder.in_flight(shard) + more) as u64;
+            sent_ids.share(claim, &crowd, in_flight, shared.routers.get(), &shared.config)
+        };
+        if caller.is_empty() && share_after(2 * FULL_COST) == Share::Own {
+            lane.has_room_for = Some(sent_ids.holder());
+            return Share::Own;
+        }
+        share_after(0)
     }
 
     #[cold]

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datagram::{Streamed, Way};
-use types::gateway::{Inbox, Outbox, Reason, STREAM_ONLY_VERSION, Tag, ToGateway, ToNode, VERSION};
-use types::{Answer, ClusterId, Grid, Malformed, Moment, ShardId};
+use types::gateway::{Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGateway, ToNode, VERSION};
+use types::{ClusterId, Grid, Malformed, Moment, ShardId};
 
 use crate::admission::{Admission, Intake};
 use crate::connection_limits::Admitted;
 use crate::holder::Holder;
 use crate::io::{Cipher, CoreQueues, DatagramSocket};
+use crate::packer::Origin;
+use crate::parcel::AnswerWriter;
 use crate::path::Path;
-use crate::response_batch::{Progress, RequestGroup, ResponseBatch};
+use crate::response_batch::{Progress, ResponseBatch};
 use crate::send_window::Phase;
 use crate::shared::Shared;
 
@@ -154,15 +156,17 @@ impl<C: Cipher> Connection<C> {
 
     /// Takes the answers to requests of one group, which went to one shard and cost so much together.
     #[inline]
-    pub fn handle_answers<'a>(
+    pub fn handle_answers(
         &mut self,
         now: Moment,
         batching_timeout: Duration,
-        (group, shard, cost): (RequestGroup, ShardId, u32),
-        answers: impl Iterator<Item = (Tag, Answer<'a>)>,
+        (origins, shard, cost): (&[Origin], ShardId, u32),
+        answers: &mut AnswerWriter<'_>,
     ) -> Result<Progress, Goodbye> {
         self.admission.release(shard, cost);
-        let progress = self.response_batch.add(now, batching_timeout, group, answers);
+        let (group, count) = (origins[0].group, origins.len() as u32);
+        let progress =
+            self.response_batch.add(now, batching_timeout, group, count, |out| answers.write(origins, out));
         if self.unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(too_slow("too many answers wait to be read; keep fewer requests in flight"));
         }

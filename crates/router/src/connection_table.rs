@@ -10,14 +10,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use types::gateway::Outbox;
 use types::planted::Bug;
-use types::{Answer, Moment, ShardId, cache};
+use types::{Moment, ShardId, cache};
 
 use crate::admission::Intake;
 use crate::connection::{Connection, too_slow};
 use crate::holder::Holder;
 use crate::io::{CoreQueues, DatagramSocket, End, Stream};
 use crate::packer::{MAX_CONNECTIONS_PER_THREAD, Origin};
+use crate::parcel::AnswerWriter;
 use crate::path;
 use crate::response_batch::Progress;
 use crate::shared::Shared;
@@ -141,35 +143,36 @@ impl<S: Stream> ConnectionTable<S> {
 
     /// Gives each of the `origins` the next of `shard`'s answers. Returns what their requests cost together.
     #[inline]
-    pub fn deliver<'a>(
+    pub fn deliver(
         &mut self,
         now: Moment,
         shard: ShardId,
         origins: &[Origin],
-        mut answers: impl Iterator<Item = Answer<'a>>,
+        answers: &mut AnswerWriter<'_>,
     ) -> usize {
         let by_message = || origins.chunk_by(|a, b| (a.connection, a.group) == (b.connection, b.group));
-        by_message().for_each(|run| cache::prefetch(&self.all[usize::from(run[0].connection)]));
+        let entries = || by_message().map(|run| &self.all[usize::from(run[0].connection)]);
+        entries().for_each(cache::prefetch);
+        entries().flat_map(|entry| &entry.open).for_each(|(_, connection)| connection.prefetch_output());
         let mut total = 0;
         for run in by_message() {
             let (index, cost) =
                 (usize::from(run[0].connection), run.iter().map(|it| u32::from(it.cost)).sum());
-            let answers = run.iter().map(|origin| origin.tag).zip(&mut answers);
             total += cost as usize;
             let Some((_, connection)) = &mut self.all[index].open else {
-                answers.for_each(drop);
+                answers.write(run, &mut Outbox::default());
                 self.forget_orphans(index, shard, cost);
                 if Bug::LeakCostOfClosedConnection.is_planted() {
                     total -= cost as usize;
                 }
                 continue;
             };
-            match connection.handle_answers(now, self.batching_timeout, (run[0].group, shard, cost), answers)
-            {
+            match connection.handle_answers(now, self.batching_timeout, (run, shard, cost), answers) {
                 Ok(Progress::Begun(due)) => self.batching.push_back((due, index)),
                 Ok(Progress::Waiting) => {}
                 Ok(Progress::Complete { came, requests }) => {
-                    self.shared.latencies[usize::from(self.io_thread)].record(now - came, requests.into());
+                    self.shared.latencies[usize::from(self.io_thread)]
+                        .record_alone(now - came, requests.into());
                     self.mark_ready(index);
                 }
                 Err(goodbye) => self.end(index, End::TurnedAway(goodbye)),

@@ -13,6 +13,9 @@ use crate::send_window::Pacer;
 
 /// To find who sends a shard most, it goes through every holder. So it takes one shard at a time.
 const BETWEEN_COUNTS: Duration = Duration::from_millis(10);
+/// The quotas of so many shards are reviewed so often, in turn. A larger cluster thus takes no more time in a slot.
+const SHARDS_IN_A_REVIEW: usize = 32;
+const BETWEEN_REVIEWS: Duration = Duration::from_micros(500);
 /// Every I/O thread reads the ledger's time, so it changes seldom.
 const LEDGER_TIME_STEP_MILLIS: u64 = 128;
 
@@ -24,6 +27,9 @@ pub struct Controller {
     pacer: Pacer,
     /// By shard.
     quota_controllers: Vec<QuotaController>,
+    /// The last of them that had its turn, and when the next ones have theirs.
+    reviewed: usize,
+    next_review: Moment,
     /// The shards whose memory for IDs is nearly full or just was, in the order of their turns to be counted.
     crowded: VecDeque<ShardId>,
     counted_at: Moment,
@@ -36,6 +42,8 @@ impl Controller {
         Self {
             pacer: Pacer::new(shared.config.send_windows),
             quota_controllers,
+            reviewed: 0,
+            next_review: Moment(0),
             crowded: VecDeque::new(),
             counted_at: Moment(0),
             shared,
@@ -77,8 +85,14 @@ impl Controller {
     ///
     /// This is also the core's heartbeat. Unless it is called in every slot, the router falls silent.
     pub fn advance(&mut self, now: Moment, serving: Option<ShardMap>) -> bool {
-        for (controller, limit) in self.quota_controllers.iter_mut().zip(&self.shared.in_flight_limits) {
-            controller.review(now, limit);
+        if now >= self.next_review {
+            self.next_review = now + BETWEEN_REVIEWS;
+            let shards = self.quota_controllers.len();
+            for _ in 0..shards.min(SHARDS_IN_A_REVIEW) {
+                self.reviewed = (self.reviewed + 1) % shards;
+                self.quota_controllers[self.reviewed]
+                    .review(now, &self.shared.in_flight_limits[self.reviewed]);
+            }
         }
         self.shared.beat(now, self.pacer.period(now, self.shared.traffic()), serving)
     }

@@ -8,7 +8,7 @@ use std::mem;
 
 use slab::Slab;
 use types::gateway::Tag;
-use types::{Request, ShardId, Ticket};
+use types::{Request, SenderKey, ShardId, Ticket};
 
 use crate::in_flight_limit::Allowance;
 use crate::io::CoreQueues;
@@ -24,7 +24,7 @@ pub const MAX_CONNECTIONS_PER_THREAD: usize = (1 << 14) - 1;
 const INDEX_BITS: u32 = 16;
 const KEY_BITS: u32 = 32;
 /// A parcel is sent once it costs this much.
-const FULL_COST: usize = 512;
+pub const FULL_COST: usize = 512;
 /// Or this part of the in-flight limit. Other threads do not see a parcel before that, and so may pass the limit by as much.
 const FULL_PART: usize = 32;
 const _: () = assert!(FULL_COST < 1 << INDEX_BITS && Request::MAX_COST <= u8::MAX as usize);
@@ -62,6 +62,8 @@ struct Manifest {
 pub struct Lane {
     /// What this thread knows of the shard's in-flight limit, and has taken of it for this parcel.
     pub allowance: Allowance,
+    /// A holder whose share of the memory for IDs is known to last until the parcel is full.
+    pub has_room_for: Option<SenderKey>,
     /// That of its first request, while the lane is in use.
     ticket: Option<Ticket>,
     commands: Vec<u8>,
@@ -123,11 +125,12 @@ impl Packer {
         let key = self.manifests.insert(Manifest { shard, origins: Vec::new(), unanswered: 0 });
         let lane = &mut self.lanes[shard.index()];
         lane.ticket = Some(Ticket((u64::from(self.io_thread) << KEY_BITS | key as u64) << INDEX_BITS));
+        lane.has_room_for = None;
         lane.allowance = shared.in_flight_limits[shard.index()].allowance();
     }
 
     fn send_parcel(&mut self, shard: ShardId, shared: &Shared, core: &mut impl CoreQueues) {
-        let Lane { allowance, ticket, commands, origins } = &mut self.lanes[shard.index()];
+        let Lane { allowance, ticket, commands, origins, .. } = &mut self.lanes[shard.index()];
         let (ticket, count) = (ticket.take().expect("the lane is in use"), origins.len() as u32);
         shared.in_flight_limits[shard.index()].settle(allowance);
         if count == 0 {

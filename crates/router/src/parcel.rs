@@ -6,7 +6,11 @@
 
 use std::iter;
 
+use types::gateway::{Outbox, Tag};
 use types::{Answer, Class, Outcome, Position, Request, Requests, Results, ShardId, Ticket};
+
+use crate::packer::Origin;
+use crate::shared::Outcomes;
 
 /// The label on a run of encoded requests. The bytes travel beside it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,14 +121,50 @@ impl Verdict {
     }
 
     /// What may be reported of each request, in order.
-    #[inline]
     pub fn answers(self, results: &[u8]) -> impl Iterator<Item = Answer<'_>> {
         let mut results = Results::new(self.first, results);
-        let next = move || {
-            let answer = results.take().unwrap_or(Answer::undecided(self.otherwise));
-            if self.doubt.voids(answer.outcome) { Answer::undecided(Outcome::UNKNOWN) } else { answer }
-        };
-        iter::repeat_with(next).take(self.count as usize)
+        iter::repeat_with(move || self.next_answer(&mut results)).take(self.count as usize)
+    }
+
+    fn next_answer<'a>(&self, results: &mut Results<'a>) -> Answer<'a> {
+        let answer = results.take().unwrap_or(Answer::undecided(self.otherwise));
+        if self.doubt.voids(answer.outcome) { Answer::undecided(Outcome::UNKNOWN) } else { answer }
+    }
+}
+
+/// Turns a verdict's results into the answers of the gateway protocol, and counts their outcomes.
+pub(crate) struct AnswerWriter<'a> {
+    verdict: Verdict,
+    results: Results<'a>,
+    outcomes: &'a Outcomes,
+}
+
+impl<'a> AnswerWriter<'a> {
+    pub fn new(verdict: Verdict, results: &'a [u8], outcomes: &'a Outcomes) -> Self {
+        Self { verdict, results: Results::new(verdict.first, results), outcomes }
+    }
+
+    /// Adds the next answers to `out`, one for each of the `origins`.
+    pub fn write(&mut self, origins: &[Origin], out: &mut Outbox) {
+        for origin in origins {
+            // If both kinds met in one variable, a plain answer would be copied through memory, which stalls the processor.
+            match self.results.take_plain() {
+                Some(answer) => self.push(origin.tag, &answer, out),
+                None => self.write_in_general(origin.tag, out),
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn write_in_general(&mut self, tag: Tag, out: &mut Outbox) {
+        let answer = self.verdict.next_answer(&mut self.results);
+        self.push(tag, &answer, out);
+    }
+
+    #[inline(always)]
+    fn push(&self, tag: Tag, answer: &Answer<'_>, out: &mut Outbox) {
+        self.outcomes.count(answer.outcome);
+        out.push(tag, answer);
     }
 }
 

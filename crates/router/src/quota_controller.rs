@@ -108,7 +108,7 @@ struct QuotaState {
 }
 
 impl QuotaController {
-    /// Call it at least once a slot.
+    /// Call it every few milliseconds.
     pub fn review(&mut self, now: Moment, in_flight_limit: &InFlightLimit) {
         let taken = in_flight_limit.taken();
         let answered_before = std::mem::replace(&mut self.answered, in_flight_limit.answered());

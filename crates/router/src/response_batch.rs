@@ -96,17 +96,18 @@ impl ResponseBatch {
         self.due = Some(now);
     }
 
-    /// Adds answers to requests of one group.
+    /// Has `write` add so many answers to requests of one group.
     #[inline]
-    pub fn add<'a>(
+    pub fn add(
         &mut self,
         now: Moment,
         timeout: Duration,
         group: RequestGroup,
-        answers: impl Iterator<Item = (Tag, Answer<'a>)>,
+        count: u32,
+        write: impl FnOnce(&mut Outbox),
     ) -> Progress {
         let Waiting { came, requests, ref mut unanswered } = self.groups[usize::from(group.0)];
-        let count = self.answers.extend(answers);
+        write(&mut self.answers);
         *unanswered = unanswered.checked_sub(count).expect("a ticket is answered once");
         if *unanswered == 0 {
             self.due = Some(now);
@@ -147,12 +148,8 @@ mod tests {
     }
 
     fn answer(response_batch: &mut ResponseBatch, now: u64, group: RequestGroup) -> Progress {
-        response_batch.add(
-            Moment(now),
-            TIMEOUT,
-            group,
-            [(Tag(0), Answer::undecided(Outcome::UNKNOWN))].into_iter(),
-        )
+        response_batch
+            .add(Moment(now), TIMEOUT, group, 1, |out| out.push(Tag(0), &Answer::undecided(Outcome::UNKNOWN)))
     }
 
     #[test]

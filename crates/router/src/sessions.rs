@@ -18,6 +18,7 @@ use crate::connection::Connection;
 use crate::connection_table::ConnectionTable;
 use crate::io::{CoreQueues, DatagramSocket, Stream};
 use crate::packer::Packer;
+use crate::parcel::AnswerWriter;
 use crate::shared::Shared;
 use crate::{Admitted, Path, path};
 
@@ -134,7 +135,7 @@ impl<S: Stream> Sessions<S> {
         let outcomes = &self.shared.outcomes[usize::from(self.io_thread)];
         core.take_verdicts(|verdict, results| {
             self.packer.redeem(verdict, |shard, origins| {
-                let answers = verdict.answers(results).inspect(|answer| outcomes.count(answer.outcome));
+                let answers = &mut AnswerWriter::new(verdict, results, outcomes);
                 let in_flight_limit = &self.shared.in_flight_limits[shard.index()];
                 in_flight_limit.give_back(self.connections.deliver(now, shard, origins, answers));
                 in_flight_limit.count_answers(origins.len());

@@ -260,23 +260,31 @@ impl Answer<'_> {
 #[derive(Clone, Debug)]
 pub struct Results<'a> {
     reader: Reader<'a>,
-    framed: Position,
+    first: Position,
+    taken: u64,
 }
 
 impl<'a> Results<'a> {
     /// Reads the results of the frame whose first command is at `first`.
     pub fn new(first: Position, bytes: &'a [u8]) -> Self {
-        Self { reader: Reader::new(bytes), framed: first }
+        Self { reader: Reader::new(bytes), first, taken: 0 }
     }
 
     /// What has not been read yet.
+    #[inline]
     pub fn rest(&self) -> &'a [u8] {
         self.reader.rest()
     }
 
+    /// Where the next command was framed.
+    #[inline]
+    fn framed(&self) -> Position {
+        Position { place: self.first.place + self.taken, ..self.first }
+    }
+
     /// Cuts off the results of the next `count` commands, or as many as are whole, and says where the first was framed.
     pub fn split_off(&mut self, count: u32) -> (Position, &'a [u8]) {
-        let (first, bytes, mut length) = (self.framed, self.rest(), 0);
+        let (first, bytes, mut length) = (self.framed(), self.rest(), 0);
         for _ in 0..count {
             let mut rest = Self::new(first, &bytes[length..]);
             match rest.rest().first_chunk::<PLAIN_RESULT_BYTES>() {
@@ -289,20 +297,33 @@ impl<'a> Results<'a> {
         (first, &bytes[..length])
     }
 
+    /// The answer to the next command, if that was decided where it was framed, and has no payload. Nearly all are so.
+    #[inline(always)]
+    pub fn take_plain(&mut self) -> Option<Answer<'static>> {
+        let (&[outcome, flags, ref balance @ ..], rest) =
+            self.rest().split_first_chunk::<PLAIN_RESULT_BYTES>()?;
+        if flags != 0 || Outcome(outcome).class() != Class::Decided {
+            return None;
+        }
+        let (position, balance) = (self.framed(), i64::from_le_bytes(*balance));
+        (self.reader, self.taken) = (Reader::new(rest), self.taken + 1);
+        Some(Answer { outcome: Outcome(outcome), position, balance, payload: &[] })
+    }
+
     /// The answer to the next command.
     #[inline]
     pub fn take(&mut self) -> Result<Answer<'a>, Malformed> {
-        let reader = &mut self.reader;
+        let (framed, reader) = (self.framed(), &mut self.reader);
         let (outcome, flags, balance) = (Outcome(reader.u8()?), reader.u8()?, reader.i64()?);
         let position = if flags & HAS_POSITION != 0 {
             Position { slot: Slot(reader.u64()?), place: reader.u64()? }
         } else if outcome.class() == Class::Decided {
-            self.framed
+            framed
         } else {
             Position::default()
         };
         let payload = if flags & HAS_PAYLOAD != 0 { reader.sized()? } else { &[] };
-        self.framed.place += 1;
+        self.taken += 1;
         Ok(Answer { outcome, position, balance, payload })
     }
 }

@@ -117,6 +117,14 @@ impl SharedHistogram {
         self.total_micros.fetch_add(span.as_micros() as u64 * count, Relaxed);
     }
 
+    /// The same but faster, for a histogram in which no other thread records.
+    #[inline]
+    pub fn record_alone(&self, span: Duration, count: u64) {
+        let add = |cell: &AtomicU64, more| cell.store(cell.load(Relaxed).wrapping_add(more), Relaxed);
+        add(&self.counts[bucket_of(span)], count);
+        add(&self.total_micros, span.as_micros() as u64 * count);
+    }
+
     /// What it contains now.
     pub fn snapshot(&self) -> Histogram {
         Histogram {

@@ -29,9 +29,12 @@ macro_rules! set {
             }
 
             /// The set and `member`.
-            pub fn with(mut self, member: $member) -> Self {
-                self.0[member.index() / 64] |= 1 << (member.index() % 64);
-                self
+            #[inline]
+            pub fn with(self, member: $member) -> Self {
+                let (word, bit) = (member.index() / 64, member.index() % 64);
+                assert!(word < self.0.len(), "a set has a bit for every member");
+                // Changing one word in memory would stall the processor when the whole set is next read.
+                Self(std::array::from_fn(|at| self.0[at] | u64::from(at == word) << bit))
             }
 
             /// The set but for `member`.
@@ -51,11 +54,13 @@ macro_rules! set {
 
             /// The members, lowest first.
             pub fn iter(self) -> impl Iterator<Item = $member> + Clone {
-                let (mut words, mut at) = (self.0, 0);
+                let (mut word, mut at) = (self.0[0], 0);
                 std::iter::from_fn(move || {
-                    at += words[at..].iter().position(|&word| word != 0)?;
-                    let lowest = at * 64 + words[at].trailing_zeros() as usize;
-                    words[at] &= words[at] - 1;
+                    while word == 0 {
+                        (word, at) = (*self.0.get(at + 1)?, at + 1);
+                    }
+                    let lowest = at * 64 + word.trailing_zeros() as usize;
+                    word &= word - 1;
                     Some($member(lowest as _))
                 })
             }

@@ -105,6 +105,9 @@ impl Target {
 
     /// The batch of this attempt, unless the attempt has been given up.
     pub fn take(&mut self, attempt: u64) -> Option<Pending> {
+        if let Some(oldest) = self.unanswered.pop_front_if(|oldest| oldest.batch.attempt == attempt) {
+            return Some(oldest);
+        }
         let index = self.unanswered.binary_search_by_key(&attempt, |pending| pending.batch.attempt).ok()?;
         self.unanswered.remove(index)
     }

@@ -27,25 +27,25 @@ pub fn longest_life(config: &RouterConfig) -> Duration {
 }
 
 /// What a request's ID takes of the memory, and for how long.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Footprint {
     bytes: u64,
     /// What it counts for in a sender's pace. An ID from the future is kept longer, and so counts for more.
     pub weight: u64,
-    /// How far it is ahead, if the shard may keep it in the pages of those from the future.
-    early_by: Option<Duration>,
+    /// How far it is ahead, if the shard may keep it in the pages of those from the future. Otherwise zero.
+    early_by_millis: u64,
 }
 
 impl Footprint {
     /// `ledger_millis` is zero while the ledger's time is not known.
-    #[inline]
+    #[inline(always)]
     pub fn of(request: &Request, ledger_millis: u64, config: &RouterConfig) -> Self {
         let (bytes, window) = (IdRoom::bytes_for(request), (config.retry_window.as_millis() as u64).max(1));
         let lead = request.id.millis().saturating_sub(ledger_millis).min(RequestId::MOST_MILLIS_AHEAD);
         Self {
             bytes,
             weight: if lead == 0 || ledger_millis == 0 { bytes } else { bytes + bytes * lead / window },
-            early_by: (lead > window / TIMELY_PART).then(|| Duration::from_millis(lead)),
+            early_by_millis: if lead > window / TIMELY_PART { lead } else { 0 },
         }
     }
 }
@@ -102,10 +102,11 @@ pub struct Sent {
 }
 
 impl Sent {
-    #[inline]
-    pub fn add(&self, now: Period, Footprint { bytes, weight, early_by }: Footprint) {
+    #[inline(always)]
+    pub fn add(&self, now: Period, Footprint { bytes, weight, early_by_millis }: Footprint) {
         self.by_period.add(now, weight);
-        if let Some(lead) = early_by {
+        if early_by_millis > 0 {
+            let lead = Duration::from_millis(early_by_millis);
             let (cell, until) = &self.early[now.early_step as usize % self.early.len()];
             until.store(until.load(Relaxed).max((now.kept_until + lead).0), Relaxed);
             cell.add(now.early_step, bytes);

@@ -93,6 +93,11 @@ impl Claim<'_> {
 }
 
 impl SentIds {
+    #[inline]
+    pub fn holder(&self) -> SenderKey {
+        self.holder
+    }
+
     pub fn new(holder: SenderKey, config: &RouterConfig) -> Self {
         let by_shard = |_| config.grid.shard_ids().map(|_| Sent::default()).collect();
         Self { holder, counts: (0..config.threads).map(by_shard).collect(), callers: Mutex::default() }
@@ -146,7 +151,7 @@ impl SentIds {
     }
 
     /// Notes that a request was admitted with this `share`.
-    #[inline]
+    #[inline(always)]
     pub fn count(&self, io_thread: u8, claim: Claim, share: Share) {
         if share != Share::Beyond {
             self.counts[usize::from(io_thread)][claim.shard.index()].add(claim.period, claim.footprint);
@@ -154,13 +159,18 @@ impl SentIds {
                 self.count_for_caller(claim, share);
             }
             if share == Share::AtPace {
-                self.callers(claim.period)
-                    .at_pace
-                    .entry(claim.shard)
-                    .or_default()
-                    .add(claim.period, claim.footprint.weight);
+                self.count_at_pace(claim);
             }
         }
+    }
+
+    #[cold]
+    fn count_at_pace(&self, claim: Claim) {
+        self.callers(claim.period)
+            .at_pace
+            .entry(claim.shard)
+            .or_default()
+            .add(claim.period, claim.footprint.weight);
     }
 
     pub fn is_empty(&self, now: Period) -> bool {
@@ -259,10 +269,12 @@ impl Crowding {
     }
 
     #[inline]
+    pub fn is_some(&self) -> bool {
+        self.is_some.load(Relaxed)
+    }
+
     pub fn get(&self) -> Option<Crowd> {
-        self.is_some
-            .load(Relaxed)
-            .then(|| *self.crowd.read().expect("nothing panics while it holds the crowd"))?
+        self.is_some().then(|| *self.crowd.read().expect("nothing panics while it holds the crowd"))?
     }
 }
 

@@ -10,7 +10,7 @@ use crate::{Answer, Malformed, Outcome, Position, Reader, Request, Slot};
 pub struct Tag(pub u32);
 
 /// What a batch can contain: requests or answers.
-pub trait Item<'a>: Copy {
+pub trait Item<'a>: Sized {
     /// The type of the message that carries such items.
     const MESSAGE: u8;
 
@@ -54,7 +54,7 @@ impl<'a> Item<'a> for Answer<'a> {
         ANSWER_HEADER_BYTES + self.payload.len()
     }
 
-    #[inline]
+    #[inline(always)]
     fn write(&self, out: &mut Vec<u8>) {
         let length = u16::try_from(self.payload.len()).expect("an answer's payload is at most a profile");
         let mut head = [0; ANSWER_HEADER_BYTES];

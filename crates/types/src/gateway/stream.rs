@@ -72,28 +72,17 @@ impl Outbox {
     const KEPT_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
 
     /// Adds a request or an answer, to the last message if it can.
-    #[inline]
-    pub fn push<'a, T: Item<'a>>(&mut self, tag: Tag, item: &T) {
-        self.extend(std::iter::once((tag, *item)));
-    }
-
-    /// Adds several, and says how many they were.
     #[inline(always)]
-    pub fn extend<'a, T: Item<'a>>(&mut self, items: impl Iterator<Item = (Tag, T)>) -> u32 {
-        let mut open = self.last.filter(|start| self.bytes[start + LENGTH_BYTES] == T::MESSAGE);
-        let mut count = 0;
-        for (tag, item) in items {
-            let grown = self.bytes.len() + size_of::<Tag>() + item.size();
-            if open.is_none_or(|start| grown - start > LENGTH_BYTES + MAX_MESSAGE_BYTES) {
-                open.into_iter().for_each(|full| self.set_length(full));
-                open = Some(self.begin(T::MESSAGE));
-            }
-            self.bytes.extend_from_slice(&tag.0.to_le_bytes());
-            item.write(&mut self.bytes);
-            count += 1;
-        }
-        open.into_iter().for_each(|start| self.set_length(start));
-        count
+    pub fn push<'a, T: Item<'a>>(&mut self, tag: Tag, item: &T) {
+        let grown = self.bytes.len() + size_of::<Tag>() + item.size();
+        let open = self.last.filter(|start| {
+            let body = start + LENGTH_BYTES;
+            self.bytes[body] == T::MESSAGE && grown - body <= MAX_MESSAGE_BYTES
+        });
+        let start = open.unwrap_or_else(|| self.begin(T::MESSAGE));
+        self.bytes.extend_from_slice(&tag.0.to_le_bytes());
+        item.write(&mut self.bytes);
+        self.set_length(start);
     }
 
     /// Adds whole messages, as another outbox wrote them.
@@ -152,6 +141,7 @@ impl Outbox {
         self.bytes.shrink_to_fit();
     }
 
+    #[inline]
     fn begin(&mut self, message: u8) -> usize {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&[0, 0, 0, 0, message]);
