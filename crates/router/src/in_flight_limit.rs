@@ -156,6 +156,10 @@ impl Allowance {
         self.spent
     }
 
+    pub fn refused(&self) -> usize {
+        self.refused
+    }
+
     /// Takes the `cost` of a request, if that is fair to a connection that has `in_flight` already.
     ///
     /// A connection that is below its quota may pass it by one request. Otherwise a small quota would shut out costly

@@ -68,6 +68,8 @@ pub struct Lane {
     ticket: Option<Ticket>,
     commands: Vec<u8>,
     origins: Vec<Origin>,
+    /// As in [`Parcel`].
+    refused: u32,
 }
 
 impl Lane {
@@ -130,16 +132,20 @@ impl Packer {
     }
 
     fn send_parcel(&mut self, shard: ShardId, shared: &Shared, core: &mut impl CoreQueues) {
-        let Lane { allowance, ticket, commands, origins, .. } = &mut self.lanes[shard.index()];
+        let Lane { allowance, ticket, commands, origins, refused, .. } = &mut self.lanes[shard.index()];
         let (ticket, count) = (ticket.take().expect("the lane is in use"), origins.len() as u32);
         shared.in_flight_limits[shard.index()].settle(allowance);
+        *refused = refused.saturating_add(allowance.refused() as u32);
         if count == 0 {
             self.manifests.remove(key_of(ticket));
             return;
         }
         let origins = mem::replace(origins, self.spare_lists.pop().unwrap_or_default());
         self.manifests[key_of(ticket)] = Manifest { shard, origins, unanswered: count };
-        core.push_parcel(Parcel { shard, ticket, count, cost: allowance.spent() as u32 }, commands);
+        core.push_parcel(
+            Parcel { shard, ticket, count, cost: allowance.spent() as u32, refused: mem::take(refused) },
+            commands,
+        );
         commands.clear();
     }
 

@@ -23,12 +23,14 @@ pub struct Parcel {
     pub count: u32,
     /// What they [cost](Request::cost) together.
     pub cost: u32,
+    /// The cost of the requests for this shard that its thread has refused as overloaded since its last parcel.
+    pub refused: u32,
 }
 
 impl Parcel {
     /// For one request alone.
     pub fn of(shard: ShardId, ticket: Ticket, request: &Request<'_>) -> Self {
-        Self { shard, ticket, count: 1, cost: request.cost() as u32 }
+        Self { shard, ticket, count: 1, cost: request.cost() as u32, refused: 0 }
     }
 
     /// Each of its requests, as a parcel of its own with its own bytes.
@@ -66,7 +68,8 @@ impl Parcel {
                 (count, cost, bytes) = (count + 1, cost + one.cost, bytes + encoded.len());
             }
         }
-        let first = Self { count, cost, ..*self };
+        let first =
+            Self { count, cost, refused: if count == self.count { self.refused } else { 0 }, ..*self };
         (self.ticket, self.count, self.cost) =
             (self.ticket.after(count), self.count - count, self.cost - cost);
         (first, commands.split_off(..bytes).expect("a parcel has all its requests"))
@@ -223,7 +226,7 @@ mod tests {
         let mixed = [Kind::AUTHORIZE, Kind::READ_PROFILE, Kind::REVERSE, Kind::AUTHORIZE, Kind::REVERSE];
         for (kinds, counts) in [(&plain[..], &[3, 3, 1][..]), (&mixed, &[1, 1, 2, 1])] {
             let (mut parcel, mut bytes) =
-                (Parcel { shard: ShardId(0), ticket: Ticket(40), count: 0, cost: 0 }, vec![]);
+                (Parcel { shard: ShardId(0), ticket: Ticket(40), count: 0, cost: 0, refused: 0 }, vec![]);
             for (&kind, account) in kinds.iter().zip((40..).map(AccountId)) {
                 let request = Request { kind, id: RequestId(1), account, amount: 1, payload: &[] };
                 request.encode(&mut bytes);

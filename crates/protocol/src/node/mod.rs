@@ -575,9 +575,9 @@ impl Node {
                     replica.log.committed().slot,
                     patience,
                 );
-                let is_overloaded = replica.has_backlog()
-                    || replica.throttle().for_joiners > 0
-                    || self.sequencer.has_backlog();
+                let is_overloaded = self.sequencer.is_overloaded(&self.cx)
+                    || replica.has_backlog()
+                    || replica.throttle().for_joiners > 0;
                 late.filter(|_| !is_overloaded)
             }
             _ => ReplicaSet::EMPTY,

@@ -5,6 +5,7 @@ pub(crate) mod interim;
 pub(crate) mod local_copy;
 pub(crate) mod merge;
 pub(crate) mod open;
+mod overload;
 pub(crate) mod pending_results;
 pub(crate) mod replica;
 pub(crate) mod sequencer;

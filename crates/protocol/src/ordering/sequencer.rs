@@ -14,6 +14,7 @@ use types::{Digest, Moment, NodeId, Outcome, Position, ReplicaId, ReplicaSet, Re
 use crate::Disagreement;
 use crate::context::Context;
 use crate::ordering::in_flight::{batch_cost, frame_cost};
+use crate::ordering::overload::Overload;
 use crate::transport::session::SessionId;
 
 /// A throttled shard gets a frame in at least one of this many slots. A lone member allows twice as many, as the frames of
@@ -40,6 +41,8 @@ pub struct Batch {
     pub count: u32,
     /// What they [cost](types::Request::cost) together.
     pub cost: usize,
+    /// The cost of the requests for this shard that the router has refused as overloaded since its last batch.
+    pub refused: u32,
 }
 
 /// How an attempt ended.
@@ -127,6 +130,7 @@ pub struct Sequencer {
     /// The throttle lets no frame go before this slot.
     next_frame: Slot,
     ignores_joiners_until: Moment,
+    overload: Overload,
     replies: VecDeque<(Origin, u64, Reply)>,
 }
 
@@ -146,12 +150,14 @@ impl Sequencer {
             latest_arrival: Slot(0),
             next_frame: Slot(0),
             ignores_joiners_until: Moment(0),
+            overload: Overload::default(),
             replies: VecDeque::new(),
         }
     }
 
     /// Queues a batch that arrived while the clock showed `slot`, unless its router has `limit` here already.
     pub fn accept(&mut self, origin: Origin, batch: Batch, slot: Slot, limit: usize) {
+        self.overload.count_offered(batch.cost, batch.refused);
         if self.queues.get(&origin).is_some_and(|queue| queue.cost >= limit) {
             return self.refuse(origin, &batch, Outcome::OVERLOADED);
         }
@@ -198,9 +204,11 @@ impl Sequencer {
         self.queues.is_empty()
     }
 
-    /// Whether more waits for a frame than one can carry, as when accounts are opened in bulk.
-    pub fn has_backlog(&self) -> bool {
-        self.queues.values().map(|queue| queue.cost).sum::<usize>() > self.framed_cost + self.frame_cost
+    /// Once a slot. Whether routers want more than the shard can do, or more waits for a frame than one can carry, as when
+    /// accounts are opened in bulk.
+    pub fn is_overloaded(&mut self, cx: &Context) -> bool {
+        let cost: usize = self.queues.values().map(|queue| queue.cost).sum();
+        self.overload.tick(cx) || cost > self.framed_cost + self.frame_cost
     }
 
     /// How much of `throttle` applies to the frame of `slot`.
@@ -339,6 +347,7 @@ impl Sequencer {
             self.frames.pop_front_if(|frame| frame.awaited.is_empty() && frame.slot < slot)
         {
             self.framed_cost -= frame.cost;
+            self.overload.count_answered(frame.cost);
             let is_resend = frame.batches[0].was_framed;
             self.resend_window = self.resend_window.filter(|_| is_resend).map(|window| window + frame.cost);
             let mut rest = Results::new(Position::new(frame.slot, self.shard, self.me, 0), &frame.results);

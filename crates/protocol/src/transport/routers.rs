@@ -225,7 +225,7 @@ fn open_session(cx: &Context, header: &SessionHeader, number: u64) -> Session {
 
 /// Checks a router's batch, so that the ledger will find exactly as many commands in it as the router awaits answers.
 fn read_batch(message: Message<'_>, from: NodeId, most_cost: usize) -> Result<Batch, Malformed> {
-    let Message::Requests(attempt, commands) = message else {
+    let Message::Requests(attempt, refused, commands) = message else {
         return Err(Malformed("a router sent something other than requests"));
     };
     let (mut count, mut cost, mut bytes) = (0, 0, 0);
@@ -238,5 +238,5 @@ fn read_batch(message: Message<'_>, from: NodeId, most_cost: usize) -> Result<Ba
     if count == 0 || bytes != commands.len() || (cost > most_cost && count > 1) {
         return Err(Malformed("a router's batch is empty, malformed or too large"));
     }
-    Ok(Batch { attempt, commands: Bytes::copy_from_slice(commands), count, cost })
+    Ok(Batch { attempt, commands: Bytes::copy_from_slice(commands), count, cost, refused })
 }

@@ -47,7 +47,9 @@ impl Filling {
         }
         let next = Self { commands: Vec::with_capacity(self.commands.len()), ..Self::default() };
         let Self { commands, parcels, count, cost } = std::mem::replace(self, next);
-        let batch = protocol::Batch { attempt: 0, commands: commands.into(), count, cost: cost as usize };
+        let refused = parcels.iter().map(|parcel| parcel.refused).fold(0, u32::saturating_add);
+        let batch =
+            protocol::Batch { attempt: 0, commands: commands.into(), count, cost: cost as usize, refused };
         Some(Pending { batch, parcels, may_have_landed: false })
     }
 }

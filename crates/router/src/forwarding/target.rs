@@ -96,7 +96,11 @@ impl Target {
     pub fn attempt(&mut self, cx: &mut Context, mut pending: Pending) -> &protocol::Batch {
         pending.batch.attempt = cx.next_attempt();
         if let Some(session) = &mut self.session {
-            session.send(Message::Requests(pending.batch.attempt, &pending.batch.commands));
+            session.send(Message::Requests(
+                pending.batch.attempt,
+                pending.batch.refused,
+                &pending.batch.commands,
+            ));
             self.asked.get_or_insert((cx.awake, cx.awake));
         }
         self.unanswered.push_back(pending);

@@ -96,6 +96,9 @@ pub struct Setup {
     /// Requests a second from all gateways, while traffic is on.
     #[arg(long, default_value_t = 1_000)]
     rate: u32,
+    /// What each router admits for a shard.
+    #[arg(long, default_value_t = RequestPath::default().in_flight_limit)]
+    in_flight_limit: usize,
 }
 
 const USUAL_ID_MEMORY: ByteSize = ByteSize::mib(16);
@@ -163,7 +166,7 @@ impl Setup {
             tuning,
             machines: self.machines(),
             traffic: self.traffic(),
-            request_path: RequestPath::default(),
+            request_path: RequestPath { in_flight_limit: self.in_flight_limit, ..RequestPath::default() },
             fault_schedule: FaultSchedule {
                 length: second,
                 gap: second,

@@ -55,7 +55,7 @@ impl DeafRouter {
     fn send(&mut self, attempt: u64, request: Request) -> Result<(), Malformed> {
         let (mut commands, mut link) = (Vec::new(), Link::new(0, 0));
         request.encode(&mut commands);
-        link.send(Message::Requests(attempt, &commands));
+        link.send(Message::Requests(attempt, 0, &commands));
         let piece = link.next_piece(NOW.monotonic, 1, usize::MAX);
         self.write(&link.bytes_of(&piece).concat())
     }

@@ -21,7 +21,8 @@ impl Scene {
     /// A frame has space for four such batches.
     fn accept(&mut self, router: usize, attempt: u8, clock: u64) {
         let cost = frame_cost(&self.cx.config.settings) / 4;
-        let batch = Batch { attempt: attempt.into(), commands: vec![attempt].into(), count: 1, cost };
+        let batch =
+            Batch { attempt: attempt.into(), commands: vec![attempt].into(), count: 1, cost, refused: 0 };
         self.sequencer.accept(ROUTERS[router], batch, Slot(clock), usize::MAX);
     }
 

@@ -16,8 +16,8 @@ pub enum Message<'a> {
     ResultsDigest(Slot, Digest),
     /// From a replica to the others: who has sent most through its routers.
     TopSenders(types::TopSenders),
-    /// From a router to a replica: the number of an attempt, and its requests.
-    Requests(u64, &'a [u8]),
+    /// From a router to a replica: the number of an attempt, what has been [refused](crate::Batch::refused), and its requests.
+    Requests(u64, u32, &'a [u8]),
     /// From a replica to a router: how that attempt ended.
     Reply(u64, Reply<&'a [u8]>),
 }
@@ -46,7 +46,9 @@ impl<'a> Message<'a> {
             Self::Durable(point) => send(DURABLE, point.slot.0, &[&point.digest.0.to_le_bytes()]),
             Self::ResultsDigest(slot, digest) => send(RESULTS_DIGEST, slot.0, &[&digest.0.to_le_bytes()]),
             Self::TopSenders(senders) => send(TOP_SENDERS, 0, &[&senders.encode()]),
-            Self::Requests(attempt, requests) => send(REQUESTS, attempt, &[requests]),
+            Self::Requests(attempt, refused, requests) => {
+                send(REQUESTS, attempt, &[&refused.to_le_bytes(), requests])
+            }
             Self::Reply(attempt, Reply::Undecided(outcome)) => send(UNDECIDED, attempt, &[&[outcome.0]]),
             Self::Reply(attempt, Reply::Applied { first, results, was_framed_before }) => {
                 let [slot, place] = [first.slot.0, first.place].map(u64::to_le_bytes);
@@ -67,7 +69,7 @@ impl<'a> Message<'a> {
             DURABLE => Self::Durable(Point { slot: Slot(number), digest: Digest(fields.u64()?) }),
             RESULTS_DIGEST => Self::ResultsDigest(Slot(number), Digest(fields.u64()?)),
             TOP_SENDERS => Self::TopSenders(types::TopSenders::decode(&mut fields)?),
-            REQUESTS => Self::Requests(number, body),
+            REQUESTS => Self::Requests(number, fields.u32()?, fields.rest()),
             APPLIED => Self::Reply(number, Self::decode_applied(fields)?),
             UNDECIDED => Self::Reply(number, Reply::Undecided(Outcome(fields.u8()?))),
             _ => return Err(Malformed("a link carries a message of an unknown kind")),
