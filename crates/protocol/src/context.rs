@@ -21,6 +21,7 @@ pub struct Context {
     /// Every replica and witness that a process of the cluster file could be.
     known: ReplicaSet,
     pub timing: Timing,
+    slots_in_round_trip: u32,
     pub incarnation: Incarnation,
     /// Time that passed while this process was running. Every timeout counts in it, so a node that was
     /// paused does not blame others for what it missed itself.
@@ -41,6 +42,7 @@ impl Context {
     pub fn new(config: Config, member: MemberId, now: Now) -> Self {
         let mut context = Self {
             timing: Timing::new(&config.settings, &config.tuning),
+            slots_in_round_trip: 0,
             incarnation: Incarnation(config.seed),
             // A process may close a node and start another under the same name, while a reply to the first is on its way.
             calls_made: config.seed >> 2,
@@ -64,6 +66,7 @@ impl Context {
     /// Lets the timeouts follow the longest round trip that the node depends on.
     pub fn set_round_trip(&mut self, round_trip: Duration) {
         self.timing = Timing::new(&self.config.settings, &self.config.tuning).at(round_trip);
+        self.slots_in_round_trip = self.timing.slots_in(round_trip);
     }
 
     /// Disowns whatever this node has said about its disk.
@@ -72,12 +75,16 @@ impl Context {
     }
 
     /// How much of a log a joiner fetches in one round trip. Small parts must not keep it below a sequencer's pace,
-    /// and the smallest entry takes a whole block of the log.
+    /// and the smallest entry takes a whole block of the log. Between sites it grows with the round trip, as the log does.
     pub fn log_range_bytes(&self) -> usize {
         const SIXTEEN_BLOCKS: u32 = 64 * 1024;
+        const SLOTS_FOR_A_RANGE: u32 = 4;
+        const MOST_AT_A_DISTANCE: u32 = 8 << 20;
         let frame = if Bug::FetchLessThanAFrame.is_planted() { 0 } else { self.config.settings.frame_bytes };
         let blocks = if Bug::FetchFewBlocks.is_planted() { 0 } else { SIXTEEN_BLOCKS };
-        self.config.tuning.part_bytes.max(frame).max(blocks) as usize
+        let near = self.config.tuning.part_bytes.max(frame).max(blocks);
+        near.max(near.saturating_mul(self.slots_in_round_trip / SLOTS_FOR_A_RANGE).min(MOST_AT_A_DISTANCE))
+            as usize
     }
 
     pub fn me(&self) -> ReplicaId {

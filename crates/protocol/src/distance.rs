@@ -12,12 +12,15 @@ impl Timing {
     /// The longest round trip between sites that is supported. Timeouts grow no further.
     pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(100);
 
+    /// The whole slots of a `round_trip`. Less than one is allowed for already.
+    pub(crate) fn slots_in(self, round_trip: Duration) -> u32 {
+        (round_trip.min(Self::LONGEST_ROUND_TRIP).as_nanos() / self.slot.as_nanos()) as u32
+    }
+
     /// This table, for a process whose farthest peer or quorum of voters takes `round_trip`.
     #[must_use]
     pub fn at(self, round_trip: Duration) -> Self {
-        // Less than a slot is allowed for already.
-        let slots = round_trip.min(Self::LONGEST_ROUND_TRIP).as_nanos() / self.slot.as_nanos();
-        let trip = self.slot * slots as u32;
+        let trip = self.slot * self.slots_in(round_trip);
         // A connection with its handshakes, and a call on it.
         let first_call = trip * 4;
         // A read, a witness's first call and its last entries, two rival swaps, and the members' reads.
@@ -32,6 +35,8 @@ impl Timing {
             joiner: self.joiner + first_call,
             // The frame and its confirmation may each be asked for twice.
             late_amid_losses: self.late_amid_losses + trip * 4,
+            // A new member is late until it has read its epoch, which must stay well under a quarter of this.
+            slow_window: self.slow_window + trip * 16,
             handover: self.handover + trip,
             no_reply: self.no_reply + trip * 2,
             ..self
