@@ -1,5 +1,7 @@
 # One destroyed member and a restart of the other wait for an operator
 
+**What is left of this is now [a stated limit](../remaining-stalls.md),** as it takes more than f failures.
+
 Severity: stall. Status: open.
 
 Both replicas lose power, and one never comes back. The other, the spare and the arbiter run with sound disks, but the shard waits for `clockwork recover accept-loss`, which then loses nothing.

@@ -1,5 +1,7 @@
 # A shard waits although its retired replicas have every answer
 
+**What is left of this is now [a stated limit](../remaining-stalls.md),** as it takes more than f failures.
+
 Severity: stall. Status: fixed in part.
 
 **How it showed.** The simulator's seed 902734 at 4d04477 wiped the only member of an epoch that answers nothing. The retired replicas had every answer, but the shard waited for an operator to accept a loss.

@@ -1,5 +1,7 @@
 # A shard that has lost f machines waits if another process restarts together with the arbiter
 
+**What is left of this is now [a stated limit](../remaining-stalls.md),** as it takes more than f failures.
+
 Severity: stall. Status: closed on 2027-01-08 for 4f voters or more.
 
 **Closed by [the replicated arbiter](../leases.md).** The proof below still applies to 2f+1 voters, of which f are down, and not yet dropped, when another restarts. The rest of this entry describes the old arbiter.
