@@ -66,6 +66,11 @@ pub struct Region<T> {
 
 impl<T: FromZeros> Region<T> {
     pub fn new(capacity: usize, memory: &Memory) -> Result<Self, OutOfMemory> {
+        Self::likely_to_reach(capacity / Budgets::MOST_GROWTH as usize, capacity, memory)
+    }
+
+    /// One that will have about `length` items until a budget is raised.
+    pub fn likely_to_reach(length: usize, capacity: usize, memory: &Memory) -> Result<Self, OutOfMemory> {
         let bytes = capacity.saturating_mul(size_of::<T>()).max(1);
         let refused = OutOfMemory { bytes: bytes as u64 };
         // The kernel aligns a mapping for huge pages only if it is a whole number of them.
@@ -78,8 +83,7 @@ impl<T: FromZeros> Region<T> {
             let _ = raw.advise(memmap2::Advice::HugePage);
         }
         let mapping = Arc::new(Mapping(raw));
-        let within_first_budget = bytes / Budgets::MOST_GROWTH as usize;
-        memory.offer_to_warm(&mapping, (0..within_first_budget).step_by(HUGE_PAGE));
+        memory.offer_to_warm(&mapping, (0..length * size_of::<T>()).step_by(HUGE_PAGE));
         let mut region =
             Self { mapping, memory: memory.clone(), capacity, length: 0, asked: 0, items: PhantomData };
         region.expect(0);

@@ -19,7 +19,7 @@ impl IdRoom {
     /// A budget has this many.
     pub const PARTS: u64 = 512;
     /// What a plain payment takes.
-    pub const BYTES_FOR_AN_ID: u64 = 44;
+    pub const BYTES_FOR_AN_ID: u64 = 32;
 
     /// About what `request` takes, as far as that does not depend on its account.
     #[inline]
@@ -42,8 +42,8 @@ impl IdRoom {
         };
         // A capture leaves a note under its hold's ID too.
         let ids = 1 + u64::from(request.kind.base().captures());
-        // The pages that hold the further bytes have two thirds of the budget.
-        ids * Self::BYTES_FOR_AN_ID + beyond_a_payment * 3 / 2
+        // The pages that hold the further bytes have three quarters of the budget.
+        ids * Self::BYTES_FOR_AN_ID + beyond_a_payment * 4 / 3
     }
 
     /// `None` if half of the budget is free. Routers hear of every change, so only the first few bits of the number are kept.

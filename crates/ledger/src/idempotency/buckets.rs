@@ -3,31 +3,37 @@
 //! Almost every request has an ID made just now, so the one or two tables in use stay in the cache, and the
 //! horizon frees a whole table at a time.
 //!
-//! A table takes a segment at least, and a gateway whose clock is fast would open one for every bucket of
-//! the next minute. So a bucket gets its table only when it has enough IDs, and until then they are *strays*
-//! in one shared tree. That depends on how many IDs it has and not on their order, as a loader needs.
+//! A table has a least size, and a gateway whose clock is fast would open one for every bucket of the next minute. So a bucket
+//! gets its table only when it has enough IDs, and until then they are *strays* in one shared tree.
+//!
+//! A bucket is charged by how many IDs it has, and not by what its table happens to take. So a ledger that was loaded runs out of
+//! space at the same command as one that was there all along.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use types::cache::Address;
-use types::{AccountId, Budgets, HashKey, Malformed, RequestId};
+use types::{AccountId, HashKey, HashUse, RequestId};
 
-use crate::index::{Index, KeyHash, Table, Vacancy, power_of_two_within};
-use crate::region::prefetch_batch;
-use crate::undo::{Array, Map, UndoStep, Value};
+use super::pages::Block;
+use super::tables::{Home, KeyHash, Table, Tables};
+use crate::region::{BATCH, prefetch_batch};
+use crate::undo::{Map, Saved, UndoStep, Value};
 use crate::{Memory, OutOfMemory};
 
-/// What a segment is charged besides its cells: its header, its places in a directory, and a bucket's own
-/// bookkeeping, since at a low rate each bucket has just one segment.
-const SEGMENT_OVERHEAD: usize = 160;
-/// What a stray is charged, in a tree whose nodes are half full.
-const STRAY_BYTES: usize = 56;
-/// A bucket may have one stray for this many cells of a segment, so they always cost less than its table.
-const CELLS_PER_STRAY: usize = 16;
-/// Strays are on the heap, and the pool of segments never gives memory back. So beyond this part of the
+/// What an ID is charged. It takes 6.1 bytes in a table that is full.
+const ID_BYTES: usize = 7;
+/// A bucket's first IDs are charged this much more: for the tree while they are strays, and then for the table's least size.
+const FIRST_ID_BYTES: usize = 25;
+const FIRST_IDS: usize = 24;
+/// The first IDs of a retry window's buckets take at most this part of the budget.
+const FIRST_IDS_PART_OF_BUDGET: usize = 16;
+const FIRST_IDS_PART_OF_SMALL_BUDGET: usize = 5;
+/// Strays are on the heap, and the pool of tables never gives memory back. So beyond this part of the
 /// budget they are forgotten as soon as they may be.
-const STRAYS_PART_OF_BUDGET: usize = 8;
-const LEAST_CELLS: usize = 16;
-const LEAST_SEGMENTS: usize = 8;
-const RECENT: usize = 256;
+const STRAYS_PART_OF_BUDGET: usize = 2;
+/// What a new table is expected to get follows the last few buckets.
+const BUCKETS_IN_AVERAGE: usize = 3;
 
 /// The name of a request, with its hash. An original and its reversal have the same.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,101 +45,112 @@ pub struct RequestKey {
 
 impl RequestKey {
     #[inline]
-    pub fn hashed(account: AccountId, id: RequestId, hash: u64) -> Self {
-        Self { account, id, hash: KeyHash::from_even(hash) }
+    pub fn new(hash_key: &HashKey, account: AccountId, id: RequestId) -> Self {
+        Self::hashed(account, id, hash_key.hash_words(HashUse::Table, Self::words(account, id)))
     }
 
-    #[inline]
-    pub fn new(hash_key: &HashKey, account: AccountId, id: RequestId) -> Self {
-        let words = [account.0, id.0 as u64, (id.0 >> 64) as u64];
-        Self { account, id, hash: KeyHash::of(hash_key, words) }
+    #[inline(always)]
+    fn words(account: AccountId, id: RequestId) -> [u64; 3] {
+        [account.0, id.0 as u64, (id.0 >> 64) as u64]
+    }
+
+    /// The same, where that hash is already known.
+    #[inline(always)]
+    pub fn hashed(account: AccountId, id: RequestId, hash: u64) -> Self {
+        Self { account, id, hash: KeyHash::of(hash) }
     }
 }
 
 /// A time in milliseconds, less its last bits.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Bucket(u64);
 
-/// A key whose bucket has no table.
+/// A key whose bucket has no table: its bucket, its hash and its block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Stray {
-    bucket: Bucket,
-    hash: KeyHash,
-    offset: usize,
-}
+struct Stray(u128);
 
 impl Stray {
+    fn new(bucket: Bucket, hash: KeyHash, block: Block) -> Self {
+        Self((u128::from(bucket.0) << KeyHash::BITS | u128::from(hash.0)) << u32::BITS | u128::from(block.0))
+    }
+
     /// Sorts before all of the bucket's strays, and after those of earlier buckets.
     fn start_of(bucket: Bucket) -> Self {
-        Self { bucket, hash: KeyHash::MIN, offset: 0 }
+        Self::new(bucket, KeyHash(0), Block(0))
+    }
+
+    fn all_of(bucket: Bucket) -> std::ops::RangeInclusive<Self> {
+        Self::start_of(bucket)..=Self::new(bucket, KeyHash::of(u64::MAX), Block(u32::MAX))
     }
 }
 
-/// What it takes to add a key.
-#[derive(Clone, Copy)]
-pub struct Need {
-    bytes: usize,
-    /// As in [`crate::index::Growth`].
-    pub is_lopsided: bool,
+/// Where a key can go, for as long as its bucket does not change.
+pub struct Vacancy {
+    place: usize,
+    home: Home,
 }
 
-impl std::iter::Sum for Need {
-    fn sum<I: Iterator<Item = Self>>(needs: I) -> Self {
-        let none = Self { bytes: 0, is_lopsided: false };
-        needs.fold(none, |sum, need| Self {
-            bytes: sum.bytes + need.bytes,
-            is_lopsided: sum.is_lopsided || need.is_lopsided,
-        })
-    }
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    /// The earlier buckets are forgotten.
+    first_kept: Bucket,
+    ids: usize,
+    /// Those that are among the first of their buckets.
+    first_ids: usize,
+    strays: usize,
 }
 
 pub struct Buckets {
     budget: usize,
+    width_bits: u32,
+    totals: Value<Totals>,
     strays: Map<Stray, ()>,
     /// How many each bucket has, if any.
-    stray_counts: Map<Bucket, usize>,
-    strays_in_bucket: usize,
-    index: Index,
-    segment_bytes: usize,
-    width_bits: u32,
-    tables: Array<Vec<Table>>,
-    vacant: Value<Vec<usize>>,
-    /// Each bucket's place in `tables`.
-    places: Map<Bucket, usize>,
-    /// The same for the buckets that were last written to, without a walk through the tree.
-    recent: [Option<(Bucket, usize)>; RECENT],
-    count: Value<u64>,
+    stray_counts: Map<Bucket, u8>,
+    pool: Tables,
+    tables: Vec<Option<(Bucket, Table)>>,
+    vacant: Vec<usize>,
+    /// Each bucket's place in `tables`. A forgotten one stays for as long as an undo could bring it back.
+    places: BTreeMap<Bucket, usize>,
+    /// A guess at the same by a bucket's last bits, without a walk through the tree.
+    likely_places: Vec<u32>,
+    /// For undoing: the table and the line of each insertion, and what was kept as each entry began.
+    inserted: Saved<(usize, usize)>,
+    first_kept_before: VecDeque<Bucket>,
+    /// How many IDs have come since a table was opened, and how many usually come between two.
+    ids_since_opening: usize,
+    usual_ids: usize,
 }
 
 impl Buckets {
     /// The smallest budget that works.
-    pub const LEAST_BYTES: usize = LEAST_SEGMENTS * (LEAST_CELLS * size_of::<u64>() + SEGMENT_OVERHEAD);
+    pub const LEAST_BYTES: usize = 2 * FIRST_IDS * (ID_BYTES + FIRST_ID_BYTES);
 
     pub fn new(
         budget: usize,
-        offset_limit: usize,
+        block_limit: usize,
         window_millis: usize,
         memory: &Memory,
     ) -> Result<Self, OutOfMemory> {
-        let segment_cells = power_of_two_within(budget / 2048, LEAST_CELLS, 512);
-        let segment_bytes = segment_cells * size_of::<u64>() + SEGMENT_OVERHEAD;
-        let segments = budget / segment_bytes;
-        let most_segments = (segments + 1) * Budgets::MOST_GROWTH as usize;
-        // Narrow buckets stay in the cache and follow the horizon closely, but each takes a segment at least.
-        let buckets_in_window = (segments / 4).clamp(4, 8192);
+        // Narrow buckets stay in the cache and follow the horizon closely.
+        let within = |part: usize| budget / part / (FIRST_IDS * FIRST_ID_BYTES);
+        let in_window = within(FIRST_IDS_PART_OF_BUDGET)
+            .clamp(within(FIRST_IDS_PART_OF_SMALL_BUDGET).clamp(8, 128), 8192);
         Ok(Self {
             budget,
+            width_bits: (window_millis / in_window).min(1 << 32).next_power_of_two().ilog2(),
+            totals: Value::default(),
             strays: Map::new(),
             stray_counts: Map::new(),
-            strays_in_bucket: segment_cells / CELLS_PER_STRAY,
-            index: Index::new(most_segments, segment_cells, offset_limit, memory)?,
-            segment_bytes,
-            width_bits: (window_millis / buckets_in_window).min(1 << 32).next_power_of_two().ilog2(),
-            tables: Array::new(Vec::new()),
-            vacant: Value::default(),
-            places: Map::new(),
-            recent: [None; RECENT],
-            count: Value::new(0),
+            pool: Tables::new(budget, block_limit, memory)?,
+            tables: Vec::new(),
+            vacant: Vec::new(),
+            places: BTreeMap::new(),
+            likely_places: vec![0; 2 * in_window.next_power_of_two()],
+            inserted: Saved::default(),
+            first_kept_before: VecDeque::new(),
+            ids_since_opening: 0,
+            usual_ids: 0,
         })
     }
 
@@ -142,38 +159,31 @@ impl Buckets {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self {
-            strays,
-            stray_counts,
-            index,
-            tables,
-            vacant,
-            places,
-            recent,
-            count,
-            budget: _,
-            strays_in_bucket: _,
-            segment_bytes: _,
-            width_bits: _,
-        } = self;
-        strays.undo_step(undo_step);
-        stray_counts.undo_step(undo_step);
-        index.undo_step(undo_step);
-        tables.undo_step(undo_step);
-        vacant.undo_step(undo_step);
-        places.undo_step(undo_step);
-        count.undo_step(undo_step);
-        if undo_step == UndoStep::Undo {
-            *recent = [None; RECENT];
+        match undo_step {
+            UndoStep::Begin => self.first_kept_before.push_back(self.totals.first_kept),
+            UndoStep::Keep => _ = self.first_kept_before.pop_front(),
+            UndoStep::Undo => _ = self.first_kept_before.pop_back(),
         }
+        self.totals.undo_step(undo_step);
+        self.strays.undo_step(undo_step);
+        self.stray_counts.undo_step(undo_step);
+        for (place, line) in self.inserted.undo_step(undo_step).into_iter().rev() {
+            let (_, table) = self.tables[place].as_mut().expect("a table stays while an undo may need it");
+            self.pool.take_back(table, line);
+            if table.keys() == 0 {
+                self.close_table(place);
+            }
+        }
+        self.close_forgotten_tables();
     }
 
     pub fn count(&self) -> u64 {
-        *self.count
+        self.totals.ids as u64
     }
 
-    pub fn used_bytes(&self) -> u64 {
-        (self.index.used_segments() * self.segment_bytes + self.strays.len() * STRAY_BYTES) as u64
+    #[inline(always)]
+    pub fn used_bytes(&self) -> usize {
+        charge(self.totals.ids, self.totals.first_ids)
     }
 
     pub fn budget(&self) -> usize {
@@ -182,11 +192,17 @@ impl Buckets {
 
     /// What the buckets take that have `millis` or a later time.
     pub fn bytes_from(&self, millis: u64) -> usize {
-        let kept = self.bucket_of(millis)..;
-        let segments: usize =
-            self.places.range(kept.clone()).map(|(_, &place)| self.tables[place].segments()).sum();
-        let strays: usize = self.stray_counts.range(kept).map(|(_, count)| count).sum();
-        segments * self.segment_bytes + strays * STRAY_BYTES
+        let (ids, first_ids) =
+            self.ids_in(self.bucket_of(millis).max(self.totals.first_kept)..Bucket(u64::MAX));
+        charge(ids, first_ids)
+    }
+
+    /// How many IDs these buckets have, and how many of those are among their first.
+    fn ids_in(&self, buckets: Range<Bucket>) -> (usize, usize) {
+        let tables = self.places.range(buckets.clone()).filter_map(|(_, &place)| self.tables[place].as_ref());
+        let strays = self.stray_counts.range(buckets).map(|(_, &count)| usize::from(count));
+        (tables.map(|(_, table)| table.keys()).chain(strays))
+            .fold((0, 0), |(ids, first_ids), count| (ids + count, first_ids + count.min(FIRST_IDS)))
     }
 
     /// The first millisecond of the bucket of `millis`.
@@ -196,7 +212,7 @@ impl Buckets {
 
     /// Has about this much memory warmed.
     pub fn expect(&mut self, bytes: usize) {
-        self.index.expect(bytes / self.segment_bytes);
+        self.pool.expect(bytes);
     }
 
     /// The first millisecond of the bucket after that of `millis`.
@@ -206,156 +222,201 @@ impl Buckets {
 
     /// A millisecond of the oldest bucket.
     pub fn oldest(&self) -> Option<u64> {
-        let firsts =
-            [self.places.keys().next().copied(), self.strays.keys().next().map(|stray| stray.bucket)];
-        firsts.into_iter().flatten().min().map(|bucket| bucket.0 << self.width_bits)
+        let with_table = self.places.range(self.totals.first_kept..).next().map(|(bucket, _)| bucket);
+        with_table.into_iter().chain(self.stray_counts.keys().next()).min().map(|it| it.0 << self.width_bits)
     }
 
     /// If there are more strays than there should be: a millisecond of the oldest bucket.
     pub fn surplus(&self) -> Option<u64> {
-        self.oldest().filter(|_| self.strays.len() * STRAY_BYTES > self.budget / STRAYS_PART_OF_BUDGET)
+        let is_too_many = self.totals.strays * charge(1, 1) > self.budget / STRAYS_PART_OF_BUDGET;
+        self.oldest().filter(|_| is_too_many)
     }
 
-    #[inline]
+    #[inline(always)]
     fn bucket_of(&self, millis: u64) -> Bucket {
-        Bucket(millis >> self.width_bits)
+        Bucket(millis.wrapping_shr(self.width_bits))
     }
 
-    #[inline]
-    fn recent_place(&self, bucket: Bucket) -> Option<usize> {
-        self.recent[bucket.0 as usize % RECENT]
-            .filter(|&(recent, _)| recent == bucket)
-            .map(|(_, place)| place)
+    #[inline(always)]
+    fn guess_for(&self, bucket: Bucket) -> usize {
+        bucket.0 as usize & self.likely_places.len().wrapping_sub(1)
     }
 
-    #[inline]
-    fn place_of(&self, key: &RequestKey) -> Option<usize> {
+    /// The table of the key's bucket and its place, unless the bucket's IDs are strays.
+    #[inline(always)]
+    fn table_of(&self, key: &RequestKey) -> Option<(usize, &Table)> {
         let bucket = self.bucket_of(key.id.millis());
-        self.recent_place(bucket).or_else(|| self.places.get(&bucket).copied())
+        let place = self.likely_places[self.guess_for(bucket)] as usize;
+        match self.tables.get(place) {
+            Some(Some((found, table))) if *found == bucket => Some((place, table)),
+            _ => self.unlikely_table_of(bucket),
+        }
     }
 
-    /// The strays of the key's bucket.
     #[cold]
-    fn strays_beside(&self, key: &RequestKey) -> impl Iterator<Item = &Stray> {
-        let bucket = self.bucket_of(key.id.millis());
-        self.strays
-            .range(Stray::start_of(bucket)..)
-            .map(|(stray, ())| stray)
-            .take_while(move |stray| stray.bucket == bucket)
+    fn unlikely_table_of(&self, bucket: Bucket) -> Option<(usize, &Table)> {
+        let &place = self.places.get(&bucket)?;
+        self.tables[place].as_ref().map(|(_, table)| (place, table))
     }
 
-    /// Where the search for a key starts, if its bucket is a recent one.
-    #[inline]
+    /// Where the search for a key starts.
+    #[inline(always)]
     pub fn address_of(&self, key: &RequestKey) -> Address {
-        let place = self.recent_place(self.bucket_of(key.id.millis()));
-        place.map_or_else(Address::default, |place| self.index.address_of(&self.tables[place], key.hash))
+        self.table_of(key).map_or_else(Address::default, |(_, table)| self.pool.address_of(table, key.hash))
     }
 
-    /// Shows `visit` the offset of every stored response that may have this key. Returns where one more can go, if that
-    /// takes no memory.
-    #[inline]
-    pub fn visit_candidates(&self, key: &RequestKey, mut visit: impl FnMut(usize)) -> Option<Vacancy> {
-        let Some(place) = self.place_of(key) else {
-            self.strays_beside(key)
-                .filter(|stray| stray.hash == key.hash)
-                .for_each(|stray| visit(stray.offset));
-            return None;
-        };
-        let visit_all = |offset| {
-            visit(offset);
-            false
-        };
-        let vacancy = self.index.search(&self.tables[place], key.hash, visit_all).err()?;
-        self.index.can_fill(vacancy).then_some(vacancy)
+    /// Where the key can go, if its table surely does not have it, and there is space for it.
+    #[inline(always)]
+    pub fn vacancy_for_new(&self, key: &RequestKey) -> Option<Vacancy> {
+        let (place, table) = self.table_of(key).filter(|_| self.has_space_for(ID_BYTES))?;
+        Some(Vacancy { place, home: self.pool.home_for_new(table, key.hash)? })
     }
 
-    /// Inserts a key where its search ended.
+    /// Every block that may have a stored response with this key, once.
     #[inline]
-    pub fn fill(&mut self, vacancy: Vacancy, key: &RequestKey, offset: usize) {
-        self.index.fill(vacancy, key.hash, offset);
-        *self.count += 1;
+    pub fn blocks_of(&self, key: &RequestKey) -> Vec<Block> {
+        let mut blocks = Vec::new();
+        if self.bucket_of(key.id.millis()) < self.totals.first_kept {
+            return blocks;
+        } else if let Some((_, table)) = self.table_of(key) {
+            self.pool.visit(table, key.hash, |block| blocks.push(block));
+        } else {
+            let with = |block| Stray::new(self.bucket_of(key.id.millis()), key.hash, Block(block));
+            blocks
+                .extend(self.strays.range(with(0)..=with(u32::MAX)).map(|(stray, ())| Block(stray.0 as u32)));
+        }
+        blocks.sort_unstable();
+        blocks.dedup();
+        blocks
     }
 
-    /// What inserting the key would take. `None` if nothing makes space for it.
+    /// Whether the key can be added with no thought of forgetting.
     #[inline]
-    pub fn need(&self, key: &RequestKey) -> Option<Need> {
-        let Some(place) = self.place_of(key) else {
-            let strays = self.strays_beside(key).count();
-            let bytes = if strays < self.strays_in_bucket {
-                STRAY_BYTES
-            } else {
-                self.segment_bytes - strays * STRAY_BYTES
-            };
-            return Some(Need { bytes, is_lopsided: false });
-        };
-        let growth = self.index.growth(&self.tables[place], key.hash)?;
-        Some(Need { bytes: growth.segments * self.segment_bytes, is_lopsided: growth.is_lopsided })
+    pub fn takes_at_once(&self, key: &RequestKey) -> bool {
+        self.table_of(key).is_some() && self.has_space_for(ID_BYTES)
     }
 
-    #[inline]
-    pub fn has_space_for(&self, need: Need) -> bool {
-        self.used_bytes() as usize + need.bytes <= self.budget
+    /// What the key would be charged.
+    pub fn bytes_for(&self, key: &RequestKey) -> usize {
+        let is_first = self.table_of(key).is_none() && self.strays_beside(key) < FIRST_IDS;
+        charge(1, is_first.into())
     }
 
-    /// There must be space for the key's [`Self::need`].
-    #[inline]
-    pub fn insert(&mut self, key: &RequestKey, offset: usize) {
-        let bucket = self.bucket_of(key.id.millis());
-        *self.count += 1;
-        let place = match self.place_of(key) {
-            Some(place) => place,
-            None if self.strays_beside(key).count() == self.strays_in_bucket => self.open_table(bucket),
-            None => {
-                self.strays.insert(Stray { bucket, hash: key.hash, offset }, ());
-                self.stray_counts.insert(bucket, self.stray_counts.get(&bucket).map_or(1, |count| count + 1));
-                return;
-            }
-        };
-        self.recent[bucket.0 as usize % RECENT] = Some((bucket, place));
-        self.index.insert(self.tables.edit(place), key.hash, offset);
+    fn strays_beside(&self, key: &RequestKey) -> usize {
+        self.stray_counts.get(&self.bucket_of(key.id.millis())).map_or(0, |&count| count.into())
+    }
+
+    #[inline(always)]
+    pub fn has_space_for(&self, bytes: usize) -> bool {
+        self.used_bytes() + bytes <= self.budget
+    }
+
+    /// There must be space for the key.
+    #[inline(always)]
+    pub fn insert(&mut self, vacancy: Option<Vacancy>, key: &RequestKey, block: Block) {
+        self.totals.ids += 1;
+        self.ids_since_opening += 1;
+        match vacancy {
+            Some(Vacancy { place, home }) => self.insert_at(place, Some(home), key.hash, block),
+            None => self.insert_anywhere(&{ *key }, block),
+        }
+    }
+
+    /// Takes a batch of keys from a checkpoint, each with its stored response's block.
+    pub fn load(&mut self, hash_key: &HashKey, batch: &[(AccountId, RequestId, Block)]) {
+        let (mut words, mut hashes) = ([[0; BATCH]; 3], [0; BATCH]);
+        for (row, (account, id, _)) in batch.iter().enumerate() {
+            [words[0][row], words[1][row], words[2][row]] = RequestKey::words(*account, *id);
+        }
+        hash_key.hash_columns(HashUse::Table, words.each_ref().map(|column| &column[..]), &mut hashes);
+        let keys = (batch.iter().zip(&hashes))
+            .map(|(&(account, id, block), &hash)| (RequestKey::hashed(account, id, hash), block));
+        prefetch_batch(keys.clone(), |(key, _)| self.address_of(&key));
+        for (key, block) in keys {
+            let vacancy = |(place, table)| Vacancy { place, home: self.pool.home(table, key.hash) };
+            self.insert(self.table_of(&key).map(vacancy), &key, block);
+        }
+    }
+
+    #[inline(always)]
+    fn insert_at(&mut self, place: usize, home: Option<Home>, hash: KeyHash, block: Block) {
+        let (_, table) = self.tables[place].as_mut().expect("a bucket's place has its table");
+        let home = home.unwrap_or_else(|| self.pool.home(table, hash));
+        let line = self.pool.insert(table, home, hash, block);
+        self.inserted.save(|| (place, line));
+    }
+
+    #[inline(never)]
+    fn insert_anywhere(&mut self, key: &RequestKey, block: Block) {
+        if let Some((place, _)) = self.table_of(key) {
+            return self.insert_at(place, None, key.hash, block);
+        }
+        let (bucket, strays) = (self.bucket_of(key.id.millis()), self.strays_beside(key));
+        if strays == FIRST_IDS {
+            let place = self.open_table(bucket);
+            return self.insert_at(place, None, key.hash, block);
+        }
+        self.strays.insert(Stray::new(bucket, key.hash, block), ());
+        self.stray_counts.insert(bucket, strays as u8 + 1);
+        self.totals.first_ids += 1;
+        self.totals.strays += 1;
     }
 
     /// Moves the bucket's strays into a new table, and returns its place.
+    ///
+    /// However the gateways' clocks differ, a bucket gets about as many IDs in the end as come between two openings.
     #[cold]
     fn open_table(&mut self, bucket: Bucket) -> usize {
-        let mut table = self.index.new_table();
-        let of_bucket = Stray::start_of(bucket)..Stray::start_of(Bucket(bucket.0 + 1));
-        for (stray, ()) in self.strays.extract(of_bucket) {
-            self.index.insert(&mut table, stray.hash, stray.offset);
-        }
-        self.stray_counts.remove(bucket);
+        let lately = std::mem::take(&mut self.ids_since_opening);
+        self.usual_ids = (self.usual_ids * (BUCKETS_IN_AVERAGE - 1) + lately) / BUCKETS_IN_AVERAGE;
+        let affordable = (self.budget / 2).saturating_sub(self.pool.unfilled_bytes()) / ID_BYTES;
+        let mut table = Table::default();
+        self.pool.add_level(&mut table, (self.usual_ids + self.usual_ids / 8).min(affordable));
         let place = self.vacant.pop().unwrap_or(self.tables.len());
-        self.tables.grow_to(place + 1);
-        *self.tables.edit(place) = table;
+        self.tables.resize_with(self.tables.len().max(place + 1), || None);
+        self.tables[place] = Some((bucket, table));
         self.places.insert(bucket, place);
+        let guess = self.guess_for(bucket);
+        self.likely_places[guess] = place as u32;
+        self.stray_counts.remove(bucket);
+        self.totals.strays -= FIRST_IDS;
+        // Stored responses with one key in one block share a stray, and the table must count them all.
+        let strays = Vec::from_iter(self.strays.extract(Stray::all_of(bucket)));
+        for (Stray(stray), ()) in strays.into_iter().cycle().take(FIRST_IDS) {
+            self.insert_at(place, None, KeyHash::of((stray >> 16) as u64), Block(stray as u32));
+        }
         place
     }
 
-    /// Takes a batch of keys from a checkpoint, each with its stored response's offset.
-    pub fn load(&mut self, batch: &mut Vec<(RequestKey, usize)>) -> Result<(), Malformed> {
-        prefetch_batch(&*batch, |(key, _)| self.address_of(key));
-        for (key, offset) in batch.drain(..) {
-            if let Some(vacancy) = self.visit_candidates(&key, |_| ()) {
-                self.fill(vacancy, &key, offset);
-            } else if self.need(&key).is_some_and(|need| self.has_space_for(need)) {
-                self.insert(&key, offset);
-            } else {
-                return Err(Malformed("the checkpoint's IDs do not fit in id_memory"));
-            }
+    fn close_table(&mut self, place: usize) {
+        let (bucket, table) = self.tables[place].take().expect("a table is closed once");
+        self.pool.recycle(table);
+        self.places.remove(&bucket);
+        self.vacant.push(place);
+    }
+
+    fn close_forgotten_tables(&mut self) {
+        let first_needed = *self.first_kept_before.front().unwrap_or(&self.totals.first_kept);
+        while let Some((_, &place)) = self.places.first_key_value().filter(|(it, _)| **it < first_needed) {
+            self.close_table(place);
         }
-        Ok(())
     }
 
     /// Drops every bucket that ends by `millis`.
     pub fn forget_before(&mut self, millis: u64) {
-        let first_kept = self.bucket_of(millis);
-        for (bucket, place) in self.places.extract(..first_kept) {
-            self.recent[bucket.0 as usize % RECENT].take_if(|(recent, _)| *recent == bucket);
-            let table = std::mem::take(self.tables.edit(place));
-            *self.count -= self.index.recycle(table);
-            self.vacant.push(place);
-        }
-        *self.count -= self.strays.extract(..Stray::start_of(first_kept)).count() as u64;
-        self.stray_counts.extract(..first_kept).for_each(drop);
+        let first_kept = self.bucket_of(millis).max(self.totals.first_kept);
+        let (ids, first_ids) = self.ids_in(self.totals.first_kept..first_kept);
+        let totals = &mut *self.totals;
+        *totals =
+            Totals { first_kept, ids: totals.ids - ids, first_ids: totals.first_ids - first_ids, ..*totals };
+        self.strays.extract(..Stray::start_of(first_kept)).for_each(drop);
+        totals.strays -=
+            self.stray_counts.extract(..first_kept).map(|(_, it)| usize::from(it)).sum::<usize>();
+        self.close_forgotten_tables();
     }
+}
+
+#[inline(always)]
+fn charge(ids: usize, first_ids: usize) -> usize {
+    ids * ID_BYTES + first_ids * FIRST_ID_BYTES
 }

@@ -59,7 +59,7 @@ impl IdempotencyTable {
         let notes = entries.iter().filter(|stored| stored.kind == StoredResponse::NOTE);
         let noted = Vec::from_iter(notes.map(|note| note.detail.unwrap_or_default().hold));
         if noted.len() < Facts::MOST && !noted.contains(&id) {
-            let reservation = self.reserve(&end, &self.recall(&end)?, StoredResponse::NOTE, now_millis)?;
+            let reservation = self.reserve(&end, StoredResponse::NOTE, now_millis)?;
             let detail = Detail { hold: id, ..Detail::default() };
             self.remember(
                 reservation,

@@ -147,8 +147,7 @@ impl IdempotencyTable {
         now_millis: u64,
     ) -> Result<LateReservation, Outcome> {
         let key = self.chain_at(hash_key, key, now_millis).end;
-        let reservation =
-            self.recall(&key).and_then(|recalled| self.reserve(&key, &recalled, kind, now_millis));
+        let reservation = self.reserve(&key, kind, now_millis);
         // It is not the request's own ID that would be too old.
         Ok(LateReservation(reservation.or(Err(Outcome::OVERLOADED))?, key))
     }

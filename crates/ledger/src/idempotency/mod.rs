@@ -13,17 +13,19 @@
 mod buckets;
 mod chains;
 mod late;
+mod page;
 mod pages;
 mod room;
 mod stored_response;
 mod streams;
+mod tables;
 
 use types::cache::Address;
 use types::planted::Bug;
 use types::{HashKey, Kind, Malformed, Outcome, Settings};
 
 pub use buckets::RequestKey;
-use buckets::{Buckets, Need};
+use buckets::{Buckets, Vacancy};
 use pages::Pages;
 use room::Gauge;
 pub use stored_response::{Detail, Framed, Origin, StoredEvent, StoredResponse};
@@ -31,31 +33,30 @@ use streams::Stream;
 pub use streams::Streams;
 
 use crate::image::Sum;
-use crate::index::Vacancy;
 use crate::region::BATCH;
 use crate::undo::{UndoStep, Value};
 use crate::{Memory, OutOfMemory};
 
-/// How `id_memory` is divided. A payment takes 26 to 29 bytes in its page and 14 in its bucket.
+/// How `id_memory` is divided. A payment takes 21 to 24 bytes in its page and 7 in its bucket.
 /// A budget under 4 KiB is taken to be about that.
-const PAGES_SHARE: usize = 2;
+const PAGES_SHARE: usize = 3;
 const BUCKETS_SHARE: usize = 1;
 
-/// What the table has under one account and ID, but for partial reversals, events and notes, of which there can be several.
-pub struct Recalled {
+/// All that the table has under one account and ID.
+pub struct Recalled(pub Vec<StoredResponse>);
+
+impl Recalled {
     /// Of a declined hold and the forced one that [overruled](Kind::overrules) it, this is the latter.
-    pub original: Option<Offset>,
-    pub reversal: Option<Offset>,
-    /// Whether it has nothing at all.
-    pub is_new: bool,
-    vacancy: Option<Vacancy>,
+    pub fn original(&self) -> Option<StoredResponse> {
+        self.0.iter().filter(|it| it.is_original()).max_by_key(|it| it.kind == Kind::FORCE_HOLD).copied()
+    }
+
+    pub fn reversal(&self) -> Option<StoredResponse> {
+        self.0.iter().rfind(|it| it.kind == Kind::REVERSE).copied()
+    }
 }
 
-/// Where a stored response is among the pages.
-#[derive(Clone, Copy)]
-pub struct Offset(usize);
-
-/// Proof that there is space for one stored response. It is almost always right where the search for its ID ended.
+/// Proof that there is space for one stored response.
 pub struct Reservation {
     stream: Stream,
     vacancy: Option<Vacancy>,
@@ -86,7 +87,7 @@ impl IdempotencyTable {
         let (for_pages, for_buckets) = shares_of(settings.id_memory);
         let retry_window_millis = settings.retry_window_millis;
         let pages = Pages::new(for_pages, memory)?;
-        let buckets = Buckets::new(for_buckets, pages.capacity(), retry_window_millis as usize, memory)?;
+        let buckets = Buckets::new(for_buckets, pages.last_block(), retry_window_millis as usize, memory)?;
         Ok(Self {
             streams: Streams::new(retry_window_millis, pages.count_in(for_pages)),
             pages,
@@ -125,7 +126,7 @@ impl IdempotencyTable {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.pages.live_bytes() + self.buckets.used_bytes()
+        self.pages.live_bytes() + self.buckets.used_bytes() as u64
     }
 
     pub fn horizon_millis(&self) -> u64 {
@@ -133,52 +134,20 @@ impl IdempotencyTable {
     }
 
     /// Where the search for a key starts.
-    #[inline]
+    #[inline(always)]
     pub fn address_of(&self, key: &RequestKey) -> Address {
         self.buckets.address_of(key)
     }
 
     /// What is known of this account and ID, or the refusal if that can no longer be told.
-    #[inline(always)]
+    #[inline]
     pub fn recall(&self, key: &RequestKey) -> Result<Recalled, Outcome> {
-        self.check_age(key)?;
-        let (mut original, mut reversal, mut has_others) = (None, None, false);
-        let vacancy = self.buckets.visit_candidates(key, |offset| match self.pages.read(offset) {
-            stored_response if (stored_response.account, stored_response.id) != (key.account, key.id) => {}
-            stored_response if stored_response.kind == Kind::REVERSE => reversal = Some(Offset(offset)),
-            stored_response if stored_response.kind.is_late() => {}
-            stored_response if !stored_response.is_original() => has_others = true,
-            stored_response if original.is_some() && stored_response.kind != Kind::FORCE_HOLD => {}
-            _ => original = Some(Offset(offset)),
-        });
-        Ok(Recalled {
-            original,
-            reversal,
-            is_new: original.is_none() && reversal.is_none() && !has_others,
-            vacancy,
-        })
+        self.check_age(key).map(|()| Recalled(self.all_under(key)))
     }
 
-    /// Space for a stored response, if the key is fresh, has nothing under it, and fits as things are.
-    #[inline(always)]
-    pub fn claim(&self, key: &RequestKey, kind: Kind, now_millis: u64) -> Option<Reservation> {
-        let recalled = self.recall(key).ok().filter(|it| it.is_new && !self.is_old(key.id, now_millis))?;
-        let stream = self.stream_of(key, now_millis);
-        self.pages.place_with(stream, StoredResponse::space_for(kind))?;
-        Some(Reservation { stream, vacancy: Some(recalled.vacancy?) })
-    }
-
-    /// Every stored response under this key, in no particular order.
+    /// Every stored response under this key.
     pub fn all_under(&self, key: &RequestKey) -> Vec<StoredResponse> {
-        let mut all = Vec::new();
-        self.buckets.visit_candidates(key, |offset| all.push(self.pages.read(offset)));
-        all.retain(|stored_response| (stored_response.account, stored_response.id) == (key.account, key.id));
-        all
-    }
-
-    /// A recalled stored response. It stays until its ID is too old.
-    pub fn read(&self, offset: Offset) -> StoredResponse {
-        self.pages.read(offset.0)
+        self.pages.find(self.buckets.blocks_of(key), key.account, key.id)
     }
 
     #[inline]
@@ -186,23 +155,33 @@ impl IdempotencyTable {
         if key.id.millis() < *self.horizon_millis { Err(Outcome::TOO_OLD) } else { Ok(()) }
     }
 
-    /// Makes space for one stored response with this key and kind, or returns the refusal.
+    /// The short way to a reservation, for an ID that is not old, has nothing under it, and fits with nothing forgotten. It changes
+    /// nothing, and every replica gets one for the same commands.
     #[inline(always)]
-    pub fn reserve(
-        &mut self,
-        key: &RequestKey,
-        recalled: &Recalled,
-        kind: Kind,
-        now_millis: u64,
-    ) -> Result<Reservation, Outcome> {
-        let (stream, space) = (self.stream_of(key, now_millis), StoredResponse::space_for(kind));
-        let has_space =
-            self.pages.place_with(stream, space).is_some() || self.pages.obstacle(stream, 1, space).is_none();
-        if recalled.vacancy.is_some() && has_space {
-            return Ok(Reservation { stream, vacancy: recalled.vacancy });
+    pub fn claim(&self, key: &RequestKey, kind: Kind, now_millis: u64) -> Option<Reservation> {
+        if self.is_old(key.id, now_millis) || self.check_age(key).is_err() {
+            return None;
         }
-        self.forget_until_they_fit(&[*key], stream, space, now_millis)
-            .map(|()| Reservation { stream, vacancy: None })
+        let stream = self.stream_of(key, now_millis);
+        self.pages.place_with(stream, StoredResponse::space_for(kind))?;
+        let vacancy = self.buckets.vacancy_for_new(key);
+        (vacancy.is_some() || self.is_new_after_all(*key)).then_some(Reservation { stream, vacancy })
+    }
+
+    /// About one new ID in a thousand matches another's cell.
+    #[cold]
+    fn is_new_after_all(&self, key: RequestKey) -> bool {
+        self.buckets.takes_at_once(&key) && self.all_under(&key).is_empty()
+    }
+
+    /// Makes space for one stored response with this key and kind, or returns the refusal.
+    pub fn reserve(&mut self, key: &RequestKey, kind: Kind, now_millis: u64) -> Result<Reservation, Outcome> {
+        self.check_age(key)?;
+        let (stream, space) = (self.stream_of(key, now_millis), StoredResponse::space_for(kind));
+        if !(self.buckets.takes_at_once(key) && self.pages.place_with(stream, space).is_some()) {
+            self.forget_until_they_fit(&[*key], stream, space, now_millis)?;
+        }
+        Ok(Reservation { stream, vacancy: None })
     }
 
     #[inline(always)]
@@ -226,8 +205,7 @@ impl IdempotencyTable {
         loop {
             // The horizon may have passed the very request that moved it.
             keys.iter().try_for_each(|key| self.check_age(key))?;
-            let needs = keys.iter().map(|key| self.buckets.need(key).filter(|need| !need.is_lopsided));
-            let need = needs.sum::<Option<Need>>().ok_or(Outcome::OVERLOADED)?;
+            let need = keys.iter().map(|key| self.buckets.bytes_for(key)).sum();
             let obstacle = match self.pages.obstacle(stream, keys.len(), space) {
                 Some(millis) => millis,
                 None if self.buckets.has_space_for(need) => return Ok(()),
@@ -261,11 +239,8 @@ impl IdempotencyTable {
         stored_response: &StoredResponse,
     ) {
         self.gauge.count_id();
-        let offset = self.pages.append(stream, stored_response);
-        match vacancy {
-            Some(vacancy) => self.buckets.fill(vacancy, key, offset),
-            None => self.buckets.insert(key, offset),
-        }
+        let block = self.pages.append(stream, stored_response);
+        self.buckets.insert(vacancy, key, block);
     }
 
     /// Moves the horizon to `millis` at least, whatever the retry window.
@@ -284,10 +259,7 @@ impl IdempotencyTable {
         now_millis: u64,
     ) -> Result<(), Outcome> {
         let key = RequestKey::new(hash_key, stored_response.account, stored_response.id);
-        match self
-            .recall(&key)
-            .and_then(|recalled| self.reserve(&key, &recalled, stored_response.kind, now_millis))
-        {
+        match self.reserve(&key, stored_response.kind, now_millis) {
             Ok(reservation) => self.remember(reservation, &key, stored_response),
             Err(Outcome::TOO_OLD) => {}
             Err(refusal) => return Err(refusal),
@@ -305,12 +277,19 @@ impl IdempotencyTable {
     /// Adds the next page, and returns its digest.
     pub fn load(&mut self, hash_key: &HashKey, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
         let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
-        let digest = self.pages.load(number, bytes, |stored_response, offset| {
-            if stored_response.id.millis() >= *self.horizon_millis {
-                batch.push((RequestKey::new(hash_key, stored_response.account, stored_response.id), offset));
+        let digest = self.pages.load(number, bytes, |account, id, block| {
+            if id.millis() >= *self.horizon_millis {
+                batch.push((account, id, block));
             }
-            if batch.len() == BATCH { buckets.load(&mut batch) } else { Ok(()) }
+            if batch.len() == BATCH {
+                buckets.load(hash_key, &batch);
+                batch.clear();
+            }
         })?;
-        buckets.load(&mut batch).map(|()| digest)
+        buckets.load(hash_key, &batch);
+        buckets
+            .has_space_for(0)
+            .then_some(digest)
+            .ok_or(Malformed("the checkpoint's IDs do not fit in id_memory"))
     }
 }

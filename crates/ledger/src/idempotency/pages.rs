@@ -10,28 +10,31 @@ use std::collections::VecDeque;
 use std::num::Wrapping;
 
 use types::cache::Address;
-use types::{Budgets, Digest, Malformed, Reader};
+use types::{AccountId, Budgets, Digest, Malformed, RequestId};
 
+use super::page::{BLOCK_BYTES, HEADER_BYTES, PageReader, PageWriter};
 use super::stored_response::{Origin, StoredResponse};
 use super::streams::Stream;
 use crate::image::{STEP_BYTES, Sum};
-use crate::index::power_of_two_within;
 use crate::region::Region;
-use crate::undo::{Array, Map, UndoStep, Value};
+use crate::undo::{Array, Map, Saved, UndoStep, Value};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
-/// A page is `stream u8 | origin | stored responses`.
-const HEADER_BYTES: usize = 1 + Origin::BYTES;
 const LEAST_PAGES: usize = 4;
+/// The pool has so many more places than pages, so that a page's place is seldom taken while an undo could bring it back.
+const SPARE_PLACES: usize = 2;
 const URGENT_PAGES: usize = 4;
 /// How far ahead of the newest stored response its page is brought into the cache.
 const PREFETCH_LINES: usize = 16;
 
+/// Where a stored response begins: the number of a block in the pool.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Block(pub u32);
+
 #[derive(Clone, Copy, Default)]
 struct Page {
     number: u64,
-    origin: Origin,
-    length: usize,
+    writer: PageWriter,
     newest_millis: u64,
     /// How much of it the last snapshot has, and the digest of that.
     stored: Option<(usize, Digest)>,
@@ -39,7 +42,10 @@ struct Page {
 
 /// A page's number is the same on every replica. Its *place* in the pool is not.
 pub struct Pages {
-    bytes: Array<Region<u8>>,
+    /// Each place has a page, and ends with a byte for each block: where its first stored response begins.
+    bytes: Region<u8>,
+    place_bytes: usize,
+    /// The most that a page has.
     page_bytes: usize,
     page_count: usize,
     /// By place.
@@ -51,8 +57,18 @@ pub struct Pages {
     /// The places of the other live pages, in the order of forgetting: by newest time and number.
     full: Map<(u64, u64), usize>,
     /// The places of forgotten pages, in the order of their next use.
-    vacant: Value<VecDeque<usize>>,
+    vacant: VecDeque<usize>,
+    /// An undo only shortens a page, and so saves no bytes. But it may have to bring back one that was written over.
+    turnover: Saved<Turnover>,
+    /// How many places each entry that can be undone has vacated.
+    lately_vacated: VecDeque<usize>,
     snapshot: Snapshot,
+}
+
+enum Turnover {
+    Vacated,
+    /// With what the place had, if that may be needed again.
+    Taken(usize, Vec<u8>),
 }
 
 /// The pages' side of the running snapshot, or of the last one.
@@ -83,18 +99,26 @@ fn digest_of(number: u64, page: &[u8]) -> Digest {
 
 impl Pages {
     pub fn new(budget: usize, memory: &Memory) -> Result<Self, OutOfMemory> {
-        let page_bytes = power_of_two_within(budget / 64, 256, 2 << 20);
+        let place_bytes: usize = 1 << (budget / 64).clamp(BLOCK_BYTES, 2 << 20).ilog2();
         // Shares are rounded down, so that of a raised budget may be a little more than this one's multiple.
-        let most_pages = (budget / page_bytes + 1).max(LEAST_PAGES) * Budgets::MOST_GROWTH as usize;
+        let most_pages = (budget / place_bytes + 1).max(LEAST_PAGES) * Budgets::MOST_GROWTH as usize;
+        let spare_bytes = SPARE_PLACES * place_bytes;
         Ok(Self {
-            bytes: Array::new(Region::new(most_pages * page_bytes, memory)?),
-            page_bytes,
+            bytes: Region::likely_to_reach(
+                budget + spare_bytes,
+                most_pages * place_bytes + spare_bytes,
+                memory,
+            )?,
+            place_bytes,
+            page_bytes: place_bytes - place_bytes / BLOCK_BYTES,
             page_count: 0,
             pages: Array::new(Vec::new()),
             live: Map::new(),
             filling: Value::default(),
             full: Map::new(),
-            vacant: Value::default(),
+            vacant: VecDeque::new(),
+            turnover: Saved::default(),
+            lately_vacated: VecDeque::new(),
             snapshot: Snapshot::default(),
         })
     }
@@ -105,53 +129,64 @@ impl Pages {
 
     /// An undo may take back a snapshot's note that a page is stored. The next snapshot then writes it again.
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { bytes, pages, live, filling, full, vacant, page_bytes: _, page_count: _, snapshot: _ } =
-            self;
-        bytes.undo_step(undo_step);
-        pages.undo_step(undo_step);
-        live.undo_step(undo_step);
-        filling.undo_step(undo_step);
-        full.undo_step(undo_step);
-        vacant.undo_step(undo_step);
+        match undo_step {
+            UndoStep::Begin => self.lately_vacated.push_back(0),
+            UndoStep::Keep => _ = self.lately_vacated.pop_front(),
+            UndoStep::Undo => _ = self.lately_vacated.pop_back(),
+        }
+        for turnover in self.turnover.undo_step(undo_step).into_iter().rev() {
+            match turnover {
+                Turnover::Vacated => _ = self.vacant.pop_back(),
+                Turnover::Taken(place, bytes) => {
+                    self.vacant.push_front(place);
+                    self.bytes[place * self.place_bytes..][..bytes.len()].copy_from_slice(&bytes);
+                }
+            }
+        }
+        self.pages.undo_step(undo_step);
+        self.live.undo_step(undo_step);
+        self.filling.undo_step(undo_step);
+        self.full.undo_step(undo_step);
     }
 
-    /// Every offset is below this.
-    pub fn capacity(&self) -> usize {
-        self.bytes.capacity()
+    /// No block has a higher number.
+    pub fn last_block(&self) -> usize {
+        (self.bytes.capacity() / BLOCK_BYTES).min(u32::MAX as usize)
     }
 
     pub fn live_bytes(&self) -> u64 {
-        (self.live.len() * self.page_bytes) as u64
+        (self.live.len() * self.place_bytes) as u64
     }
 
     /// How many pages `budget` has.
     pub fn count_in(&self, budget: usize) -> usize {
-        (budget / self.page_bytes).max(LEAST_PAGES)
+        let numbered = u32::MAX as usize * BLOCK_BYTES / self.place_bytes - SPARE_PLACES;
+        (budget / self.place_bytes).clamp(LEAST_PAGES, numbered)
     }
 
     pub fn budget(&self) -> usize {
-        self.page_count * self.page_bytes
+        self.page_count * self.place_bytes
     }
 
     /// What would be taken if the IDs from before `millis` were forgotten, for an ID that is timely.
     pub fn bytes_from(&self, millis: u64) -> usize {
         let [timely, early @ ..] = *self.filling;
         let whole = self.full.range((millis, 0)..).count() + early.iter().flatten().count();
-        whole * self.page_bytes + timely.map_or(0, |place| self.pages[place].length)
+        whole * self.place_bytes + timely.map_or(0, |place| self.pages[place].writer.length)
     }
 
     /// The place of the stream's last page, if it has this much `space`.
-    #[inline]
+    #[inline(always)]
     pub fn place_with(&self, stream: Stream, space: usize) -> Option<usize> {
         self.filling[usize::from(stream.0)]
-            .filter(|&place| self.pages[place].length + space <= self.page_bytes)
+            .filter(|&place| self.pages[place].writer.length + space <= self.page_bytes)
     }
 
     /// If there is no space for `count` stored responses that each need this `space`: the time of the newest ID that must be
     /// forgotten to make some.
     pub fn obstacle(&self, stream: Stream, count: usize, space: usize) -> Option<u64> {
-        let left =
-            self.filling[usize::from(stream.0)].map_or(0, |place| self.page_bytes - self.pages[place].length);
+        let left = self.filling[usize::from(stream.0)]
+            .map_or(0, |place| self.page_bytes - self.pages[place].writer.length);
         let new_pages = count.saturating_sub(left / space).div_ceil((self.page_bytes - HEADER_BYTES) / space);
         (self.live.len() + new_pages > self.page_count)
             .then(|| self.full.keys().next().expect("there are two more pages than streams").0)
@@ -162,22 +197,25 @@ impl Pages {
         for ((_, number), place) in self.full.extract(..(millis, 0)) {
             self.live.remove(number);
             self.vacant.push_back(place);
+            self.turnover.save(|| Turnover::Vacated);
+            self.lately_vacated.back_mut().into_iter().for_each(|count| *count += 1);
         }
     }
 
-    /// Returns the stored response's offset. There must be no [`Self::obstacle`].
+    /// There must be no [`Self::obstacle`].
     #[inline(always)]
-    pub fn append(&mut self, stream: Stream, stored_response: &StoredResponse) -> usize {
-        let space = StoredResponse::space_for(stored_response.kind);
-        let place = self
-            .place_with(stream, space)
-            .unwrap_or_else(|| self.turn_page(stream, self.next_number(), Origin::of(stored_response)));
-        let page = self.pages.edit(place);
-        let offset = place * self.page_bytes + page.length;
-        Address::of(&self.bytes[offset]).lines_on(PREFETCH_LINES).prefetch();
-        page.length += stored_response.encode(page.origin, self.bytes.edit_span(offset..offset + space));
+    pub fn append(&mut self, stream: Stream, stored_response: &StoredResponse) -> Block {
+        let place = match self.place_with(stream, StoredResponse::space_for(stored_response.kind)) {
+            Some(place) => place,
+            None => self.turn_page(stream, self.next_number(), Origin::of(stored_response)),
+        };
+        let (page, start) = (self.pages.edit(place), place * self.place_bytes);
+        let (bytes, starts) = self.bytes[start..].split_at_mut(self.page_bytes);
+        let block = note_start(&page.writer, start, starts);
+        Address::of(&bytes[page.writer.length..]).lines_on(PREFETCH_LINES).prefetch();
         page.newest_millis = page.newest_millis.max(stored_response.id.millis());
-        offset
+        page.writer.append(stored_response, bytes);
+        block
     }
 
     fn next_number(&self) -> u64 {
@@ -192,52 +230,70 @@ impl Pages {
             self.full.insert((self.pages[last].newest_millis, self.pages[last].number), last);
         }
         self.live.insert(number, place);
-        *self.pages.edit(place) = Page { number, origin, length: HEADER_BYTES, ..Page::default() };
-        let start = place * self.page_bytes;
-        let header = self.bytes.edit_span(start..start + HEADER_BYTES);
-        header[0] = stream.0;
-        origin.encode(&mut header[1..]);
+        let writer = PageWriter::begin(stream, origin, &mut self.bytes[place * self.place_bytes..]);
+        *self.pages.edit(place) = Page { number, writer, ..Page::default() };
         place
     }
 
     /// Unused places go first, which leaves a snapshot the most time for the pages that it is owed.
     fn take_place(&mut self) -> usize {
-        if self.pages.len() < self.page_count {
+        if self.pages.len() < self.page_count + SPARE_PLACES {
             self.pages.push(Page::default());
-            self.bytes.grow_to(self.pages.len() * self.page_bytes);
+            self.bytes.grow_to(self.pages.len() * self.place_bytes);
             return self.pages.len() - 1;
         }
+        let may_return = self.vacant.len() <= self.lately_vacated.iter().sum();
         let place = self.vacant.pop_front().expect("a page is forgotten before its place is used again");
+        let needed = &self.bytes[place * self.place_bytes..][..if may_return { self.place_bytes } else { 0 }];
+        self.turnover.save(|| Turnover::Taken(place, needed.to_vec()));
         while let Some(index) = self.snapshot.owed.iter().position(|owed| owed.place == place) {
             self.copy_piece(index);
         }
         place
     }
 
-    pub fn read(&self, offset: usize) -> StoredResponse {
-        let origin = self.pages[offset >> self.page_bytes.ilog2()].origin;
-        StoredResponse::decode(origin, &mut Reader::new(&self.bytes[offset..]))
-            .expect("the index points at stored responses")
+    fn page(&self, place: usize) -> &[u8] {
+        &self.bytes[place * self.place_bytes..][..self.pages[place].writer.length]
+    }
+
+    /// The place of the block's page, and where the block begins there.
+    fn locate(&self, block: Block) -> (usize, usize) {
+        let offset = block.0 as usize * BLOCK_BYTES;
+        (offset >> self.place_bytes.ilog2(), offset & (self.place_bytes - 1))
+    }
+
+    /// The stored responses in these blocks that have this account and ID, in an order that all replicas share.
+    pub fn find(&self, mut blocks: Vec<Block>, account: AccountId, id: RequestId) -> Vec<StoredResponse> {
+        let mut found = Vec::new();
+        blocks.sort_by_key(|&block| self.pages[self.locate(block).0].number);
+        for (place, start) in blocks.into_iter().map(|block| self.locate(block)) {
+            let block = &self.page(place)[start..];
+            (0..=BLOCK_BYTES / 64).for_each(|line| Address::of(block).lines_on(line).prefetch());
+            let first = self.bytes[place * self.place_bytes + self.page_bytes + start / BLOCK_BYTES];
+            let mut reader = PageReader::within(self.pages[place].writer.origin, &block[first.into()..]);
+            while reader.rest().len() > block.len().saturating_sub(BLOCK_BYTES) {
+                let stored_response = reader.read().expect("a page holds stored responses");
+                if (stored_response.id, stored_response.account) == (id, account) {
+                    found.push(stored_response);
+                }
+            }
+        }
+        found
     }
 
     /// Every stored response in a live page, in the order of the pages. Some may be behind the horizon.
     pub fn stored_responses(&self) -> impl Iterator<Item = StoredResponse> {
         self.live.values().flat_map(|&place| {
-            let Page { origin, length, .. } = self.pages[place];
-            let mut reader = Reader::new(&self.bytes[place * self.page_bytes..][HEADER_BYTES..length]);
+            let (_, mut reader) = PageReader::open(self.page(place)).expect("a page has a header");
             std::iter::from_fn(move || {
-                (!reader.is_empty()).then(|| {
-                    StoredResponse::decode(origin, &mut reader).expect("a page holds stored responses")
-                })
+                (!reader.rest().is_empty()).then(|| reader.read().expect("a page holds stored responses"))
             })
         })
     }
 
     /// A full pass.
     pub fn sum(&self) -> Sum {
-        let digest = |(&number, &place): (&u64, &usize)| {
-            Wrapping(digest_of(number, &self.bytes[place * self.page_bytes..][..self.pages[place].length]).0)
-        };
+        let digest = |(&number, &place): (&u64, &usize)| Wrapping(digest_of(number, self.page(place)).0);
         self.live.iter().map(digest).sum()
     }
 
@@ -251,7 +307,7 @@ impl Pages {
     pub fn begin_snapshot(&mut self) {
         let mut snapshot = Snapshot { listed: self.live.keys().copied().collect(), ..Snapshot::default() };
         for place in self.full.values().copied().chain(self.filling.into_iter().flatten()) {
-            let Page { number, length, stored, .. } = self.pages[place];
+            let Page { number, writer: PageWriter { length, .. }, stored, .. } = self.pages[place];
             match stored {
                 Some((stored_length, digest)) if stored_length == length => snapshot.sum += digest.0,
                 _ => snapshot.owed.push_back(Owed {
@@ -271,7 +327,7 @@ impl Pages {
 
     /// Whether the snapshot should see to the pages first, lest a command have to wait for a whole page's copy.
     pub fn is_urgent(&self) -> bool {
-        let reused_soon = URGENT_PAGES.saturating_sub(self.page_count - self.pages.len());
+        let reused_soon = URGENT_PAGES.saturating_sub(self.page_count + SPARE_PLACES - self.pages.len());
         let mut next_places = self.vacant.iter().chain(self.full.values()).take(reused_soon);
         self.snapshot.owed.front().is_some_and(|owed| next_places.any(|&place| place == owed.place))
     }
@@ -288,7 +344,7 @@ impl Pages {
     /// Copies a piece of the page with this index among the owed.
     fn copy_piece(&mut self, index: usize) {
         let Owed { place, length, ref mut copied, ref mut digest } = self.snapshot.owed[index];
-        let left = &self.bytes[place * self.page_bytes..][copied.len()..length];
+        let left = &self.bytes[place * self.place_bytes..][copied.len()..length];
         let piece = &left[..left.len().min(STEP_BYTES)];
         copied.reserve_exact(left.len());
         copied.extend_from_slice(piece);
@@ -311,17 +367,17 @@ impl Pages {
 
     /// Has memory warmed for loading this many pages, and returns how much that is.
     pub fn expect(&mut self, pages: usize) -> usize {
-        let bytes = pages.min(self.page_count) * self.page_bytes;
+        let bytes = pages.min(self.page_count) * self.place_bytes;
         self.bytes.expect(bytes);
         bytes
     }
 
-    /// Adds the next page, shows each of its stored responses and their offsets to `found`, and returns its digest.
+    /// Adds the next page, shows each of its stored responses and their blocks to `found`, and returns its digest.
     pub fn load(
         &mut self,
         number: u64,
         bytes: &[u8],
-        mut found: impl FnMut(&StoredResponse, usize) -> Result<(), Malformed>,
+        mut found: impl FnMut(AccountId, RequestId, Block),
     ) -> Result<Sum, Malformed> {
         if !(self.next_number()..u64::MAX / 2).contains(&number) {
             return Err(Malformed("a page of the idempotency table is out of place"));
@@ -329,24 +385,30 @@ impl Pages {
         if bytes.len() > self.page_bytes || self.live.len() == self.page_count {
             return Err(Malformed("the checkpoint's idempotency table does not fit in id_memory"));
         }
-        let mut reader = Reader::new(bytes);
-        let stream = Some(Stream(reader.u8()?))
-            .filter(|it| usize::from(it.0) < Stream::MOST)
-            .ok_or(Malformed("a page's stream is unknown"))?;
-        let origin = Origin::decode(&mut reader)?;
-        let place = self.turn_page(stream, number, origin);
-        let end = place * self.page_bytes + bytes.len();
-        self.bytes.edit_span(end - bytes.len()..end).copy_from_slice(bytes);
-        let mut newest_millis = 0;
-        while !reader.is_empty() {
-            let offset = end - reader.rest().len();
-            let stored_response = StoredResponse::decode(origin, &mut reader)?;
-            newest_millis = newest_millis.max(stored_response.id.millis());
-            found(&stored_response, offset)?;
+        let (stream, mut reader) = PageReader::open(bytes)?;
+        let place = self.turn_page(stream, number, reader.origin);
+        let (page, start) = (self.pages.edit(place), place * self.place_bytes);
+        let (space, starts) = self.bytes[start..].split_at_mut(self.page_bytes);
+        space[..bytes.len()].copy_from_slice(bytes);
+        while !reader.rest().is_empty() {
+            let block = note_start(&page.writer, start, starts);
+            let StoredResponse { account, id, framed, .. } = reader.read()?;
+            page.writer.pass(framed, bytes.len() - reader.rest().len() - page.writer.length);
+            page.newest_millis = page.newest_millis.max(id.millis());
+            found(account, id, block);
         }
-        let (length, digest) = (bytes.len(), digest_of(number, bytes));
-        *self.pages.edit(place) =
-            Page { number, origin, length, newest_millis, stored: Some((length, digest)) };
+        let digest = digest_of(number, bytes);
+        page.stored = Some((bytes.len(), digest));
         Ok(Wrapping(digest.0))
     }
+}
+
+/// Returns the block of the writer's next stored response, in a page at `page_start`, and notes it if it is the first there.
+#[inline(always)]
+fn note_start(writer: &PageWriter, page_start: usize, starts: &mut [u8]) -> Block {
+    const { assert!(StoredResponse::MAX_BYTES <= u8::MAX as usize) };
+    if writer.begins_block() {
+        starts[writer.length / BLOCK_BYTES] = (writer.length % BLOCK_BYTES) as u8;
+    }
+    Block(((page_start + writer.length) / BLOCK_BYTES) as u32)
 }

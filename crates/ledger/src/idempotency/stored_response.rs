@@ -1,10 +1,12 @@
-//! One entry of the idempotency table, in 26 to 29 bytes for a typical payment.
+//! One entry of the idempotency table, in 21 to 24 bytes for a typical payment.
 //!
-//! `header u24 | the ID's low 80 bits | packed fields`. The header has the fields' widths (17 bits, as the last
-//! field is never over four bytes), the kind (3 bits) and the outcome (4 bits). The ID's time and the slot
-//! are counted from those of the page's first stored response.
+//! `header u16 | the ID's low 80 bits | packed account, terms, balance and time | [place] | [rest]`. The header has the fields'
+//! widths (12 bits), whether a place follows (1 bit), and the form (3 bits). The ID's time and the slot are counted from those of
+//! the page's first stored response. The place is `widths u8 | packed slot, and index with sequencer`. It is left out if the command
+//! came right after that of the last stored response.
 //!
-//! What does not fit that has all ones for the kind in its header, and goes on with its [`Detail`]:
+//! The first forms stand for a kind and an outcome, and have no rest. The others are an approval with `width u8 | day`, any
+//! plain request with `kind u4 | outcome u4`, and whatever needs a [`Detail`]:
 //! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [a posting's two u64] | [first shard u16] | [event]`.
 //! An event is its fact, and then the packed changes that it has made.
 
@@ -17,14 +19,24 @@ use super::RequestKey;
 use crate::annex::Day;
 
 const KINDS: [Kind; 5] = [Kind::AUTHORIZE, Kind::CREDIT, Kind::REVERSE, Kind::OPEN, Kind::WRITE_PROFILE];
+/// The first forms.
+const COMMON: [(Kind, Outcome); 5] = [
+    (Kind::AUTHORIZE, Outcome::OK),
+    (Kind::AUTHORIZE, Outcome::INSUFFICIENT_FUNDS),
+    (Kind::OPEN, Outcome::OK),
+    (Kind::CREDIT, Outcome::OK),
+    (Kind::REVERSE, Outcome::OK),
+];
+const WITH_DAY: u32 = 5;
+const WITH_OUTCOME: u32 = 6;
 const DETAILED: u32 = 7;
-const KIND_SHIFT: u32 = 17;
-const OUTCOME_SHIFT: u32 = 20;
-/// The outcomes below this fit in the header.
+const HAS_PLACE: u32 = 1 << 12;
+const FORM_SHIFT: u32 = 13;
+/// The outcomes below this need no detail.
 const SHORT_OUTCOMES: u8 = 16;
-const FIXED_BYTES: usize = 3 + 10;
-/// The longest stored response without its detail.
-const PLAIN_BYTES: usize = FIXED_BYTES + 5 * 8 + 4;
+const FIXED_BYTES: usize = 2 + 10;
+/// The longest stored response without its rest.
+const PLAIN_BYTES: usize = FIXED_BYTES + 4 * 8 + 1 + 8 + 4;
 /// The longest detail with none of its last four fields.
 const DETAIL_BYTES: usize = 3 + 2 * 8;
 /// The longest event, which has no amount, and whose day is at most a time.
@@ -40,6 +52,29 @@ pub struct Framed {
     pub slot: Slot,
     pub sequencer: ReplicaId,
     pub index: u32,
+}
+
+impl Framed {
+    /// That of the frame's next command.
+    #[inline(always)]
+    pub fn next(self) -> Self {
+        Self { index: self.index.wrapping_add(1), ..self }
+    }
+
+    /// `out` must have 17 bytes. Returns how many count.
+    #[inline]
+    pub(super) fn encode(self, origin: Origin, out: &mut [u8]) -> usize {
+        let place = u64::from(self.index << 8 | u32::from(self.sequencer.0));
+        let (widths, length) = pack([self.slot.0.wrapping_sub(origin.slot), place], &mut out[1..]);
+        out[0] = widths as u8;
+        1 + length
+    }
+
+    pub(super) fn decode(origin: Origin, reader: &mut Reader) -> Result<Self, Malformed> {
+        let [slot, place] = unpack(reader.u8()?.into(), reader)?;
+        let slot = Slot(origin.slot.wrapping_add(slot));
+        Ok(Self { slot, sequencer: ReplicaId(place as u8), index: place as u32 >> 8 })
+    }
 }
 
 /// A request and its first answer.
@@ -110,8 +145,14 @@ impl Detail {
         (self != Self::default() || !KINDS.contains(&kind) || outcome.0 >= SHORT_OUTCOMES).then_some(self)
     }
 
+    /// Its day, if it has nothing else.
+    #[inline(always)]
+    pub(super) fn only_day(&self) -> Option<Day> {
+        (*self == Self { day: self.day, ..Self::default() }).then_some(self.day)
+    }
+
     #[cold]
-    fn encode(&self, kind: Kind, outcome: Outcome, out: &mut [u8]) -> usize {
+    fn encode(self, kind: Kind, outcome: Outcome, out: &mut [u8]) -> usize {
         let (widths, length) = pack([self.amount, self.day.0], &mut out[3..]);
         let has_hold = self.hold != RequestId::default();
         let flags =
@@ -254,65 +295,97 @@ impl StoredResponse {
         Self { id, kind: Kind::EVENT, detail, ..*self }
     }
 
-    /// Returns how many bytes of `out` count. Inlining spares a plain authorization the test for a detail.
-    #[inline(always)]
+    /// Returns how many bytes of `out` count.
     pub fn encode(&self, origin: Origin, out: &mut [u8]) -> usize {
-        let Framed { slot, sequencer, index } = self.framed;
-        let fields = [
-            self.account.0,
-            self.terms,
-            zigzag(self.balance),
-            zigzag(self.id.millis().wrapping_sub(origin.millis) as i64),
-            slot.0.wrapping_sub(origin.slot),
-            u64::from(index << 8 | u32::from(sequencer.0)),
-        ];
-        let (widths, length) = pack(fields, &mut out[FIXED_BYTES..FIXED_BYTES + 6 * 8]);
-        let (tags, length) = match &self.detail {
-            Some(detail) => {
-                let detail_bytes = detail.encode(self.kind, self.outcome, &mut out[FIXED_BYTES + length..]);
-                (DETAILED << KIND_SHIFT, length + detail_bytes)
-            }
-            None => {
-                let kind =
-                    KINDS.iter().position(|&kind| kind == self.kind).expect("other kinds have a detail");
-                assert!(self.outcome.0 < SHORT_OUTCOMES, "a stored response has four bits for the outcome");
-                ((kind as u32) << KIND_SHIFT | u32::from(self.outcome.0) << OUTCOME_SHIFT, length)
-            }
-        };
-        let head = widths | tags;
-        out[..3].copy_from_slice(&head.to_le_bytes()[..3]);
-        out[3..FIXED_BYTES].copy_from_slice(&self.id.0.to_le_bytes()[..10]);
-        FIXED_BYTES + length
+        self.encode_with_place(true, origin, out)
     }
 
-    /// Inlining spares a loader the copy of a detail that most do not have.
+    /// The same, with its place only if it `has_place`. Inlining spares a plain authorization the tests for other forms.
     #[inline(always)]
-    pub fn decode(origin: Origin, reader: &mut Reader) -> Result<Self, Malformed> {
-        let head = u32::from(reader.u16()?) | u32::from(reader.u8()?) << 16;
-        let unique = u128::from(reader.u64()?) | u128::from(reader.u16()?) << 64;
-        let [account, terms, balance, millis, slot, place] = unpack(head % (1 << KIND_SHIFT), reader)?;
-        let (kind, outcome, detail) = match head >> KIND_SHIFT & 7 {
-            DETAILED => Detail::decode(reader)?,
-            code => {
-                let kind =
-                    KINDS.get(code as usize).ok_or(Malformed("a stored response's kind is unknown"))?;
-                (*kind, Outcome((head >> OUTCOME_SHIFT) as u8), None)
+    pub(super) fn encode_with_place(&self, has_place: bool, origin: Origin, out: &mut [u8]) -> usize {
+        let millis = zigzag(self.id.millis().wrapping_sub(origin.millis) as i64);
+        let fields = [self.account.0, self.terms, zigzag(self.balance), millis];
+        let (mut head, mut length) = pack(fields, &mut out[FIXED_BYTES..FIXED_BYTES + 4 * 8]);
+        length += FIXED_BYTES;
+        if has_place {
+            head |= HAS_PLACE;
+            length += self.framed.encode(origin, &mut out[length..]);
+        }
+        let (form, rest) = self.encode_rest(&mut out[length..]);
+        out[..2].copy_from_slice(&((head | form << FORM_SHIFT) as u16).to_le_bytes());
+        out[2..FIXED_BYTES].copy_from_slice(&self.id.0.to_le_bytes()[..10]);
+        length + rest
+    }
+
+    /// Returns the form, and how many bytes count.
+    #[inline(always)]
+    fn encode_rest(&self, out: &mut [u8]) -> (u32, usize) {
+        let Self { kind, outcome, .. } = *self;
+        let Some(detail) = &self.detail else {
+            // No branch may depend on whether the funds were enough.
+            let declined = outcome.0.wrapping_sub(Outcome::OK.0);
+            if kind == Kind::AUTHORIZE && declined < 2 {
+                return (declined.into(), 0);
+            } else if let Some(form) = COMMON.iter().position(|&it| it == (kind, outcome)) {
+                return (form as u32, 0);
             }
+            let code = KINDS.iter().position(|&it| it == kind).expect("other kinds have a detail");
+            assert!(outcome.0 < SHORT_OUTCOMES, "other outcomes have a detail");
+            out[0] = (code as u8) << 4 | outcome.0;
+            return (WITH_OUTCOME, 1);
         };
-        Ok(Self {
-            account: AccountId(account),
-            id: RequestId::new(origin.millis.wrapping_add_signed(unzigzag(millis)), unique),
-            kind,
-            terms,
-            outcome,
-            detail,
-            balance: unzigzag(balance),
-            framed: Framed {
-                slot: Slot(origin.slot.wrapping_add(slot)),
-                sequencer: ReplicaId(place as u8),
-                index: (place >> 8) as u32,
-            },
-        })
+        let Some(day) = detail.only_day().filter(|_| (kind, outcome) == COMMON[0]) else {
+            return (DETAILED, detail.encode(kind, outcome, out));
+        };
+        let (width, length) = pack([day.0], &mut out[1..]);
+        out[0] = width as u8;
+        (WITH_DAY, 1 + length)
+    }
+
+    pub fn decode(origin: Origin, reader: &mut Reader) -> Result<Self, Malformed> {
+        Self::decode_at(Framed::default(), origin, reader)
+    }
+
+    /// The same for one that is at `framed` unless it has a place. Inlining spares the copy of a detail that most do not have.
+    #[inline(always)]
+    pub(super) fn decode_at(framed: Framed, origin: Origin, reader: &mut Reader) -> Result<Self, Malformed> {
+        let head = u32::from(reader.u16()?);
+        let unique = u128::from(reader.u64()?) | u128::from(reader.u16()?) << 64;
+        let [account, terms, balance, millis] = unpack(head, reader)?;
+        let framed = if head & HAS_PLACE == 0 { framed } else { Framed::decode(origin, reader)? };
+        let mut detail = None;
+        let (kind, outcome) = match COMMON.get((head >> FORM_SHIFT) as usize) {
+            Some(&common) => common,
+            None => Self::decode_rest(head >> FORM_SHIFT, reader, &mut detail)?,
+        };
+        let id = RequestId::new(origin.millis.wrapping_add_signed(unzigzag(millis)), unique);
+        let (account, balance) = (AccountId(account), unzigzag(balance));
+        Ok(Self { account, id, kind, terms, outcome, balance, framed, detail })
+    }
+
+    #[inline(never)]
+    fn decode_rest(
+        form: u32,
+        reader: &mut Reader,
+        detail: &mut Option<Detail>,
+    ) -> Result<(Kind, Outcome), Malformed> {
+        match form {
+            WITH_DAY => {
+                let [day] = unpack(reader.u8()?.into(), reader)?;
+                *detail = Some(Detail { day: Day(day), ..Detail::default() });
+                Ok(COMMON[0])
+            }
+            WITH_OUTCOME => {
+                let both = reader.u8()?;
+                let kind = KINDS.get(usize::from(both >> 4));
+                Ok((*kind.ok_or(Malformed("a stored response's kind is unknown"))?, Outcome(both & 15)))
+            }
+            _ => {
+                let (kind, outcome);
+                (kind, outcome, *detail) = Detail::decode(reader)?;
+                Ok((kind, outcome))
+            }
+        }
     }
 }
 

@@ -47,8 +47,11 @@ impl Streams {
         )
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn of(&self, lead_millis: u64) -> Stream {
+        if lead_millis <= self.0[0] {
+            return Stream(0);
+        }
         let lead_millis = lead_millis.min(RequestId::MOST_MILLIS_AHEAD);
         Stream(self.0.iter().take_while(|&&most| most < lead_millis).count() as u8)
     }

@@ -450,19 +450,18 @@ impl State {
     fn change_in_time(&mut self, valid: &Valid) -> Result<StoredResponse, Outcome> {
         let &Valid { ref command, framed, now_millis, .. } = valid;
         let (table, key) = (&self.idempotency_table, &command.key);
-        let mut recalled = table.recall(key)?;
+        let recalled = table.recall(key)?;
         if let Some(first) = self.first_answer(valid, &recalled)? {
             return self.answer_again(valid, first);
         }
-        let all = if recalled.is_new { Vec::new() } else { table.chain(&self.hash_key, key).entries };
+        let all = if recalled.0.is_empty() { Vec::new() } else { table.chain(&self.hash_key, key).entries };
         let earlier = Earlier::stored(&all);
         let beside = self.prepare(valid, &earlier, all.iter().any(|stored| stored.kind == Kind::EVENT))?;
         let table = &mut self.idempotency_table;
         if table.is_old(key.id, now_millis) || beside.hold().is_some() {
             table.mark_if_old(&self.hash_key, key, framed, now_millis)?;
-            recalled = table.recall(key)?;
         }
-        let reservation = table.reserve(key, &recalled, command.request.kind, now_millis)?;
+        let reservation = table.reserve(key, command.request.kind, now_millis)?;
         let stored_response = self.decide(valid, &earlier, &beside)?;
         self.idempotency_table.remember(reservation, key, &stored_response);
         Ok(stored_response)
@@ -511,8 +510,8 @@ impl State {
             let is_allowed = first.is_some() || others.len() < MOST_PARTIAL_REVERSALS;
             return if is_allowed { Ok(first) } else { Err(Outcome::ID_CONFLICT) };
         }
-        let first = if request.kind == Kind::REVERSE { recalled.reversal } else { recalled.original };
-        let Some(first) = first.map(|offset| self.idempotency_table.read(offset)) else { return Ok(None) };
+        let first = if request.kind == Kind::REVERSE { recalled.reversal() } else { recalled.original() };
+        let Some(first) = first else { return Ok(None) };
         // A request that was restored from a backup of format 1 has its terms hashed without a key.
         let is_same = |it: &StoredResponse| {
             it.kind == request.kind

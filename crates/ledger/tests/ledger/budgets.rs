@@ -28,7 +28,7 @@ fn each_budget_is_raised_while_it_is_full_and_can_be_filled_at_its_most() {
     {
         let mut shard = small();
         if profile.is_empty() {
-            shard.ask(&raise(most, 0));
+            shard = Shard::new(Settings { account_memory: 1 << 20, ..shard.settings });
         }
         let (before, outcome) = fill(&mut shard, 1_000, profile);
         assert_eq!(outcome, refusal);

@@ -26,10 +26,16 @@ fn collides<const N: usize>(key: [u64; N]) -> bool {
 }
 
 #[test]
-fn chosen_request_ids_do_not_collide() {
+fn request_ids_that_collide_even_under_the_secret_key_are_each_decided_once() {
     let ids = (0..).map(|number| RequestId::new(START_MILLIS, number));
-    let ids = ids.filter(|id| collides([1, id.0 as u64, (id.0 >> 64) as u64])).take(2_000);
-    only_the_known_key_overflows(&Vec::from_iter(ids.map(|id| Ask::new(Kind::AUTHORIZE, 1, id, 1))));
+    let hash = |id: &RequestId| HASH_KEY.hash_words(HashUse::Table, [1, id.0 as u64, (id.0 >> 64) as u64]);
+    let ids = ids.filter(|id| hash(id).leading_zeros() >= 10).take(2_000);
+    let asks = Vec::from_iter(ids.map(|id| Ask::new(Kind::AUTHORIZE, 1, id, 1)));
+    let mut shard = Shard::new(Settings::default());
+    shard.open(1, 2_000, 0, &[]);
+    let first = shard.apply_frames(&[&asks]);
+    assert!(first.iter().map(|reply| reply.balance).eq((0..2_000).rev()));
+    assert!(shard.apply_frames(&[&asks]) == first);
 }
 
 #[test]

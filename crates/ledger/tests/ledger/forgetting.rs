@@ -57,7 +57,7 @@ fn a_request_for_a_retry_only_gets_its_first_answer_and_otherwise_changes_nothin
 #[test]
 fn the_room_for_ids_is_what_still_fits_and_returns_as_they_grow_old() {
     // Many in one millisecond fill the pages first, and a few in each the buckets.
-    for (in_a_step, step_millis) in [(100, 0), (10, 8), (100, 500)] {
+    for (in_a_step, step_millis) in [(100, 0), (10, 8), (200, 500)] {
         let mut shard = Shard::new(Settings { id_memory: 1 << 20, ..Settings::default() });
         let room = |shard: &mut Shard| shard.ledger.id_room(UnixTime(shard.now_millis * 1_000_000));
         shard.open(1, 0, 0, &[]);
@@ -114,7 +114,7 @@ fn patterned_accounts_and_ids_of_one_millisecond_are_all_found_again() {
 }
 
 #[test]
-fn a_payment_takes_under_48_bytes_of_the_budget() {
+fn a_payment_takes_under_34_bytes_of_the_budget() {
     let settings = Settings { id_memory: 16 << 20, retry_window_millis: 60, ..Settings::default() };
     let mut shard = Shard::new(settings);
     shard.open(79_000_000, 1 << 36, 0, &[]);
@@ -124,10 +124,10 @@ fn a_payment_takes_under_48_bytes_of_the_budget() {
             (0..3_000).map(|_| Ask::new(Kind::AUTHORIZE, 79_000_000, shard.new_id(), 4_999)).collect();
         assert!(shard.apply_frames(&[&asks]).iter().all(|reply| reply.outcome == Outcome::OK));
     }
-    assert!(shard.ledger.stats().idempotency_entries > settings.id_memory / 48, "{:?}", shard.ledger.stats());
+    assert!(shard.ledger.stats().idempotency_entries > settings.id_memory / 34, "{:?}", shard.ledger.stats());
 }
 
-/// Sends 40 payments each millisecond for eight retry windows, to a shard with a tenth more memory than
+/// Sends 56 payments each millisecond for eight retry windows, to a shard with a tenth more memory than
 /// they need. `early` gives the lead of one more ID in each millisecond. None may be refused or forgotten.
 fn carry_load_beside(early: impl Fn(u64) -> Option<u64>) {
     let settings = Settings { id_memory: 1 << 20, retry_window_millis: 500, ..Settings::default() };
@@ -141,7 +141,7 @@ fn carry_load_beside(early: impl Fn(u64) -> Option<u64>) {
             answers.push(shard.ask(&ask));
             early_asks.push(ask);
         }
-        let asks: Vec<Ask> = (0..40).map(|_| Ask::new(Kind::CREDIT, 1, shard.new_id(), 1)).collect();
+        let asks: Vec<Ask> = (0..56).map(|_| Ask::new(Kind::CREDIT, 1, shard.new_id(), 1)).collect();
         let replies = shard.apply_frames(&[&asks]);
         assert!(replies.iter().all(|reply| reply.outcome == Outcome::OK), "refused after {millis} ms");
     }
@@ -170,7 +170,7 @@ fn ids_that_are_a_little_ahead_are_not_kept_for_a_few_that_are_far_ahead() {
         shard.now_millis += 1_000;
         let lead = |index| if index == 0 { 60_000 } else { 4_000 };
         let id = |index| RequestId::new(shard.now_millis + lead(index), index);
-        let asks: Vec<Ask> = (0..170).map(|index| Ask::new(Kind::CREDIT, 1, id(index), 1)).collect();
+        let asks: Vec<Ask> = (0..240).map(|index| Ask::new(Kind::CREDIT, 1, id(index), 1)).collect();
         let replies = shard.apply_frames(&[&asks]);
         assert!(replies.iter().all(|reply| reply.outcome == Outcome::OK), "refused after {second} s");
     }

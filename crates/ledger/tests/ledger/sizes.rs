@@ -30,7 +30,7 @@ fn plain_authorizations_take_no_more_bytes_than_they_did() {
     assert_eq!(entry.body.len(), 350_005, "the log");
     assert_eq!(results, 100_000, "the results");
     assert_eq!(feed.len(), 197_518 + 16, "the feed, whose block now names its branch");
-    assert_eq!(stats.id_bytes, 2_250_368, "the idempotency table");
+    assert_eq!(stats.id_bytes, 2_174_752, "the idempotency table");
     assert_eq!(stats.account_bytes, 80_000, "the accounts");
-    assert_eq!(shard.parts.values().map(Vec::len).sum::<usize>(), 292_447, "the checkpoint");
+    assert_eq!(shard.parts.values().map(Vec::len).sum::<usize>(), 235_038, "the checkpoint");
 }
