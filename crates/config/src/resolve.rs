@@ -233,6 +233,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         // The files that are kept for reuse may take as much as the log.
         checkpoint_room: file.disk_budget.map_or(u64::MAX, |budget| budget.0.saturating_sub(2 * log_bytes)),
         backlog_bytes: Tuning::default().backlog_bytes,
+        resting_laps: Tuning::default().resting_laps,
         witness_bytes: size_within(
             "witness_bytes",
             file.witness_bytes.unwrap_or(Size(log_bytes + padding.0)),

@@ -18,9 +18,9 @@ use crate::trail::{Notes, Trail};
 use crate::undo::UndoStep;
 use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 
-/// A snapshot takes up to about 12 bytes for an account. With four times that much in commands between two
-/// snapshots, accounts are at most a sixth of what is written. An annex is charged about four times what it writes.
-const INTERVAL_BYTES_PER_ACCOUNT: u64 = 48;
+/// A snapshot takes about 9 bytes for an account. With this much in commands between two snapshots, that comes to 3 bytes for
+/// each, and a restart replays under three for an account. An annex is charged about four times what it writes.
+const INTERVAL_BYTES_PER_ACCOUNT: u64 = 96;
 const SHORTEST_INTERVAL_BYTES: u64 = 32 << 20;
 
 /// That of an answer with no payload, and no position but its own.
@@ -451,6 +451,12 @@ impl Ledger {
         });
         image.digest = digest_with(image.digest, self.snapshot_budgets);
         SnapshotStep::Done(image)
+    }
+
+    /// What the part covers, if it is a page of the idempotency table that is not forgotten.
+    pub fn span_of(&self, key: PartKey) -> Option<crate::PageSpan> {
+        let PartKey::IdempotencyTable(page) = key else { return None };
+        self.state.idempotency_table.pages.span_of(page)
     }
 
     /// Says that a stored part has rotted. The next snapshot to begin will not rely on it.

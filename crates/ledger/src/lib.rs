@@ -37,7 +37,7 @@ mod undo;
 pub use accounts::ACCOUNT_BYTES;
 pub use annex::{CONTROLS_BYTES, HOLD_BYTES, HOLDS_PART_OF_MEMORY};
 pub use builder::{AccountRecord, AnswerRecord, Builder, ControlsRecord, HoldRecord, Start};
-pub use idempotency::Streams;
+pub use idempotency::{PageSpan, Streams, page_from, residue_of};
 pub use image::{Image, Part, PartKey, SnapshotStep};
 pub use ledger::{Ledger, Stats};
 pub use loader::{LoadError, Loader};

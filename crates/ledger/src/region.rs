@@ -138,10 +138,6 @@ impl<T: FromZeros + Clone> Store for Region<T> {
         self.length = self.length.min(length);
         self.grow_to(length);
     }
-
-    fn expect(&mut self, length: usize) {
-        Region::expect(self, length);
-    }
 }
 
 impl<T: FromZeros> Deref for Region<T> {

@@ -162,9 +162,6 @@ pub trait Store: DerefMut<Target = [Self::Cell]> {
 
     /// Drops the cells past `length`, or adds blank ones up to it.
     fn set_length(&mut self, length: usize);
-
-    /// Prepares to grow to `length`.
-    fn expect(&mut self, length: usize);
 }
 
 impl<T: Clone + Default> Store for Vec<T> {
@@ -172,10 +169,6 @@ impl<T: Clone + Default> Store for Vec<T> {
 
     fn set_length(&mut self, length: usize) {
         self.resize(length, T::default());
-    }
-
-    fn expect(&mut self, length: usize) {
-        self.reserve(length.saturating_sub(self.len()));
     }
 }
 
@@ -191,11 +184,6 @@ pub struct Array<S: Store> {
 impl<S: Store> Array<S> {
     pub fn new(store: S) -> Self {
         Self { length: Value::new(store.len()), store, spans: Saved::default(), cells: Saved::default() }
-    }
-
-    /// Prepares to grow to `length`.
-    pub fn expect(&mut self, length: usize) {
-        self.store.expect(length);
     }
 
     /// Makes it at least `length` cells long.
@@ -222,36 +210,6 @@ impl<S: Store> Array<S> {
             cells.push(cell.clone());
         }
         cell
-    }
-
-    /// The spans must not overlap.
-    #[inline]
-    pub fn edit_spans<const N: usize>(&mut self, wanted: [Range<usize>; N]) -> [&mut [S::Cell]; N] {
-        wanted.iter().for_each(|span| self.save(span.clone()));
-        self.store.get_disjoint_mut(wanted).expect("the spans are apart, and within the array")
-    }
-
-    #[inline]
-    pub fn edit_span(&mut self, span: Range<usize>) -> &mut [S::Cell] {
-        self.save(span.clone());
-        &mut self.store[span]
-    }
-
-    /// A span that goes on from the last one only lengthens it, so appending saves each cell once.
-    #[inline]
-    fn save(&mut self, span: Range<usize>) {
-        let (Some(spans), Some(cells)) = (&mut self.spans.newest, &mut self.cells.newest) else { return };
-        let unsaved = match spans.last_mut().filter(|last| (last.start..=last.end).contains(&span.start)) {
-            Some(last) => {
-                let end = last.end.max(span.end);
-                std::mem::replace(&mut last.end, end)..end
-            }
-            None => {
-                spans.push(span.clone());
-                span
-            }
-        };
-        cells.extend_from_slice(&self.store[unsaved]);
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {

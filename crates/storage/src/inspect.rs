@@ -122,13 +122,15 @@ pub fn ledger(path: &Path) -> Result<Result<Ledger, String>, StoreError> {
             settings: published.configuration.settings,
             memory: Memory::default(),
         };
+        let log = survive(LogFile::open(&folder, published.ring))?.ok();
         recovery::load(
             &folder,
-            &Parts::default(),
+            (&Parts::default(), log.as_ref()),
             &terms,
             published.configuration.hash_key,
             &published.checkpoint,
         )
+        .map(|(ledger, _)| ledger)
     }))
 }
 
@@ -165,7 +167,8 @@ impl Report {
     ) -> Result<(), StoreError> {
         let checkpoint = &published.checkpoint;
         if verify == Verify::Everything {
-            Parts::default().read_all(folder, &checkpoint.parts, |loaded| {
+            let log = survive(LogFile::open(folder, published.ring))?.ok();
+            Parts::default().read_all(folder, log.as_ref(), &checkpoint.parts, |loaded| {
                 for part in loaded {
                     self.damage.extend(survive(part)?.err());
                 }

@@ -14,7 +14,7 @@ use crate::{
 
 /// Work for [`Store::run`](crate::Store::run).
 ///
-/// `Recover`, `Clear`, `Install` and `Erase` run alone. `Remove` never overlaps `WritePart` or `StorePart`, nor one
+/// `Recover`, `Clear`, `Install` and `Erase` run alone. `Remove` never overlaps `WritePart`, `WritePage` or `StorePart`, nor one
 /// `Publish`, `AppendFeed`, `ExtendFeed` or `RepairFeed` another of its kind.
 #[derive(Debug)]
 pub enum Job {
@@ -52,6 +52,15 @@ pub enum Job {
     },
     /// Store a part of this replica's own snapshot.
     WritePart(Part),
+    /// The same for a page of the idempotency table, whose file may leave out what the log has.
+    WritePage {
+        /// The page.
+        part: Part,
+        /// Synced entries, with all its requests.
+        read: LogRead,
+    },
+    /// Replace a part's file, if that rests on the log, with one that does not. That part is not removed meanwhile.
+    MakeWhole(PartId),
     /// Atomically and durably make a checkpoint the folder's own.
     Publish {
         /// The checkpoint. Its parts are all present.
@@ -250,6 +259,24 @@ pub enum Done {
         key: PartKey,
         /// Its file.
         id: PartId,
+    },
+    /// Of `WritePage`, unless that ends as `WritePart` does.
+    PageRests {
+        /// The ledger's name for the part.
+        key: PartKey,
+        /// Its file.
+        id: PartId,
+        /// From where the log must be kept for that file's sake.
+        from: LogPosition,
+        /// How much was written.
+        bytes: u64,
+    },
+    /// Of `MakeWhole`.
+    MadeWhole {
+        /// The part.
+        id: PartId,
+        /// False if it could not be read.
+        intact: bool,
     },
     /// Of `Publish`.
     Published,

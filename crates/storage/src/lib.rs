@@ -23,6 +23,7 @@ mod manifest;
 mod parts;
 mod read_ahead;
 mod recovery;
+mod resting;
 mod saved;
 mod spares;
 mod store;

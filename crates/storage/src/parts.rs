@@ -6,9 +6,10 @@ use std::sync::Mutex;
 use crate::buffer::{Buffer, PAGE};
 use crate::error::{ReadError, survive};
 use crate::folder::{Folder, NamedFile, PARTS, SCRATCH};
+use crate::log::LogFile;
 use crate::read_ahead::read_ahead;
 use crate::spares::Spares;
-use crate::{Access, Disk, PartId, StoreError};
+use crate::{Access, Disk, LogPosition, LogRead, PartId, StoreError, resting};
 
 /// How many threads read a whole checkpoint.
 const READERS: usize = 6;
@@ -37,11 +38,22 @@ pub(crate) struct Loaded<'a> {
     parts: &'a Parts,
     buffer: Buffer,
     id: PartId,
+    /// If its file rests on the log: from where, and the part that the two make.
+    rebuilt: Option<(LogPosition, Vec<u8>)>,
 }
 
 impl Loaded<'_> {
     pub fn bytes(&self) -> &[u8] {
-        &self.buffer[..self.id.bytes() as usize]
+        self.rebuilt.as_ref().map_or_else(|| &self.buffer[..self.id.bytes() as usize], |(_, bytes)| bytes)
+    }
+
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        self.rebuilt.take().map_or_else(|| self.bytes().to_vec(), |(_, bytes)| bytes)
+    }
+
+    /// From where its file needs the log, if at all.
+    pub fn rests_from(&self) -> Option<LogPosition> {
+        self.rebuilt.as_ref().map(|(position, _)| *position)
     }
 }
 
@@ -60,7 +72,7 @@ impl Parts {
     }
 
     fn lend(&self, id: PartId) -> Loaded<'_> {
-        Loaded { parts: self, buffer: self.idle.lock().unwrap().pop().unwrap_or_default(), id }
+        Loaded { parts: self, buffer: self.idle.lock().unwrap().pop().unwrap_or_default(), id, rebuilt: None }
     }
 
     /// Replaces any file of that name, which may have rotted. The name is durable only once the directory is
@@ -68,7 +80,52 @@ impl Parts {
     pub fn write<D: Disk>(&self, folder: &Folder<D>, id: PartId, bytes: &[u8]) -> Result<(), StoreError> {
         let buffer = &mut self.lend(id).buffer;
         buffer.fill_from(bytes);
-        let (name, file) = self.scratch_file(folder, file_bytes(id))?;
+        self.write_file(folder, id, buffer, file_bytes(id))
+    }
+
+    /// The same for a `page` of the idempotency table whose requests `read` finds in the log. Returns how many bytes it wrote, if the
+    /// file rests on those. It does not unless that halves it.
+    pub fn write_page<D: Disk>(
+        &self,
+        folder: &Folder<D>,
+        id: PartId,
+        page: &[u8],
+        read: &LogRead,
+    ) -> Result<Option<u64>, StoreError> {
+        let residue = ledger::residue_of(page);
+        if residue.len() > (page.len() / 2).max(PAGE / 2) {
+            return self.write(folder, id, page).map(|()| None);
+        }
+        let buffer = &mut self.lend(id).buffer;
+        let length = resting::encode(id, read, &residue, buffer);
+        self.write_file(folder, id, buffer, length).map(|()| Some(residue.len() as u64))
+    }
+
+    /// Durably frees these parts from the log.
+    pub fn make_whole<D: Disk>(
+        &self,
+        folder: &Folder<D>,
+        log: &LogFile<D::File>,
+        ids: &[PartId],
+    ) -> Result<(), ReadError> {
+        for &id in ids {
+            let part = self.read(folder, Some(log), id)?;
+            if part.rests_from().is_some() {
+                self.write(folder, id, part.bytes())?;
+            }
+        }
+        Ok(folder.sync_directory(PARTS)?)
+    }
+
+    fn write_file<D: Disk>(
+        &self,
+        folder: &Folder<D>,
+        id: PartId,
+        buffer: &Buffer,
+        length: u64,
+    ) -> Result<(), StoreError> {
+        assert!(length <= file_bytes(id), "no file is longer than its whole part");
+        let (name, file) = self.scratch_file(folder, length)?;
         let turn = self.turn.lock().unwrap();
         file.write_whole(buffer)?;
         drop(turn);
@@ -93,16 +150,27 @@ impl Parts {
         folder.create(&name, bytes, Access::Direct).map(|file| (name, file))
     }
 
-    pub fn read<D: Disk>(&self, folder: &Folder<D>, id: PartId) -> Result<Loaded<'_>, ReadError> {
-        let mut loaded = self.lend(id);
-        let file = folder.open_sized(&file_name(id), file_bytes(id))?;
-        loaded.buffer.resize(id.bytes() as usize);
+    /// Without the `log`, a part that rests on it counts as damaged.
+    pub fn read<D: Disk>(
+        &self,
+        folder: &Folder<D>,
+        log: Option<&LogFile<D::File>>,
+        id: PartId,
+    ) -> Result<Loaded<'_>, ReadError> {
+        let (mut loaded, name) = (self.lend(id), file_name(id));
         let turn = self.turn.lock().unwrap();
-        file.read_at(0, &mut loaded.buffer)?;
+        let length = folder.read(&name, Access::Direct, file_bytes(id), &mut loaded.buffer)?;
         drop(turn);
-        if PartId::of(loaded.bytes()) != id {
-            return Err(ReadError::Damage(format!("{} is corrupt", file.path)));
+        if length as u64 == file_bytes(id) && PartId::of(loaded.bytes()) == id {
+            return Ok(loaded);
         }
+        let damage = |what| ReadError::Damage(format!("{} {what}", folder.describe(&name)));
+        let (read, residue) = resting::decode(&loaded.buffer).ok_or_else(|| damage("is corrupt"))?;
+        let entries = log.ok_or_else(|| damage("rests on a log that is gone"))?.read_entries(&read)?;
+        let page = ledger::page_from(residue, &entries, id.bytes() as usize).ok();
+        let page =
+            page.filter(|page| PartId::of(page) == id).ok_or_else(|| damage("does not go with the log"))?;
+        loaded.rebuilt = Some((read.start(), page));
         Ok(loaded)
     }
 
@@ -110,20 +178,22 @@ impl Parts {
     pub fn read_all<'a, D: Disk, R>(
         &'a self,
         folder: &Folder<D>,
+        log: Option<&LogFile<D::File>>,
         ids: &[PartId],
         consume: impl FnOnce(&mut dyn Iterator<Item = Result<Loaded<'a>, ReadError>>) -> R,
     ) -> R {
-        let share = |first| ids.iter().skip(first).step_by(READERS).map(|id| self.read(folder, *id));
+        let share = |first| ids.iter().skip(first).step_by(READERS).map(|id| self.read(folder, log, *id));
         read_ahead(folder.allows_threads(), (0..READERS.min(ids.len())).map(share).collect(), consume)
     }
 
     /// Removes a part, if it is there. Its file may stay as a spare.
     pub fn remove<D: Disk>(&self, folder: &Folder<D>, id: PartId) -> Result<(), StoreError> {
+        let length = survive(folder.open(&file_name(id), Access::Direct).and_then(|file| file.bytes()))?;
         let mut spares = self.spares.lock().unwrap();
-        if !spares.has_space_for(file_bytes(id)) {
+        let Some(length) = length.ok().filter(|&length| spares.has_space_for(length)) else {
             return folder.remove(&file_name(id));
-        }
-        let spare = spares.fresh(file_bytes(id));
+        };
+        let spare = spares.fresh(length);
         if folder.rename_if_present(&file_name(id), &spare.name())? {
             spares.add(spare);
         }

@@ -14,7 +14,7 @@ use crate::log::{Batches, LogFile, Replay, Stored, examine_end};
 use crate::manifest::Published;
 use crate::parts::Parts;
 use crate::read_ahead::read_ahead;
-use crate::{Checkpoint, Disk, DiskFile, Log, LogPosition, Remake, Saved};
+use crate::{Checkpoint, Disk, DiskFile, Log, LogPosition, PartId, Remake, Saved};
 
 /// What a data folder turned out to contain.
 #[derive(Debug)]
@@ -57,6 +57,9 @@ pub struct Stretch {
     pub on_every_replica: Option<Point>,
 }
 
+/// Parts whose files rest on the log, each with the position from which it needs that.
+pub type Resting = Vec<(LogPosition, PartId)>;
+
 /// The state in an intact folder. All of it is durable.
 pub struct Recovered {
     /// With every entry applied that the log marks as committed.
@@ -75,6 +78,8 @@ pub struct Recovered {
     pub born_in: Epoch,
     /// What it has of the earlier states that it keeps for gaps in its feed.
     pub remake: Vec<Remake>,
+    /// The checkpoint's parts that rest on the log.
+    pub resting: Resting,
 }
 
 impl fmt::Debug for Recovered {
@@ -106,17 +111,20 @@ pub(crate) struct LedgerTerms {
 
 pub(crate) fn load<D: Disk>(
     folder: &Folder<D>,
-    parts: &Parts,
+    (parts, log): (&Parts, Option<&LogFile<D::File>>),
     terms: &LedgerTerms,
     hash_key: HashKey,
     checkpoint: &Checkpoint,
-) -> Result<Ledger, ReadError> {
+) -> Result<(Ledger, Resting), ReadError> {
     let mut loader = Loader::new(terms.shard, &terms.settings, hash_key, &terms.memory, &checkpoint.image)?;
-    parts.read_all(folder, &checkpoint.parts, |loaded| {
-        for (key, part) in checkpoint.image.parts.iter().zip(loaded) {
-            loader.add(*key, part?.bytes())?;
+    parts.read_all(folder, log, &checkpoint.parts, |loaded| {
+        let mut resting = Vec::new();
+        for ((key, &id), part) in checkpoint.image.parts.iter().zip(&checkpoint.parts).zip(loaded) {
+            let part = part?;
+            resting.extend(part.rests_from().map(|position| (position, id)));
+            loader.add(*key, part.bytes())?;
         }
-        Ok(loader.finish()?)
+        Ok((loader.finish()?, resting))
     })
 }
 

@@ -87,6 +87,8 @@ pub struct Tuning {
     pub checkpoint_room: u64,
     /// The most of that which a member spends on entries that it keeps outside its log for joiners.
     pub backlog_bytes: u64,
+    /// A page of IDs rests on the log if it is likely to be gone within so many laps. More than one saves nothing, and is for tests.
+    pub resting_laps: u32,
     /// The size of a witness's log for one shard. It should last for `replace_after` and a copy, at the peak.
     pub witness_bytes: u64,
     /// When a replica has been away for this long, a spare begins to replace it. Its disk counts until that is done.
@@ -150,6 +152,7 @@ impl Default for Tuning {
             log_bytes: 256 * MIB,
             checkpoint_room: u64::MAX,
             backlog_bytes: u64::MAX,
+            resting_laps: 1,
             witness_bytes: 256 * MIB,
             replace_after_millis: 60_000,
             give_up_silent_replicas: false,

@@ -365,6 +365,7 @@ fn tuning(rng: &mut RandomSource, profile: Profile, grid: Grid, slot: Duration) 
         shards_per_slot: Tuning::default().shards_per_slot,
         log_bytes: rng.spread(least_log..=least_log.max(2 * MIB)).next_multiple_of(4 * KIB),
         backlog_bytes: [0, 256 * KIB, u64::MAX, u64::MAX][part_bytes as usize % 4],
+        resting_laps: [1, u32::MAX, u32::MAX][part_bytes as usize % 3],
         part_bytes: part_bytes as u32,
         checkpoint_bytes_per_s: rate(rng),
         copy_bytes_per_s: rate(rng),

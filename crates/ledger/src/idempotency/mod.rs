@@ -15,6 +15,7 @@ mod chains;
 mod late;
 mod page;
 mod pages;
+mod residue;
 mod room;
 mod stored_response;
 mod streams;
@@ -26,7 +27,9 @@ use types::{HashKey, Kind, Malformed, Outcome, Settings};
 
 pub use buckets::RequestKey;
 use buckets::{Buckets, Vacancy};
+pub use pages::PageSpan;
 use pages::Pages;
+pub use residue::{page_from, residue_of};
 use room::Gauge;
 pub use stored_response::{Detail, Framed, Origin, StoredEvent, StoredResponse};
 use streams::Stream;

@@ -3,7 +3,9 @@
 //! The index names only the *block* of the page in which a stored response begins, which takes fewer bits than its offset. The first
 //! in each block has its place in the log, so that reading can begin there.
 
-use types::{Malformed, Reader};
+use std::ops::RangeInclusive;
+
+use types::{Malformed, Reader, Slot};
 
 use super::stored_response::{Framed, Origin, StoredResponse};
 use super::streams::Stream;
@@ -28,6 +30,11 @@ impl PageWriter {
         page[0] = stream.0;
         origin.encode(&mut page[1..HEADER_BYTES]);
         Self { origin, length: HEADER_BYTES, ..Self::default() }
+    }
+
+    /// The slots of its first stored response and of its last.
+    pub fn slots(&self) -> RangeInclusive<Slot> {
+        Slot(self.origin.slot)..=self.next.slot
     }
 
     /// Whether the next stored response is the first of its block.

@@ -27,6 +27,15 @@ const URGENT_PAGES: usize = 4;
 /// How far ahead of the newest stored response its page is brought into the cache.
 const PREFETCH_LINES: usize = 16;
 
+/// What a page of the idempotency table covers.
+#[derive(Clone, Debug)]
+pub struct PageSpan {
+    /// The slots of its first request, and of its last so far.
+    pub slots: std::ops::RangeInclusive<types::Slot>,
+    /// How much it has of all that the table can have, from 0 to 1. It is forgotten once the rest has come.
+    pub share_of_table: f64,
+}
+
 /// Where a stored response begins: the number of a block in the pool.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Block(pub u32);
@@ -295,6 +304,12 @@ impl Pages {
     pub fn sum(&self) -> Sum {
         let digest = |(&number, &place): (&u64, &usize)| Wrapping(digest_of(number, self.page(place)).0);
         self.live.iter().map(digest).sum()
+    }
+
+    /// What was decided in a live page.
+    pub fn span_of(&self, number: u64) -> Option<PageSpan> {
+        let writer = self.pages[*self.live.get(&number)?].writer;
+        Some(PageSpan { slots: writer.slots(), share_of_table: writer.length as f64 / self.budget() as f64 })
     }
 
     /// Makes the snapshot that is about to begin write a page again.

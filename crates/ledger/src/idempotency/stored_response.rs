@@ -61,6 +61,12 @@ impl Framed {
         Self { index: self.index.wrapping_add(1), ..self }
     }
 
+    /// Whether `other` is this command, or a later one of its frame.
+    #[inline(always)]
+    pub(super) fn leads_to(self, other: Self) -> bool {
+        (self.slot, self.sequencer) == (other.slot, other.sequencer) && self.index <= other.index
+    }
+
     /// `out` must have 17 bytes. Returns how many count.
     #[inline]
     pub(super) fn encode(self, origin: Origin, out: &mut [u8]) -> usize {
@@ -196,7 +202,7 @@ impl Detail {
 /// What a page's stored responses count from. It is in the page's header: `slot u64 | millis u64`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Origin {
-    slot: u64,
+    pub(super) slot: u64,
     millis: u64,
 }
 

@@ -16,15 +16,6 @@ fn outcomes(asks: &[Ask]) -> [Vec<Outcome>; 2] {
     })
 }
 
-fn only_the_known_key_overflows(asks: &[Ask]) {
-    let all_ok = outcomes(asks).map(|outcomes| outcomes.iter().all(|&outcome| outcome == Outcome::OK));
-    assert_eq!(all_ok, [true, false]);
-}
-
-fn collides<const N: usize>(key: [u64; N]) -> bool {
-    HashKey::NONE.hash_words(HashUse::Table, key).leading_zeros() >= 10
-}
-
 #[test]
 fn request_ids_that_collide_even_under_the_secret_key_are_each_decided_once() {
     let ids = (0..).map(|number| RequestId::new(START_MILLIS, number));

@@ -13,6 +13,7 @@ mod naive_reversals;
 mod outcomes;
 mod purchases;
 mod resharding;
+mod residues;
 mod sizes;
 mod snapshots;
 mod stopping;

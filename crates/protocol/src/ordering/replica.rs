@@ -40,12 +40,12 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(cx: &Context, recovered: Recovered) -> Self {
-        let Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in, remake } =
+        let Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in, remake, resting } =
             recovered;
         let applied = Mark { epoch: ledger.applied_epoch(), point: ledger.applied() };
         Self {
             log: ShardLog::new(cx, log, applied, tail, configuration.epoch),
-            checkpoints: Checkpoints::new(checkpoint, replay_from, born_in),
+            checkpoints: Checkpoints::new(checkpoint, replay_from, born_in, resting),
             feed: Feed::new(cx, &ledger, remake),
             ledger,
         }
@@ -144,7 +144,7 @@ impl Replica {
     /// Takes one step of the checkpoint under way. Returns whether another could follow at once.
     pub fn step_checkpoint(&mut self, cx: &mut Context, configuration: &Configuration) -> bool {
         let fed = self.feed.as_ref().map_or(Slot::NEVER, Feed::written);
-        self.checkpoints.work(cx, &mut self.ledger, configuration, fed)
+        self.checkpoints.work(cx, (&mut self.ledger, &self.log.file), configuration, fed)
     }
 
     /// Rule 9: drops and undoes what lies past the configuration's cuts, and commits what lies within them.
@@ -170,7 +170,11 @@ impl Replica {
             "speculative entries are still in the log"
         );
         let own = self.checkpoints.replay_from();
-        let is_making_space = self.checkpoints.is_under_way() || Feed::is_backed_up(&self.ledger);
+        let resting = self.checkpoints.resting();
+        self.log.file.rest_from(resting.oldest());
+        let is_making_space = self.checkpoints.is_under_way()
+            || resting.being_made_whole().len() > 0
+            || Feed::is_backed_up(&self.ledger);
         self.log.write(cx, pinned.map_or(own, |pinned| pinned.min(own)), is_making_space);
     }
 
@@ -215,8 +219,9 @@ impl Replica {
             let excess = (fullness - THROTTLE_FROM) / (0.9 - THROTTLE_FROM);
             (excess.clamp(0.0, 1.0) * f64::from(MAX_THROTTLE)) as u8
         };
+        let own = self.log.file.share_after(self.checkpoints.replay_from());
         Throttle {
-            for_members: at(self.log.file.share_after(self.checkpoints.replay_from())),
+            for_members: at(own.max(self.checkpoints.resting().pressure(&self.log.file))),
             for_joiners: at(self.log.file.fullness()),
         }
     }

@@ -10,11 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ledger::{Image, Ledger, PartKey, SnapshotStep};
+use ledger::{Image, Ledger, Part, PartKey, SnapshotStep};
 use storage::{Checkpoint, Done, Job, Log, LogPosition, LogScrub, PartId};
 use types::planted::Bug;
 use types::{Configuration, Epoch, Point, Slot};
 
+use super::resting::RestingParts;
 use crate::context::{Context, Pace};
 use crate::{CheckpointStatus, Event};
 
@@ -30,6 +31,7 @@ pub const SCRUB_READER: u64 = u64::MAX;
 
 /// A checkpoint whose parts are being written.
 struct Draft {
+    slot: Slot,
     replay_from: LogPosition,
     written: BTreeMap<PartKey, PartId>,
     in_flight: usize,
@@ -64,6 +66,8 @@ pub struct Checkpoints {
     stage: Stage,
     /// Corruption was found, so the next checkpoint must not wait until it is due.
     is_wanted: bool,
+    /// Whether the latest one began for that reason.
+    is_repairing: bool,
     /// One was to begin while the ledger was within an entry or checkpoints were suspended, and begins at the end of an entry.
     is_put_off: bool,
     /// Only corruption or a log that is half full may begin one.
@@ -76,6 +80,7 @@ pub struct Checkpoints {
     written_bytes: u64,
     garbage_bytes: u64,
     is_removing: bool,
+    resting: RestingParts,
     /// Whether the log is so full that the checkpoint must go on even while entries wait.
     is_hurried: bool,
     steps_left: u32,
@@ -94,13 +99,19 @@ struct Scrub {
 }
 
 impl Checkpoints {
-    pub fn new(published: Arc<Checkpoint>, replay_from: LogPosition, born_in: Epoch) -> Self {
+    pub fn new(
+        published: Arc<Checkpoint>,
+        replay_from: LogPosition,
+        born_in: Epoch,
+        resting: Vec<(LogPosition, PartId)>,
+    ) -> Self {
         Self {
             published,
             replay_from,
             born_in,
             stage: Stage::Idle,
             is_wanted: false,
+            is_repairing: false,
             is_put_off: false,
             is_suspended: false,
             garbage: BTreeSet::new(),
@@ -108,6 +119,7 @@ impl Checkpoints {
             written_bytes: 0,
             garbage_bytes: 0,
             is_removing: false,
+            resting: RestingParts::new(resting),
             is_hurried: false,
             steps_left: 0,
             pace: Pace::default(),
@@ -121,6 +133,10 @@ impl Checkpoints {
 
     pub fn replay_from(&self) -> LogPosition {
         self.replay_from
+    }
+
+    pub fn resting(&self) -> &RestingParts {
+        &self.resting
     }
 
     /// The epoch in which this disk was last filled from nothing.
@@ -171,9 +187,14 @@ impl Checkpoints {
         if matches!(self.stage, Stage::Idle) && !self.is_put_off {
             ledger.begin_snapshot(cx.config.tuning.part_bytes as usize);
             let replay_from = self.next_replay_from(ledger, log);
-            self.stage =
-                Stage::Writing(Draft { replay_from, written: BTreeMap::new(), in_flight: 0, image: None });
-            self.is_wanted = false;
+            self.stage = Stage::Writing(Draft {
+                slot: ledger.applied().slot,
+                replay_from,
+                written: BTreeMap::new(),
+                in_flight: 0,
+                image: None,
+            });
+            self.is_repairing = std::mem::take(&mut self.is_wanted);
             // It waits for a tick, which clears up behind the last one even if they follow without a gap.
             self.steps_left = 0;
         }
@@ -195,6 +216,7 @@ impl Checkpoints {
         self.is_hurried = fullness > CHECKPOINT_FROM;
         self.steps_left = if self.is_hurried { HURRIED_STEPS_PER_SLOT } else { STEPS_PER_SLOT };
         self.scrub(cx, log);
+        self.resting.make_way(cx, log);
         match &self.stage {
             Stage::Idle => self.remove_garbage(cx, pinned),
             Stage::Writing(draft) if draft.is_blank() && !Bug::NoCleanupBetweenCheckpoints.is_planted() => {
@@ -221,7 +243,9 @@ impl Checkpoints {
         let is_needed = self.published.parts.iter().any(|id| self.garbage.contains(id));
         assert!(!is_needed, "no part of the published checkpoint is ever removed");
         self.is_removing = true;
-        cx.run(Job::Remove(std::mem::take(&mut self.garbage).into_iter().collect()));
+        let busy = self.resting.being_made_whole().filter(|id| self.garbage.remove(id)).collect();
+        self.resting.forget(&self.garbage);
+        cx.run(Job::Remove(std::mem::replace(&mut self.garbage, busy).into_iter().collect()));
     }
 
     /// Takes one step of the checkpoint under way. Returns whether another could follow at once.
@@ -230,7 +254,7 @@ impl Checkpoints {
     pub fn work(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        (ledger, log): (&mut Ledger, &Log),
         configuration: &Configuration,
         fed: Slot,
     ) -> bool {
@@ -263,10 +287,23 @@ impl Checkpoints {
             SnapshotStep::Part(part) => {
                 self.pace.spend(cx.awake, part.bytes.len() as u64, cx.config.tuning.checkpoint_bytes_per_s);
                 draft.in_flight += 1;
-                cx.run(Job::WritePart(part));
+                let slot = draft.slot;
+                cx.run(self.job_to_write(cx, (ledger, log), slot, part));
             }
         }
         true
+    }
+
+    /// A page may rest on the log only if it is newer than the published checkpoint. This replica has then applied all its requests
+    /// from this log, and it replaces no file that has rotted. A checkpoint that is to leave corruption behind rests on nothing.
+    fn job_to_write(&self, cx: &Context, (ledger, log): (&Ledger, &Log), slot: Slot, part: Part) -> Job {
+        let is_new = self.published.image.parts.binary_search(&part.key).is_err();
+        let page = ledger.span_of(part.key).filter(|_| is_new && !self.is_wanted && !self.is_repairing);
+        match page.and_then(|page| RestingParts::plan(cx, log, page, slot, log.bytes_after(self.replay_from)))
+        {
+            Some(read) => Job::WritePage { part, read },
+            None => Job::WritePart(part),
+        }
     }
 
     /// Writes the manifest again, to put `configuration` on the disk, unless a checkpoint is under way.
@@ -315,11 +352,18 @@ impl Checkpoints {
 
     pub fn handle_disk(&mut self, cx: &mut Context, ledger: &mut Ledger, done: Done) {
         match (done, &mut self.stage) {
-            (Done::PartWritten { key, id }, Stage::Writing(draft)) => {
-                draft.in_flight -= 1;
-                draft.written.insert(key, id);
-                self.garbage.insert(id);
-                cx.counters.checkpoint_bytes += id.bytes();
+            (Done::PartWritten { key, id }, _) => self.handle_written(cx, key, id, id.bytes()),
+            (Done::PageRests { key, id, from, bytes }, _) => {
+                self.resting.add(from, id);
+                self.handle_written(cx, key, id, bytes);
+            }
+            (Done::MadeWhole { id, intact }, _) => {
+                self.resting.handle_made_whole(id);
+                if intact {
+                    cx.counters.checkpoint_bytes += id.bytes();
+                } else {
+                    self.handle_corrupt_part(cx, ledger, id);
+                }
             }
             (Done::Published, Stage::Publishing { .. }) => self.handle_published(cx),
             (Done::Removed, _) => self.is_removing = false,
@@ -339,6 +383,14 @@ impl Checkpoints {
             (Done::ManifestScrubbed { intact }, _) => self.handle_scrubbed(cx, intact, "the manifest"),
             (done, _) => unreachable!("no job of a replica ends in {done:?} at this stage"),
         }
+    }
+
+    fn handle_written(&mut self, cx: &mut Context, key: PartKey, id: PartId, bytes: u64) {
+        let Stage::Writing(draft) = &mut self.stage else { unreachable!("only a draft's parts are written") };
+        draft.in_flight -= 1;
+        draft.written.insert(key, id);
+        self.garbage.insert(id);
+        cx.counters.checkpoint_bytes += bytes;
     }
 
     fn handle_published(&mut self, cx: &mut Context) {

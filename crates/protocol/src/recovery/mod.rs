@@ -3,3 +3,4 @@
 pub(crate) mod backup_source;
 pub(crate) mod checkpoints;
 pub(crate) mod join;
+mod resting;

@@ -14,7 +14,7 @@ mod replay;
 mod ring;
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use types::{Configuration, Entry, Epoch, Point, Slot};
@@ -60,6 +60,8 @@ pub struct Log {
     synced: Point,
     committed: Slot,
     kept_from: LogPosition,
+    /// From where parts rest on it. That is protected too, but does not make it full, as they can do without.
+    rested_on: Option<LogPosition>,
     scrubbed_to: LogPosition,
     /// Whether a batch with entries may be the last one.
     ends_with_entries: bool,
@@ -96,6 +98,11 @@ impl LogRead {
     /// The same read without the entries after `slot`, unless that leaves none.
     pub fn up_to(self, slot: Slot) -> Option<Self> {
         Some(Self { through: self.through.min(slot), ..self }).filter(|it| it.after < it.through)
+    }
+
+    /// Where it begins.
+    pub fn start(&self) -> LogPosition {
+        self.batches.start
     }
 
     /// How much of the ring it covers.
@@ -140,6 +147,7 @@ impl Log {
             synced: end,
             committed,
             kept_from: live.start,
+            rested_on: None,
             scrubbed_to: live.start,
             ends_with_entries: false,
             stamped_to: live.end,
@@ -364,7 +372,22 @@ impl Log {
     }
 
     fn free_bytes(&self) -> u64 {
-        self.ring.bytes() - self.bytes_after(self.kept_from)
+        self.room_before(self.rested_on.map_or(self.kept_from, |it| it.min(self.kept_from)))
+    }
+
+    /// The size of its ring.
+    pub fn capacity(&self) -> u64 {
+        self.ring.bytes()
+    }
+
+    /// How much more it can take without overwriting `position`.
+    pub fn room_before(&self, position: LogPosition) -> u64 {
+        self.ring.bytes() - self.bytes_after(position)
+    }
+
+    /// Protects everything from `position` on too, for the parts that rest on it.
+    pub fn rest_from(&mut self, position: Option<LogPosition>) {
+        self.rested_on = position;
     }
 
     /// How much of the ring has been taken since `position`.
@@ -409,6 +432,20 @@ impl Log {
         };
         let last = spans.take_while(fits).last().unwrap_or(first);
         Some(LogRead { batches: start..last.place.end, after, through: last.last_slot, max_bytes })
+    }
+
+    /// Plans to read the entries of these `slots`, of which the last has a committed one. `None` unless all are here and synced.
+    pub fn plan_read_of(&self, slots: RangeInclusive<Slot>) -> Option<LogRead> {
+        let before = |slot: &Slot| slot.0.checked_sub(1).map(Slot);
+        let [first, last] = [slots.start(), slots.end()].map(|slot| self.index.after(before(slot)?)?.next());
+        let (batches, after, through) =
+            (first?.place.start..last?.place.end, before(slots.start())?, *slots.end());
+        (!slots.is_empty() && batches.end <= self.synced_head).then_some(LogRead {
+            batches,
+            after,
+            through,
+            max_bytes: usize::MAX,
+        })
     }
 
     /// The last slot of each read in a row from `after`, for as long as no further append can change it.

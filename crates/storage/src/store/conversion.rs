@@ -118,7 +118,7 @@ impl<D: Disk> Conversion<D> {
         Record { checkpoint, configuration }: &Record,
     ) -> Result<Result<(), String>, StoreError> {
         let Store { folder, parts, terms, .. } = &self.0;
-        survive(recovery::load(folder, parts, terms, configuration.hash_key, checkpoint).map(drop))
+        survive(recovery::load(folder, (parts, None), terms, configuration.hash_key, checkpoint).map(drop))
     }
 
     /// Ends the preparation, once the feed is whole and every part is stored.
@@ -138,9 +138,9 @@ impl<D: Disk> Conversion<D> {
         let Store { folder, parts, .. } = &self.0;
         others.clone().try_for_each(|other| self.add_feed_of(other))?;
         for &id in &record.checkpoint.parts {
-            let Err(damage) = survive(parts.read(folder, id))? else { continue };
+            let Err(damage) = survive(parts.read(folder, None, id))? else { continue };
             let mut copies =
-                others.clone().map(|other| parts.read(&Folder::new(FileDisk::read_only(other)), id));
+                others.clone().map(|other| parts.read(&Folder::new(FileDisk::read_only(other)), None, id));
             let Some(copy) = copies.find_map(Result::ok) else { return Ok(Err(damage)) };
             self.write_part(id, copy.bytes())?;
         }

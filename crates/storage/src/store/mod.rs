@@ -153,6 +153,16 @@ impl<D: Disk> Store<D> {
                 parts.write(folder, id, &part.bytes)?;
                 Done::PartWritten { key: part.key, id }
             }
+            Job::WritePage { part, read } => {
+                let (key, id) = (part.key, PartId::of(&part.bytes));
+                match parts.write_page(folder, id, &part.bytes, &read)? {
+                    Some(bytes) => Done::PageRests { key, id, from: read.start(), bytes },
+                    None => Done::PartWritten { key, id },
+                }
+            }
+            Job::MakeWhole(id) => {
+                Done::MadeWhole { id, intact: survive(parts.make_whole(folder, &self.log(), &[id]))?.is_ok() }
+            }
             Job::Publish { checkpoint, replay_from, configuration, born_in, on_every_replica } => {
                 // The log may begin behind a batch that is still in flight, and that a power cut would leave unwritten.
                 self.stamp_log(replay_from)?;
@@ -171,8 +181,9 @@ impl<D: Disk> Store<D> {
                 Done::Removed
             }
             Job::ReadPart { reader, id } => {
-                let part = survive(parts.read(folder, id))?.ok();
-                Done::PartRead { reader, id, bytes: part.map(|part| Bytes::copy_from_slice(part.bytes())) }
+                let log = self.log.lock().unwrap().clone();
+                let part = survive(parts.read(folder, log.as_deref(), id))?.ok();
+                Done::PartRead { reader, id, bytes: part.map(|part| Bytes::from(part.into_bytes())) }
             }
             Job::ReadLog { reader, read } => {
                 Done::LogRead { reader, entries: survive(self.log().read_entries(&read))?.ok() }
@@ -287,6 +298,11 @@ impl<D: Disk> Store<D> {
         let Some(published) = Manifest::read(&self.folder)?.and_then(|it| it.published) else {
             return Ok(true);
         };
+        // The old state outlasts the log.
+        match self.parts.make_whole(&self.folder, &self.log(), &published.checkpoint.parts) {
+            Err(ReadError::Fatal(StoreError::Full { .. })) => return Ok(false),
+            made => made?,
+        }
         self.feed().keep_for_remake(&self.folder, (&published, &self.log()), slots, allowance)
     }
 
@@ -310,7 +326,7 @@ impl<D: Disk> Store<D> {
         self.mark_blank()?;
         self.folder.remove(LOG)?;
         let mut present = Vec::new();
-        self.parts.read_all(&self.folder, keep, |loaded| {
+        self.parts.read_all(&self.folder, None, keep, |loaded| {
             for (id, part) in keep.iter().zip(loaded) {
                 present.extend(survive(part)?.is_ok().then_some(id));
             }
@@ -431,8 +447,13 @@ impl<D: Disk> Store<D> {
             feed.begin(&self.folder, checkpoint.image.applied.slot, &configuration.ended)?;
             remake = feed.resume_remake(&self.folder, &self.terms, &checkpoint.parts)?;
         }
-        let mut ledger =
-            recovery::load(&self.folder, &self.parts, &self.terms, configuration.hash_key, &checkpoint)?;
+        let (mut ledger, resting) = recovery::load(
+            &self.folder,
+            (&self.parts, Some(&file)),
+            &self.terms,
+            configuration.hash_key,
+            &checkpoint,
+        )?;
         if self.feed.is_some() {
             ledger.leave_trails();
         }
@@ -455,13 +476,14 @@ impl<D: Disk> Store<D> {
             },
         );
         fed?;
-        let Replayed { log, tail, torn } = replayed?;
+        let Replayed { mut log, tail, torn } = replayed?;
+        log.rest_from(resting.iter().map(|(position, _)| *position).min());
         if let Some(feed) = &self.feed {
             feed.append(&self.folder, &ledger.take_trails(usize::MAX))?;
         }
         file.settle(log.head(), torn)?;
         self.parts.keep_only(&self.folder, &checkpoint.parts)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));
-        Ok(Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in, remake })
+        Ok(Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in, remake, resting })
     }
 }

@@ -24,7 +24,7 @@ fn outcome(disk: &MemoryDisk) -> Result<Outcome, String> {
 /// Stops `work` at each of its steps. Either the power fails then, or only the process does and the power
 /// fails after the next recovery, which must change nothing. Returns what was found after the stops, and
 /// after the runs that finished.
-fn stop_at_every_step(
+pub fn stop_at_every_step(
     start: &MemoryDisk,
     work: impl Fn(&MemoryDisk) -> Result<(), StoreError>,
 ) -> (BTreeSet<Outcome>, BTreeSet<Outcome>) {
@@ -71,7 +71,7 @@ fn copy_in(disk: &MemoryDisk, clears: bool) -> Result<Point, StoreError> {
 }
 
 /// A restart whose steps may fail.
-fn restart(disk: &MemoryDisk) -> Result<Rig, StoreError> {
+pub fn restart(disk: &MemoryDisk) -> Result<Rig, StoreError> {
     let store = open(disk.clone(), LOG_BYTES)?;
     Ok(Rig { state: intact(crate::rig::recovery(store.run(Job::Recover)?)), store })
 }

@@ -11,6 +11,7 @@ mod folders;
 mod log;
 mod mending;
 mod model;
+mod resting;
 mod rig;
 mod stretch;
 mod two_in_flight;

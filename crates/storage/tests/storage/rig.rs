@@ -140,10 +140,15 @@ impl<D: Disk> Rig<D> {
     }
 
     pub fn checkpoint(&mut self) -> Result<(), StoreError> {
+        self.checkpoint_with(|_, part| Job::WritePart(part))
+    }
+
+    /// The same with the job that `write` gives for each part.
+    pub fn checkpoint_with(&mut self, write: impl Fn(&Recovered, Part) -> Job) -> Result<(), StoreError> {
         let state = &mut self.state;
         let (checkpoint, parts) = snapshot(&mut state.ledger, &state.checkpoint);
         for part in parts {
-            self.store.run(Job::WritePart(part))?;
+            self.store.run(write(state, part))?;
         }
         let replay_from = state.log.position_after(checkpoint.image.applied.slot).unwrap();
         let (configuration, born_in) = (state.configuration.clone(), state.born_in);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use storage::{Disk, Job, MemoryDisk, Store, StoreError};
+use storage::{Disk, Done, Job, MemoryDisk, Recovery, Store, StoreError};
 use types::{MemberId, NodeId};
 
 use super::host::{Input, Pid};
@@ -60,6 +60,14 @@ impl World {
             || (member.replica.is_witness() && matches!(*job, Job::Publish { .. }));
         match self.store(pid, member).and_then(|store| store.run(*job)) {
             Ok(done) => {
+                match &done {
+                    Done::PageRests { .. } => self.tally.reach(Probe::PageRestedOnLog),
+                    Done::MadeWhole { .. } => self.tally.reach(Probe::PageMadeWhole),
+                    Done::Recovered(Recovery::Intact(found)) if !found.resting.is_empty() => {
+                        self.tally.reach(Probe::RestartedOnRestingPages)
+                    }
+                    _ => {}
+                }
                 if gives_up_data && self.configuration(member.shard).listed().contains(member.replica) {
                     self.check_copies(member.shard)?;
                 }
