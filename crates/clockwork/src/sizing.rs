@@ -55,8 +55,8 @@ pub const ASSUMED_SHARD_RATE: f64 = 10_000.0;
 const FRAMES_OVER_PEAK: f64 = 6.0;
 const LEAST_FRAMED_PER_S: f64 = 125e6;
 
-/// A joiner copies full budgets in this long, which leaves a minute of three to load them and catch up. It goes no
-/// faster, because frames share the link. Any link is taken to have the least rate to spare.
+/// A joiner is taken to copy full budgets in this long, which leaves a minute of three to load them and catch up.
+/// Any link is taken to have the least rate to spare.
 const COPY_TIME: Duration = Duration::from_secs(120);
 const LEAST_COPIED_PER_S: u64 = 64 * MIB;
 
@@ -180,10 +180,6 @@ pub struct Budgets {
 }
 
 impl Budgets {
-    pub fn copy_bytes_per_s(self) -> Size {
-        usual_copy_rate(self.account_memory.0 + self.id_memory.0)
-    }
-
     pub fn overrides(self) -> [Override; 4] {
         [
             Override::new("account_memory", self.account_memory),
@@ -373,6 +369,15 @@ impl Demand {
     }
 }
 
+/// A log that outlasts the IDs in memory, so that their pages can rest on it, if `disk_budget` has the space but would give less.
+pub fn log_for_ids(cluster: &Cluster) -> Option<Override> {
+    const LOG_FOR_ID_MEMORY: f64 = 1.1;
+    let [accounts, ids] = [cluster.budgets.account_memory, cluster.budgets.id_memory].map(Size);
+    let log = whole(ids.0 as f64 * LOG_FOR_ID_MEMORY);
+    let has_space = config::disk_for(accounts, ids, log).0 <= cluster.disk_budget?;
+    (has_space && log.0 > cluster.tuning.log_bytes).then(|| Override::new("log_bytes", log))
+}
+
 fn most_shards(replicas: u8) -> u16 {
     (Grid::MAX_NODES / usize::from(replicas)).min(Grid::MAX_SHARDS) as u16
 }
@@ -501,7 +506,8 @@ mod tests {
         for copy_bytes_per_s in [None, Some(10 * MIB)] {
             let spread = Spread { copy_bytes_per_s, ..USUAL };
             let budgets = KESTREL.budgets(spread).unwrap();
-            let rate = copy_bytes_per_s.unwrap_or(budgets.copy_bytes_per_s().0);
+            let rate =
+                copy_bytes_per_s.unwrap_or(usual_copy_rate(budgets.account_memory.0 + budgets.id_memory.0).0);
             let seconds = 60 + (budgets.account_memory.0 + budgets.id_memory.0) / rate;
             let logged = seconds as f64 * (KESTREL.busiest_rate(8) * 21.0 + 1_000.0 * 4_096.0);
             assert!(KESTREL.witness_bytes(spread).0 as f64 * 0.85 > logged);

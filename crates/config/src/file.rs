@@ -82,7 +82,7 @@ keys! {
         /// Each node's memory for accounts: allow 80 bytes for each one in a shard, and 16 more than the
         /// size of its profile if it has one.
         account_memory: Size = Size(Settings::default().account_memory),
-        /// Each node's memory for the idempotency table: allow 44 bytes for each request that a shard gets in
+        /// Each node's memory for the idempotency table: allow 32 bytes for each request that a shard gets in
         /// one retry window. An ID from a fast clock stays longer by its lead, and may take several times that
         /// space, but does not keep other IDs from expiring. When it is full, new requests are refused.
         id_memory: Size = Size(Settings::default().id_memory),
@@ -132,8 +132,8 @@ keys! {
         skew_bound_micros: u32 = Tuning::default().skew_bound_micros,
         /// How fast a checkpoint is written.
         checkpoint_bytes_per_s: Size = Size(Tuning::default().checkpoint_bytes_per_s),
-        /// How fast a joiner copies a checkpoint.
-        copy_bytes_per_s: Size = Size(Tuning::default().copy_bytes_per_s),
+        /// A fixed rate at which a joiner copies a checkpoint. Without one it goes as fast as payments allow.
+        copy_bytes_per_s: Option<Size> = None,
         // The feed gives settlement and the archive every change. It is off unless the file sizes it, as it writes 43%
         // more to the disk, which is the bottleneck. In one run each at 3 million requests a second, p99 was 8.0 ms
         // with it and 7.7 ms without. Turn it on wherever anybody reads changes, as `init` and `dev` do. See

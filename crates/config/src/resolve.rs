@@ -246,7 +246,11 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         min_sites: sites::min_sites(file)?,
         part_bytes: size_within("part_bytes", file.testing.part_bytes, 4 * KIB, 16 * MIB)? as u32,
         checkpoint_bytes_per_s: rate("checkpoint_bytes_per_s", file.checkpoint_bytes_per_s)?,
-        copy_bytes_per_s: rate("copy_bytes_per_s", file.copy_bytes_per_s)?,
+        copy_bytes_per_s: rate(
+            "copy_bytes_per_s",
+            file.copy_bytes_per_s.unwrap_or(Size(Tuning::default().copy_bytes_per_s)),
+        )?,
+        is_copy_rate_fixed: file.copy_bytes_per_s.is_some(),
         copy_streams: Tuning::default().copy_streams,
         scrub_bytes_per_s: rate("scrub_bytes_per_s", file.testing.scrub_bytes_per_s)?,
         feed_bytes: match file.feed_bytes {
@@ -274,8 +278,8 @@ fn give_up_silent_replicas(file: &File) -> Result<bool, Mistake> {
 }
 
 fn settings(file: &File, grid: Grid, log_bytes: u64) -> Result<Settings, Mistake> {
-    let most_between = log_bytes / 4;
-    let checkpoint_every = file.testing.checkpoint_every.unwrap_or(Size(most_between));
+    let most_between = log_bytes / 2;
+    let checkpoint_every = file.testing.checkpoint_every.unwrap_or(Size(log_bytes / 4));
     Ok(Settings {
         shards: grid.shards,
         slot_micros: within("slot_micros", file.slot_micros, 100..=100_000)?,

@@ -148,7 +148,7 @@ fn each_mistake_is_named_with_what_to_do() {
         ("id_memory=lots", "id_memory"),
         ("disk_budget=2 GiB", "well over 2307 MiB"),
         ("frame_bytes=8 MiB", "to 8191 KiB"),
-        ("checkpoint_every=65 MiB", "to 64 MiB"),
+        ("checkpoint_every=129 MiB", "to 128 MiB"),
         ("voters.arbiter1.metrics=127.0.0.1:7010", "arbiter1.metrics and r0s0.frames are both"),
         ("voters.arbiter1.data_dir=arbiter0", "arbiter0 and arbiter1 share a data_dir"),
         ("crash_afer=4", "unknown field `crash_afer`"),

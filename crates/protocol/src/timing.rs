@@ -38,6 +38,10 @@ pub struct Timing {
     pub stuck_job: Duration,
     /// The longest that a sequencer keeps a request waiting so that a joiner can catch up (500 ms).
     pub delay_for_joiners: Duration,
+    /// A copy slows down when its source's commits take this much longer than they did before.
+    pub late_for_copy: Duration,
+    /// But never so far that it would take longer than this.
+    pub longest_copy: Duration,
     /// After a request has waited that long, the sequencer ignores joiners' throttles for this long (15 s).
     pub ignore_joiners: Duration,
     /// A member that has lacked what it needs to commit for this long says that it does not serve (100 ms). One that lacks
@@ -136,6 +140,8 @@ impl Timing {
             settle,
             hung: slot * tuning.hung_after,
             stuck_job: slot * tuning.hung_after * 5,
+            late_for_copy: slot.max(Duration::from_millis(3)),
+            longest_copy: Duration::from_secs(60),
             delay_for_joiners: slot * 500,
             ignore_joiners: slot * 15_000,
             stall: settle * 2,

@@ -108,6 +108,8 @@ pub struct Tuning {
     pub checkpoint_bytes_per_s: u64,
     /// How fast a joiner copies a checkpoint.
     pub copy_bytes_per_s: u64,
+    /// Whether that holds for a checkpoint too. Otherwise its source serves it as fast as payments allow.
+    pub is_copy_rate_fixed: bool,
     /// How many parts, or ranges of the log, a joiner asks for at once.
     pub copy_streams: u8,
     /// How fast the files are read again in search of corruption.
@@ -161,6 +163,7 @@ impl Default for Tuning {
             part_bytes: 2 * MIB as u32,
             checkpoint_bytes_per_s: 400 * MIB,
             copy_bytes_per_s: 480 * MIB,
+            is_copy_rate_fixed: false,
             copy_streams: 4,
             scrub_bytes_per_s: 8 * MIB,
             feed_bytes: 0,

@@ -5,12 +5,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use config::{Override, Size};
-use types::{Grid, HashKey, NodeId, Tuning};
+use types::{Grid, HashKey, NodeId};
 
 use crate::LocalError;
+use crate::sizes::{Load, Sizes};
 
 const MIB: u64 = 1 << 20;
-const GIB: u64 = 1 << 30;
 
 /// The shape and the settings of a new local cluster. Faults are allowed in it. With no spares, a lone survivor serves.
 #[derive(Clone, Debug)]
@@ -30,9 +30,33 @@ impl Layout {
 
     /// As large as `memory` and the disk under the existing `folder` allow. Memory is touched only as it fills.
     pub fn filling(grid: Grid, memory: u64, folder: &Path) -> Result<Self, LocalError> {
+        Self::fitting(grid, memory, folder, None, None)
+    }
+
+    /// The same for a known `load`, if any. Checkpoints are spaced to suit the log, unless the user's `overrides` are yet to come or
+    /// change that.
+    pub(crate) fn fitting(
+        grid: Grid,
+        memory: u64,
+        folder: &Path,
+        load: Option<Load>,
+        overrides: Option<&[Override]>,
+    ) -> Result<Self, LocalError> {
         let disk = net::host::free_disk(folder).map_err(|error| LocalError::File(folder.into(), error))?;
-        let cores = net::host::usable_cores();
-        Ok(Self::sharing(grid, memory, disk).sharing_cores(cores).set("reserve_disk", true))
+        let leaves = |key| overrides.is_some_and(|all| !all.iter().any(|it| it.sets(key)));
+        let sizes = Sizes::of(
+            grid,
+            memory,
+            disk,
+            load.filter(|_| leaves("id_memory") && leaves("retry_window_millis")),
+        );
+        let layout =
+            Self::sharing(grid, sizes).sharing_cores(net::host::usable_cores()).set("reserve_disk", true);
+        Ok(if leaves("log_bytes") {
+            layout.set("checkpoint_every", Size(sizes.checkpoint_every))
+        } else {
+            layout
+        })
     }
 
     /// For `dev`, with the user's `overrides`: it has the limits of [`filling`](Self::filling) this machine, and a
@@ -42,7 +66,7 @@ impl Layout {
     /// enforced, unless the user has sized the table and can watch it fill as a deployed one does.
     pub fn for_development(grid: Grid, folder: &Path, overrides: &[Override]) -> Result<Self, LocalError> {
         let is_table_sized = overrides.iter().any(|it| it.sets("id_memory"));
-        Ok(Self::filling(grid, net::host::usable_memory(), folder)?
+        Ok(Self::fitting(grid, net::host::usable_memory(), folder, None, Some(overrides))?
             .with_slot_for(net::host::usable_cores())
             .with_feed()
             .set("reserve_disk", false)
@@ -131,22 +155,8 @@ impl Layout {
         self
     }
 
-    fn sharing(grid: Grid, memory: u64, free_disk: u64) -> Self {
-        /// Four million requests a second, for the two minutes of a retry window.
-        const MOST_IDS: u64 = 20 * GIB;
-        const MOST_LOG: u64 = 8 * GIB;
-        const LEAST_LOG: u64 = 16 * MIB;
-        let (replicas, shards) = (u64::from(grid.replicas), u64::from(grid.shards));
-        // A node refuses budgets that leave it less than a quarter of them.
-        let replica_memory = (memory / 100 * 85 / replicas).min(memory / 5 * 4);
-        let ids = (replica_memory / 100 * 45).min(MOST_IDS);
-        // Checkpoints and the load tool's histories need most of the disk.
-        let log = (free_disk / 4 / replicas).min(MOST_LOG);
-        let for_a_node = |bytes: u64| (bytes / shards / MIB).max(1) * MIB;
-        let log = for_a_node(log).max(LEAST_LOG);
-        Self::sized(grid, for_a_node(replica_memory - ids), for_a_node(ids), log)
-            // A replica set's nodes come back together, and here they share one disk.
-            .set("copy_bytes_per_s", Size(for_a_node(Tuning::default().copy_bytes_per_s)))
+    fn sharing(grid: Grid, sizes: Sizes) -> Self {
+        Self::sized(grid, sizes.account_memory, sizes.id_memory, sizes.log_bytes)
     }
 
     /// A node by itself would size its router as if it had the machine to itself, and a network with few packets.
@@ -188,6 +198,8 @@ mod tests {
     use super::*;
     use crate::ports::Ports;
 
+    const GIB: u64 = 1 << 30;
+
     #[test]
     fn every_grid_fits_small_and_large_machines() {
         for (replicas, shards) in [(1, 1), (2, 1), (3, 1), (2, 8), (2, 32)] {
@@ -195,7 +207,9 @@ mod tests {
             let ports = Ports::reserve(grid, 1).unwrap();
             for (memory, disk) in [(GIB, 2 * GIB), (24 * GIB, 20 * GIB), (128 * GIB, 80 * GIB)] {
                 let draft = ports.draft(grid).with(
-                    &Layout::sharing(grid, memory, disk).sharing_cores((memory / GIB) as usize).overrides,
+                    &Layout::sharing(grid, Sizes::of(grid, memory, disk, None))
+                        .sharing_cores((memory / GIB) as usize)
+                        .overrides,
                 );
                 let config::Cluster { settings, tuning, .. } =
                     draft.check(Path::new("cluster.toml")).unwrap();

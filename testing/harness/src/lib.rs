@@ -16,6 +16,7 @@ mod ports;
 #[cfg(feature = "rigs")]
 pub mod rig;
 mod serving;
+mod sizes;
 mod spawner;
 
 use std::io;

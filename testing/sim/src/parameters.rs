@@ -369,6 +369,7 @@ fn tuning(rng: &mut RandomSource, profile: Profile, grid: Grid, slot: Duration) 
         part_bytes: part_bytes as u32,
         checkpoint_bytes_per_s: rate(rng),
         copy_bytes_per_s: rate(rng),
+        is_copy_rate_fixed: !part_bytes.is_multiple_of(5),
         copy_streams: rng.random_range(1..=4),
         scrub_bytes_per_s: part_bytes * rng.spread(30..=500),
         feed_bytes: 0,

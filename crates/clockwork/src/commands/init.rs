@@ -361,11 +361,10 @@ impl Args {
         warnings.extend(demand.lack_of_cores(spread));
         warnings.extend(demand.lack_of_routers(cluster.grid));
         let slot = draft.check(path)?.settings.slot();
-        let flows = [
-            Override::new("frame_bytes", demand.frame_bytes(cluster.grid, slot)),
-            Override::new("copy_bytes_per_s", budgets.copy_bytes_per_s()),
-        ];
-        let draft = draft.with(&budgets.overrides()).with(&flows).with(&self.overrides);
+        let frames = Override::new("frame_bytes", demand.frame_bytes(cluster.grid, slot));
+        let draft = draft.with(&budgets.overrides()).with(&[frames]).with(&self.overrides);
+        let longer_log = crate::sizing::log_for_ids(&draft.check(path)?);
+        let draft = draft.with(longer_log.as_slice()).with(&self.overrides);
         warnings.extend(demand.lack_of_log(&draft.check(path)?));
         warnings.extend(demand.lack_of_witness_log(&draft.check(path)?, spread));
         Ok((draft, warnings))

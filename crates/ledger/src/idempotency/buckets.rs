@@ -418,5 +418,5 @@ impl Buckets {
 
 #[inline(always)]
 fn charge(ids: usize, first_ids: usize) -> usize {
-    ids * ID_BYTES + first_ids * FIRST_ID_BYTES
+    ids.wrapping_mul(ID_BYTES) + first_ids.wrapping_mul(FIRST_ID_BYTES)
 }

@@ -31,6 +31,9 @@ use crate::{
 /// Recovery adds to the feed whenever the trails of what it has replayed take this much.
 const REPLAYED_TRAIL_BYTES: usize = 8 << 20;
 
+/// The most that the files of removed parts take, however long the log is.
+const MOST_SPARE_BYTES: u64 = 8 << 30;
+
 /// One node's data folder. Its methods block, and may be called from several threads at once.
 pub struct Store<D: Disk> {
     folder: Folder<D>,
@@ -88,7 +91,7 @@ impl<D: Disk> Store<D> {
         memory: Memory,
     ) -> Result<Self, StoreError> {
         // What one checkpoint makes obsolete grows with the log between two, so the log's size suits the spares.
-        let parts = Parts::with_spares(tuning.log_bytes);
+        let parts = Parts::with_spares(tuning.log_bytes.min(MOST_SPARE_BYTES));
         parts.clear_scratch(&folder)?;
         let has_feed = tuning.feed_bytes > 0 && !identity.replica.is_witness();
         Ok(Self {

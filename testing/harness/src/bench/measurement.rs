@@ -61,7 +61,8 @@ impl Run {
 
 impl<'a> Measurement<'a> {
     pub fn new(args: &Args, setup: &'a Setup, binary: &Path, interrupt: Arc<AtomicBool>) -> Result<Self> {
-        let layout = Layout::filling(setup.grid, net::host::usable_memory(), &args.parent())?
+        let (memory, load) = (net::host::usable_memory(), Some(setup.load()));
+        let layout = Layout::fitting(setup.grid, memory, &args.parent(), load, Some(&args.overrides))?
             .hashed_with(setup.hash_key())
             .with_feed()
             .set("touch_id_memory", setup.takes_ids_quickly())

@@ -16,6 +16,7 @@ use crate::bench::Args;
 use crate::bench::machine::Machine;
 use crate::bench::scenario::Scenario;
 use crate::bench::units::{Bytes, Count};
+use crate::sizes::Load;
 
 const PEAK_ACCOUNTS: f64 = 80e6;
 const PEAK_GATEWAYS: f64 = 2_000.0;
@@ -26,7 +27,7 @@ const PEAK_MEMORY: f64 = 40e9;
 const PEAK_DISK: f64 = 18e9;
 /// About what the ledger takes for an account without its profile, and for an entry of the idempotency table.
 const ACCOUNT_BYTES: u64 = 96;
-const IDEMPOTENCY_ENTRY_BYTES: u64 = 44;
+const IDEMPOTENCY_ENTRY_BYTES: u64 = types::IdRoom::BYTES_FOR_AN_ID;
 
 /// How long a load may run on past its time, for a replica set that is not back yet.
 pub(crate) const OVERTIME: Duration = Duration::from_secs(180);
@@ -164,6 +165,17 @@ impl Setup {
 
     pub fn requests(&self, overtime: Duration) -> u64 {
         self.traffic(overtime).iter().map(|step| (step.rate * step.duration.as_secs_f64()) as u64).sum()
+    }
+
+    /// What the cluster is sized for.
+    pub fn load(&self) -> Load {
+        let rate = self.steps.iter().map(|step| step.rate).max().unwrap_or_default();
+        Load {
+            rate,
+            accounts: self.accounts,
+            hot_share: self.hot_share,
+            may_copy: self.scenario.takes_a_replica(),
+        }
     }
 
     /// Whether IDs take new memory fast enough to disturb the answers. A lighter run would be disturbed more by

@@ -129,6 +129,7 @@ impl Setup {
             hung_after: self.hung_after,
             copy_streams: self.copy_streams,
             copy_bytes_per_s: self.copy_bytes_per_s.0,
+            is_copy_rate_fixed: true,
             log_bytes: self.log_bytes.0,
             feed_bytes: self.feed_bytes.0,
             part_bytes: self.part_bytes.0 as u32,

@@ -14,6 +14,7 @@ mod followers;
 mod pipeline;
 mod rebuild;
 mod source;
+mod spare_rate;
 
 use std::time::Duration;
 

@@ -305,7 +305,9 @@ impl Rebuild {
                     && self.pace.allows(cx.awake)
                     && let Some(id) = copying.wanted.pop()
                 {
-                    self.pace.spend(cx.awake, id.bytes(), tuning.copy_bytes_per_s);
+                    if tuning.is_copy_rate_fixed {
+                        self.pace.spend(cx.awake, id.bytes(), tuning.copy_bytes_per_s);
+                    }
                     copying.calls.insert(cx.call(source, TransferRequest::Part(id)), (id, cx.awake));
                 }
             }

@@ -1,16 +1,17 @@
 //! Serving joiners from this node's disk, and keeping what they still need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use storage::{Checkpoint, Done, Job, Log, LogPosition};
+use storage::{Checkpoint, Done, Job, Log, LogPosition, PartId};
 use types::planted::Bug;
 use types::{Configuration, Entry, Moment, ReplicaId, ReplicaSet, Slot};
 
 use super::backlog::Backlog;
 use super::followers::Followers;
-use crate::context::Context;
+use super::spare_rate::SpareRate;
+use crate::context::{Context, Pace};
 use crate::membership::peers::Peers;
 use crate::ordering::local_copy::LocalCopy;
 use crate::ordering::replica::{Replica, THROTTLE_FROM};
@@ -76,6 +77,10 @@ pub struct Source {
     free_bytes: Option<u64>,
     /// Replies that wait for their entries to be read. The driver bounds the calls in flight.
     reading: BTreeMap<CallId, (Slot, LogRange)>,
+    /// Calls for parts that wait for their turn, which are bounded likewise.
+    wanted: VecDeque<(CallId, PartId)>,
+    spare_rate: SpareRate,
+    pace: Pace,
 }
 
 impl Source {
@@ -110,6 +115,9 @@ impl Source {
     }
 
     pub fn unpin_all(&mut self, cx: &mut Context) {
+        self.wanted
+            .drain(..)
+            .for_each(|(call, _)| cx.act(Action::Reply { call, reply: TransferReply::NotNow }));
         self.pins.clear();
         self.followers_need = None;
         self.backlog.clear(cx);
@@ -123,6 +131,8 @@ impl Source {
         configuration: &Configuration,
         peers: &Peers,
     ) {
+        self.adjust_rate(cx, &replica.log);
+        self.serve_parts(cx);
         self.unpin_absent(cx, peers);
         self.unpin_for_space(cx, replica, Witnessed::by_members(configuration, peers));
         self.unpin_for_disk(cx, replica);
@@ -132,6 +142,26 @@ impl Source {
         self.followers_need =
             self.followers.need(cx, configuration, (&replica.log.file, &self.backlog)).filter(|_| may_keep);
         self.backlog.tick(cx, replica, self.needs().min(), self.older_bytes(&replica.checkpoints));
+    }
+
+    fn adjust_rate(&mut self, cx: &Context, log: &ShardLog) {
+        let uncommitted = log.tail().iter().rev().take_while(|it| it.point.slot > log.committed().slot);
+        let slots = uncommitted.last().map_or(0, |oldest| log.end().slot.0 - oldest.point.slot.0);
+        let wait = cx.timing.slot * u32::try_from(slots).unwrap_or(u32::MAX);
+        match self.pinned_checkpoints().map(|checkpoint| checkpoint.bytes()).reduce(u64::saturating_add) {
+            Some(bytes) => self.spare_rate.adjust(&cx.timing, wait, bytes, !self.wanted.is_empty()),
+            None => self.spare_rate.observe(wait),
+        }
+    }
+
+    /// Where the operator has set a rate, the joiner keeps to that.
+    fn serve_parts(&mut self, cx: &mut Context) {
+        while (cx.config.tuning.is_copy_rate_fixed || self.pace.allows(cx.awake))
+            && let Some((call, id)) = self.wanted.pop_front()
+        {
+            self.pace.spend(cx.awake, id.bytes(), self.spare_rate.bytes_per_s());
+            cx.run(Job::ReadPart { reader: call.0, id });
+        }
     }
 
     /// The most that its joiners' checkpoints can come to take beside the published one.
@@ -231,7 +261,10 @@ impl Source {
                 self.pins.insert(from, Pin::new(cx, checkpoint.image.applied.slot, Some(checkpoint.clone())));
                 TransferReply::Checkpoint(checkpoint)
             }
-            (TransferRequest::Part(id), Some(_)) => return cx.run(Job::ReadPart { reader: call.0, id }),
+            (TransferRequest::Part(id), Some(_)) => {
+                self.wanted.push_back((call, id));
+                return self.serve_parts(cx);
+            }
             (TransferRequest::Entries { epoch, has, after }, replica) if epoch == configuration.epoch => {
                 let log_from = self.log_from(copy);
                 if after < log_from {
