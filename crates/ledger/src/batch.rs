@@ -7,7 +7,7 @@ use types::{AccountId, HashUse, Kind, RequestId, Requests};
 
 use crate::accounts::Lookups;
 use crate::idempotency::{Framed, RequestKey};
-use crate::region::{BATCH, prefetch_batch};
+use crate::region::{BATCH, fetch_batch};
 use crate::rules::{Command, State};
 
 /// The space in which one batch after another is worked out.
@@ -67,7 +67,7 @@ impl Batch {
             keys[index] = RequestKey::hashed(AccountId(accounts.numbers[index]), id, id_hashes[index]);
         }
         state.accounts.look_up(accounts, count);
-        prefetch_batch(&keys[..count], |key| state.idempotency_table.address_of(key));
+        fetch_batch(&keys[..count], |key| state.idempotency_table.address_of(key));
         state.accounts.fetch_annexes(accounts, count, needs_holds);
     }
 }

@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use memmap2::{MmapOptions, MmapRaw};
 use types::Budgets;
-use types::cache::Address;
 use zerocopy::FromZeros;
 
 use crate::undo::Store;
@@ -157,20 +156,6 @@ impl<T: FromZeros> DerefMut for Region<T> {
         // SAFETY: as for `deref`, and `&mut self` rules out any other reference.
         unsafe { std::slice::from_raw_parts_mut(self.mapping.0.as_mut_ptr().cast(), self.length) }
     }
-}
-
-/// Works out all the addresses first, and then prefetches the cache line at each.
-///
-/// A search of an index may run on into the next line, but so seldom that fetching that too costs more than it saves.
-#[inline]
-pub fn prefetch_batch<T>(batch: impl IntoIterator<Item = T>, mut address_of: impl FnMut(T) -> Address) {
-    let mut addresses = [Address::default(); BATCH];
-    let mut count = 0;
-    for item in batch {
-        addresses[count] = address_of(item);
-        count += 1;
-    }
-    addresses[..count].iter().for_each(|address| address.prefetch());
 }
 
 /// Works out all the places first, and then reads each, so that their cache misses overlap.

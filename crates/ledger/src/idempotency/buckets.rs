@@ -12,12 +12,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use types::cache::Address;
 use types::{AccountId, HashKey, HashUse, RequestId};
 
 use super::pages::Block;
 use super::tables::{Home, KeyHash, Table, Tables};
-use crate::region::{BATCH, prefetch_batch};
+use crate::region::{BATCH, fetch_batch};
 use crate::undo::{Map, Saved, UndoStep, Value};
 use crate::{Memory, OutOfMemory};
 
@@ -261,8 +260,8 @@ impl Buckets {
 
     /// Where the search for a key starts.
     #[inline(always)]
-    pub fn address_of(&self, key: &RequestKey) -> Address {
-        self.table_of(key).map_or_else(Address::default, |(_, table)| self.pool.address_of(table, key.hash))
+    pub fn address_of(&self, key: &RequestKey) -> &u16 {
+        self.table_of(key).map_or(&0, |(_, table)| self.pool.address_of(table, key.hash))
     }
 
     /// Where the key can go, if its table surely does not have it, and there is space for it.
@@ -331,7 +330,7 @@ impl Buckets {
         hash_key.hash_columns(HashUse::Table, words.each_ref().map(|column| &column[..]), &mut hashes);
         let keys = (batch.iter().zip(&hashes))
             .map(|(&(account, id, block), &hash)| (RequestKey::hashed(account, id, hash), block));
-        prefetch_batch(keys.clone(), |(key, _)| self.address_of(&key));
+        fetch_batch(keys.clone(), |(key, _)| self.address_of(&key));
         for (key, block) in keys {
             let vacancy = |(place, table)| Vacancy { place, home: self.pool.home(table, key.hash) };
             self.insert(self.table_of(&key).map(vacancy), &key, block);

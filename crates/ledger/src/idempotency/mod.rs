@@ -21,7 +21,6 @@ mod stored_response;
 mod streams;
 mod tables;
 
-use types::cache::Address;
 use types::planted::Bug;
 use types::{HashKey, Kind, Malformed, Outcome, Settings};
 
@@ -138,7 +137,7 @@ impl IdempotencyTable {
 
     /// Where the search for a key starts.
     #[inline(always)]
-    pub fn address_of(&self, key: &RequestKey) -> Address {
+    pub fn address_of(&self, key: &RequestKey) -> &u16 {
         self.buckets.address_of(key)
     }
 

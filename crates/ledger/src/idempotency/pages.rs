@@ -23,6 +23,8 @@ use crate::{Memory, OutOfMemory, Part, PartKey};
 const LEAST_PAGES: usize = 4;
 /// The pool has so many more places than pages, so that a page's place is seldom taken while an undo could bring it back.
 const SPARE_PLACES: usize = 2;
+/// A plain copy is much quicker than a step through the accounts.
+const PIECES_IN_STEP: usize = 3;
 const URGENT_PAGES: usize = 4;
 /// How far ahead of the newest stored response its page is brought into the cache.
 const PREFETCH_LINES: usize = 16;
@@ -347,11 +349,13 @@ impl Pages {
         self.snapshot.owed.front().is_some_and(|owed| next_places.any(|&place| place == owed.place))
     }
 
-    /// Copies a piece of the first page that is owed. False if there was nothing left to do.
+    /// Copies a few pieces of the first pages that are owed. False if there was nothing left to do.
     pub fn step_snapshot(&mut self) -> bool {
         let has_work = !self.snapshot.owed.is_empty();
-        if has_work {
-            self.copy_piece(0);
+        for _ in 0..PIECES_IN_STEP {
+            if !self.snapshot.owed.is_empty() {
+                self.copy_piece(0);
+            }
         }
         has_work
     }

@@ -197,9 +197,9 @@ impl Tables {
 
     /// Where the key would go. It prefetches what else a search reads.
     #[inline(always)]
-    pub fn address_of(&self, table: &Table, hash: KeyHash) -> Address {
+    pub fn address_of(&self, table: &Table, hash: KeyHash) -> &u16 {
         table.full.iter().for_each(|level| Address::of(&self.lines[level.home(hash)]).prefetch());
-        Address::of(&self.lines[table.newest.home(hash)])
+        &self.lines[table.newest.home(hash)].taken
     }
 
     /// The key's home in the newest level, unless the table may have the key.
