@@ -36,6 +36,11 @@ impl Wakeup {
         }
     }
 
+    /// Keeps the rings so far from ending the next wait. The waiting thread calls it just before it looks for work.
+    pub fn forget_rings(&self) {
+        self.state.swap(AWAKE, Ordering::AcqRel);
+    }
+
     /// Returns when another thread rings, `socket` is readable or `timeout` has passed, and now and then sooner.
     pub fn wait(&self, socket: Option<BorrowedFd<'_>>, timeout: Duration) {
         self.wait_for_any(socket, timeout);
@@ -61,7 +66,7 @@ impl Wakeup {
             }
             may_be_readable = watched[1..].iter().any(|socket| !socket.revents().is_empty());
         }
-        self.state.swap(AWAKE, Ordering::AcqRel);
+        self.forget_rings();
         may_be_readable
     }
 }

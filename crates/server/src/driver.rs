@@ -134,6 +134,7 @@ impl Driver {
 
     /// Returns when the next iteration is due.
     fn iteration(&mut self) -> Result<Moment, NodeError> {
+        self.outside.wakeup.forget_rings();
         while let Some(failure) = self.failed_calls.pop() {
             self.handle(failure)?;
         }
