@@ -1,12 +1,16 @@
 //! A message's bytes: `type (4 digits) | one or two bitmaps | the fields that those name, in order`.
 
-use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use super::field::{Field, Shape};
 
 /// The first bit says that there is a second bitmap.
 const SECOND_BITMAP: u128 = 1 << 127;
+
+/// Enough for most messages together with what their responses add.
+const USUAL_FIELDS: usize = 24;
+const USUAL_BYTES: usize = 320;
 
 /// The message type indicator, such as 0100. Its digits are the version, the class, the function and the origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,18 +71,27 @@ pub enum Flaw {
 }
 
 /// One message, in either direction.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Eq)]
 pub struct Message {
     /// What it is for.
     pub message_type: MessageType,
     bits: Bits,
-    fields: BTreeMap<Field, Vec<u8>>,
+    /// In order, each with its place in `values`. An allocation for each would take a quarter of the listener's time.
+    fields: Vec<(Field, Range<usize>)>,
+    values: Vec<u8>,
+}
+
+impl PartialEq for Message {
+    fn eq(&self, other: &Self) -> bool {
+        (self.message_type, self.bits) == (other.message_type, other.bits) && self.fields().eq(other.fields())
+    }
 }
 
 impl Message {
     /// A message with no fields yet.
     pub fn new(message_type: MessageType) -> Self {
-        Self { message_type, bits: Bits::Hexadecimal, fields: BTreeMap::new() }
+        let (fields, values) = (Vec::with_capacity(USUAL_FIELDS), Vec::with_capacity(USUAL_BYTES));
+        Self { message_type, bits: Bits::Hexadecimal, fields, values }
     }
 
     /// Reads as far as it can, since a response to a flawed message should still repeat its trace number. It
@@ -107,7 +120,7 @@ impl Message {
                     count.filter(|&count| count <= most as u64).ok_or(Flaw::Length(field))? as usize
                 }
             };
-            self.fields.insert(field, bytes.split_off(..length).ok_or(Flaw::CutShort(field))?.into());
+            self.insert(field, bytes.split_off(..length).ok_or(Flaw::CutShort(field))?);
         }
         if bytes.is_empty() { Ok(()) } else { Err(Flaw::Surplus) }
     }
@@ -117,13 +130,13 @@ impl Message {
         let start = out.len();
         out.extend([0; 2]);
         write_digits(self.message_type.0.into(), 4, out);
-        let present = self.fields.keys().fold(0, |present, field| present | field.bit());
+        let present = self.fields.iter().fold(0, |present, (field, _)| present | field.bit());
         if present as u64 == 0 {
             self.bits.write(&present.to_be_bytes()[..8], out);
         } else {
             self.bits.write(&(present | SECOND_BITMAP).to_be_bytes(), out);
         }
-        for (field, value) in &self.fields {
+        for (field, value) in self.fields() {
             if let Shape::Counted { digits, .. } = field.shape() {
                 write_digits(value.len(), digits as u32, out);
             }
@@ -135,24 +148,37 @@ impl Message {
 
     /// The field, if it is there.
     pub fn get(&self, field: Field) -> Option<&[u8]> {
-        self.fields.get(&field).map(Vec::as_slice)
+        self.index_of(field).ok().map(|index| &self.values[self.fields[index].1.clone()])
+    }
+
+    fn index_of(&self, field: Field) -> Result<usize, usize> {
+        self.fields.binary_search_by_key(&field, |&(field, _)| field)
     }
 
     /// The fields that are there, in order.
     pub(super) fn fields(&self) -> impl Iterator<Item = (Field, &[u8])> {
-        self.fields.iter().map(|(&field, value)| (field, value.as_slice()))
+        self.fields.iter().map(|(field, place)| (*field, &self.values[place.clone()]))
     }
 
     /// Adds or replaces a field. The value must have the field's shape.
-    pub fn set(&mut self, field: Field, value: impl Into<Vec<u8>>) {
-        let value = value.into();
+    pub fn set(&mut self, field: Field, value: impl AsRef<[u8]>) {
+        let value = value.as_ref();
         let fits = match field.shape() {
             Shape::Fixed(length) => value.len() == length,
             Shape::Counted { most, .. } => value.len() <= most,
             Shape::Bits => value.len() == self.bits.length(),
         };
         assert!(fits, "{field} cannot hold {} bytes", value.len());
-        self.fields.insert(field, value);
+        self.insert(field, value);
+    }
+
+    fn insert(&mut self, field: Field, value: &[u8]) {
+        let place = self.values.len()..self.values.len() + value.len();
+        self.values.extend_from_slice(value);
+        match self.index_of(field) {
+            Ok(index) => self.fields[index].1 = place,
+            Err(index) => self.fields.insert(index, (field, place)),
+        }
     }
 
     /// The value of a numeric field that must be there.
@@ -163,7 +189,7 @@ impl Message {
     /// The beginning of its response, written as it was. A response has none.
     pub(super) fn into_response(mut self) -> Option<Self> {
         self.message_type = self.message_type.response()?;
-        self.fields.retain(|field, _| field.is_echoed());
+        self.fields.retain(|(field, _)| field.is_echoed());
         Some(self)
     }
 }
@@ -171,7 +197,10 @@ impl Message {
 /// It leaves out the values, so that no panic or log can show a card's number.
 impl fmt::Debug for Message {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Message").field(&self.message_type).field(&self.fields.keys()).finish()
+        f.debug_tuple("Message")
+            .field(&self.message_type)
+            .field(&Vec::from_iter(self.fields().map(|(field, _)| field)))
+            .finish()
     }
 }
 
