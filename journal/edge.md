@@ -1,5 +1,7 @@
 # The edge
 
+> Its threads were replaced on 2027-01-08: see [edge-speed.md](edge-speed.md).
+
 > The naming of ISO 8583 messages by their own fields was replaced on 2027-01-08 by [the life-cycle ID](purchases.md).
 
 A payments team has HTTP clients and an ISO 8583 switch, not our Rust client. The edge translates, and keeps nothing. The target was

@@ -1,5 +1,7 @@
 # Gateways' batches by datagram
 
+> The number of the routers' threads, their rests and the verdict on prefetching were replaced on 2027-01-08 by [io-threads.md](io-threads.md).
+
 ## The problem
 
 With 2,000 gateways at 3M/s on 2x2 nodes, the doors took 7.4 to 9 of the 10 cores that all nodes may use, three quarters
