@@ -2,6 +2,7 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::path::Path;
+use std::sync::mpsc::sync_channel;
 use std::{iter, panic, thread};
 
 use types::{Outcome, Position, UnixTime};
@@ -66,34 +67,37 @@ impl<'a, O: Observer> Clearing<'a, O> {
         let is_dry_run = report.is_none();
         let mut books = Books::new(poster.sender.clone(), report.map(Report::create).transpose()?);
         let mut rows = Rows::new(self.source.open()?, self.now)?;
-        thread::scope(|scope| -> anyhow::Result<()> {
-            let mut in_flight = VecDeque::new();
-            loop {
-                let batch = iter::from_fn(|| rows.read().transpose()).take(BATCH_ROWS);
-                let batch = batch.map(|row| row.map(|(line, row)| Entry::new(line, row)));
-                let mut entries = batch.collect::<anyhow::Result<Vec<_>>>()?;
-                entries.iter_mut().flat_map(|entry| &mut entry.row).for_each(|row| self.parts.number(row));
-                self.source.check_unchanged()?;
-                let is_last = entries.len() < BATCH_ROWS;
-                in_flight
-                    .push_back(scope.spawn(move || poster.post(&mut entries, is_dry_run).map(|()| entries)));
-                let most_left = if is_last { 0 } else { BATCHES_IN_FLIGHT - 1 };
-                while let is_due = in_flight.len() > most_left
-                    && let Some(oldest) = in_flight.pop_front_if(|oldest| is_due || oldest.is_finished())
-                {
-                    let entries = oldest.join().unwrap_or_else(|panic| panic::resume_unwind(panic))?;
-                    books.add(entries, &mut self.observer)?;
-                    let pass = if is_dry_run { Pass::Checking } else { Pass::Posting };
-                    self.observer.advanced(pass, self.source.share(&rows.records));
+        let Self { source, parts, observer, .. } = &mut self;
+        thread::scope(|scope| {
+            // One more batch waits at each end.
+            let (begun, in_flight) = sync_channel(BATCHES_IN_FLIGHT - 2);
+            let reader = scope.spawn(move || {
+                loop {
+                    let batch = iter::from_fn(|| rows.read().transpose()).take(BATCH_ROWS);
+                    let batch = batch.map(|row| row.map(|(line, row)| Entry::new(line, row)));
+                    let mut entries = batch.collect::<anyhow::Result<Vec<_>>>()?;
+                    entries.iter_mut().flat_map(|entry| &mut entry.row).for_each(|row| parts.number(row));
+                    source.check_unchanged()?;
+                    let is_last = entries.len() < BATCH_ROWS;
+                    let batch = scope.spawn(move || poster.post(&mut entries, is_dry_run).map(|()| entries));
+                    if begun.send((batch, source.share(&rows.records))).is_err() || is_last {
+                        return Ok(());
+                    }
                 }
-                if is_last {
-                    return Ok(());
-                }
+            });
+            for (batch, share) in in_flight {
+                books.add(join(batch)?, observer)?;
+                observer.advanced(if is_dry_run { Pass::Checking } else { Pass::Posting }, share);
             }
+            join(reader)
         })?;
         books.report.map(Report::finish).transpose()?;
         Ok(books.summary)
     }
+}
+
+fn join<T>(thread: thread::ScopedJoinHandle<anyhow::Result<T>>) -> anyhow::Result<T> {
+    thread.join().unwrap_or_else(|panic| panic::resume_unwind(panic))
 }
 
 /// Takes the batches that have ended, in the file's order.
