@@ -107,7 +107,7 @@ and 700 at c986db49.
 | 25f9a5f1 | 40,000 | 66 | 10088224, which still fails |
 
 Seed 10088224 draws `give_up_silent_replicas`, a setting for tests that is off by default. A replica counted 81 ms of its peer's silence, which is that run's `replace_after`, and gave up its disk as the setting says.
-The check of copies did not count the peer as silent, and so called that release groundless. We suspect that it takes the peer's datagrams, which a fault had delayed by 49 ms, for signs of life where the replica does not. That was not confirmed, and neither side was changed.
+The check of copies did not count the peer as silent, and so called that release groundless. We suspect that it takes the peer's datagrams, which a fault had delayed by 49 ms, for signs of life where the replica does not. That was not confirmed, and neither side was changed. The setting has [since been deleted](fast-failover.md).
 
 ## What we learned
 

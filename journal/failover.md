@@ -1,5 +1,7 @@
 # Failing over to a witness, and replacing a machine
 
+**Replaced in part by [fast-failover.md](fast-failover.md):** the timeouts below are now upper bounds.
+
 No run lost an answer or gave a wrong one, through power cuts and destroyed machines too. **The targets for speed were missed:** a failover at the peak takes about 100 ms where we wanted 60.
 Replacement met its 120 s for two shards of three, once the copy was allowed to go faster. [witnesses](witnesses.md) has the design.
 

@@ -1,5 +1,7 @@
 # A 40 ms pause: wait it out, or evict at once
 
+**Replaced by [fast-failover.md](fast-failover.md):** a pause of 40 ms now evicts, and gateways are as quick as nodes.
+
 A node that is silent for `crash_after` slots is evicted. At 50 a 40 ms pause is waited out. At 4, which is K + 1,
 the paused replica is evicted, and rejoins from the log. Eviction should be the quicker, as the others need not wait.
 

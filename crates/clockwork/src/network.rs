@@ -16,6 +16,9 @@ const MOST_DATAGRAMS_FOR_SHORT_SLOTS: usize = 12;
 /// has piled up must cross the network too.
 pub const CRASHED_AFTER: Duration = Duration::from_millis(70);
 
+/// With a spare that is ready, a quiet link gets only this long. Its jitter raises that, up to the time above.
+const SUSPECTED_AFTER: Duration = Duration::from_millis(16);
+
 /// A survivor that takes over the gateways of a lost replica set doubles the time between their send windows,
 /// and so gets no more packets.
 const NODE_MESSAGES_PER_S: u64 = 35_000;
@@ -39,11 +42,13 @@ pub fn slot(grid: Grid) -> Duration {
     if datagrams > MOST_DATAGRAMS_FOR_SHORT_SLOTS { 2 * usual } else { usual }
 }
 
-pub fn tuning_for(grid: Grid, slot: Duration) -> [Override; 4] {
-    let slots = (CRASHED_AFTER.as_micros() / slot.as_micros()) as u32;
+pub fn tuning_for(grid: Grid, slot: Duration) -> [Override; 5] {
+    let slots =
+        |span: Duration| ((span.as_micros() / slot.as_micros()) as u32).max(Tuning::default().loss_bound + 1);
     let messages = if grid.routers == 0 { NODE_MESSAGES_PER_S } else { ROUTER_MESSAGES_PER_S };
     [
-        Override::new("crash_after", slots.max(Tuning::default().loss_bound + 1)),
+        Override::new("crash_after", slots(CRASHED_AFTER)),
+        Override::new("suspect_after", slots(SUSPECTED_AFTER)),
         Override::new("skew_bound_micros", SKEW_BOUND.as_micros()),
         Override::new("send_window_budget_per_s", messages),
         Override::new("longest_send_window_micros", LONGEST_SEND_WINDOW.as_micros()),

@@ -109,8 +109,11 @@ keys! {
         raised_account_memory: Option<Size> = None,
         /// The same for id_memory.
         raised_id_memory: Option<Size> = None,
-        /// This many missed frames mark a node as crashed. The default waits out a pause of 40 ms.
-        crash_after: u32 = Tuning::default().crash_after,
+        /// This many missed frames always mark a node as crashed. By default 50, or 50 ms if slots are shorter.
+        crash_after: Option<u32> = None,
+        /// As few as this many do, on a quiet host with a spare that is ready. By default 8, or 8 ms if slots are shorter.
+        /// If only crash_after is set, every shorter pause is waited out.
+        suspect_after: Option<u32> = None,
         /// A sync that takes this many slots marks the disk as hung.
         hung_after: u32 = Tuning::default().hung_after,
         /// When a replica has been away for this long, a spare copies its shard and takes its place.
@@ -192,12 +195,6 @@ keys! {
         /// Whether this is a test cluster, which may use `clockwork fault`, the nodes' `faults` tables, and settings that risk
         /// acknowledged answers. Leave it off in production.
         allow_faults: bool = false,
-        // With this, a shard goes on serving when its witness would fill before a spare has replaced the silent
-        // replica. That gain was not measured. It is off because a long pause and one lost disk then lost all 6,000
-        // payments of that time. Turn it on only in tests of that older rule. See journal/bugs/time-ends-a-copy.md.
-        /// Whether the disk of a replica that is silent for replace_after_millis stops counting, although no spare has
-        /// replaced it. One more failure then loses acknowledged payments. It needs allow_faults.
-        give_up_silent_replicas: bool = Tuning::default().give_up_silent_replicas,
         /// Processes add this round trip to all that they send to other sites, to play those on one machine. It needs allow_faults.
         site_round_trip_micros: u32 = 0,
         /// Seeds the clock and network layers.

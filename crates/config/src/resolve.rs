@@ -202,14 +202,29 @@ fn log_bytes(file: &File) -> Result<u64, Mistake> {
     }
 }
 
-fn tuning(file: &File) -> Result<Tuning, Mistake> {
-    let File { crash_after, hung_after, .. } = *file;
-    let loss_bound = file.testing.loss_bound;
+/// `suspect_after` and `crash_after`. A host pauses for no less time because slots are short, so the defaults grow then.
+fn missed_frames(file: &File) -> Result<(u32, u32), Mistake> {
+    let (usual, loss_bound) = (Tuning::default(), file.testing.loss_bound);
+    let in_slots = |millis: u32| (millis * 1_000).div_ceil(file.slot_micros.clamp(1, 1_000));
+    let crash_after = file.crash_after.unwrap_or(in_slots(usual.crash_after));
     require!(
         crash_after > loss_bound,
         "crash_after is {crash_after}, so ordinary losses would evict a node; \
          make it more than loss_bound, which is {loss_bound}"
     );
+    let least = in_slots(usual.suspect_after).clamp(loss_bound + 1, crash_after);
+    let suspect_after = file.suspect_after.or(file.crash_after).unwrap_or(least);
+    require!(
+        suspect_after > loss_bound,
+        "suspect_after is {suspect_after}, so ordinary losses would evict a node; \
+         make it more than loss_bound, which is {loss_bound}"
+    );
+    Ok((suspect_after.min(crash_after), crash_after))
+}
+
+fn tuning(file: &File) -> Result<Tuning, Mistake> {
+    let (hung_after, loss_bound) = (file.hung_after, file.testing.loss_bound);
+    let (suspect_after, crash_after) = missed_frames(file)?;
     require!(
         hung_after >= crash_after,
         "hung_after is {hung_after}, so a node would look hung before it looked crashed; \
@@ -224,6 +239,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         loss_bound,
         speculation_bytes: Tuning::default().speculation_bytes,
         crash_after,
+        suspect_after,
         hung_after,
         redial_millis: Tuning::default().redial_millis,
         skew_bound_micros: within("skew_bound_micros", file.skew_bound_micros, 1..=10_000_000)?,
@@ -241,7 +257,6 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
             TIB,
         )?,
         replace_after_millis: within("replace_after_millis", file.replace_after_millis, 100..=u32::MAX)?,
-        give_up_silent_replicas: give_up_silent_replicas(file)?,
         evict_slow_replicas: file.evict_slow_replicas,
         min_sites: sites::min_sites(file)?,
         part_bytes: size_within("part_bytes", file.testing.part_bytes, 4 * KIB, 16 * MIB)? as u32,
@@ -266,15 +281,6 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         feed_awaits_archiver: file.archiver.is_some(),
         enforce_retry_window: file.testing.enforce_retry_window,
     })
-}
-
-fn give_up_silent_replicas(file: &File) -> Result<bool, Mistake> {
-    require!(
-        file.testing.allow_faults || !file.testing.give_up_silent_replicas,
-        "give_up_silent_replicas can lose acknowledged payments, so only a test cluster may have it; remove it and restart \
-         the nodes, which loses nothing"
-    );
-    Ok(file.testing.give_up_silent_replicas)
 }
 
 fn settings(file: &File, grid: Grid, log_bytes: u64) -> Result<Settings, Mistake> {

@@ -47,9 +47,23 @@ fn a_written_file_reads_back_the_same_with_or_without_its_defaults_spelled_out()
     let text = fs::read_to_string(&path).unwrap();
     let lines: Vec<_> =
         text.lines().map(|line| line.strip_prefix("# ").filter(is_default).unwrap_or(line)).collect();
-    assert!(lines.contains(&"crash_after = 50"));
+    assert!(lines.contains(&"hung_after = 1000"));
     fs::write(&path, lines.join("\n")).unwrap();
     assert_eq!(Cluster::load(&path).unwrap(), written);
+}
+
+#[test]
+fn a_file_that_sets_only_crash_after_waits_out_every_shorter_pause() {
+    let counts = |keys: &[&str]| {
+        let folder = tempfile::tempdir().unwrap();
+        let draft = draft(2, 1, &[keys, &["allow_faults=true"]].concat());
+        let tuning = draft.write(&folder.path().join("cluster.toml")).unwrap().tuning;
+        (tuning.suspect_after, tuning.crash_after)
+    };
+    assert_eq!(counts(&["slot_micros=1000"]), (8, 50));
+    assert_eq!(counts(&["slot_micros=500"]), (16, 100));
+    assert_eq!(counts(&["crash_after=200"]), (200, 200));
+    assert_eq!(counts(&["crash_after=200", "suspect_after=20"]), (20, 200));
 }
 
 #[test]
@@ -138,6 +152,7 @@ fn each_mistake_is_named_with_what_to_do() {
         ("replicas=3", "add a [nodes.r2s0] table"),
         ("replicas=1", "there is no node `r1s0`"),
         ("crash_after=3", "more than loss_bound"),
+        ("suspect_after=3", "more than loss_bound"),
         ("hung_after=10", "at least crash_after"),
         ("min_copies=3", "from 1 to 2"),
         ("archiver=settlement", "set feed_bytes, or remove `archiver`"),

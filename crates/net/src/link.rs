@@ -47,10 +47,22 @@ impl<A: ToSocketAddrs> Link<A> {
                 outcome => return outcome,
             }
         }
+        let fresh = self.dial(deadline)?;
+        self.call_on(fresh, deadline, request)
+    }
+
+    /// Connects now unless it has a connection, so that the next call need not.
+    pub fn connect(&mut self) -> Result<(), NetError> {
+        if self.kept.is_none() {
+            self.kept = Some(self.dial(Instant::now() + self.terms.timeout)?);
+        }
+        Ok(())
+    }
+
+    fn dial(&self, deadline: Instant) -> Result<Connection, NetError> {
         let address = look_up(&self.address)?;
         thread::sleep(self.added_round_trip * ROUND_TRIPS_TO_CONNECT);
-        let fresh = Connection::dial_by(deadline, address, &self.server, self.terms, &self.credentials)?;
-        self.call_on(fresh, deadline, request)
+        Connection::dial_by(deadline, address, &self.server, self.terms, &self.credentials)
     }
 
     fn call_on<R: DeserializeOwned>(

@@ -29,6 +29,13 @@ pub struct Timing {
 
     /// A silence this long marks a replica as crashed, for its peers (50.5 ms).
     pub crash: Duration,
+    /// The shortest silence that does so for a member whose shard can go on at once without it (8.5 ms). Jitter raises that
+    /// limit, up to `crash`. The standbys are called half-way through it.
+    pub suspect: Duration,
+    /// A node tells the others that it misses a member after this long (4.25 ms), so that they know by the time of `suspect`.
+    pub missed: Duration,
+    /// A peer that has been heard within this time is in touch, so that its last word is taken for the present one (25 ms).
+    pub in_touch: Duration,
     /// Long enough for a report to reach every replica, and for the arbiter to reply (50 ms). Trouble that a member only
     /// hears of must last this long before it acts.
     pub settle: Duration,
@@ -53,8 +60,17 @@ pub struct Timing {
     pub head_start: Duration,
     /// How long sealed members wait for a joiner's last entries (20 ms), before any back-off.
     pub joiner: Duration,
-    /// How long a replica that was left out waits to be admitted again (50 ms), before any back-off.
+    /// They seal for a replica once its disk is no further behind their commits than this (4 ms), which keeps that wait short.
+    pub close_behind: Duration,
+    /// If it has been ready for this long and has never come so close, they seal all the same (100 ms).
+    pub closing_in: Duration,
+    /// A node stutters if it has three times been silent for `late` within this time (250 ms).
+    pub stutter: Duration,
+    /// How long a replica that was left out waits to be admitted again (30 ms), before any back-off. That leaves the
+    /// shard time to work off the backlog of one change of epoch before the next.
     pub readmission: Duration,
+    /// Each such time as a member takes back one doubling (250 ms).
+    pub probation: Duration,
     /// A replica's back-off ends when it has not been left out for this long (10 s).
     pub forgiveness: Duration,
     /// A member is late in a slot if it alone has been awaited for this long, beyond the shortest round trip to it (12 ms).
@@ -122,6 +138,7 @@ impl Timing {
         let (slot, millis) = (settings.slot(), Duration::from_millis);
         // After K losses the next frame is due K+1 slots after the last. The half slot lets it arrive.
         let crash = slot * tuning.crash_after + slot / 2;
+        let suspect = crash.min(slot * tuning.suspect_after + slot / 2);
         let settle = crash.clamp(slot * 50, slot * 200);
         let grace = slot * (tuning.loss_bound + 2);
         let skew_bound = Duration::from_micros(tuning.skew_bound_micros.into());
@@ -137,6 +154,9 @@ impl Timing {
             empty_entry: millis(100),
             end_mark: slot * 10,
             crash,
+            suspect,
+            missed: suspect / 2,
+            in_touch: crash / 2,
             settle,
             hung: slot * tuning.hung_after,
             stuck_job: slot * tuning.hung_after * 5,
@@ -148,7 +168,11 @@ impl Timing {
             grace,
             head_start: millis(25).min(settle / 2).max(grace * 2),
             joiner: slot * 20,
-            readmission: slot * 50,
+            close_behind: slot * 4,
+            closing_in: slot * 100,
+            stutter: slot * 250,
+            readmission: slot * 30,
+            probation: slot * 250,
             forgiveness: slot * 10_000,
             late: slot * 12,
             late_amid_losses: (slot * (5 + 4 * (tuning.loss_bound + 1))).max(slot * 12),
@@ -201,6 +225,6 @@ impl AwakeClock {
     pub fn observe(&mut self, now: Moment, timing: &Timing) -> bool {
         let gap = now - std::mem::replace(&mut self.last_seen, now);
         self.awake = self.awake + gap.min(timing.slot * 2);
-        gap > (timing.crash / 2).max(timing.slot * 4)
+        gap > timing.in_touch.max(timing.slot * 4)
     }
 }

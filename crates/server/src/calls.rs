@@ -2,13 +2,16 @@
 //!
 //! Each other process has callers of its own, so a source that is frozen holds up only the calls to itself. A
 //! caller keeps one stream, with one call in flight on it.
+//!
+//! Every request of a shard may be waiting for a standby's first call. So one caller, the *first*, connects in advance, and gets
+//! every call that finds it free. The others are started when it is busy.
 
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use arbiter::ArbiterError;
 use config::Cluster;
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, Select};
 use net::host::Priority;
 use net::{Link, Server, Service, Terms};
 use protocol::{BackupReadRequest, CallId, PeerRequest, TransferReply};
@@ -27,6 +30,9 @@ use crate::{NodeError, threads};
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How often a first caller dials a process that it has yet to reach.
+const REDIAL: Duration = Duration::from_millis(500);
 
 /// Streams to one source beyond those for parts: for its log, and for calls that the protocol has given up.
 const FURTHER_STREAMS: usize = 2;
@@ -71,21 +77,32 @@ impl Outgoing {
     }
 }
 
+/// Which of the callers of one other process.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Callers {
+    First,
+    Others,
+}
+
 /// Starts the threads that make the `calls` to one other process.
 pub(crate) fn start_callers(
     cluster: &Cluster,
-    source: NodeId,
+    (source, callers): (NodeId, Callers),
     calls: &Receiver<Outgoing>,
     directory: &Directory,
     credentials: &Credentials,
     inbox: &Inbox,
 ) -> Result<(), NodeError> {
-    for _ in 0..usize::from(cluster.tuning.copy_streams) + FURTHER_STREAMS {
+    let is_first = callers == Callers::First;
+    for _ in 0..if is_first { 1 } else { usize::from(cluster.tuning.copy_streams) + FURTHER_STREAMS } {
         let address = TransferPort(directory.clone(), source);
-        let link = Link::new(address, cluster.identity_of(source), PEER_TERMS, credentials.clone())
+        let mut link = Link::new(address, cluster.identity_of(source), PEER_TERMS, credentials.clone())
             .at_distance(cluster.added_round_trip_to_process(source));
         let (calls, inbox) = (calls.clone(), inbox.clone());
-        threads::spawn("transfer-call", Priority::Normal, move || call_source(source, link, &calls, &inbox))?;
+        threads::spawn("transfer-call", Priority::Normal, move || {
+            while is_first && link.connect().is_err() && !wait_to_redial(&calls) {}
+            call_source(source, link, &calls, &inbox)
+        })?;
     }
     Ok(())
 }
@@ -122,6 +139,13 @@ pub(crate) fn start_arbiter_caller(
             inbox.post(Input::Arbiter(life, report.map_or(ArbiterReply::Unreachable, Into::into)));
         }
     })
+}
+
+/// Returns early, with true, if the process has no more use for this caller.
+fn wait_to_redial(calls: &Receiver<Outgoing>) -> bool {
+    let mut select = Select::new();
+    select.recv(calls);
+    select.ready_timeout(REDIAL).is_ok()
 }
 
 fn call_source(source: NodeId, mut link: Link<TransferPort>, calls: &Receiver<Outgoing>, inbox: &Inbox) {

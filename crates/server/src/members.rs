@@ -13,7 +13,7 @@ use protocol::{CallId, PeerRequest};
 use tls::Credentials;
 use types::{ArbiterRequest, Grid, MemberId, NodeId};
 
-use crate::calls::{self, Outgoing};
+use crate::calls::{self, Callers, Outgoing};
 use crate::directory::Directory;
 use crate::disk::{DiskQueues, Folders, SharedStore, UnopenedDisk};
 use crate::inbox::{Inbox, Input};
@@ -40,7 +40,7 @@ struct Open {
 enum Start {
     Disk(MemberId, UnopenedDisk),
     ArbiterCaller,
-    Callers(NodeId, Receiver<Outgoing>),
+    Callers((NodeId, Callers), Receiver<Outgoing>),
 }
 
 /// The core thread's end. Nothing here blocks, and each result comes back through the inbox.
@@ -49,7 +49,9 @@ pub(crate) struct Members {
     ever_opened: u64,
     arbiter: Sender<(Life, ArbiterRequest)>,
     arbiter_callers: usize,
-    sources: BTreeMap<NodeId, Sender<Outgoing>>,
+    sources: BTreeMap<(NodeId, Callers), Sender<Outgoing>>,
+    /// The grid that the process started with, and its own place in that.
+    place: (Grid, NodeId),
     starts: Sender<Start>,
 }
 
@@ -61,7 +63,8 @@ impl Members {
         inbox: Inbox,
     ) -> Result<Self, NodeError> {
         let ((arbiter, arbiter_requests), (starts, wanted)) =
-            (bounded(MOST_LIVES), bounded(MOST_LIVES + NodeId::LIMIT));
+            (bounded(MOST_LIVES), bounded(MOST_LIVES + 2 * NodeId::LIMIT));
+        let place = (folders.cluster.grid, folders.me);
         let mut starter =
             Starter { folders, directory, credentials, inbox, arbiter_requests, opened: BTreeSet::new() };
         threads::spawn("starter", Priority::Normal, move || {
@@ -70,7 +73,7 @@ impl Members {
             }
         })?;
         let (open, sources) = Default::default();
-        Ok(Self { open, ever_opened: 0, arbiter, arbiter_callers: 0, sources, starts })
+        Ok(Self { open, ever_opened: 0, arbiter, arbiter_callers: 0, sources, place, starts })
     }
 
     /// The present life of `member`, which begins now if it has none.
@@ -84,6 +87,10 @@ impl Members {
         if self.arbiter_callers < self.open.len().min(MOST_ARBITER_CALLERS) {
             self.arbiter_callers += 1;
             request(&self.starts, Start::ArbiterCaller);
+        }
+        let (grid, me) = self.place;
+        for source in grid.replicas_of(member.shard).without(me).iter() {
+            self.queue_for(source, Callers::First);
         }
         life
     }
@@ -129,12 +136,20 @@ impl Members {
 
     /// False if too many calls to that source are waiting already.
     pub(crate) fn call(&mut self, life: Life, call: CallId, source: NodeId, asked: PeerRequest) -> bool {
-        let queue = self.sources.entry(source).or_insert_with(|| {
-            let (queue, calls) = bounded(WAITING_CALLS_PER_SOURCE);
-            request(&self.starts, Start::Callers(source, calls));
+        let for_first = self.queue_for(source, Callers::First).try_send(Outgoing::new(life, call, asked));
+        for_first
+            .err()
+            .is_none_or(|busy| self.queue_for(source, Callers::Others).try_send(busy.into_inner()).is_ok())
+    }
+
+    /// The first caller's queue has no room, so it takes a call only while that thread waits for one.
+    fn queue_for(&mut self, source: NodeId, callers: Callers) -> &Sender<Outgoing> {
+        self.sources.entry((source, callers)).or_insert_with(|| {
+            let (queue, calls) =
+                bounded(if callers == Callers::First { 0 } else { WAITING_CALLS_PER_SOURCE });
+            request(&self.starts, Start::Callers((source, callers), calls));
             queue
-        });
-        queue.try_send(Outgoing::new(life, call, asked)).is_ok()
+        })
     }
 }
 

@@ -71,6 +71,8 @@ pub struct Tuning {
     pub speculation_bytes: u64,
     /// This many missed frames mark their sender as crashed.
     pub crash_after: u32,
+    /// As few as this many do, if frames have lately been punctual and a standby is ready to take the sender's place.
+    pub suspect_after: u32,
     /// A sync that takes this many slots marks the disk as hung.
     pub hung_after: u32,
     /// How long gateways take to connect to a new member. No node drains until then.
@@ -93,11 +95,6 @@ pub struct Tuning {
     pub witness_bytes: u64,
     /// When a replica has been away for this long, a spare begins to replace it. Its disk counts until that is done.
     pub replace_after_millis: u32,
-    // The cluster file's key of this name, in crates/config/src/file.rs, says what it gains, why it is off and when to
-    // turn it on. See also journal/bugs/time-ends-a-copy.md.
-    /// Whether the disk of a node that is silent for that long stops counting at once. It is for tests, as one more failure
-    /// then loses answers.
-    pub give_up_silent_replicas: bool,
     /// Whether a witness stands in for a replica that is heard but keeps holding up the slots.
     pub evict_slow_replicas: bool,
     /// If the cluster has sites, in how many of them each answer is synced: one or two. Every zone is then a site.
@@ -146,6 +143,7 @@ impl Default for Tuning {
             loss_bound: 3,
             speculation_bytes: 2 * MIB,
             crash_after: 50,
+            suspect_after: 8,
             hung_after: 1_000,
             redial_millis: 1_500,
             skew_bound_micros: 500,
@@ -157,7 +155,6 @@ impl Default for Tuning {
             resting_laps: 1,
             witness_bytes: 256 * MIB,
             replace_after_millis: 60_000,
-            give_up_silent_replicas: false,
             evict_slow_replicas: true,
             min_sites: None,
             part_bytes: 2 * MIB as u32,

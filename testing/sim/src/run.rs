@@ -82,10 +82,11 @@ impl Run {
         if !self.is_plain {
             parameters.add_cards_and_feed(self.seed, &mut rng);
         }
-        // No other choice of a seed depends on this one, which only a test cluster has. A replica that is given up is one of the f,
-        // and one profile has other uses for all of those.
-        parameters.tuning.give_up_silent_replicas =
-            self.seed % 7 == 6 && parameters.profile != Profile::OldArbiter;
+        // No other choice of a seed depends on this one: an operator who sets only `crash_after` gets a fixed count.
+        let tuning = &mut parameters.tuning;
+        if self.seed % 3 == 2 || tuning.suspect_after > tuning.crash_after {
+            tuning.suspect_after = tuning.crash_after;
+        }
         let mut world = World::new(parameters, rng, trace);
         world.say(Trace::Events, format_args!("{:?}", world.parameters));
 

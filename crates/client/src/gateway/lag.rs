@@ -35,6 +35,8 @@ pub struct Lag {
     ping: Ping,
     /// When the node was first heard while a ping was overdue, unless a pong has come in time since.
     since: Option<Moment>,
+    /// The least time that a pong has taken.
+    round_trip: Option<Duration>,
 }
 
 /// The last ping. A pong does not say which ping it is for, so there is one at a time.
@@ -47,7 +49,11 @@ enum Ping {
 
 impl Lag {
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout, sample: None, ping: Ping::Never, since: None }
+        Self { timeout, sample: None, ping: Ping::Never, since: None, round_trip: None }
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or_default()
     }
 
     pub fn awaits_pong(&self) -> bool {
@@ -69,6 +75,7 @@ impl Lag {
     /// Returns whether it was prompt.
     pub fn handle_pong(&mut self, now: Moment) -> bool {
         let Ping::Awaited { sent } = self.ping else { return false };
+        self.round_trip = Some(self.round_trip.unwrap_or(Duration::MAX).min(now - sent));
         let was_prompt = now - sent <= self.timeout / PROMPT_DIVISOR;
         self.since = self.overdue_ping(now).map(|_| self.since.unwrap_or(now));
         self.ping = Ping::Answered { sent, was_prompt };

@@ -3,7 +3,10 @@
 //! Silence is counted in strikes, not read off the clock. A gateway that was itself paused wakes to find
 //! that it has heard nothing for ages; that is one strike, and the node has the rest of them to answer a ping.
 //!
-//! A silent node loses its new requests to the standby at once, but keeps its connection for a while. Most
+//! The first strikes follow the node's usual silences, so on a quiet network a node is *suspected* after a fifth of the
+//! gateway's patience. That counts only if another node can take over. After all of its patience the node is *silent*.
+//!
+//! Such a node loses its new requests to the standby at once, but keeps its connection for a while. Most
 //! silences are pauses, and thousands of gateways redialling is the last thing that a waking node needs.
 
 use std::mem;
@@ -11,7 +14,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use types::gateway::{Inbox, MAX_MESSAGE_BYTES, Outbox, Tag, ToGateway, ToNode, VERSION};
-use types::{ClusterId, Malformed, Moment, NodeId, Request};
+use types::{ClusterId, Malformed, Moment, NodeId, Patience, Request};
 
 use super::ConnectionId;
 use super::backoff::Backoff;
@@ -24,6 +27,10 @@ use crate::Trouble;
 const STRIKES: u32 = 4;
 /// With this many a node is in doubt: it has let a ping go unanswered.
 const STRIKES_OF_DOUBT: u32 = STRIKES / 2;
+/// With this many it is suspected.
+const STRIKES_OF_SUSPICION: u32 = STRIKES - 1;
+/// That takes this many times the longest silence that is usual, so a ping half-way through is rare.
+const JITTER_MARGIN: u32 = 2;
 /// How often a connection with nothing to wait for is tested.
 const IDLE_PING: Duration = Duration::from_secs(1);
 /// How long a connection is kept for a node that has not greeted, or is out of strikes.
@@ -31,11 +38,16 @@ const HANG_UP_AFTER: Duration = Duration::from_secs(2);
 /// Beyond this backlog requests stay queued, where they can still expire as refused or go elsewhere.
 const MAX_UNSENT_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 
+/// The shortest silence after which a gateway with this `patience` suspects a node.
+pub fn least_patience(patience: Duration) -> Duration {
+    patience / 5
+}
+
 #[derive(Debug)]
 pub struct Link {
     /// The open connection's name, or the last one's.
     id: ConnectionId,
-    strike: Duration,
+    patience: Duration,
     state: State,
     /// When a closed link may be dialled, or an open one is next checked for silence.
     due: Moment,
@@ -59,6 +71,11 @@ struct Session {
     unanswered: usize,
     lag: Lag,
     strikes: u32,
+    /// Since when a message has been due and none has come.
+    quiet_since: Moment,
+    silences: Patience,
+    /// Whether a pong has come and no answer since. The node is then waiting for its shard, and more pings would only load it.
+    is_stalled: bool,
     period: Duration,
     first_send_window: Moment,
 }
@@ -66,7 +83,32 @@ struct Session {
 impl Session {
     fn new(patience: Duration) -> Self {
         let (lag, period, first_send_window) = (Lag::new(patience), Duration::ZERO, Moment::default());
-        Self { serving: false, unanswered: 0, lag, strikes: 0, period, first_send_window }
+        let (quiet_since, silences) = Default::default();
+        Self {
+            serving: false,
+            unanswered: 0,
+            lag,
+            strikes: 0,
+            quiet_since,
+            silences,
+            is_stalled: false,
+            period,
+            first_send_window,
+        }
+    }
+
+    /// The time from the last strike to the next.
+    fn next_strike(&self, patience: Duration) -> Duration {
+        let even = patience / STRIKES;
+        let suspicion = self.silences.limit(JITTER_MARGIN, least_patience(patience)..=patience - even);
+        let first = even.min(suspicion / JITTER_MARGIN);
+        match self.strikes {
+            0 if self.is_stalled => even,
+            0 => first,
+            1..STRIKES_OF_SUSPICION => (suspicion - first) / (STRIKES_OF_SUSPICION - 1),
+            STRIKES_OF_SUSPICION => patience - suspicion + self.lag.round_trip(),
+            _ => HANG_UP_AFTER,
+        }
     }
 
     fn expects_message(&self) -> bool {
@@ -78,7 +120,7 @@ impl Link {
     pub fn new(node: NodeId, serial: u64, patience: Duration) -> Self {
         Self {
             id: ConnectionId { node, serial },
-            strike: patience / STRIKES,
+            patience,
             state: State::Closed,
             due: Moment::default(),
             inbox: Inbox::default(),
@@ -118,13 +160,19 @@ impl Link {
         bytes: &[u8],
         requests: &mut Requests<T>,
     ) -> Result<(), Trouble> {
+        if let State::Ready(session) = &mut self.state
+            && session.expects_message()
+        {
+            session.silences.observe(now, now - mem::replace(&mut session.quiet_since, now));
+        }
         let mut inbox = mem::take(&mut self.inbox);
         inbox
             .receive(bytes, |message| self.handle_message(now, me, ToGateway::decode(message)?, requests))?;
         self.inbox = inbox;
         if let State::Ready(session) = &mut self.state {
             session.strikes = 0;
-            self.due = now + if session.expects_message() { self.strike } else { IDLE_PING };
+            self.due =
+                now + if session.expects_message() { session.next_strike(self.patience) } else { IDLE_PING };
             if session.lag.handle_message(now) && !self.shunning.is_on() {
                 self.ping(now);
             }
@@ -147,7 +195,7 @@ impl Link {
                 return Err(Trouble::WrongNode(node));
             }
             (ToGateway::Welcome(_), State::Greeting) => {
-                self.state = State::Ready(Session::new(self.strike * STRIKES))
+                self.state = State::Ready(Session::new(self.patience))
             }
             (ToGateway::Answers(answers), State::Ready(session)) => {
                 answers.clone().for_each(|(tag, _)| requests.prefetch(tag));
@@ -156,11 +204,13 @@ impl Link {
                     session.unanswered -= 1;
                     session.lag.handle_answer(now, tag);
                 }
+                session.is_stalled = false;
                 // Only use proves a link: a node that greets and then fails must not be redialled at speed.
                 self.backoff = Backoff::default();
             }
             (ToGateway::Pong, State::Ready(session)) => {
                 self.backoff = Backoff::default();
+                session.is_stalled = session.unanswered > 0;
                 if session.lag.handle_pong(now) {
                     self.shunning.handle_prompt_pong(now);
                 }
@@ -224,17 +274,20 @@ impl Link {
 
     fn ping(&mut self, now: Moment) {
         let State::Ready(session) = &mut self.state else { panic!("only a node that has greeted is pinged") };
+        if !session.expects_message() {
+            session.quiet_since = now;
+        }
         if !session.lag.awaits_pong() {
             session.lag.handle_ping(now);
             ToNode::Ping.encode(&mut self.outbox);
         }
-        self.due = now + if session.strikes < STRIKES { self.strike } else { HANG_UP_AFTER };
+        self.due = now + session.next_strike(self.patience);
     }
 
     pub fn send(&mut self, now: Moment, tag: Tag, request: &Request<'_>) {
         let State::Ready(session) = &mut self.state else { panic!("requests go only to a usable link") };
         if !session.expects_message() {
-            self.due = now + self.strike;
+            (session.quiet_since, self.due) = (now, now + session.next_strike(self.patience));
         }
         session.unanswered += 1;
         session.lag.handle_request(now, tag);
@@ -284,8 +337,8 @@ impl Link {
         self.session().is_some_and(|session| session.serving && session.strikes < STRIKES)
     }
 
-    pub fn is_silent(&self) -> bool {
-        self.session().is_some_and(|session| session.strikes >= STRIKES)
+    pub fn is_suspected(&self) -> bool {
+        self.session().is_some_and(|session| session.strikes >= STRIKES_OF_SUSPICION)
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -303,7 +356,7 @@ impl Link {
     pub fn trouble(&self) -> Option<Trouble> {
         match self.session() {
             None => self.closed_for.clone(),
-            Some(session) if session.strikes >= STRIKES => Some(Trouble::Silent),
+            Some(_) if self.is_suspected() => Some(Trouble::Silent),
             Some(session) if !session.serving => Some(Trouble::NotServing),
             Some(_) => self.is_shunned().then_some(Trouble::Slow),
         }

@@ -45,7 +45,8 @@ pub struct Options {
     pub number: u32,
     /// With this many requests unfinished, more are refused as `overloaded`.
     pub max_outstanding: usize,
-    /// How long a node may be silent, or keep taking over each ping, before its requests are repeated elsewhere.
+    /// How long a node may be silent, or keep taking over each ping, before its requests are repeated elsewhere. One that
+    /// is usually prompt is left for a standby after a fifth of this.
     pub patience: Duration,
 }
 
@@ -108,7 +109,7 @@ impl<T> Gateway<T> {
             links,
             open: LinkSet::EMPTY,
             usable: LinkSet::EMPTY,
-            requests: Requests::new(options.max_outstanding),
+            requests: Requests::new(options.max_outstanding, options.patience),
             repeats: Repeats::new(options.patience),
             send_at: None,
             at_leisure_until: Moment::default(),
@@ -279,9 +280,7 @@ impl<T> Gateway<T> {
 
     /// Tests together all the nodes that could take over, or each dead one would cost a whole timeout of its own.
     fn sound_out(&mut self, now: Moment, spares: LinkSet) {
-        if spares.len() > 1 {
-            spares.iter().for_each(|id| self.links[id].share_doubt(now));
-        }
+        spares.iter().for_each(|id| self.links[id].share_doubt(now));
     }
 
     fn shun_laggards(&mut self, now: Moment) {
@@ -294,11 +293,15 @@ impl<T> Gateway<T> {
         }
     }
 
-    /// The nodes to entrust requests to. A slow one is better than none.
+    /// The nodes to entrust requests to. A slow one is better than a suspected one, and that is better than none.
     fn usable_now(&self) -> LinkSet {
         let usable = self.open.filter(|id| self.links[id].is_usable());
-        let prompt = usable.filter(|id| !self.links[id].is_shunned());
-        if prompt.is_empty() { usable } else { prompt }
+        // A standby takes over early only once it has answered the ping that the doubt brought it.
+        let is_leaving = self.route.active().is_some_and(|id| self.links[id].is_suspected());
+        let is_unproven = |id: LinkId| is_leaving && self.links[id].is_in_doubt();
+        let heard = usable.filter(|id| !self.links[id].is_suspected() && !is_unproven(id));
+        let prompt = heard.filter(|id| !self.links[id].is_shunned());
+        [prompt, heard].into_iter().find(|links| !links.is_empty()).unwrap_or(usable)
     }
 
     fn choose_nodes(&mut self, now: Moment) {
@@ -309,8 +312,10 @@ impl<T> Gateway<T> {
         let was_active = self.route.active();
         self.route.choose(now, usable, greeting, &mut self.random);
         if self.route.active() != was_active {
-            self.send_at = None;
+            // What has waited for a failed node does not wait for a send window too.
             self.requests.end_rests();
+            let has_failed = was_active.is_some_and(|id| !usable.contains(id));
+            self.send_at = (has_failed && self.requests.has_queued()).then_some(now);
         }
 
         let wanted = self.route.wanted();
@@ -334,7 +339,7 @@ impl<T> Gateway<T> {
 
     /// Repeats what waits only for other nodes than the `usable` ones, unless their silence may yet end.
     fn entrust(&mut self, now: Moment, usable: LinkSet) {
-        let silent = self.open.filter(|id| self.links[id].is_silent() && self.links[id].unanswered() > 0);
+        let silent = self.open.filter(|id| self.links[id].is_suspected() && self.links[id].unanswered() > 0);
         // One that has spoken again may only have said that it does not serve.
         let has_woken_unfit = !(self.repeats.awaited() - silent - usable).is_empty();
         self.repeats.watch(now, self.open, silent);

@@ -9,12 +9,15 @@ use std::time::Duration;
 use types::Moment;
 
 use super::NEVER;
+use super::link::least_patience;
 use super::links::LinkSet;
 
 /// The longest wait, in multiples of the gateway's patience.
 const LONGEST_WAIT: u32 = 8;
 /// After this long with no false alarm, requests are repeated at once again.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(2);
+/// Or after this many times the wait, if that is sooner. One false alarm is no overload.
+const WAITS_TO_FORGIVE: u32 = 32;
 
 #[derive(Debug)]
 pub struct Repeats {
@@ -33,12 +36,12 @@ impl Repeats {
 
     /// Takes the links that are `open`, and those of them that are `silent` and owe answers.
     pub fn watch(&mut self, now: Moment, open: LinkSet, silent: LinkSet) {
-        if now >= self.forgiven_at {
+        if now >= self.forgiven_at && self.silent.is_empty() {
             self.wait = Duration::ZERO;
         }
         if !((self.silent & open) - silent).is_empty() {
-            self.wait = (self.wait * 2).clamp(self.patience, self.patience * LONGEST_WAIT);
-            self.forgiven_at = now + FORGIVEN_AFTER;
+            self.wait = (self.wait * 2).clamp(least_patience(self.patience), self.patience * LONGEST_WAIT);
+            self.forgiven_at = now + FORGIVEN_AFTER.min(self.wait * WAITS_TO_FORGIVE);
         }
         if silent.is_empty() {
             self.due = NEVER;

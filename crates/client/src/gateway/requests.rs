@@ -28,6 +28,8 @@ const PREFETCHED: usize = 16;
 #[derive(Debug)]
 pub struct Requests<T> {
     limit: usize,
+    /// How long a request that one node has refused waits for the word of another that has it too.
+    patience: Duration,
     places: Vec<Place<T>>,
     free: Vec<Tag>,
     /// How many places have a request that has not ended.
@@ -86,9 +88,10 @@ impl<T> Place<T> {
 }
 
 impl<T> Requests<T> {
-    pub fn new(limit: usize) -> Self {
+    pub fn new(limit: usize, patience: Duration) -> Self {
         Self {
             limit,
+            patience,
             places: Vec::new(),
             free: Vec::new(),
             live: 0,
@@ -214,7 +217,12 @@ impl<T> Requests<T> {
             Outcome::OVERLOADED => may_have_landed,
             outcome => outcome.class() == Class::Unknown,
         };
-        if !is_worth_retrying {
+        let is_refused = !is_worth_retrying && answer.outcome.class() == Class::Refused;
+        if is_refused && may_have_landed && !live.in_doubt {
+            // The other node has most likely only paused, and will refuse it too. Until then it could only end as `unknown`.
+            live.deadline = live.deadline.min(now + self.patience);
+            self.set_timer(tag);
+        } else if !is_worth_retrying {
             self.complete(tag, answer, Some(node));
         } else if live.stage == Stage::Sent {
             live.last_rest_millis = (live.last_rest_millis * 2).clamp(FIRST_REST_MILLIS, LONGEST_REST_MILLIS);

@@ -44,14 +44,26 @@ fn drains_that_leave_one_replica_of_each_shard_cost_no_gateway_a_handshake() {
 }
 
 #[test]
-fn a_silent_node_loses_its_requests_to_the_standby_after_sixty_milliseconds() {
+fn a_silent_node_loses_its_requests_to_the_standby_after_twelve_milliseconds() {
     let mut world = World::new(2, 1);
     world.nodes[0].is_frozen = true;
     world.submit(1, millis(1_000));
-    world.run(millis(59));
+    world.run(millis(11));
     assert_eq!(world.nodes[1].ids(), []);
     world.run(millis(1));
     assert_eq!(world.nodes[1].ids(), [1]);
+}
+
+#[test]
+fn a_node_without_a_standby_keeps_its_requests_for_sixty_milliseconds() {
+    let mut world = World::new(2, 1);
+    world.crash(1);
+    world.nodes[0].is_frozen = true;
+    world.submit(1, millis(1_000));
+    world.run(millis(59));
+    assert_eq!(world.route()[0], Some(0));
+    world.run(millis(1));
+    assert_eq!(world.route()[0], None);
 }
 
 #[test]
@@ -60,7 +72,7 @@ fn two_replicas_that_fall_silent_together_cost_no_more_time_than_one() {
         let mut world = World::new(3, 1);
         (world.nodes[0].is_frozen, world.nodes[also_frozen].is_frozen) = (true, true);
         world.submit(1, millis(1_000));
-        world.run(millis(60));
+        world.run(millis(12));
         assert_eq!(world.nodes[survivor].ids(), [1]);
     }
 }
@@ -92,9 +104,9 @@ fn a_pause_of_the_gateway_itself_is_not_held_against_the_node() {
     let mut world = World::new(2, 1);
     world.nodes[0].is_frozen = true;
     world.submit(1, millis(10_000));
-    world.run(millis(16));
+    world.run(millis(7));
     world.now = world.now + millis(800);
-    world.run(millis(25));
+    world.run(millis(2));
     assert_eq!(world.route(), [Some(0), Some(1)]);
 }
 

@@ -78,7 +78,8 @@ fn a_refusal_is_unknown_while_another_node_has_the_request_and_stands_once_both_
     world.answer(1, 1, Outcome::INVALID);
     world.answer(0, 2, Outcome::UNAVAILABLE);
     world.answer(1, 2, Outcome::OVERLOADED);
-    assert_eq!(world.outcomes(), [(1, Outcome::UNKNOWN), (2, Outcome::OVERLOADED)]);
+    world.run(millis(60));
+    assert_eq!(world.outcomes(), [(2, Outcome::OVERLOADED), (1, Outcome::UNKNOWN)]);
 }
 
 #[test]
@@ -131,4 +132,20 @@ fn ids_carry_their_time_and_differ() {
     let ids: BTreeSet<_> = (0..1_000).map(|_| gateway.new_id(UnixTime(1_700_000_000_123_456_789))).collect();
     assert_eq!(ids.len(), 1_000);
     assert!(ids.iter().all(|id| id.millis() == 1_700_000_000_123));
+}
+
+#[test]
+fn a_refusal_by_the_standby_stands_if_the_paused_node_soon_refuses_too() {
+    for (pause, outcome) in [(40, Outcome::INVALID), (100, Outcome::UNKNOWN)] {
+        let mut world = World::new(2, 1);
+        world.nodes[0].is_frozen = true;
+        world.submit(1, millis(1_000));
+        world.run(millis(12));
+        world.answer(1, 1, Outcome::INVALID);
+        world.run(millis(pause - 12));
+        world.nodes[0].is_frozen = false;
+        world.run(millis(1));
+        world.answer(0, 1, Outcome::INVALID);
+        assert_eq!(world.outcomes(), [(1, outcome)]);
+    }
 }

@@ -92,11 +92,12 @@ fn time_to_repeat(world: &mut World, id: u64) -> Duration {
 #[test]
 fn each_false_alarm_puts_off_the_next_repeats_until_there_has_been_none_for_a_while() {
     let mut world = World::new(2, 1);
-    let times: Vec<_> = (0..6).map(|id| time_to_repeat(&mut world, id)).collect();
-    assert_eq!(times, [60, 120, 180, 300, 540, 540].map(millis));
+    let times: Vec<_> = (0..9).map(|id| time_to_repeat(&mut world, id)).collect();
+    assert_eq!(times, [12, 57, 69, 93, 141, 237, 429, 525, 525].map(millis));
     world.nodes[0].is_frozen = false;
     world.run(millis(2_000));
-    assert_eq!(time_to_repeat(&mut world, 6), millis(60));
+    // The node's silences are remembered for longer than the false alarms.
+    assert_eq!(time_to_repeat(&mut world, 9), millis(45));
 }
 
 #[test]
@@ -104,7 +105,7 @@ fn after_a_false_alarm_new_requests_still_move_at_once_and_so_do_those_of_a_brok
     let mut world = World::new(2, 1);
     time_to_repeat(&mut world, 1);
     world.submit(2, DEADLINE);
-    world.run(millis(60));
+    world.run(millis(45));
     world.submit(3, DEADLINE);
     assert_eq!(world.nodes[1].ids(), [3]);
     world.crash(0);
@@ -116,7 +117,7 @@ fn requests_that_were_left_with_a_silent_node_move_when_it_wakes_and_does_not_se
     let mut world = World::new(2, 1);
     time_to_repeat(&mut world, 1);
     world.submit(2, DEADLINE);
-    world.run(millis(60));
+    world.run(millis(45));
     assert!(world.nodes[1].ids().is_empty());
     world.nodes[0].is_frozen = false;
     world.set_serving(0, false);

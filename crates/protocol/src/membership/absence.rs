@@ -2,7 +2,7 @@
 //!
 //! An eviction may be false, so the shard goes on counting on the evicted node's disk. Time may start a replacement, but may not
 //! end a copy. A node that has been of no use for `replace_after` is *overdue*, and a spare is recruited for its place. It is
-//! *lost* only by an operator's word, or in a test cluster that gives up silent replicas.
+//! *lost* only by an operator's word.
 //!
 //! A node is judged by its progress. One that is heard may be of as little use as one that is silent.
 
@@ -26,8 +26,6 @@ const CRASH_LOOP: u32 = 4;
 struct Absence {
     /// For how long it has made no progress. A short visit does not start this count afresh.
     idle: Duration,
-    /// For how long it has been silent, without a break.
-    silent: Duration,
     lives: (u32, Incarnation),
     /// When its lag was last reviewed, how many slots that was, and whether it had grown.
     review: Option<(Moment, u64, bool)>,
@@ -39,7 +37,6 @@ pub struct Absences {
     counted_at: Moment,
     epoch: Epoch,
     overdue: ReplicaSet,
-    timed_out: ReplicaSet,
     given_up: ReplicaSet,
     stranded: ReplicaSet,
     /// Since when the shard has been stopped for want of a witness that is there, and cannot catch up.
@@ -75,7 +72,7 @@ impl Absences {
     }
 
     pub fn lost(&self) -> ReplicaSet {
-        self.given_up | self.timed_out
+        self.given_up | self.overdue.filter(|_| Bug::TimeEndsACopy.is_planted())
     }
 
     /// Takes the operator's word that the disk of `node` is gone. It holds until the node is released or is of use again.
@@ -115,16 +112,12 @@ impl Absences {
                 if heard.is_some() || is_hung { is_current(cx, evidence) } else { unseen.contains(node) };
             let elapsed = if counts && !is_gaining { elapsed } else { Duration::ZERO };
             absence.idle += elapsed;
-            absence.silent = if heard.is_some() { Duration::ZERO } else { absence.silent + elapsed };
             let is_in_the_way = is_urgent && !node.is_witness() && configuration.retired.contains_key(&node);
             let limit = if is_in_the_way { cx.timing.hung } else { Duration::MAX };
             !is_gaining && absence.idle >= limit.min(cx.timing.replace_after)
         });
         let is_back = |node: ReplicaId| !node.is_witness() && !self.away.contains_key(&node);
         self.given_up = self.given_up - self.given_up.filter(is_back);
-        let gives_up = cx.config.tuning.give_up_silent_replicas || Bug::TimeEndsACopy.is_planted();
-        self.timed_out =
-            self.overdue.filter(|it| gives_up && self.away[&it].silent >= cx.timing.replace_after);
     }
 
     /// An epoch's members were there when it began. If it has missed an epoch, that may have been anybody.

@@ -33,6 +33,13 @@ impl History {
             * (1 << self.doublings)
     }
 
+    /// One more than the last time, less what it has worked off as a member. So false evictions now and then add up to nothing.
+    fn next_doublings(&self, cx: &Context) -> u32 {
+        let served = self.back_at.filter(|_| !self.was_slow).map_or(Duration::ZERO, |at| cx.since(at));
+        let worked_off = served.div_duration_f32(cx.timing.probation) as u32;
+        (self.doublings + 1).saturating_sub(worked_off).min(Timing::MAX_DOUBLINGS)
+    }
+
     /// Whether it was slow, and has since been a member for long enough to be found slow again.
     fn has_passed_trial(&self, cx: &Context) -> bool {
         let has_served = self.back_at.is_some_and(|at| cx.since(at) >= cx.timing.slow_window * 3 / 2);
@@ -62,7 +69,7 @@ impl BackOff {
             let recent = recent.filter(|it| was_slow || !it.has_passed_trial(cx));
             let was_slow = was_slow || recent.is_some_and(|it| it.was_slow);
             let incarnation = recent.and_then(|it| it.incarnation).filter(|_| !slow.contains(replica));
-            let doublings = recent.map_or(0, |history| (history.doublings + 1).min(Timing::MAX_DOUBLINGS));
+            let doublings = recent.map_or(0, |history| history.next_doublings(cx));
             self.histories
                 .insert(replica, History { doublings, last: cx.awake, was_slow, incarnation, back_at: None });
         }

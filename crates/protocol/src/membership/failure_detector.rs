@@ -4,6 +4,7 @@
 //! evidence of a *failure* at once. What others tell it is mere *trouble*, which counts only once it has lasted.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use types::planted::Bug;
 use types::{Configuration, Place, Point, ReplicaId, ReplicaSet};
@@ -46,15 +47,40 @@ impl Evidence<'_> {
         self.peers.alive().iter().any(is_later)
     }
 
-    /// Whether another member has been silent for half of the time that marks it as crashed.
+    fn silent_for(&self, cx: &Context, span: Duration) -> ReplicaSet {
+        self.configuration.member_set().without(cx.me()) - self.peers.heard_within(cx, span)
+    }
+
+    /// Whether another member has used up half of this one's patience.
     pub fn has_quiet_member(&self, cx: &Context) -> bool {
-        let others = self.configuration.member_set().without(cx.me());
-        !(others - self.peers.heard_within(cx, cx.timing.crash / 2)).is_empty()
+        !self.silent_for(cx, self.peers.patience(cx) / 2).is_empty()
+    }
+
+    /// The silent members that are not worth waiting for any longer, as the others and the standbys that are ready can go on at once.
+    ///
+    /// A standby counts only once it has synced up to the `end` of this log. So a stall of the host or of all disks evicts nobody early.
+    /// All of those must miss them, or the fault may be in one link, or in this node's own ears. Nor is a guess
+    /// this hasty ever allowed to leave the shard with one disk.
+    pub fn dispensable(&self, cx: &Context, end: Point) -> ReplicaSet {
+        let silent = self.silent_for(cx, self.peers.patience(cx));
+        if silent.is_empty() || !self.own.standing.is_member() {
+            return ReplicaSet::EMPTY;
+        }
+        let rest = self.configuration.member_set() - silent;
+        let agrees = |it| self.misses_all(cx, it, silent);
+        let has_log = |it| self.report(cx, it).is_some_and(|report| report.standing.durable() >= Some(end));
+        let next = rest | self.caught_up_with(cx, rest).witnesses().filter(|it| agrees(it) && has_log(it));
+        silent.filter(|_| rest.iter().all(agrees) && self.are_enough(cx, next) && self.machines(cx, next) > 1)
+    }
+
+    /// Whether `node` says that it misses all of these `members`.
+    pub fn misses_all(&self, cx: &Context, node: ReplicaId, members: ReplicaSet) -> bool {
+        self.report(cx, node).is_some_and(|report| (members - report.misses).is_empty())
     }
 
     /// Whether it has just heard every member, and has no sign of a later epoch.
     pub fn is_in_touch(&self, cx: &Context) -> bool {
-        !self.has_quiet_member(cx) && !self.is_outdated()
+        self.silent_for(cx, cx.timing.in_touch).is_empty() && !self.is_outdated()
     }
 
     /// Whether the shard has run before, and one of its spares has yet to say what it has.

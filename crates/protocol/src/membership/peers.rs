@@ -5,7 +5,7 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Epoch, Incarnation, Moment, ReplicaId, ReplicaSet, UnixTime};
+use types::{Epoch, Incarnation, Moment, Patience, ReplicaId, ReplicaSet, UnixTime};
 
 use crate::Now;
 use crate::clock::Reading;
@@ -19,6 +19,9 @@ const SKEWED_WINDOWS: u32 = 4;
 
 /// A resting witness, and whoever it hears, is given up after this many of its heartbeats.
 const RESTING_HEARTBEATS: u32 = 5;
+
+/// A member is suspected after this many times the longest silence that is usual among the peers.
+const JITTER_MARGIN: u32 = 3;
 
 /// A node's latest word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -35,6 +38,8 @@ pub struct Heard {
 struct Peer {
     heard: Heard,
     heard_at: Moment,
+    /// When its last three silences ended that would have made it late, the oldest first.
+    stalls: [Option<Moment>; 3],
     newest_datagram: u64,
     newest_heartbeat: u64,
     clock: PeerClock,
@@ -55,8 +60,10 @@ pub struct Peers {
     peers: BTreeMap<ReplicaId, Peer>,
     /// Whether this node is a resting witness, to which the others speak only when spoken to.
     pub is_resting: bool,
-    /// The nodes that have not missed `crash_after` frames.
+    /// The nodes that have not been given up for their silence.
     alive: ReplicaSet,
+    /// It follows the silences of those that are awake.
+    patience: Patience,
     window_began: Moment,
     skewed_windows: u32,
 }
@@ -74,6 +81,17 @@ impl Peers {
     /// The nodes that have sent something within `span`.
     pub fn heard_within(&self, cx: &Context, span: Duration) -> ReplicaSet {
         self.alive.filter(|node| cx.since(self.peers[&node].heard_at) < span)
+    }
+
+    /// A member that is silent for this long is given up, if the shard can go on at once without it.
+    pub fn patience(&self, cx: &Context) -> Duration {
+        self.patience.limit(JITTER_MARGIN, cx.timing.suspect..=cx.timing.crash)
+    }
+
+    /// The nodes that keep stalling. One pause, however long, does not count.
+    pub fn stuttering(&self, cx: &Context) -> ReplicaSet {
+        self.alive
+            .filter(|node| self.peers[&node].stalls[0].is_some_and(|at| cx.since(at) < cx.timing.stutter))
     }
 
     /// The latest word of each node that is alive.
@@ -151,12 +169,22 @@ impl Peers {
         let peer = self.peers.entry(from).or_insert_with(|| Peer {
             heard: Heard::default(),
             heard_at: cx.awake,
+            stalls: [None; 3],
             newest_datagram: header.number,
             newest_heartbeat: 0,
             clock: PeerClock::UNKNOWN,
             path: PathHealth::default(),
             its_verdict: Verdict::default(),
         });
+        let is_heard = self.alive.contains(from)
+            || (header.heartbeat.is_some() && header.number > peer.newest_heartbeat);
+        if is_heard && !peer.heard.report.is_resting && !self.is_resting {
+            let silence = cx.since(peer.heard_at);
+            self.patience.observe(cx.awake, silence);
+            if silence > cx.timing.late {
+                peer.stalls = [peer.stalls[1], peer.stalls[2], Some(cx.awake)];
+            }
+        }
         let lost = header.number.saturating_sub(peer.newest_datagram).saturating_sub(1);
         cx.counters.datagrams_lost = cx.counters.datagrams_lost.saturating_add(lost);
         cx.counters.losses_beyond_bound += u64::from(lost > cx.config.tuning.loss_bound.into());
@@ -173,7 +201,7 @@ impl Peers {
             peer.heard =
                 Heard { incarnation: header.incarnation, epoch: header.epoch, report: heartbeat.report };
         }
-        if heartbeat.is_some() || self.alive.contains(from) {
+        if is_heard {
             peer.heard_at = cx.awake;
             self.alive = self.alive.with(from);
         }

@@ -93,6 +93,8 @@ pub struct Reconfiguration {
     sick_since: Option<Moment>,
     /// When an open member next looks whether the configuration's lists are out of date, and what it last found.
     upkeep: (Option<Moment>, Option<Reason>),
+    /// Since when some joiner has been due to be admitted.
+    joiner_due_at: Option<Moment>,
     back_off: BackOff,
     absences: Absences,
 }
@@ -290,7 +292,7 @@ impl Reconfiguration {
             Phase::Watching { since } => cx.since(since) >= cx.timing.settle,
             phase => matches!(phase, Phase::Confirming { .. }),
         };
-        let joiners = Some(self.due_joiners(cx, evidence)).filter(|joiners| !joiners.is_empty());
+        let joiners = Some(self.joiners_worth_a_seal(cx, evidence)).filter(|joiners| !joiners.is_empty());
         let reason = (evidence.failure(cx).or(trouble.filter(|_| has_lasted)))
             .or(joiners.map(|joiners| Reason::Joiner(cx.names(joiners))))
             .or(situation.has_handed_over.then(|| Reason::Drained(cx.name(cx.me()))))
@@ -307,6 +309,29 @@ impl Reconfiguration {
             (None, _) => Phase::Steady,
         };
         reason.map(|_| Step::Read(cx.timing.slot))
+    }
+
+    /// Every request waits from the seal until the joiners have the rest of the log, so it picks a moment when that is little.
+    fn joiners_worth_a_seal(&mut self, cx: &Context, evidence: Evidence<'_>) -> ReplicaSet {
+        let due = self.due_joiners(cx, evidence);
+        // A shard that is short of copies answers nothing meanwhile.
+        if due.is_empty()
+            || matches!(self.phase, Phase::Confirming { .. })
+            || !evidence.can_do_without(cx, ReplicaSet::EMPTY)
+        {
+            return due;
+        }
+        let waited = cx.since(*self.joiner_due_at.get_or_insert(cx.awake));
+        let lagging = evidence.peers.such_that(due.replicas(), evidence.configuration.epoch, |report| {
+            let end = report.standing.durable().unwrap_or_default();
+            let behind = evidence.own.committed.slot.0.saturating_sub(end.slot.0);
+            behind as f32 > cx.timing.close_behind.div_duration_f32(cx.timing.slot)
+        });
+        // One that stutters would miss its admission, or soon be evicted again. If members do too, the host is to blame.
+        let stuttering = evidence.peers.stuttering(cx);
+        let is_to_blame = (stuttering & evidence.configuration.member_set()).is_empty();
+        let due = due - stuttering.replicas().filter(|_| is_to_blame && waited < cx.timing.slow_readmission);
+        due.filter(|_| (lagging & due).is_empty() || waited >= cx.timing.closing_in)
     }
 
     fn due_joiners(&self, cx: &Context, evidence: Evidence<'_>) -> ReplicaSet {
@@ -538,6 +563,8 @@ impl Reconfiguration {
         let is_heard =
             !(evidence.peers.alive() & left_out).is_empty() && !Bug::EvictOnFirstReport.is_planted();
         let is_unheard = !(left_out - evidence.own.hears).is_empty() && !plan.cold;
+        // A standby that misses the same members is on this side.
+        let seconders = (members - old).witnesses().filter(|it| evidence.misses_all(cx, it, left_out));
         let fetching = plan.fetching | self.faltering(cx, evidence);
         [
             // A standby may know of a commit that the members' disks have lost (Rule 10).
@@ -549,7 +576,7 @@ impl Reconfiguration {
             // A replica that is left out although it is heard may only be a report behind.
             (is_heard, cx.timing.grace),
             // Of two sides of a partition the larger should win the swap, although it may wait for that reason too.
-            (2 * (old - left_out).len() < old.len(), cx.timing.head_start),
+            ((old - left_out).len() + seconders.len() < left_out.len(), cx.timing.head_start),
             // And so should the side that has the routers, even if it waits for a hung disk.
             (is_unheard && evidence.own.may_be_unreachable, cx.timing.hung + cx.timing.stall),
             (!(members & self.cut_off(cx, evidence)).is_empty(), cx.timing.hung + cx.timing.stall),

@@ -245,7 +245,7 @@ impl Node {
         // A resting witness counts as alive for longer than a replica. Only a later word shows that its process runs on.
         let running = match Bug::CrashedHolderLooksErased.is_planted() {
             true => alive,
-            false => self.peers.heard_within(&self.cx, self.cx.timing.crash / 2),
+            false => self.peers.heard_within(&self.cx, self.cx.timing.in_touch),
         };
         // A replica that has drained or failed is silent too, but its witness then says that the process still has it.
         let ignores_that =

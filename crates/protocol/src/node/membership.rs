@@ -194,6 +194,15 @@ impl Node {
         self.cx.tell(Event::Sealed { epoch, reason });
     }
 
+    /// Once a slot: stops waiting for silent members that the shard can do without.
+    pub(super) fn give_up_dispensable(&mut self) {
+        let (Some(configuration), Some(copy)) = (&self.configuration, self.shard_state.copy()) else {
+            return;
+        };
+        let evidence = Evidence { configuration, peers: &self.peers, own: &self.report };
+        self.peers.keep_only(self.peers.alive() - evidence.dispensable(&self.cx, copy.log().end()));
+    }
+
     /// Reads the configuration, seals or proposes, if it is time to.
     pub(super) fn manage_membership(&mut self, now: Now) {
         let settle = self.cx.timing.settle;

@@ -508,6 +508,7 @@ impl Node {
     fn tick(&mut self, now: Now) {
         self.peers.tick(&self.cx, now, self.clock_reading(now));
         self.measure_paths();
+        self.give_up_dispensable();
         self.paths.due = self.paths.due | self.contacts();
         self.watch_for_leaps(now);
         if self.cx.is_witness() {

@@ -29,8 +29,11 @@ impl Node {
         let hears = if counts_resting { self.peers.alive() } else { self.peers.awake() }.with(cx.me());
         let (unhealthy, cause, is_draining) =
             (self.unhealthiness(), self.reconfiguration.cause(), self.drain.is_some());
+        let others =
+            self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.member_set().without(cx.me()));
         let mut report = Report {
             hears,
+            misses: others - self.peers.heard_within(cx, cx.timing.missed),
             unhealthy,
             cause,
             is_draining,
@@ -90,8 +93,12 @@ impl Node {
 
         // A change of epoch stalls all the shard's requests, so a report about it does not wait for the next slot.
         let is_sealed = |report: &Report| report.standing.is_member() && report.standing != Standing::Open;
-        let has_synced = cx.is_witness() && old.standing.durable() < report.standing.durable();
-        if report.standing != old.standing && (is_sealed(&report) || has_synced) {
+        let is_ready = |report: &Report| matches!(report.standing, Standing::Joining { ready: true, .. });
+        let has_synced =
+            (cx.is_witness() || is_ready(&report)) && old.standing.durable() < report.standing.durable();
+        let has_news = is_sealed(&report) || has_synced || (is_ready(&report) && !is_ready(&old));
+        let has_begun_call = self.report.needs_copies && !old.needs_copies;
+        if (report.standing != old.standing && has_news) || has_begun_call {
             self.paths.due = self.paths.due | self.contacts();
         }
         if report.unhealthy != old.unhealthy

@@ -178,6 +178,8 @@ impl Node {
             _ => return only(ReplicaSet::EMPTY),
         };
         let (members, end) = (self.member_sources(), copy.log().end().slot);
+        // A standby is most often called because a member has fallen silent, which it has yet to notice itself.
+        let prompt = members & self.peers.heard_within(&self.cx, self.cx.timing.missed);
         // Only the entries that are not yet committed are still in memory.
         let cannot_read = |it: &Report| {
             it.unhealthy == Some(Unhealthy::Disk)
@@ -208,6 +210,7 @@ impl Node {
         let are_hung = ((usual & reaching) - unreadable).is_empty() && !Bug::AwaitHungReplica.is_planted();
         let choices = [from_retired.filter(|_| are_hung), furthest, usual & reaching, from_retired, too_late];
         let nodes = choices.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default();
+        let nodes = if self.cx.is_witness() && !(nodes & prompt).is_empty() { nodes & prompt } else { nodes };
         Sources { nodes, partial: retired.filter(|_| !members.is_empty()) }
     }
 

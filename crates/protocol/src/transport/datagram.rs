@@ -86,6 +86,8 @@ pub struct Report {
     pub standing: Standing,
     /// The nodes whose frames reach it, itself included.
     pub hears: ReplicaSet,
+    /// The members that it has not heard for the last few slots, whether or not it has given them up.
+    pub misses: ReplicaSet,
     /// Why it should be left out.
     pub unhealthy: Option<Unhealthy>,
     /// What made it seal the epoch, if it has.
@@ -276,6 +278,7 @@ mod tests {
         let report = Report {
             standing: Standing::Joining { durable: point, ready: true, trusted: true },
             hears: all,
+            misses: all,
             unhealthy: Some(Unhealthy::Arbiter),
             cause: Some(Cause {
                 seen_by: ReplicaId(63),

@@ -56,15 +56,14 @@ pub struct Setup {
     backlog_bytes: Option<ByteSize>,
     #[arg(long, default_value = "60s")]
     replace_after: humantime::Duration,
-    #[arg(long)]
-    give_up_silent_replicas: bool,
     /// Turns `evict_slow_replicas` off.
     #[arg(long)]
     wait_for_slow_replicas: bool,
     #[arg(long, default_value_t = Tuning::default().loss_bound)]
     loss_bound: u32,
-    #[arg(long, default_value_t = Tuning::default().crash_after)]
-    crash_after: u32,
+    /// As in a cluster file, this makes the count a fixed one.
+    #[arg(long)]
+    crash_after: Option<u32>,
     #[arg(long, default_value_t = Tuning::default().hung_after)]
     hung_after: u32,
     #[arg(long, default_value_t = Tuning::default().copy_streams)]
@@ -125,7 +124,8 @@ impl Setup {
         };
         let tuning = Tuning {
             loss_bound: self.loss_bound,
-            crash_after: self.crash_after,
+            crash_after: self.crash_after.unwrap_or(Tuning::default().crash_after),
+            suspect_after: self.crash_after.unwrap_or(Tuning::default().suspect_after),
             hung_after: self.hung_after,
             copy_streams: self.copy_streams,
             copy_bytes_per_s: self.copy_bytes_per_s.0,
@@ -138,7 +138,6 @@ impl Setup {
             backlog_bytes: self.backlog_bytes.map_or(u64::MAX, |size| size.0),
             witness_bytes: self.witness_bytes.0,
             replace_after_millis: self.replace_after.as_millis() as u32,
-            give_up_silent_replicas: self.give_up_silent_replicas,
             evict_slow_replicas: !self.wait_for_slow_replicas,
             min_sites: self.sites.map(|_| 2),
             ..Tuning::default()

@@ -21,7 +21,7 @@ scenarios! {
         Ok(())
     }
 
-    /// At the default settings, a pause of 40 ms is waited out.
+    /// At the default settings with no spare, a pause of 40 ms is waited out.
     pause_40_ms_is_waited_out(harness: grid(2, 1)) {
         let mut fair = 0;
         for (tries, node) in harness.nodes().iter().cycle().take(200).enumerate() {
@@ -30,6 +30,18 @@ scenarios! {
         }
         ensure!(fair > 0, "the host stretched every one of 200 pauses, so none could be judged");
         harness.note(format_args!("{fair} pauses were short enough to judge"));
+        Ok(())
+    }
+
+    /// With a spare, that pause may evict. No request is refused for it, and the replica comes back by itself.
+    pause_40_ms_refuses_nothing(harness: grid(2, 1).with_spares(1)) {
+        for node in ["r0s0", "r1s0", "r1s0", "r0s0"] {
+            pause_until_evicted(harness, node)?;
+        }
+        harness.wait_until_all_serve()?;
+        harness.expect_service()?;
+        let counts = harness.counts();
+        ensure!(counts.refused + counts.unknown == 0, "a short pause cost requests: {counts:?}");
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 use anyhow::{Result, ensure};
 use server::admin;
 use storage::DiskFault;
-use types::NodeId;
+use types::{MemberId, NodeId, ReplicaId, ShardId};
 
 use crate::chaos::setup::{Because, Setup, grid};
 use crate::rig::Harness;
@@ -94,12 +94,17 @@ scenarios! {
         harness.expect_same_answers("r0s0 and the second recruit")
     }
 
-    /// In a test cluster that gives up silent replicas, a spare that has no room stands in for good, and its log goes round and round.
-    one_crash_never_stops_a_shard(harness: witness_only().set("give_up_silent_replicas", true)) {
+    /// Once an operator has given a replica up, a spare that has no room stands in for good, and its log goes round and round.
+    one_crash_never_stops_a_shard(harness: witness_only()) {
         harness.allow_alarm(RELEASED);
         harness.allow_alarm("no spare has room");
         harness.kill("r1s0");
         harness.expect_log("r0s0", "no spare has room")?;
+        harness.wait_for_lineup(0, "the replica is released", |harness, it| {
+            let lost = MemberId { shard: ShardId(0), replica: ReplicaId(1) };
+            _ = admin::give_up(harness.cluster(), NodeId(0), lost, it.epoch);
+            harness.count_in_log("r0s0", RELEASED) > 0
+        })?;
         // Each sync takes at least a page.
         let (spare, syncs) = (NodeId::spare(0), 4 * harness.cluster().tuning.witness_bytes / 4_096);
         harness.wait("the witness's log has gone round four times", |harness| {
