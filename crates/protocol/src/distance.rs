@@ -29,6 +29,7 @@ impl Timing {
             // A member hears of its epoch, ends the read that it has begun, reads again, and reports.
             settle: self.settle + trip * 4,
             stall: self.stall + change_of_epoch,
+            give_way: self.give_way + change_of_epoch,
             give_up: self.give_up + change_of_epoch + trip * 2,
             grace: self.grace + trip,
             head_start: self.head_start + trip * 2,

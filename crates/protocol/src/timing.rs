@@ -36,6 +36,20 @@ pub struct Timing {
     pub missed: Duration,
     /// A peer that has been heard within this time is in touch, so that its last word is taken for the present one (25 ms).
     pub in_touch: Duration,
+    /// A peer that has drained is given up after this long (50 ms). Until then its next incarnation is not heard.
+    pub drained: Duration,
+    /// A resting witness is given up after this long (500 ms), and so is whoever it hears. That is five of its heartbeats.
+    pub resting_crash: Duration,
+    /// A standby takes a call for over when it has not been repeated for this long (50.5 ms).
+    pub call: Duration,
+    /// After a suspension, what arrives within this time may have waited in the socket since before it (50.5 ms).
+    pub stale_after_waking: Duration,
+    /// A member that is blamed for the end of two epochs within this time is left out, even if it is back (1.05 s).
+    pub repeat_offence: Duration,
+    /// A cold start waits this long to hear the standbys (300 ms), which is three of their heartbeats.
+    pub standbys_word: Duration,
+    /// A proposer that may be cut off leaves the other side this long to go first, even behind a hung disk (1.1 s).
+    pub give_way: Duration,
     /// Long enough for a report to reach every replica, and for the arbiter to reply (50 ms). Trouble that a member only
     /// hears of must last this long before it acts.
     pub settle: Duration,
@@ -91,7 +105,7 @@ pub struct Timing {
     pub lease: Duration,
     /// After an accepted loss the new members wait this long, which outlasts a lease on a clock that runs slow (6 s).
     pub fence: Duration,
-    /// A witness that is not needed sends a heartbeat this often (100 ms). It is given up after five of them.
+    /// A witness that is not needed sends a heartbeat this often (100 ms).
     pub rest: Duration,
     /// It reads the configuration this often (5 s), in case all the replicas that it knows of have been replaced.
     pub rest_between_reads: Duration,
@@ -140,6 +154,7 @@ impl Timing {
         let crash = slot * tuning.crash_after + slot / 2;
         let suspect = crash.min(slot * tuning.suspect_after + slot / 2);
         let settle = crash.clamp(slot * 50, slot * 200);
+        let (hung, stall, rest) = (slot * tuning.hung_after, settle * 2, millis(100).max(slot * 2));
         let grace = slot * (tuning.loss_bound + 2);
         let skew_bound = Duration::from_micros(tuning.skew_bound_micros.into());
         let rounds = u32::from(settings.shards.div_ceil(tuning.shards_per_slot));
@@ -157,14 +172,21 @@ impl Timing {
             suspect,
             missed: suspect / 2,
             in_touch: crash / 2,
+            drained: crash.min(settle),
+            resting_crash: crash.max(rest * 5),
+            call: crash,
+            stale_after_waking: crash,
+            repeat_offence: crash + hung,
+            standbys_word: rest * 3,
+            give_way: hung + stall,
             settle,
-            hung: slot * tuning.hung_after,
-            stuck_job: slot * tuning.hung_after * 5,
             late_for_copy: slot.max(Duration::from_millis(3)),
             longest_copy: Duration::from_secs(60),
+            hung,
+            stuck_job: hung * 5,
             delay_for_joiners: slot * 500,
             ignore_joiners: slot * 15_000,
-            stall: settle * 2,
+            stall,
             grace,
             head_start: millis(25).min(settle / 2).max(grace * 2),
             joiner: slot * 20,
@@ -182,7 +204,7 @@ impl Timing {
             replace_after: millis(tuning.replace_after_millis.into()),
             lease: millis(5_000),
             fence: millis(6_000),
-            rest: millis(100).max(slot * 2),
+            rest,
             rest_between_reads: millis(5_000),
             arbiter_retry: slot * 10,
             successor: millis(15_000),

@@ -100,7 +100,7 @@ impl BackOff {
     /// Those of `blamed` that have now ended two epochs in quick succession.
     pub fn repeat_offenders(&self, cx: &Context, blamed: ReplicaSet) -> ReplicaSet {
         let (pardoned, at) = self.pardoned;
-        let is_soon = cx.since(at) < cx.timing.crash + cx.timing.hung && !Bug::PardonEveryTime.is_planted();
+        let is_soon = cx.since(at) < cx.timing.repeat_offence && !Bug::PardonEveryTime.is_planted();
         if is_soon { blamed & pardoned } else { ReplicaSet::EMPTY }
     }
 

@@ -17,9 +17,6 @@ use crate::transport::datagram::{Clocks, FrameHeader, Report, Standing};
 /// A clock is skewed once it has been outside the bound for this many windows in a row.
 const SKEWED_WINDOWS: u32 = 4;
 
-/// A resting witness, and whoever it hears, is given up after this many of its heartbeats.
-const RESTING_HEARTBEATS: u32 = 5;
-
 /// A member is suspected after this many times the longest silence that is usual among the peers.
 const JITTER_MARGIN: u32 = 3;
 
@@ -266,10 +263,9 @@ impl Peers {
         self.alive = self.alive.filter(|node| {
             let peer = &self.peers[&node];
             let limit = if peer.has_drained() {
-                // Until one incarnation is given up, the next is not heard.
-                cx.timing.crash.min(cx.timing.settle)
+                cx.timing.drained
             } else if self.is_resting || peer.heard.report.is_resting {
-                cx.timing.crash.max(cx.timing.rest * RESTING_HEARTBEATS)
+                cx.timing.resting_crash
             } else {
                 cx.timing.crash
             };

@@ -568,7 +568,7 @@ impl Reconfiguration {
         let fetching = plan.fetching | self.faltering(cx, evidence);
         [
             // A standby may know of a commit that the members' disks have lost (Rule 10).
-            (plan.cold && evidence.misses_standby(cx), cx.timing.rest * 3),
+            (plan.cold && evidence.misses_standby(cx), cx.timing.standbys_word),
             (plan.cold && evidence.hears_a_reader(), cx.timing.replace_after.max(cx.timing.stuck_job)),
             // Those that are busy with their disks will be members when they are done.
             (!plan.sealing.is_empty() || (plan.cold && !plan.fetching.is_empty()), cx.timing.hung),
@@ -578,8 +578,8 @@ impl Reconfiguration {
             // Of two sides of a partition the larger should win the swap, although it may wait for that reason too.
             ((old - left_out).len() + seconders.len() < left_out.len(), cx.timing.head_start),
             // And so should the side that has the routers, even if it waits for a hung disk.
-            (is_unheard && evidence.own.may_be_unreachable, cx.timing.hung + cx.timing.stall),
-            (!(members & self.cut_off(cx, evidence)).is_empty(), cx.timing.hung + cx.timing.stall),
+            (is_unheard && evidence.own.may_be_unreachable, cx.timing.give_way),
+            (!(members & self.cut_off(cx, evidence)).is_empty(), cx.timing.give_way),
             // Those that are in the plan know best whether they can reach the arbiter.
             (!members.contains(cx.me()), cx.timing.stall),
         ]

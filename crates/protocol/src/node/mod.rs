@@ -33,6 +33,7 @@ use crate::clock::{SlotClock, SteadyTime, Vote, WallClocks};
 use crate::context::Context;
 use crate::feed::Handover;
 use crate::membership::arbiter_client::ArbiterClient;
+use crate::membership::duty::Duty;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::peers::Peers;
 use crate::membership::reconfiguration::Reconfiguration;
@@ -153,16 +154,11 @@ pub struct Node {
     stranded: Option<(Slot, Moment)>,
     /// What it found no room for, when it last began a copy beside its own files.
     shortage: Option<Shortage>,
-    /// When a witness was last called, or a member.
-    needed_at: Option<Moment>,
-    /// Whether a witness has yet to skip ahead, since it was woken.
-    may_skip: bool,
+    duty: Duty,
     /// Whether a witness's process could be a replica of the shard.
     can_replace: bool,
     /// Whether that has a replica in the shard's pool.
     has_place: bool,
-    /// When a resting witness last wrote down `heard_committed`.
-    noted_at: Moment,
     next_tick: Moment,
     /// Whether the last `advance` let its output leave instead of working.
     has_put_off_work: bool,
@@ -218,11 +214,9 @@ impl Node {
             wanted_replicas: cx.grid().replicas,
             stranded: None,
             shortage: None,
-            needed_at: None,
-            may_skip: true,
+            duty: Duty::default(),
             can_replace: false,
             has_place: false,
-            noted_at: cx.awake,
             next_tick: now.monotonic,
             has_put_off_work: false,
             cx,

@@ -58,15 +58,12 @@ impl Node {
     /// Wakes a witness that is called or listed, and lets it rest when it has been neither for a while.
     pub(super) fn manage_rest(&mut self, now: Now) {
         let is_member = self.configuration.as_ref().is_some_and(|it| it.members.contains_key(&self.cx.me()));
-        if is_member || self.follows_while_retired() || !self.callers().is_empty() {
-            self.needed_at = Some(self.cx.awake);
-        }
-        let is_needed = self.needed_at.is_some_and(|at| self.cx.since(at) < self.cx.timing.settle);
-        let is_resting = self.cx.is_witness() && !is_needed;
+        let is_needed = is_member || self.follows_while_retired() || !self.callers().is_empty();
+        let is_resting = self.duty.may_rest(&self.cx, is_needed);
         if std::mem::replace(&mut self.peers.is_resting, is_resting) == is_resting {
             return;
         }
-        (self.may_skip, self.next_tick) = (true, now.monotonic);
+        self.next_tick = now.monotonic;
         if let ShardState::Loaded(_, Role::Joiner(catch_up)) = &mut self.shard_state {
             *catch_up = CatchUp::new(&self.cx, None);
         }
@@ -85,7 +82,7 @@ impl Node {
             self.peers.heard(node).is_some_and(|it| it.report.needs_copies && it.epoch >= self.epoch())
         };
         // A resting witness gives nobody up for long, but a call is repeated in every slot.
-        self.peers.heard_within(&self.cx, self.cx.timing.crash).filter(calls)
+        self.peers.heard_within(&self.cx, self.cx.timing.call).filter(calls)
     }
 
     /// Who is due a frame in each slot, or from a resting witness at each of its heartbeats.
@@ -142,14 +139,14 @@ impl Node {
             return;
         }
         let committed = retirement::gap(configuration).filter(|gap| reach <= gap.slot).unwrap_or(committed);
-        let has_reason = self.may_skip || reach > end || witness.is_half_full();
+        let has_reason = self.duty.owes_skip() || reach > end || witness.is_half_full();
         let is_due = has_reason
             && !witness.is_skipping()
             && keep::may_skip(configuration, self.cx.me(), end, committed);
         let has_skipped = is_due
             && witness.save_all(&mut self.cx, configuration, true)
             && witness.skip_to(&mut self.cx, configuration, committed);
-        self.may_skip = is_due && !has_skipped;
+        self.duty.set_owes_skip(is_due && !has_skipped);
     }
 
     /// Once a slot. A resting standby now and then skips to the last commit that it has heard of, so that this outlasts a
@@ -163,7 +160,7 @@ impl Node {
         else {
             return;
         };
-        let is_due = self.cx.since(self.noted_at) >= self.cx.timing.evidence
+        let is_due = self.duty.is_evidence_due(&self.cx)
             && retirement::gap(configuration).is_none()
             && keep::may_skip(configuration, self.cx.me(), witness.log.end().slot, self.heard_committed)
             && !Bug::EvidenceOnlyInMemory.is_planted();
@@ -171,7 +168,7 @@ impl Node {
             && witness.save_all(&mut self.cx, configuration, false)
             && witness.skip_to(&mut self.cx, configuration, self.heard_committed)
         {
-            self.noted_at = self.cx.awake;
+            self.duty.note_evidence(&self.cx);
         }
     }
 

@@ -232,12 +232,12 @@ impl Node {
         if has_told_time && fresh.any(|&(_, wall)| agrees(wall)) {
             return true;
         }
-        let (waited, crash) = (self.cx.since(since), self.cx.timing.crash);
-        if waited <= crash * 2 || (!has_told_time && self.arbiter_client.is_in_touch()) {
+        let (waited, Timing { crash, stale_after_waking, .. }) = (self.cx.since(since), self.cx.timing);
+        if waited <= stale_after_waking + crash || (!has_told_time && self.arbiter_client.is_in_touch()) {
             return false;
         }
         // What came at first may have waited in the socket since before the machine was suspended.
-        let peers = self.peers.heard_within(&self.cx, waited - crash);
+        let peers = self.peers.heard_within(&self.cx, waited - stale_after_waking);
         self.walls_of(peers, now).any(|(_, wall)| agrees(wall)) || Bug::SilenceEndsDoubt.is_planted()
     }
 
