@@ -75,7 +75,8 @@ impl Evidence<'_> {
 
     /// Whether `node` says that it misses all of these `members`.
     pub fn misses_all(&self, cx: &Context, node: ReplicaId, members: ReplicaSet) -> bool {
-        self.report(cx, node).is_some_and(|report| (members - report.misses).is_empty())
+        self.report(cx, node)
+            .is_some_and(|report| (members - report.misses.among(self.configuration.member_set())).is_empty())
     }
 
     /// Whether it has just heard every member, and has no sign of a later epoch.

@@ -8,7 +8,7 @@ use super::{CatchUp, LocalCopy, Node, Role, ShardState};
 use crate::membership::failure_detector::Evidence;
 use crate::ordering::replica::Replica;
 use crate::ordering::witness::Witness;
-use crate::transport::datagram::{Report, Standing, Verdict};
+use crate::transport::datagram::{Report, SomeMembers, Standing, Verdict};
 use crate::{Event, Heard, Now, Progress, Stage, State, Status, Unhealthy};
 
 impl Node {
@@ -29,11 +29,13 @@ impl Node {
         let hears = if counts_resting { self.peers.alive() } else { self.peers.awake() }.with(cx.me());
         let (unhealthy, cause, is_draining) =
             (self.unhealthiness(), self.reconfiguration.cause(), self.drain.is_some());
-        let others =
-            self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.member_set().without(cx.me()));
+        let members = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, Configuration::member_set);
         let mut report = Report {
             hears,
-            misses: others - self.peers.heard_within(cx, cx.timing.missed),
+            misses: SomeMembers::of(
+                members,
+                members - self.peers.heard_within(cx, cx.timing.missed).with(cx.me()),
+            ),
             unhealthy,
             cause,
             is_draining,

@@ -79,6 +79,27 @@ pub struct Heartbeat {
     pub verdict: Verdict,
 }
 
+/// Some of an epoch's members, by their ranks, as a heartbeat has no room for another [`ReplicaSet`]. Only the first 16 can be in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SomeMembers(u16);
+
+impl SomeMembers {
+    /// Those of the `members` that are among `nodes`.
+    pub fn of(members: ReplicaSet, nodes: ReplicaSet) -> Self {
+        Self(members.iter().zip(0..u16::BITS).map(|(it, rank)| u16::from(nodes.contains(it)) << rank).sum())
+    }
+
+    /// Who they are, given the same `members`.
+    pub fn among(self, members: ReplicaSet) -> ReplicaSet {
+        members
+            .iter()
+            .zip(0..u16::BITS)
+            .filter(|(_, rank)| self.0 >> rank & 1 == 1)
+            .map(|(it, _)| it)
+            .collect()
+    }
+}
+
 /// What a replica tells the others of its shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
@@ -87,7 +108,7 @@ pub struct Report {
     /// The nodes whose frames reach it, itself included.
     pub hears: ReplicaSet,
     /// The members that it has not heard for the last few slots, whether or not it has given them up.
-    pub misses: ReplicaSet,
+    pub misses: SomeMembers,
     /// Why it should be left out.
     pub unhealthy: Option<Unhealthy>,
     /// What made it seal the epoch, if it has.
@@ -278,7 +299,7 @@ mod tests {
         let report = Report {
             standing: Standing::Joining { durable: point, ready: true, trusted: true },
             hears: all,
-            misses: all,
+            misses: SomeMembers(u16::MAX),
             unhealthy: Some(Unhealthy::Arbiter),
             cause: Some(Cause {
                 seen_by: ReplicaId(63),
