@@ -269,7 +269,7 @@ impl<'a> Request<'a> {
     }
 
     /// The kind for which its sender needs permission. An event that [needs an issuer](Event::needs_an_issuer) counts as late.
-    #[inline]
+    #[inline(always)]
     pub fn kind_to_permit(self) -> Kind {
         let needs_an_issuer = self.kind.base() == Kind::EVENT
             && self
