@@ -1,5 +1,7 @@
 # The door's rations: one slow shard, and fairness
 
+> The shape of a ticket, and the two passes over a batch, were replaced by [parcels](parcels.md). The rules of fairness stand.
+
 ## One slow shard got the others' requests refused
 
 The door counted each connection's requests over all shards. Those that waited for a slow shard used up its share, and the door

@@ -169,7 +169,7 @@ impl Admission {
         if request.is_valid() { Ok(shard_map.shard_for(request.account)) } else { Err(Outcome::INVALID) }
     }
 
-    /// Judging a claim takes as long as admitting a dozen requests. So a holder whose own share has space for a whole parcel
+    /// Judging a claim reads dozens of counters of every thread. So a holder whose own share has space for a whole parcel
     /// is not judged again during that parcel.
     #[inline(never)]
     fn id_share(&self, shard: ShardId, caller: &str, intake: &mut Intake<'_, impl CoreQueues>) -> Share {
