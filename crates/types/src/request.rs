@@ -55,7 +55,7 @@ impl<'a> Request<'a> {
     pub const MAX_PAYLOAD_BYTES: usize = Annotations::MAX_BYTES + Late::BYTES + 8 + Self::MAX_PROFILE_BYTES;
     /// The highest [cost](Self::cost) of a valid request.
     pub const MAX_COST: usize = (Self::HEAD_BYTES + Self::MAX_PAYLOAD_BYTES).div_ceil(Self::HEAD_BYTES);
-    /// Holds are kept in trees, so the ledger takes about this many times as long over one as over an authorization.
+    /// The ledger takes about this many times as long over a hold as over an authorization.
     const HOLD_COST: usize = 8;
     /// A late request may search the idempotency table this many times.
     const LATE_COST: usize = 32;

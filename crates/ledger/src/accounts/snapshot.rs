@@ -24,7 +24,7 @@ use crate::scan::Scan;
 use crate::{Part, PartKey};
 
 /// About how many plain accounts one step writes.
-const STEP_ACCOUNTS: usize = 4096;
+const STEP_ACCOUNTS: usize = 2048;
 /// An annex, and each of its holds, takes about as long as this many of them.
 const ANNEX_ACCOUNTS: usize = 4;
 /// A record up to its annex.
