@@ -197,13 +197,13 @@ impl Table {
         rows: &mut [Row],
         are_absent: &mut [bool; BATCH],
     ) {
-        for (row, &hash) in rows.iter_mut().zip(hashes) {
-            *row = Row::new(self.home_of(hash), 0);
-        }
-        rows.iter().for_each(|row| self.prefetch(row.group()));
+        let mut homes = [0; BATCH];
+        homes.iter_mut().zip(&hashes[..rows.len()]).for_each(|(home, &hash)| *home = self.home_of(hash));
+        homes[..rows.len()].iter().for_each(|&home| self.prefetch(home));
         let (mut searching, mut absent) = (Picked::default(), Picked::default());
         for (index, (row, &number)) in rows.iter_mut().zip(numbers).enumerate() {
-            row.0 |= self.groups[row.group()].place_where(|account| account.number().0 == number);
+            let home = homes[index];
+            *row = Row::new(home, self.groups[home].place_where(|account| account.number().0 == number));
             searching.push_if(row.place() == 0, index);
         }
         while searching.count > 0 {
@@ -215,16 +215,14 @@ impl Table {
             searching.iter().for_each(|index| self.prefetch(rows[index].group()));
             searching.retain(|index| self[rows[index]].number().0 != numbers[index]);
         }
-        let mut vacancies = [0; BATCH];
         are_absent.fill(false);
         absent.retain(|index| {
-            are_absent[index] = true;
-            let last = std::mem::replace(&mut rows[index], Row::ANY).group();
-            vacancies[index] = self.next_vacancy(last >> self.group_bits);
-            self.vacancy_in(last).place() == 0
+            (are_absent[index], rows[index]) = (true, Row::ANY);
+            self.vacancy_in(homes[index]).place() == 0
         });
+        absent.iter().for_each(|index| homes[index] = self.next_vacancy(homes[index] >> self.group_bits));
         for further in 0..VACANCY_GROUPS_FETCHED {
-            absent.iter().for_each(|index| self.prefetch(vacancies[index] + further));
+            absent.iter().for_each(|index| self.prefetch(homes[index] + further));
         }
     }
 
