@@ -129,17 +129,18 @@ fn a_conflict_in_the_interrupted_batch_is_reported_by_every_later_run() {
 #[test]
 fn an_account_that_somebody_else_opens_after_the_check_of_a_resumed_import_is_reported() {
     let harness = Harness::started(&Layout::small(PAIR));
-    write_accounts(&harness, 1_000);
+    // The last row is beyond the batch that is interrupted.
+    write_accounts(&harness, 20_000);
     let import_through = |index| {
-        let import = Background::start(harness.path(), "import accounts.csv --rate 200");
+        let import = Background::start(harness.path(), "import accounts.csv --rate 4000");
         eventually("the opening", || (balance(&harness, index) != 0).then_some(()));
         import
     };
     import_through(0).end_with(Signal::KILL);
     // The killed run may still have a few requests under way.
-    let missing = (0..).step_by(50).find(|&index| balance(&harness, index) == 0).unwrap();
-    let mut import = import_through(missing + 50);
-    harness.decide(&format!("open --account {} --balance 1", FIRST + 999)).exits(0);
+    let missing = (0..).step_by(500).find(|&index| balance(&harness, index) == 0).unwrap();
+    let mut import = import_through(missing + 500);
+    harness.decide(&format!("open --account {} --balance 1", FIRST + 19_999)).exits(0);
     import.wait_for("1 wrong, 0 still to open");
 }
 
