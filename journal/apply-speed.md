@@ -1,5 +1,7 @@
 # How fast one shard applies commands
 
+**Replaced by [accounts-by-bucket.md](accounts-by-bucket.md).**
+
 ## The problem
 
 Replay must run at 5 million commands a second. It measured 4.6 to 5.4, with the time in `Ledger::apply`, which alone ran at

@@ -1,5 +1,7 @@
 # Taking a snapshot while slots flow
 
+**Where rows and holds lie has changed: see [accounts-by-bucket.md](accounts-by-bucket.md).**
+
 ## The problem
 
 A checkpoint must be the exact state at one slot. Writing 60 GB takes minutes, during which 3 million commands a second

@@ -1,5 +1,7 @@
 # Holds, partial approvals and controls
 
+**Where rows and holds lie has changed: see [accounts-by-bucket.md](accounts-by-bucket.md).**
+
 The problem: a card network needs holds that live for days, partial approvals, freezes and caps, and the main job
 must not pay for them. Only the two layouts of the rules were measured. The other options were reasoned about.
 

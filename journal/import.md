@@ -1,5 +1,7 @@
 # Importing accounts
 
+**Its pace is replaced by [fast-import.md](fast-import.md).**
+
 ## Resuming
 
 Remembered IDs last two minutes, and an import may be resumed after a week. But `open` never changes an account that exists, and none is

@@ -1,0 +1,33 @@
+# How fast can `import` go beside live payments?
+
+**Answer.** It reads the file on six threads, sends through four gateways, and limits what it has in flight by the delay that it sees, instead of by a fixed rate.
+**Date:** 2027-01-08. **Status:** stands. It replaces the pace of [import.md](import.md), whose rules for resuming still hold.
+
+## The problem
+
+An import opened 89,000 accounts a second by default, and at most 280,000. One thread parsed the file three times. Each request took several allocations and two hand-overs between
+threads. After every 16,384 rows it waited for all answers, and synced a bookmark that listed each line.
+
+## What changed
+
+- Chunks of 2,048 lines are parsed on other threads. The file's digest is still taken in order, so old bookmarks match.
+- A *lane* is a gateway on its own thread that makes first attempts only. Whatever it does not decide goes to the old sender, which has all the rules for retries.
+- The check uses `read`, the cheapest request. Only an account that exists, and is not the bookmark's, is compared in full, at the old speed.
+- A batch doubles while it takes under a quarter of a second, and the bookmark has runs of lines. More rows can thus be in doubt after a crash.
+
+We did not time these one by one.
+
+| The pace | |
+| --- | --- |
+| A higher fixed rate | Reasoned only. No one rate suits both a small cluster and a large one. |
+| The router's quotas | Reasoned only. They begin at a latency of 30 ms, which payments would share. |
+| **A window that follows the delay**, as in LEDBAT (RFC 6817) | It aims at 2 ms over the best delay that it has seen. |
+
+## Measurements
+
+RESULT
+
+## Wrong turns
+
+- `csv_core::Reader` has a `clone` that leaves out some of its tables. We found that by reading it, and build a parser for each chunk.
+- The first version no longer counted the batch under way as unsure while it ran. A resumed import then took an account that somebody else had just opened for its own. There is now a test for that.
