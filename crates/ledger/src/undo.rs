@@ -8,7 +8,7 @@
 //! `..` to do so, and a new field then does not compile until someone has decided how it is undone.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Deref, DerefMut, Range, RangeBounds};
+use std::ops::{Deref, DerefMut, RangeBounds};
 
 /// How many emptied records keep their memory for the next entries.
 const SPARE_RECORDS: usize = 4;
@@ -172,18 +172,18 @@ impl<T: Clone + Default> Store for Vec<T> {
     }
 }
 
-/// An array that only grows, and saves each run of cells that changes.
+/// An array that only grows, and saves each cell that changes.
 pub struct Array<S: Store> {
     store: S,
     length: Value<usize>,
-    spans: Saved<Range<usize>>,
-    /// What was in those spans, one after the other.
+    places: Saved<usize>,
+    /// What was there. Pairs would be padded to a cell's alignment.
     cells: Saved<S::Cell>,
 }
 
 impl<S: Store> Array<S> {
     pub fn new(store: S) -> Self {
-        Self { length: Value::new(store.len()), store, spans: Saved::default(), cells: Saved::default() }
+        Self { length: Value::new(store.len()), store, places: Saved::default(), cells: Saved::default() }
     }
 
     /// Makes it at least `length` cells long.
@@ -203,22 +203,18 @@ impl<S: Store> Array<S> {
     #[inline(always)]
     pub fn edit(&mut self, place: usize) -> &mut S::Cell {
         let cell = &mut self.store[place];
-        if let (Some(spans), Some(cells)) = (&mut self.spans.newest, &mut self.cells.newest)
-            && spans.last().is_none_or(|last| !last.contains(&place))
+        if let (Some(places), Some(cells)) = (&mut self.places.newest, &mut self.cells.newest)
+            && places.last() != Some(&place)
         {
-            spans.push(place..place + 1);
+            places.push(place);
             cells.push(cell.clone());
         }
         cell
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let mut cells = self.cells.undo_step(undo_step);
-        for span in self.spans.undo_step(undo_step).into_iter().rev() {
-            let start = cells.len() - span.len();
-            self.store[span].swap_with_slice(&mut cells[start..]);
-            cells.truncate(start);
-        }
+        let (places, cells) = (self.places.undo_step(undo_step), self.cells.undo_step(undo_step));
+        places.into_iter().zip(cells).rev().for_each(|(place, cell)| self.store[place] = cell);
         self.length.undo_step(undo_step);
         self.store.set_length(*self.length);
     }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use client::{Client, Decision, Outcome, Pending, Reply, RequestId};
+use types::IdRoom;
 
 /// Replies that are this late delay new requests, so a cluster that slows down is not pressed further.
 const LONGEST_LEAD: Duration = Duration::from_millis(20);
@@ -17,6 +18,9 @@ const MOST_IN_FLIGHT: usize = 16_384;
 const LONGEST_BURST: Duration = Duration::from_millis(1);
 /// This much of a profile counts as one more request.
 const BYTES_FOR_A_REQUEST: usize = 128;
+
+/// An ID that arrives after its life takes more memory, so that life outlasts a batch and a failover, unless the retry window is short.
+const SHORTEST_LIFE_OF_IDS: Duration = Duration::from_secs(3);
 
 /// The pause between two rounds of attempts doubles from the first of these to the second. Only then is it worth a warning.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
@@ -52,7 +56,9 @@ pub struct Sender {
     client: Client,
     between_requests: Duration,
     next_due: Arc<Mutex<Instant>>,
+    /// How far its IDs are dated back, and how long a ledger must then keep them.
     age_of_ids: Duration,
+    life_of_ids: Duration,
     most_in_flight: usize,
     /// A ledger whose memory for IDs is full takes more only once it may forget some.
     time_to_make_room: Duration,
@@ -65,12 +71,13 @@ impl Sender {
     /// Sends at most `rate` requests a second to a ledger with this `retry_window`.
     pub fn new(client: Client, rate: NonZero<u32>, retry_window: Duration) -> Self {
         let between_requests = Duration::from_secs(1) / rate.get();
-        let age_of_ids = retry_window * 7 / 8;
+        let life_of_ids = (retry_window / 32).max(SHORTEST_LIFE_OF_IDS).min(retry_window / 8);
         Self {
             client,
             between_requests,
             next_due: Arc::new(Mutex::new(Instant::now())),
-            age_of_ids,
+            age_of_ids: retry_window - life_of_ids,
+            life_of_ids,
             most_in_flight: MOST_IN_FLIGHT,
             time_to_make_room: Self::TIMEOUT + 2 * retry_window,
         }
@@ -84,6 +91,12 @@ impl Sender {
     /// One of `count` that send side by side, and together press the cluster no harder than this one.
     pub(crate) fn one_of(&self, count: usize) -> Self {
         Self { most_in_flight: self.most_in_flight / count, ..self.clone() }
+    }
+
+    /// Slows it down, if need be, so that its IDs take no more than these `bytes` of `id_memory`.
+    pub(crate) fn keep_ids_within(&mut self, bytes: u64) {
+        let ids = (bytes / IdRoom::BYTES_FOR_AN_ID).max(1);
+        self.between_requests = self.between_requests.max(self.life_of_ids.div_f64(ids as f64));
     }
 
     /// The time for an ID that need not be remembered for long. See [`Self::settle`].

@@ -21,6 +21,8 @@ const BATCH_TIME: Duration = Duration::from_millis(250);
 /// Accounts that exist are compared with their rows so many at a time, by a sender with this part of its usual requests in flight.
 const COMPARED_ROWS: usize = 16_384;
 const PART_IN_FLIGHT: usize = 8;
+/// The openings take no more than this part of the memory for IDs. Payments are refused when all of it is taken.
+const PART_OF_ID_MEMORY: u64 = 4;
 
 /// What became of the rows. The last five add up to the first.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -267,8 +269,9 @@ impl<'a, O: Observer> Import<'a, O> {
         }
     }
 
-    /// Makes the last pass, which opens every account whose line is right.
-    pub fn open(mut self) -> anyhow::Result<Tally> {
+    /// Makes the last pass, which opens every account whose line is right. All shards together have this `id_memory`.
+    pub fn open(mut self, id_memory: u64) -> anyhow::Result<Tally> {
+        self.sender.keep_ids_within(id_memory / PART_OF_ID_MEMORY);
         let is_missing = std::mem::take(&mut self.is_missing);
         let read = move |line: Line, rows: &Rows<_>| {
             Some((line, is_missing.get(line.0 as usize)?.then(|| rows.row())?.ok()?))

@@ -66,7 +66,7 @@ fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let checked = import.tally();
     let is_acceptable = |tally: Tally| tally.errors + tally.in_doubt == 0 || args.skip_errors;
     let tally = if is_acceptable(checked) && !args.dry_run {
-        import.open()?
+        import.open(cluster.budgets.id_memory.saturating_mul(cluster.grid.shards.into()))?
     } else {
         drop(import);
         checked

@@ -188,7 +188,7 @@ impl IdempotencyTable {
 
     #[inline(always)]
     fn stream_of(&self, key: &RequestKey, now_millis: u64) -> Stream {
-        self.streams.of(key.id.millis().saturating_sub(now_millis))
+        self.streams.of(key.id.millis(), now_millis)
     }
 
     /// The keys must be in different buckets, as an old ID and its stand-in are.

@@ -2,6 +2,7 @@
 //!
 //! A page stays until its newest ID may go. If IDs that are a little ahead shared pages with one that is a minute ahead, a sender
 //! could have the shard keep far more of its IDs than their own times say, and routers would hold back somebody else in its place.
+//! Likewise, a tool that dates its IDs back, so that they can soon be forgotten, must not share pages with payments.
 
 use types::RequestId;
 
@@ -12,26 +13,37 @@ const LEAST_GROWTH: u64 = 66;
 /// Each stream always has a page, so there is an early one for no fewer pages than this.
 const PAGES_FOR_A_STREAM: usize = 16;
 
+/// An ID is behind if no more than this part of its retry window is left.
+const BEHIND_PART_OF_WINDOW: u64 = 4;
+/// How many streams there can be for the others.
+const LEADS: usize = 16;
+
 /// The number of a stream. The first has the timely IDs.
 #[derive(Clone, Copy)]
 pub struct Stream(pub u8);
 
 impl Stream {
     /// No table has more.
-    pub const MOST: usize = 16;
+    pub const MOST: usize = LEADS + 1;
+    const BEHIND: Self = Self(LEADS as u8);
 }
 
-/// For each stream, how many milliseconds its IDs are ahead at most.
+/// The streams of one table.
 #[derive(Clone, Copy, Debug)]
-pub struct Streams([u64; Stream::MOST]);
+pub struct Streams {
+    /// For each stream, how many milliseconds its IDs are ahead at most.
+    leads: [u64; LEADS],
+    /// IDs that are more milliseconds old than this have a stream of their own.
+    behind: u64,
+}
 
 impl Streams {
     /// The finest that a table of so many `pages` can afford.
     pub fn new(retry_window_millis: u64, pages: usize) -> Self {
-        let last = (pages / PAGES_FOR_A_STREAM).clamp(1, Stream::MOST - 1);
+        let last = (pages / PAGES_FOR_A_STREAM).clamp(1, LEADS - 1);
         let growing_by = |growth: u64| {
-            let mut leads = [retry_window_millis / TIMELY_PART_OF_WINDOW; Stream::MOST];
-            for stream in 1..Stream::MOST {
+            let mut leads = [retry_window_millis / TIMELY_PART_OF_WINDOW; LEADS];
+            for stream in 1..LEADS {
                 let life = retry_window_millis.saturating_add(leads[stream - 1]).max(64);
                 leads[stream] = (life.saturating_mul(growth) / 64)
                     .saturating_sub(retry_window_millis)
@@ -40,24 +52,29 @@ impl Streams {
             leads
         };
         let mut candidates = (LEAST_GROWTH..).map(growing_by);
-        Self(
-            candidates
-                .find(|leads| leads[last] >= RequestId::MOST_MILLIS_AHEAD)
-                .expect("the leads grow without bound"),
-        )
+        let leads = candidates.find(|leads| leads[last] >= RequestId::MOST_MILLIS_AHEAD);
+        let behind = retry_window_millis - retry_window_millis / BEHIND_PART_OF_WINDOW;
+        let behind = if pages >= PAGES_FOR_A_STREAM { behind } else { u64::MAX };
+        Self { leads: leads.expect("the leads grow without bound"), behind }
     }
 
     #[inline(always)]
-    pub(super) fn of(&self, lead_millis: u64) -> Stream {
-        if lead_millis <= self.0[0] {
+    pub(super) fn of(&self, id_millis: u64, now_millis: u64) -> Stream {
+        let is_behind = now_millis.saturating_sub(id_millis) > self.behind;
+        if is_behind { Stream::BEHIND } else { self.ahead_by(id_millis.saturating_sub(now_millis)) }
+    }
+
+    #[inline(always)]
+    fn ahead_by(&self, lead_millis: u64) -> Stream {
+        if lead_millis <= self.leads[0] {
             return Stream(0);
         }
         let lead_millis = lead_millis.min(RequestId::MOST_MILLIS_AHEAD);
-        Stream(self.0.iter().take_while(|&&most| most < lead_millis).count() as u8)
+        Stream(self.leads.iter().take_while(|&&most| most < lead_millis).count() as u8)
     }
 
     /// How far ahead an ID can be that shares a page with one that is `lead_millis` ahead.
     pub fn furthest_beside(&self, lead_millis: u64) -> u64 {
-        self.0[usize::from(self.of(lead_millis).0)].min(RequestId::MOST_MILLIS_AHEAD)
+        self.leads[usize::from(self.ahead_by(lead_millis).0)].min(RequestId::MOST_MILLIS_AHEAD)
     }
 }

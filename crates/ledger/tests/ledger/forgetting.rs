@@ -162,6 +162,21 @@ fn a_gateway_with_a_fast_clock_takes_space_only_for_its_own_ids() {
 }
 
 #[test]
+fn ids_that_are_dated_back_are_not_kept_for_the_payments_among_them() {
+    let mut shard = Shard::new(Settings { id_memory: 1 << 20, ..Settings::default() });
+    shard.open(1, 0, 0, &[]);
+    // The memory has room for about 30 s of them.
+    for second in 0..200 {
+        shard.now_millis += 1_000;
+        let age = |index: u128| if index % 50 == 0 { 0 } else { 116_000 };
+        let id = |index: u128| RequestId::new(shard.now_millis - age(index), index << 8);
+        let asks: Vec<Ask> = (0..1_000).map(|index| Ask::new(Kind::CREDIT, 1, id(index), 1)).collect();
+        let replies = shard.apply_frames(&[&asks]);
+        assert!(replies.iter().all(|reply| reply.outcome == Outcome::OK), "refused after {second} s");
+    }
+}
+
+#[test]
 fn ids_that_are_a_little_ahead_are_not_kept_for_a_few_that_are_far_ahead() {
     let mut shard = Shard::new(Settings { id_memory: 1 << 20, ..Settings::default() });
     shard.open(1, 0, 0, &[]);
