@@ -1,0 +1,153 @@
+# Raw results for accounts-by-bucket.md
+
+Times are ns for each item, on a shared and busy virtual AMD EPYC. `ledger_speed` is
+`cargo run --release -p clockwork-ledger --example ledger_speed --`. "old" is `dcfcc700`.
+
+## The old ledger
+
+`ledger_speed --slots 5000 --id-gib 1 --retry-window-millis 5000` with `--millions 80`, and then with `--millions 20` and `--with daily-cap`, `hold` and `currency`.
+
+    opening             492.2 ns for each account, 39.38s; a call: p50 1ms p99 3ms p99.9 4ms worst 20.5ms
+    Even                242.0 ns for each payment, 3.63s; a call: p50 727µs p99 1ms p99.9 1ms worst 1.3ms
+    Zipf                190.1 ns for each payment, 2.85s; a call: p50 530µs p99 913µs p99.9 1ms worst 1.1ms
+    Hot                 154.9 ns for each payment, 2.32s; a call: p50 451µs p99 713µs p99.9 842µs worst 988.2µs
+    undoing              49.3 ns for each command, 59.12ms; a call: p50 262µs p99 668µs p99.9 670µs worst 942.5µs
+    snapshot             16.5 ns for each account, 1.32s; a call: p50 22µs p99 77µs p99.9 143µs worst 1.9ms
+    Even meanwhile      253.5 ns for each payment, 11.61s; a call: p50 708µs p99 1ms p99.9 2ms worst 4.9ms
+    8.8 bytes on disk for each account
+    loading             123.7 ns for each account, 9.90s; a call: p50 9ms p99 29ms p99.9 31ms worst 30.9ms
+    opening             432.4 ns for each account, 8.65s; a call: p50 1ms p99 2ms p99.9 2ms worst 2.7ms
+    caps                520.7 ns for each account, 10.41s; a call: p50 1ms p99 3ms p99.9 4ms worst 4.6ms
+    Even                798.5 ns for each payment, 11.98s; a call: p50 2ms p99 3ms p99.9 4ms worst 4.4ms
+    Zipf                689.3 ns for each payment, 10.34s; a call: p50 2ms p99 3ms p99.9 4ms worst 5.1ms
+    Hot                 601.2 ns for each payment, 9.02s; a call: p50 2ms p99 2ms p99.9 2ms worst 3.2ms
+    undoing              93.6 ns for each command, 112.32ms; a call: p50 530µs p99 840µs p99.9 972µs worst 2.1ms
+    snapshot             33.1 ns for each account, 661.37ms; a call: p50 1µs p99 9µs p99.9 38µs worst 1.0ms
+    Even meanwhile      808.7 ns for each payment, 206.16s; a call: p50 2ms p99 3ms p99.9 4ms worst 7.3ms
+    35.0 bytes on disk for each account
+    loading             319.5 ns for each account, 6.39s; a call: p50 6ms p99 15ms p99.9 16ms worst 16.0ms
+    opening             560.5 ns for each account, 11.21s; a call: p50 2ms p99 3ms p99.9 4ms worst 5.0ms
+    holds              1190.0 ns for each account, 23.80s; a call: p50 3ms p99 6ms p99.9 9ms worst 10.9ms
+    Even               3249.1 ns for each payment, 48.74s; a call: p50 10ms p99 13ms p99.9 14ms worst 16.7ms
+    Zipf               1911.3 ns for each payment, 28.67s; a call: p50 6ms p99 8ms p99.9 8ms worst 8.7ms
+    Hot                1611.4 ns for each payment, 24.17s; a call: p50 5ms p99 6ms p99.9 7ms worst 13.1ms
+    undoing              71.1 ns for each command, 85.33ms; a call: p50 396µs p99 651µs p99.9 690µs worst 1.0ms
+    snapshot             49.1 ns for each account, 982.36ms; a call: p50 1µs p99 16µs p99.9 46µs worst 12.0ms
+    Even meanwhile     2374.8 ns for each payment, 622.55s; a call: p50 7ms p99 11ms p99.9 12ms worst 647.0ms
+    46.2 bytes on disk for each account
+    loading            4271.4 ns for each account, 85.43s; a call: p50 131ms p99 260ms p99.9 265ms worst 270.4ms
+    opening             331.6 ns for each account, 6.63s; a call: p50 933µs p99 2ms p99.9 2ms worst 2.6ms
+    Even                305.0 ns for each payment, 4.57s; a call: p50 889µs p99 1ms p99.9 1ms worst 1.4ms
+    Zipf                354.3 ns for each payment, 5.31s; a call: p50 956µs p99 2ms p99.9 2ms worst 1.8ms
+    Hot                 408.1 ns for each payment, 6.12s; a call: p50 1ms p99 2ms p99.9 2ms worst 1.8ms
+    undoing              60.7 ns for each command, 72.88ms; a call: p50 364µs p99 651µs p99.9 662µs worst 1.3ms
+    snapshot             23.1 ns for each account, 462.09ms; a call: p50 5µs p99 57µs p99.9 101µs worst 688.2µs
+    Even meanwhile      406.9 ns for each payment, 9.51s; a call: p50 1ms p99 2ms p99.9 2ms worst 2.4ms
+    11.7 bytes on disk for each account
+    loading             143.5 ns for each account, 2.87s; a call: p50 4ms p99 15ms p99.9 15ms worst 15.7ms
+
+## The new ledger at 80 million accounts
+
+An early form of `942208ba`: `ledger_speed --millions 80 --slots 1000 --id-gib 2 --retry-window-millis 15000`.
+
+    opening             360.0 ns for each account, 28.80s; a call: p50 1ms p99 2ms p99.9 3ms worst 12.5ms
+    Even                118.0 ns for each payment, 354.00ms; a call: p50 335µs p99 550µs p99.9 624µs worst 656.2µs
+    Zipf                126.1 ns for each payment, 378.30ms; a call: p50 392µs p99 487µs p99.9 505µs worst 526.3µs
+    Hot                  88.4 ns for each payment, 265.31ms; a call: p50 251µs p99 395µs p99.9 441µs worst 476.8µs
+    undoing              26.9 ns for each command, 32.25ms; a call: p50 148µs p99 284µs p99.9 308µs worst 325.1µs
+    snapshot             13.1 ns for each account, 1.05s; a call: p50 4µs p99 63µs p99.9 120µs worst 817.8µs
+    Even meanwhile      157.2 ns for each payment, 2.05s; a call: p50 472µs p99 680µs p99.9 751µs worst 784.5µs
+    8.8 bytes on disk for each account
+    loading              73.4 ns for each account, 5.88s; a call: p50 3ms p99 14ms p99.9 16ms worst 102.5ms
+
+## Each change alone
+
+All ran at once under `taskset -c 1` for 45 s, as `ledger_speed --millions 4 --slots 3000 --id-gib 2 --retry-window-millis 120000`. "v1" is `19be5b01`, and "a_all" has the ledger of `942208ba`.
+The others change `BATCH`, remove the two uses of `try_with!` in `hash_key.rs`, or have `fetch_batch` prefetch. "old" and "v1" were compiled incrementally, which may cost them some percent.
+
+    old: opening 383.5; Even 148.5;
+    a_batch256: opening 267.1; Even 92.1; Zipf 81.3;
+    v1: opening 378.2; Even 156.3;
+    a_all: opening 273.3; Even 94.0; Zipf 84.0;
+    a_prefetch: opening 280.2; Even 101.2; Zipf 91.7;
+    a_batch64: opening 271.9; Even 101.1; Zipf 89.5;
+    a_scalar: opening 286.7; Even 104.2; Zipf 97.1;
+
+    a_batch64: opening 283.7; Even 105.4; Zipf 105.9; Hot 123.1;
+    a_prefetch: opening 286.9; Even 106.0; Zipf 108.2; Hot 118.4;
+    a_all: opening 281.4; Even 98.3; Zipf 98.8; Hot 113.7;
+    v1: opening 398.1; Even 177.0;
+    a_batch256: opening 279.1; Even 95.8; Zipf 97.8; Hot 111.4;
+    old: opening 415.0; Even 172.4;
+    a_scalar: opening 297.6; Even 113.4; Zipf 114.1;
+
+    a_batch256: opening 282.4; Even 92.4; Zipf 100.0; Hot 96.6;
+    old: opening 398.1; Even 172.3;
+    a_batch64: opening 286.2; Even 100.3; Zipf 109.1; Hot 106.2;
+    a_prefetch: opening 291.2; Even 101.3; Zipf 112.3; Hot 107.0;
+    a_scalar: opening 301.2; Even 109.0; Zipf 118.8;
+    a_all: opening 286.4; Even 95.0; Zipf 102.5; Hot 101.4;
+    v1: opening 393.2; Even 179.2;
+
+
+The same with `--millions 20 --slots 4000 --id-gib 4`. "v8" has the ledger of `113728fd`, with the old table of IDs, and "v5" has the new one.
+
+    v5: opening 412.7; Even 129.5;
+    v8: opening 501.9; Even 182.3;
+    old: opening 508.9; Even 190.1;
+    v5: opening 340.0; Even 113.7;
+    v8: opening 409.9; Even 149.9;
+    old: opening 419.5; Even 162.3;
+    v5: opening 394.2; Even 132.6;
+    v8: opening 482.3; Even 195.1;
+    old: opening 489.9; Even 210.8;
+
+## Threads
+
+`git apply threads.patch`, and `cargo run --release -p clockwork-ledger --example threads -- 10`. Slots of 20,000 are openings.
+
+    1 threads, 20000 in a slot: an entry takes p50 6ms p99 9ms; 303ns of CPU for each
+    1 threads, 3000 in a slot: an entry takes p50 309µs p99 474µs; 105ns of CPU for each
+    1 threads, 8000 in a slot: an entry takes p50 764µs p99 1ms; 96ns of CPU for each
+    2 threads, 20000 in a slot: an entry takes p50 4ms p99 7ms; 387ns of CPU for each
+    2 threads, 3000 in a slot: an entry takes p50 319µs p99 419µs; 171ns of CPU for each
+    2 threads, 8000 in a slot: an entry takes p50 712µs p99 957µs; 161ns of CPU for each
+    4 threads, 20000 in a slot: an entry takes p50 2ms p99 3ms; 386ns of CPU for each
+    4 threads, 3000 in a slot: an entry takes p50 230µs p99 362µs; 212ns of CPU for each
+    4 threads, 8000 in a slot: an entry takes p50 483µs p99 614µs; 183ns of CPU for each
+
+## layouts.c
+
+    batch  64  one line                        10.5 ns
+    batch  64  two adjacent lines              10.4 ns
+    batch  64  index, then row                 20.2 ns
+    batch  64  tags, then a row in the same KiB  20.7 ns
+    batch 128  one line                         8.5 ns
+    batch 128  two adjacent lines               7.9 ns
+    batch 128  index, then row                 15.9 ns
+    batch 128  tags, then a row in the same KiB  22.9 ns
+    batch 256  one line                        10.3 ns
+    batch 256  two adjacent lines               8.5 ns
+    batch 256  index, then row                 15.4 ns
+    batch 256  tags, then a row in the same KiB  20.1 ns
+    batch  64  one line                        10.7 ns
+    batch  64  two adjacent lines              11.1 ns
+    batch  64  index, then row                 22.1 ns
+    batch  64  tags, then a row in the same KiB  21.9 ns
+    batch 128  one line                         8.2 ns
+    batch 128  two adjacent lines               8.4 ns
+    batch 128  index, then row                 16.8 ns
+    batch 128  tags, then a row in the same KiB  21.9 ns
+    batch 256  one line                         7.6 ns
+    batch 256  two adjacent lines               8.2 ns
+    batch 256  index, then row                 19.3 ns
+    batch 256  tags, then a row in the same KiB  24.8 ns
+
+## spread.c
+
+Burst 0 is the work with no misses.
+
+    burst   0  22.9 ns; burst   1 146.9 ns; burst   2  94.9 ns; burst   4  70.3 ns; burst   8  54.5 ns; burst  16  46.0 ns; burst  32  47.3 ns; burst  64  45.7 ns; burst 128  45.5 ns
+    burst   0  26.6 ns; burst   1 142.1 ns; burst   2 103.1 ns; burst   4  69.0 ns; burst   8  52.7 ns; burst  16  45.3 ns; burst  32  39.6 ns; burst  64  38.7 ns; burst 128  38.2 ns
+    burst   0  22.6 ns; burst   1 146.6 ns; burst   2 114.4 ns; burst   4  74.6 ns; burst   8  55.9 ns; burst  16  46.8 ns; burst  32  42.7 ns; burst  64  39.9 ns; burst 128  42.1 ns
+
