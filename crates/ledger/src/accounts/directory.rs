@@ -1,17 +1,18 @@
 //! Which segment has a hash. The segments divide the hashes into ranges, at any points at all.
 //!
-//! Each segment links to the one below it. A few evenly spaced signposts for each say where to enter that list, so that
-//! a search nearly always ends at the segment where it enters, or at the next.
+//! Each segment links to the one below it, and a few evenly spaced signposts for each say where to enter that list. The
+//! accounts push all this out of the cache. So a signpost repeats the first step too, and nearly always settles a search alone.
 
 use std::hint::select_unpredictable;
 
 use types::AccountHash;
 
+use crate::region::fetch_batch;
+
 /// How many signposts are set up for each segment. They are set up anew when there are only half as many.
-const SIGNPOSTS_PER_SEGMENT: usize = 4;
+const SIGNPOSTS_PER_SEGMENT: usize = 3;
 
 #[derive(Clone, Copy)]
-#[repr(C, packed(4))]
 struct Bound {
     /// The segment's lowest hash.
     first: u64,
@@ -19,14 +20,26 @@ struct Bound {
     below: u32,
 }
 
+/// Stands for one stretch of hashes.
+#[derive(Clone, Copy, Default)]
+struct Signpost {
+    /// The segment of its highest hash.
+    upper: u32,
+    /// How far into the stretch that segment begins, in units of 2^-32 of it.
+    pivot: u32,
+    /// The segment of all that comes before, unless there are [`SEVERAL`].
+    lower: u32,
+}
+
+const SEVERAL: u32 = u32::MAX;
+
 pub struct Directory {
     /// By segment. Segment 0 has the highest hashes.
     bounds: Vec<Bound>,
     /// For each later segment, the hash before which it ends.
     cuts: Vec<AccountHash>,
-    /// Each has the segment of the highest hash that leads to it. They cover only the hashes from the lowest cut to
-    /// the highest, as a shard may have few of the buckets.
-    signposts: Vec<u32>,
+    /// They cover only the hashes from the lowest cut to the highest, as a shard may have few of the buckets.
+    signposts: Vec<Signpost>,
     lowest: u64,
     highest: u64,
     /// Signposts for each hash, in units of 2^-64.
@@ -37,7 +50,14 @@ impl Directory {
     /// Of one segment.
     pub fn new() -> Self {
         let bounds = vec![Bound { first: 0, below: 0 }];
-        Self { bounds, cuts: Vec::new(), signposts: vec![0], lowest: u64::MAX, highest: 0, density: 0 }
+        Self {
+            bounds,
+            cuts: Vec::new(),
+            signposts: vec![Signpost::default()],
+            lowest: u64::MAX,
+            highest: 0,
+            density: 0,
+        }
     }
 
     /// The same cuts in the same order make the same directory.
@@ -45,17 +65,34 @@ impl Directory {
         &self.cuts
     }
 
+    /// The signpost of `hash`, and how far into its stretch that lies.
     #[inline(always)]
-    fn signpost_of(&self, hash: u64) -> usize {
+    fn place_of(&self, hash: u64) -> (usize, u32) {
         let distance = hash.min(self.highest).saturating_sub(self.lowest);
-        ((u128::from(distance) * u128::from(self.density)) >> u64::BITS) as usize
+        let scaled = u128::from(distance) * u128::from(self.density);
+        ((scaled >> u64::BITS) as usize, (scaled >> u32::BITS) as u32)
+    }
+
+    /// Brings the signposts of a batch of hashes into the cache.
+    #[inline]
+    pub fn fetch(&self, hashes: &[AccountHash]) {
+        fetch_batch(hashes, |hash| &self.signposts[self.place_of(hash.0).0].pivot);
     }
 
     #[inline(always)]
     pub fn segment_of(&self, AccountHash(hash): AccountHash) -> usize {
-        let entered = self.signposts[self.signpost_of(hash)];
-        let Bound { first, below } = self.bounds[entered as usize];
-        let mut segment = select_unpredictable(hash < first, below, entered) as usize;
+        let (place, within) = self.place_of(hash);
+        let Signpost { upper, pivot, lower } = self.signposts[place];
+        let segment = select_unpredictable(within < pivot, lower, upper);
+        if within == pivot || segment == SEVERAL {
+            self.search_from(upper as usize, hash)
+        } else {
+            segment as usize
+        }
+    }
+
+    #[cold]
+    fn search_from(&self, mut segment: usize, hash: u64) -> usize {
         while hash < self.bounds[segment].first {
             segment = self.bounds[segment].below as usize;
         }
@@ -78,6 +115,7 @@ impl Directory {
             self.set_up_signposts();
         } else {
             self.point_to(lower as usize);
+            (self.place_of(bound.first).0..=self.place_of(cut.0).0).for_each(|place| self.set_pivot(place));
         }
         true
     }
@@ -86,13 +124,25 @@ impl Directory {
         let count = SIGNPOSTS_PER_SEGMENT * self.bounds.len();
         let density = ((count as u128) << u64::BITS) / (u128::from(self.highest - self.lowest) + 1);
         self.density = density.try_into().unwrap_or(u64::MAX);
-        self.signposts = vec![0; count];
+        self.signposts = vec![Signpost::default(); count];
         (1..self.bounds.len()).for_each(|segment| self.point_to(segment));
+        (0..count).for_each(|place| self.set_pivot(place));
     }
 
     fn point_to(&mut self, segment: usize) {
-        let own = self.signpost_of(self.bounds[segment].first)..self.signpost_of(self.cuts[segment - 1].0);
-        self.signposts[own].fill(segment as u32);
+        let own = self.place_of(self.bounds[segment].first).0..self.place_of(self.cuts[segment - 1].0).0;
+        self.signposts[own].iter_mut().for_each(|signpost| signpost.upper = segment as u32);
+    }
+
+    fn set_pivot(&mut self, place: usize) {
+        let upper = self.signposts[place].upper;
+        let Bound { first, below } = self.bounds[upper as usize];
+        self.signposts[place] = match (self.place_of(first), self.place_of(self.bounds[below as usize].first))
+        {
+            ((begins, _), _) if begins < place => Signpost { upper, pivot: 0, lower: upper },
+            ((_, pivot), (begins, _)) if begins < place => Signpost { upper, pivot, lower: below },
+            ((_, pivot), _) => Signpost { upper, pivot, lower: SEVERAL },
+        };
     }
 }
 

@@ -28,7 +28,7 @@ pub const GROUP_ROWS: usize = 3;
 const FULL_PERCENT: usize = 95;
 /// How many of a full segment's accounts go to the new one.
 const CUT_PERCENT: usize = 40;
-/// 256 KiB. Larger segments take longer to cut, and the directory of smaller ones does not stay in the cache.
+/// 256 KiB. Larger segments take longer to cut, and smaller ones need a larger directory.
 const MOST_SEGMENT_GROUPS: usize = 2048;
 const LEAST_SEGMENT_GROUPS: usize = 4;
 /// A segment has one group for so many of the accounts that are expected, so that a small ledger stays small.
@@ -198,6 +198,7 @@ impl Table {
         are_absent: &mut [bool; BATCH],
     ) {
         let mut homes = [0; BATCH];
+        self.directory.fetch(&hashes[..rows.len()]);
         homes.iter_mut().zip(&hashes[..rows.len()]).for_each(|(home, &hash)| *home = self.home_of(hash));
         homes[..rows.len()].iter().for_each(|&home| self.prefetch(home));
         let (mut searching, mut absent) = (Picked::default(), Picked::default());
