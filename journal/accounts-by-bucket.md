@@ -14,7 +14,21 @@ control left the short way, which had its own copy of the rule. And accounts lay
 
 ## The result
 
-RESULT
+These are ns on one thread, with undo records and trails. "After" has the new table of IDs too. The first five rows are single runs at different times, and the others ran side by side.
+
+| | Before | After |
+| --- | --- | --- |
+| An authorization among 80 million accounts: even access, Zipf, and one account with half | 242, 190, 155 | 118, 126, 88 |
+| Opening one of them | 492 | 360 |
+| A snapshot, for each account (8.8 bytes, before and after) | 17 | 13 |
+| An authorization during that snapshot | 254 | 157 |
+| Loading, for each account, with the IDs | 124 | 73 |
+| An authorization among 2 million accounts that each have a hold | 2,163 | 84 |
+| The same with a daily cap | 751 | 146 |
+| The same where it names a currency | 459 | 180 |
+
+**We aimed at 60 to 80 ns in a running cluster, and missed.** A profile of one with 30 million accounts and even access, on the busy machine, had about 165 ns for deciding: 85 to find the account,
+24 to hash and to fetch the ID's line, and 58 for the rest. The load's retries and reversals added over 20, and snapshots 39, as its log of 1 GiB forced one every few seconds. An opening took 550 ns of that thread in all.
 
 ## Where a row lies
 

@@ -25,7 +25,22 @@ We did not time these one by one.
 
 ## Measurements
 
-RESULT
+`data/fast-import.sh` runs the cluster, the payments and the importer together. These are single runs on 12 cores of a shared machine at a load average of over 100, with the data in memory.
+The file has 16-digit numbers and a currency. No payment was refused.
+
+| Rows | Shards | Payments a second | Rows a second | The payments' p50 and p99 in ms, alone | During the first 4 or 5 s |
+| --- | --- | --- | --- | --- | --- |
+| 12 million | 1 | None | 0.79 million | | |
+| 12 million | 2 | 300,000 | 0.80 million | 3.0, 5.2 | 3.5, 7.2 |
+| 5 million | 1 | 300,000 | 0.74 million | 2.3, 3.1 | 2.9, 7.2 |
+
+**The target was 3 million, and these runs miss it.** In the first, the shard's thread was 80% busy, with about 850 ns for a row, and the importer took 1.7 µs of CPU for one.
+
+## The memory for IDs
+
+With 64 MiB of `id_memory`, the first version filled it in seconds, and 53,154 of 79,973 payments under the same certificate were refused. We had believed that dating an ID back frees its memory sooner.
+But a page is forgotten only with its newest ID, and payments shared every page. IDs that are so far behind now have pages of their own, and the import limits its rate so that they take a quarter
+of the memory. The same run then refused no payment.
 
 ## Wrong turns
 

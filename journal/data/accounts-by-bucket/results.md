@@ -151,3 +151,85 @@ Burst 0 is the work with no misses.
     burst   0  26.6 ns; burst   1 142.1 ns; burst   2 103.1 ns; burst   4  69.0 ns; burst   8  52.7 ns; burst  16  45.3 ns; burst  32  39.6 ns; burst  64  38.7 ns; burst 128  38.2 ns
     burst   0  22.6 ns; burst   1 146.6 ns; burst   2 114.4 ns; burst   4  74.6 ns; burst   8  55.9 ns; burst  16  46.8 ns; burst  32  42.7 ns; burst  64  39.9 ns; burst 128  42.1 ns
 
+## Holds, caps and currencies
+
+Side by side: `ledger_speed --millions 2 --slots 300 --id-gib 2 --retry-window-millis 120000 --with ...`. "v9" is the new ledger.
+
+    hold v9: opening 310.4; holds 735.4; Even 84.4;
+    hold old: opening 470.4; holds 1096.3; Even 2162.9;
+    daily-cap v9: opening 281.3; caps 383.7; Even 146.4;
+    daily-cap old: opening 420.4; caps 436.0; Even 750.6;
+    currency v9: opening 384.2; Even 180.4;
+    currency old: opening 683.5; Even 458.9;
+
+## Profiles
+
+`ledger_speed --millions 2 --slots 100 --profile-bytes 750`
+
+    opening             660.9 ns for each account, 1.32s; a call: p50 2ms p99 3ms p99.9 3ms worst 3.3ms
+    Even                 87.5 ns for each payment, 26.25ms; a call: p50 266µs p99 392µs p99.9 392µs worst 450.0µs
+    Zipf                 91.8 ns for each payment, 27.53ms; a call: p50 265µs p99 373µs p99.9 373µs worst 411.9µs
+    Hot                  91.9 ns for each payment, 27.56ms; a call: p50 265µs p99 381µs p99.9 381µs worst 383.6µs
+    undoing              25.1 ns for each command, 30.12ms; a call: p50 161µs p99 227µs p99.9 228µs worst 311.5µs
+    snapshot            246.1 ns for each account, 492.22ms; a call: p50 9µs p99 35µs p99.9 70µs worst 649.8µs
+    Even meanwhile      106.6 ns for each payment, 989.91ms; a call: p50 323µs p99 508µs p99.9 583µs worst 668.7µs
+    8.0 bytes on disk for each account
+    loading             407.6 ns for each account, 815.19ms; a call: p50 846µs p99 4ms p99.9 13ms worst 14.2ms
+
+## In a cluster
+
+`perf record clockwork bench --shards 1 --accounts 30M --gateways 1000 --rate 1.5M --seconds 6 --pattern even --dir /dev/shm --set id_memory=1700MiB --set log_bytes=1GiB --set reserve_disk=false`,
+and then the samples of the applying threads, in ns for each command.
+
+    defaults are at 38% of the peak, for 12 cores, 135 GB of memory and 113 GB of free disk
+    steady    2x1 nodes, 1 spares, 3 voters, 30.0M accounts, pattern even, 1000 gateways, 1.50M/s, 6 s, seed 2598278839
+    opening accounts: 15.7M
+    sending requests: 1.43M
+    steady    2x1 nodes, 1 spares, 3 voters, 30.0M accounts, pattern even, 1000 gateways, 1.50M/s, 6 s, seed 2598278839; opened in 17.3 s
+    rate      1.50M/s offered, 1.50M/s decided, 0 refused, 0 unknown; sent late p99 3.98 ms, max 12.15 ms
+    latency   p50 6.75 ms, p99 17.56 ms, p99.9 23.59 ms, max 33.49 ms; worst p99 over 10 s 17.56 ms
+    cores     nodes 4.45 (2.06 user, 2.40 system); load 4.03 (2.05 user, 1.99 system); steal 0.90 s
+    threads   router 0.38+1.97, core 1.23+0.30, disk-bulk 0.28+0.13, disk-log 0.04+0.08, admin-accept 0.02+0.01
+    of load   load-sender 1.81+1.91, load 0.17+0.01, load-figures 0.06+0.02, load-history 0.00+0.05
+    by third  memory 8.58 GB, 8.60 GB, 8.60 GB; disk 4.95 GB, 5.19 GB, 5.19 GB
+    each      36 B between nodes, 0 B to disk, 33 B of each replica's memory
+    nodes     0 evictions, 0 new epochs (now 1), 2 checkpoints
+    routers   228k messages/s in, 226k out; inside p50 2.30, p99 10.24, p99.9 12.29, max 15.36 ms
+    syncs     p50 0.03, p99 0.24, p99.9 1.28, max 4.10 ms
+    core      iterations p50 0.04, p99 0.42, p99.9 1.15, max 4.61 ms; late p50 0.06, p99 1.02, p99.9 1.92, max 2.30 ms
+    check     clean: 21.7M answers, every one
+    opening all 552 ledger 339
+      87.1 ledger::accounts::table::Table::insert
+      74.7 ledger::rules::short_way::<impl ledger::rules::State>::decide_any_shortly
+      70.5 ledger::accounts::table::Table::guess_all
+      22.6 ledger::batch::Batch::prefetch
+      18.0 ledger::accounts::snapshot::<impl ledger::accounts::Accounts>::step_snapshot
+      17.4 _raw_spin_unlock_irqrestore
+      16.2 __memmove_avx512_unaligned_erms
+      12.4 ledger::hashing::of_terms
+      10.2 types::request::Request::is_valid_in_general
+       9.9 ledger::rules::State::open
+       9.1 ledger::batch::Batch::apply
+       8.9 ledger::accounts::Accounts::cut
+       7.9 core::str::converts::from_utf8
+       7.3 xxhash_rust::xxh3::hash_long_internal_loop
+       6.0 _int_malloc
+       6.0 types::sets::ReplicaSet::filter
+    payments all 495 ledger 244
+      84.6 ledger::accounts::table::Table::guess_all
+      57.6 ledger::batch::Batch::apply
+      39.1 ledger::accounts::snapshot::<impl ledger::accounts::Accounts>::step_snapshot
+      28.3 __memmove_avx512_unaligned_erms
+      21.3 _raw_spin_unlock_irqrestore
+      20.6 ledger::batch::Batch::prefetch
+      20.4 ledger::idempotency::pages::Pages::find
+      15.6 _raw_spin_unlock_irq
+      10.5 _int_malloc
+       8.8 finish_task_switch
+       7.7 types::sets::ReplicaSet::filter
+       6.0 xxhash_rust::xxh3::hash_long_internal_loop
+       5.4 storage::log::dense::Last::put_run
+       4.4 types::packed::pack
+       3.3 <core::iter::adapters::map::Map<I,F> as core::iter::traits::iterator::Iterator>::fold
+       3.3 types::hash_key::HashKey::hash_columns::wide
+

@@ -168,7 +168,7 @@ fn ids_that_are_dated_back_are_not_kept_for_the_payments_among_them() {
     // The memory has room for about 30 s of them.
     for second in 0..200 {
         shard.now_millis += 1_000;
-        let age = |index: u128| if index % 50 == 0 { 0 } else { 116_000 };
+        let age = |index: u128| if index.is_multiple_of(50) { 0 } else { 116_000 };
         let id = |index: u128| RequestId::new(shard.now_millis - age(index), index << 8);
         let asks: Vec<Ask> = (0..1_000).map(|index| Ask::new(Kind::CREDIT, 1, id(index), 1)).collect();
         let replies = shard.apply_frames(&[&asks]);
