@@ -1,7 +1,7 @@
 # How is a clearing file posted once, with no state and no guess?
 
 Each row is one event under its purchase's life-cycle ID, and the ledger counts an event once. What cannot be applied is an exception, and a person's choice for it is written once, before any money moves.
-Decided on 2027-01-08. It stands, and replaces [markers for each batch](clearing.md). The target of 200,000 rows a second with look-ups is **missed**: [32 idle cores](#measured-on-32-idle-cores) gave 156,000 on 300 million changes, and [a later change](#sixteen-batches-in-place-of-six) 192,000 on 30 million.
+Decided on 2027-01-08. It stands, and replaces [markers for each batch](clearing.md). The target of 200,000 rows a second with look-ups is **missed by 1%**: the median on 300 million changes is [198,000](#reading-and-keeping-the-books-on-two-threads).
 
 ## The problem
 
@@ -98,6 +98,17 @@ The window stayed as it was, so the cluster is pressed no harder. `25f9a5f1` and
 | **16** | 10.33, 10.44, 11.28 | 194,000, 192,000, 177,000 | 5.95, 5.82, 6.73 | 5.75, 6.22, 6.72 | 381 to 399 |
 
 It takes 18% less time for twice the memory, and was kept. **200,000 are still missed,** and it was not run on 300 million. Rows that need no look-up gained nothing, so their 6 s have another cause. We suspect the one thread that reads the file twice, which is what to try next.
+
+### Reading and keeping the books on two threads
+
+One thread now reads the file, and another counts the answers and writes the report. The commits before and after took turns on 32 idle cores, with four shards and 300 million changes. Two runs after the change waited 6 and 10 s for their host, and the others about 1 s.
+
+| | Each looked up, s | Rows a second | None looked up, s |
+| --- | --- | --- | --- |
+| One thread | 11.60, 10.82, 11.80 | 172,000, 185,000, 169,000 | 5.99, 5.75, 5.60 |
+| **Two** | 10.08, 10.31, 9.57 | 198,000, 194,000, 209,000 | 5.19, 5.19, 4.82 |
+
+It takes 13% less time. We had expected twice that, so this thread was only a part of the cause. The first pass over the file still overlaps with nothing.
 
 ## What failed
 

@@ -52,7 +52,7 @@ struct Args {
     #[arg(long, value_parser = value_parser!(u8).range(1..))]
     ledger_threads: Option<u8>,
     /// The threads that the gateways share
-    #[arg(long, default_value_t = 6, value_parser = value_parser!(u32).range(1..=16))]
+    #[arg(long, default_value_t = 12, value_parser = value_parser!(u32).range(1..=16))]
     load_threads: u32,
     /// The time between a gateway's send windows
     #[arg(long, default_value_t = 4_000, value_parser = value_parser!(u64).range(100..100_000))]

@@ -9,6 +9,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
 use serde::Serialize;
+use types::cache::Address;
 use types::{AccountId, Kind, Outcome, RequestId};
 
 use crate::history::{Exchange, Phase};
@@ -73,6 +74,16 @@ impl Audit {
     pub fn new(starting_balances: Vec<i64>, ids_are_generated: bool) -> Self {
         let (effects, in_doubt, found) = Default::default();
         Self { sums: starting_balances, effects, ids_are_generated, in_doubt, found }
+    }
+
+    /// The sums are fetched first, so that their cache misses overlap.
+    pub fn note_all(&mut self, exchanges: &[Exchange]) {
+        for few in exchanges.chunks(64) {
+            let sums =
+                few.iter().filter_map(|it| self.sums.get(it.arrival.account.0.wrapping_sub(1) as usize));
+            sums.for_each(|sum| Address::of(sum).prefetch());
+            few.iter().for_each(|exchange| self.note(exchange));
+        }
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 //!
 //! One thread does this for all, so that a seed gives the same traffic on any number of threads. It deals one
 //! short run of arrivals at a time. When it waits on a full queue, everything in that queue is therefore due
-//! before anything that the other senders still lack. A second thread makes or reads the runs meanwhile.
+//! before anything that the other senders still lack. A second thread merges or reads the runs meanwhile.
 
 use std::io::Read;
 use std::sync::{Arc, OnceLock};
@@ -13,9 +13,10 @@ use types::UnixTime;
 
 use crate::batch_queue::{Loader, Unloader, batch_queue};
 use crate::clock::Clock;
+use crate::generators::Generators;
 use crate::part::Part;
 use crate::trace::{Arrival, TraceError, TraceReader};
-use crate::traffic::{Shape, Traffic};
+use crate::traffic::Shape;
 
 const GENERATED_RUN: usize = 4096;
 /// Up to a million arrivals in all: an eighth of a second at the highest rates.
@@ -27,18 +28,13 @@ const HEAD_START: Duration = Duration::from_millis(50);
 
 pub(crate) enum Supply {
     Trace(TraceReader<Box<dyn Read + Send>>),
-    Traffic(Box<dyn Iterator<Item = Arrival> + Send>),
+    Traffic(Generators),
 }
 
 impl Supply {
     /// The traffic of each shape in turn.
     pub fn generated(shapes: Vec<Shape>) -> Self {
-        let mut next_start = UnixTime(0);
-        Self::Traffic(Box::new(shapes.into_iter().flat_map(move |shape| {
-            let start = next_start;
-            next_start = UnixTime(start.0.saturating_add(shape.duration.as_nanos() as u64));
-            Traffic::new(shape).map(move |arrival| arrival.starting_at(start))
-        })))
+        Self::Traffic(Generators::start(&shapes))
     }
 
     /// Returns when it ends or fails, or nobody takes the runs.

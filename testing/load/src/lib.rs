@@ -17,6 +17,7 @@ mod clock;
 pub mod command;
 mod dispatcher;
 mod gateways;
+mod generators;
 mod history;
 mod history_writer;
 pub mod merge;

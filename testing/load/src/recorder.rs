@@ -114,7 +114,7 @@ impl<H: History> Recorder<H> {
         while counted.receive(&mut batch).is_ok() {
             // One pass for each job, so that the cache misses of neighbouring records overlap.
             if let Some(audit) = &mut self.audit {
-                batch.iter().for_each(|exchange| audit.note(exchange));
+                audit.note_all(&batch);
             }
             if batch.iter().try_for_each(|exchange| self.write(exchange)).is_err() {
                 control.stop();

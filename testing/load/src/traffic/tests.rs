@@ -137,8 +137,7 @@ fn the_other_patterns_have_no_hot_account_or_one_large_gateway_and_common_flushe
     };
     let [usual, even] = [Pattern::Usual, Pattern::Even].map(|it| share_of_commonest(it, |it| it.account.0));
     assert!(even < usual / 10.0, "{even} against {usual}");
-    let [usual, together] =
-        [Pattern::Usual, Pattern::Together].map(|it| share_of_commonest(it, |it| it.gateway.into()));
-    assert!(together > 2.0 * usual, "{together} against {usual}");
+    let largest = share_of_commonest(Pattern::Together, |it| it.gateway.into());
+    assert!((largest - 2_f64.log(21.0)).abs() < 0.01, "{largest}");
     assert_eq!(share_of_commonest(Pattern::Together, |it| it.at_ns % FLUSH_EVERY_NS), 1.0);
 }
