@@ -18,6 +18,8 @@ These landed together, and were timed only together. The benchmark changed with 
 - The client's thread queues replies for that worker, which takes them in batches. While requests keep coming, it takes them every 0.2 ms. That thread fell from 4.4 µs for a request to 1.9.
 - A connection's requests share one reference count. JSON is read without tracking the path, and read again if it has a mistake.
 
+Later, an ISO 8583 message got one buffer for all its fields. On an overloaded machine, a message then took 10 to 13 µs of the edge's time in place of 15 to 16, in three alternating runs. The rate above is from before that.
+
 ## Why single calls stay far from it
 
 The aim allows 10 µs for a call. A bare TCP echo over 2,000 loopback sockets [takes 11](gateway-datagrams.md), before TLS and HTTP. The edge takes 30, and its profile is flat: one function of the kernel has 7%, and no other

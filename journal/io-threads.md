@@ -30,6 +30,7 @@ connections and keys of a whole batch. These two changes were timed only togethe
 
 **Only as many threads as needed.** By the table, a further thread costs 0.07 cores even with timed reads, and a survivor needs eight. So the connections lie in eight groups, which the first few threads share.
 A thread that finds no rest for 4 ms doubles their number. On the busy machine, at 20,000 requests a second, that took the routers from 0.68 cores to 0.30 (one run each).
+At the peak it should cost what four threads do, and it is those that took 4.3 cores. **We have timed neither that nor a failover on a quiet machine.** A stalled thread also looks busy, so a noisy host keeps more at work.
 
 ## What did not help
 
@@ -46,7 +47,7 @@ Both are in [trials.patch](data/packets/trials.patch). [send-windows.md](send-wi
 
 One profile on the busy machine, at 240,000 messages a second, had the routers at 1.94 cores: sending 1.20, receiving 0.16, sleeping and waking 0.09, and the rest 0.49, part of which is paid by the request.
 So one send takes 5 µs, spread over some fifty functions of the kernel. About half of it is loopback's delivery to the gateway's socket, which a real network would leave to the gateway's machine.
-**With a socket for each of 2,000 gateways on loopback, the kernel alone takes about 2.8 cores at the peak.** Letting the load tool's gateways share sockets would lower that figure, but not the cost of real gateways.
+**With a socket for each of 2,000 gateways on loopback, the kernel alone takes an estimated 2.8 cores at the peak.** Letting the load tool's gateways share sockets would lower that figure, but not the cost of real gateways.
 
 Gateways that use TCP alone cost twice as much: 8.3 to 9.1 cores, at a p50 of 5.0 to 5.6 ms and a p99 of 10.0 to 11.5. Four threads in a node could not have carried that.
 
