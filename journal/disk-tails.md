@@ -1,5 +1,7 @@
 # Tails from the disk and from memory
 
+[long-syncs.md](long-syncs.md) replaces what this says about removals and about a second append in flight.
+
 ## The problem
 
 At 3 million a second, p99 must stay within 10 ms in every 10 s. A lone sync takes 0.2 ms, yet under that load
