@@ -102,3 +102,12 @@ cw-6 decided 131516/s, and 0 refused or unknown edge 1.47 cores Every promise wa
 cw-5 decided 115980/s, and 0 refused or unknown edge 1.87 cores Every promise was kept.
 cw-6 decided 183134/s, and 0 refused or unknown edge 1.87 cores Every promise was kept.
 ```
+
+A maximum of four threads against two, steady and with a replica killed. These are single runs, with up to 1.6 s of steal:
+
+```text
+cw-6 --set router_threads=4: p50 5.60 ms, p99 12.39 ms|nodes 4.02; load 3.99; steal 0.21 s|router 0.31+1.99, core 0.93+0.33, disk-bulk 0.15+0.14|238k messages/s in, 238k out; inside p50 1.79, p99 5.12|clean: 6.43M 
+cw-6 --set router_threads=2: p50 6.88 ms, p99 17.69 ms|nodes 4.06; load 4.12; steal 1.57 s|router 0.34+1.91, core 1.02+0.26, disk-bulk 0.12+0.20|231k messages/s in, 226k out; inside p50 2.30|clean: 6.43M 
+cw-6 --set router_threads=4 --scenario kill: p50 7.01 ms, p99 62.13 ms|nodes 3.84; load 4.33; steal 1.53 s|router 0.28+1.67, core 0.70+0.38, disk-bulk 0.09+0.10|223k messages/s in, 219k out; inside p50 2.30, p99 40.96|clean: 6.44M 
+cw-6 --set router_threads=2 --scenario kill: p50 6.68 ms, p99 83.89 ms|nodes 3.38; load 4.08; steal 0.22 s|router 0.22+1.43, core 0.61+0.41, disk-bulk 0.09+0.08|230k messages/s in, 208k out; inside p50 1.28, p99 40.96|clean: 6.43M 
+```
