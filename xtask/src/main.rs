@@ -4,6 +4,7 @@ mod debian;
 mod dependencies;
 mod fuzz;
 mod lint;
+mod previous_release;
 mod python;
 mod regressions;
 mod seaweedfs;
@@ -44,6 +45,10 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         args: Vec<String>,
     },
+    /// Builds the release that testing/previous-release names, and prints its path.
+    PreviousRelease,
+    /// Writes the samples of this release's version in testing/formats. Never run it for a version that has been released.
+    Samples,
     /// Fuzzes every decoder with libFuzzer.
     Fuzz(fuzz::Args),
 }
@@ -58,6 +63,8 @@ fn main() -> anyhow::Result<ExitCode> {
             finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))
         }
         Task::Model { args } => model(&args),
+        Task::PreviousRelease => previous_release::run(),
+        Task::Samples => samples(),
         Task::Fuzz(args) => fuzz::run(&args),
     }?;
     Ok(ExitCode::SUCCESS)
@@ -73,6 +80,15 @@ fn model(args: &[String]) -> anyhow::Result<()> {
         [] => run("clockwork-sim", "model", args).and_then(|()| purchases(args)),
         _ => run("clockwork-sim", "model", args),
     }
+}
+
+/// The tests that check the samples also write them.
+fn samples() -> anyhow::Result<()> {
+    let write = |test: &[&str]| {
+        finish(cargo().env("CLOCKWORK_WRITE_SAMPLES", "1").args(["test", "--package"]).args(test))
+    };
+    write(&["clockwork-protocol", "--lib", "as_their_version"])?;
+    write(&["clockwork", "--test", "command_line", "formats::"])
 }
 
 /// The root of the workspace.

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use crate::python::Python;
 use crate::tally::Tally;
-use crate::{cargo, debian, finish, regressions, root, seaweedfs};
+use crate::{cargo, debian, finish, previous_release, regressions, root, seaweedfs};
 
 /// The package whose tests start real processes.
 const BINARY: &str = "clockwork";
@@ -45,9 +45,11 @@ fn run_fast(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
 
 fn run_all(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     let programs = [debian::SYSTEMD_ANALYZE.obtain()?];
+    let previous = previous_release::obtain()?.map(|program| (previous_release::VARIABLE, program));
     let python = Python::obtain()?;
     for packages in [LIBRARIES, &["--package", BINARY]] {
         let mut command = python.surround(nextest(args)?)?;
+        command.envs(previous.clone());
         tally.run(
             command.args(packages).env(RCLONE_VARIABLE, python.program("rclone")).envs(programs.clone()),
         )?;

@@ -25,6 +25,8 @@ pub struct Status {
 pub struct Archiver {
     /// `HOST:PID`
     pub name: String,
+    /// The release that it runs.
+    pub release: String,
     /// When it last committed, by its own clock. It does so every second or two while it reaches the cluster.
     pub seen: UnixTime,
     /// The shards that it follows. It has none if there are more archivers than shards.
@@ -37,6 +39,7 @@ impl Archive {
         let manifest = self.commits.expect_latest()?;
         let archivers = manifest.archivers.iter().enumerate().map(|(rank, member)| Archiver {
             name: format!("{}:{}", member.host, member.pid),
+            release: member.release.clone(),
             seen: member.seen,
             shards: manifest.shards_of(rank).collect(),
         });

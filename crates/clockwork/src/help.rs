@@ -34,6 +34,7 @@ const GROUPS: &[(&str, &[&str])] = &[
             "wait",
             "drain",
             "restart",
+            "upgrade",
             "move",
             "replica",
             "routers",

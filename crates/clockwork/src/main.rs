@@ -12,6 +12,7 @@ mod network;
 mod output;
 mod placement;
 mod progress;
+mod releases;
 mod sizing;
 mod stop;
 mod survey;
@@ -29,7 +30,7 @@ use hangup::Hangup;
 
 /// A replicated ledger for card authorizations.
 #[derive(Debug, Parser)]
-#[command(name = "clockwork", version, max_term_width = 110, after_help = log::HELP)]
+#[command(name = "clockwork", max_term_width = 110, after_help = log::HELP)]
 enum Command {
     /// Start a cluster, pay, kill a replica under load, bring it back, and check every answer
     #[cfg(feature = "rigs")]
@@ -127,7 +128,11 @@ impl Command {
 }
 
 fn main() {
-    let matches = help::grouped(Command::command()).get_matches();
+    #[cfg(feature = "rigs")]
+    if std::env::var_os(harness::TRIAL_VARIABLE).is_some() {
+        types::Versions::become_trial_release();
+    }
+    let matches = help::grouped(Command::command().version(types::Versions::release())).get_matches();
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     command.hangup().arrange().expect("a new process can block a signal and start a thread");
     let (format, outcome) = match log::Format::chosen() {

@@ -42,7 +42,6 @@ impl Stop {
     }
 
     /// What is set when the user asks.
-    #[cfg(feature = "rigs")]
     pub fn flag(&self) -> Arc<AtomicBool> {
         Arc::clone(&self.0)
     }

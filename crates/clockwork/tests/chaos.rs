@@ -1,6 +1,7 @@
 //! Every named scenario on real processes, and the random mix with some seeds.
 
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use check::{Promise, Report};
@@ -15,18 +16,28 @@ const CORES_PER_TEST: usize = 4;
 
 fn main() -> ExitCode {
     let named = Scenario::all().filter(|scenario| scenario.name != Scenario::RANDOM.name);
-    let named = named.map(|scenario| test(scenario.name.into(), scenario, 1));
-    let random = RANDOM_SEEDS.iter().map(|&seed| test(format!("random_{seed}"), &Scenario::RANDOM, seed));
+    let named = named.map(|scenario| test(scenario.name.into(), scenario, 1, None));
+    // `cargo xtask test` builds it.
+    let previous = std::env::var_os("CLOCKWORK_PREVIOUS").map(PathBuf::from);
+    let upgrades = Scenario::all().filter(|it| it.upgrades() && previous.is_some());
+    let upgrades =
+        upgrades.map(|it| test(format!("{}_from_the_previous_release", it.name), it, 1, previous.clone()));
+    let random =
+        RANDOM_SEEDS.iter().map(|&seed| test(format!("random_{seed}"), &Scenario::RANDOM, seed, None));
 
     let mut arguments = Arguments::from_args();
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert((cores / CORES_PER_TEST).max(1));
-    libtest_mimic::run(&arguments, named.chain(random).chain(tests_of_the_harness()).collect()).exit_code()
+    libtest_mimic::run(
+        &arguments,
+        named.chain(upgrades).chain(random).chain(tests_of_the_harness()).collect(),
+    )
+    .exit_code()
 }
 
-fn test(name: String, scenario: &'static Scenario, seed: u64) -> Trial {
+fn test(name: String, scenario: &'static Scenario, seed: u64, previous: Option<PathBuf>) -> Trial {
     Trial::test(name, move || {
-        let verdict = run(scenario, seed)?;
+        let verdict = run(scenario, seed, previous)?;
         if verdict.failure.is_some() { Err(verdict.into()) } else { Ok(()) }
     })
 }
@@ -48,7 +59,7 @@ fn tests_of_the_harness() -> [Trial; 3] {
 
 fn must_fail(name: &str, scenario: &'static Scenario, is_right: fn(&str, &Report) -> bool) -> Trial {
     Trial::test(name, move || {
-        let verdict = run(scenario, 1)?;
+        let verdict = run(scenario, 1, None)?;
         match (&verdict.failure, &verdict.check) {
             (Some(failure), Some(report)) if is_right(&failure.reason, report) => {
                 Ok(std::fs::remove_dir_all(&failure.folder)?)
@@ -58,7 +69,7 @@ fn must_fail(name: &str, scenario: &'static Scenario, is_right: fn(&str, &Report
     })
 }
 
-fn run(scenario: &Scenario, seed: u64) -> anyhow::Result<Verdict> {
+fn run(scenario: &Scenario, seed: u64, previous: Option<PathBuf>) -> anyhow::Result<Verdict> {
     let (binary, parent) = (env!("CARGO_BIN_EXE_clockwork").into(), env!("CARGO_TARGET_TMPDIR").into());
-    harness::chaos::run(scenario, &Options { binary, parent, seed, rate: None })
+    harness::chaos::run(scenario, &Options { binary, previous, parent, seed, rate: None })
 }

@@ -62,6 +62,12 @@ impl Override {
     }
 }
 
+impl Display for Override {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}={}", self.key, self.value)
+    }
+}
+
 impl FromStr for Override {
     type Err = Mistake;
 

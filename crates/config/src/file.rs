@@ -253,7 +253,13 @@ pub(crate) fn check_for_old_keys(keys: &toml::Table) -> Result<(), Mistake> {
 
 /// Puts an error of the TOML parser on one line, with the line of `text` that it is about.
 pub(crate) fn locate(error: &toml::de::Error, text: &str) -> Mistake {
-    let message = error.message().trim().replace('\n', "; ");
+    let mut message = error.message().trim().replace('\n', "; ");
+    if message.starts_with("unknown field") {
+        let release = types::Versions::release();
+        message += &format!(
+            "; this is release {release}, and a later one's keys must wait until its upgrade is finalized"
+        );
+    }
     let Some(before) = error.span().and_then(|span| text.get(..span.start)) else {
         return Mistake(message);
     };

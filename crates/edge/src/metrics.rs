@@ -82,6 +82,7 @@ impl Metrics {
             });
         };
         let mut page = Exposition::default();
+        page.versions();
         let expires = certificate_expires.duration_since(UNIX_EPOCH).unwrap_or_default();
         page.flag("edge_ready", "1 if it takes callers and a node serves it", is_ready);
         page.flag(

@@ -28,7 +28,7 @@ pub use connection::Connection;
 pub use error::NetError;
 pub use greeting::{Mismatch, Service};
 pub use handshake_queue::{HandshakeQueue, HandshakeQueueLimits, descriptor_limit};
-pub use link::{Link, look_up};
+pub use link::{Link, first_answer, look_up};
 pub use quota::{RolePermit, RoleQuotas};
 pub use server::Server;
 pub use timed_stream::TimedStream;

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -77,6 +78,22 @@ impl<A: ToSocketAddrs> Link<A> {
         self.kept = Some(connection);
         Ok(reply)
     }
+}
+
+/// Makes all `calls` at once, and returns the first answer within `timeout`. Nobody waits for the slower ones.
+pub fn first_answer<T: Send + 'static>(
+    calls: impl Iterator<Item = impl FnOnce() -> Option<T> + Send + 'static>,
+    timeout: Duration,
+) -> Option<T> {
+    let (answers, answer) = mpsc::sync_channel(1);
+    for call in calls {
+        let answers = answers.clone();
+        _ = thread::Builder::new()
+            .name("first-answer".into())
+            .spawn(move || call().map(|it| answers.try_send(it)));
+    }
+    drop(answers);
+    answer.recv_timeout(timeout).ok()
 }
 
 /// Where to dial `name`. If it has addresses of both kinds, as `localhost` does, a node listens on IPv4.

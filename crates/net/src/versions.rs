@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use types::{Version, Versions};
+use types::{Version, Versions, WrongRelease};
 
 /// A reader that runs calls much more often than this.
 pub const CALLER_REMEMBERED_FOR: Duration = Duration::from_secs(5);
@@ -35,9 +35,10 @@ pub fn in_use() -> Option<Version> {
     Some(Version(IN_USE.load(Ordering::SeqCst))).filter(|it| it.0 != 0)
 }
 
-/// From now on this process talks only with programs that speak `version`, and tells the others why not.
-pub fn take_up(version: Version) {
-    IN_USE.fetch_max(version.0, Ordering::SeqCst);
+/// From now on this process talks only with programs that speak `version`, and tells the others why not. It fails if this
+/// program is not among them.
+pub fn take_up(version: Version) -> Result<(), WrongRelease> {
+    Versions::own().expect(version).map(|()| _ = IN_USE.fetch_max(version.0, Ordering::SeqCst))
 }
 
 /// Those that have called lately.

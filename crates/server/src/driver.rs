@@ -453,7 +453,7 @@ impl Driver {
         let witnesses = self.process.members().filter(|node| node.member().replica.is_witness());
         let outcomes = self.outside.router.outcomes();
         ProcessReport {
-            version: env!("CARGO_PKG_VERSION").to_owned(),
+            version: types::Versions::release().to_owned(),
             pid: std::process::id(),
             uptime: now.monotonic - Moment(0),
             is_serving: self.process.is_serving(),

@@ -42,4 +42,4 @@ mod versions;
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
 pub use start::run;
-pub use versions::watch_version;
+pub use versions::{check_version, watch_version};

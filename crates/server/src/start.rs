@@ -54,8 +54,8 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
         Priority::give_up_urgency();
     }
     let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
+    versions::check_at_start(cluster, me, &credentials)?;
     if !me.is_router() {
-        versions::check_at_start(cluster, me, &credentials)?;
         // A second process on this folder should hear that, and not that its ports are taken.
         drop(FileDisk::open(&node.data_dir)?);
     }

@@ -24,9 +24,9 @@ const MARK: &str = "version";
 /// How often a router or an edge greets one node.
 const GREET_EVERY: Duration = Duration::from_secs(5);
 /// How long that may take.
-const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
-/// How often it tries until a node has told it the version.
-const GREET_AGAIN_AFTER: Duration = Duration::from_millis(500);
+const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
+/// So many are greeted at once by a program that starts, as some may be down.
+const GREETED_AT_START: usize = 3;
 
 /// Fails if this program cannot work in the folder of `me`, or in its cluster. It comes before anything is written.
 pub(crate) fn check_at_start(
@@ -34,8 +34,11 @@ pub(crate) fn check_at_start(
     me: NodeId,
     credentials: &Credentials,
 ) -> Result<(), NodeError> {
+    if me.is_router() {
+        return Ok(check_version(cluster, credentials)?);
+    }
     let marked = read_mark(&cluster.node(me).data_dir.join(MARK))?;
-    marked.map_or(Ok(()), |it| Versions::own().expect(it).map(|()| net::versions::take_up(it)))?;
+    marked.map_or(Ok(()), net::versions::take_up)?;
     Ok(arbiter::check_release(cluster, credentials)?)
 }
 
@@ -75,8 +78,7 @@ impl Gate {
                 "the cluster uses version {version}, so this process cannot go back to an older release"
             );
         }
-        net::versions::take_up(version);
-        Ok(())
+        Ok(net::versions::take_up(version)?)
     }
 }
 
@@ -88,21 +90,32 @@ pub(crate) fn start_watch(cluster: Cluster, credentials: Credentials, inbox: Inb
 
 /// For a router or an edge. It returns only if the cluster uses a version that this program does not speak.
 pub fn watch_version(cluster: &Cluster, credentials: &Credentials) -> WrongRelease {
-    let (mut follower, terms) = (cluster.follow(), Terms { timeout: GREETING_TIMEOUT, ..PEER_TERMS });
+    let mut follower = cluster.follow();
     loop {
-        let cluster = follower.look();
-        let greet = |node| {
-            let address = cluster.node(node).transfer.resolve().ok()?;
-            Connection::greeting_of(address, &cluster.identity_of(node), terms, credentials).ok()?.in_use
-        };
-        if let Some(in_use) = cluster.grid.with_disks().iter().choose(&mut rand::rng()).and_then(greet) {
-            match Versions::own().expect(in_use) {
-                Ok(()) => net::versions::take_up(in_use),
-                // That node is behind.
-                Err(_) if Some(in_use) < net::versions::in_use() => {}
-                Err(why) => return why,
-            }
+        thread::sleep(GREET_EVERY);
+        if let Err(why) = greet_some(1, follower.look(), credentials) {
+            return why;
         }
-        thread::sleep(if net::versions::in_use().is_some() { GREET_EVERY } else { GREET_AGAIN_AFTER });
     }
+}
+
+/// For a program that does not call the voters, as it starts. It passes if no node tells the version in use.
+pub fn check_version(cluster: &Cluster, credentials: &Credentials) -> Result<(), WrongRelease> {
+    greet_some(GREETED_AT_START, cluster, credentials)
+}
+
+/// Goes by the first of so many nodes to tell the version in use.
+fn greet_some(count: usize, cluster: &Cluster, credentials: &Credentials) -> Result<(), WrongRelease> {
+    let terms = Terms { timeout: GREETING_TIMEOUT, ..PEER_TERMS };
+    let greetings =
+        cluster.grid.with_disks().iter().choose_multiple(&mut rand::rng(), count).into_iter().map(|node| {
+            let (address, identity) = (cluster.node(node).transfer.clone(), cluster.identity_of(node));
+            let credentials = credentials.clone();
+            move || {
+                Connection::greeting_of(address.resolve().ok()?, &identity, terms, &credentials).ok()?.in_use
+            }
+        });
+    // A node that has been away may tell of an earlier version than is known.
+    let in_use = net::first_answer(greetings, GREETING_TIMEOUT).max(net::versions::in_use());
+    in_use.map_or(Ok(()), net::versions::take_up)
 }

@@ -66,6 +66,18 @@ mod tests {
     }
 
     #[test]
+    fn a_variant_of_a_later_release_spoils_only_its_own_field() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Shown {
+            #[serde(default, deserialize_with = "or_default")]
+            loss: Option<crate::Loss>,
+        }
+        let read = |variant| decode(&encode(&std::collections::BTreeMap::from([("loss", variant)])));
+        assert_eq!(read("Risked"), Ok(Shown { loss: Some(crate::Loss::Risked) }));
+        assert_eq!(read("OfTheNextRelease"), Ok(Shown { loss: None }));
+    }
+
+    #[test]
     fn bytes_that_end_early_or_late_or_nest_without_end_are_refused() {
         let bytes = encode(&Older { id: 7 });
         assert!(decode::<Older>(&bytes[..bytes.len() - 1]).is_err());

@@ -20,7 +20,7 @@ impl Version {
     pub const CURRENT: Self = Self(14);
     /// The previous release's. No release before 0.2 can serve beside another.
     pub const PREVIOUS: Self = Self(14);
-    /// Stands in for the next release's, in tests. Its rules, configurations, frames and reports all differ a little.
+    /// Stands in for the next release's, in tests. Its rules, its frames and its records differ a little.
     pub const TRIAL: Self = Self(Self::CURRENT.0 + 1);
 
     /// The rules that decide a shard's entries under this version.
@@ -32,7 +32,7 @@ impl Version {
 /// What a process uses until it has learned the version in use.
 impl Default for Version {
     fn default() -> Self {
-        Versions::own().oldest
+        Self::PREVIOUS
     }
 }
 

@@ -12,7 +12,7 @@ use tls::{Authority, Role};
 use types::NodeId;
 
 use crate::ports::Ports;
-use crate::{Layout, LocalEdge, LocalError, spawner};
+use crate::{Layout, LocalEdge, LocalError, Program, spawner};
 
 /// One of a cluster's processes. Wherever one is asked for, a `NodeId` will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,6 +40,8 @@ impl From<NodeId> for Process {
 #[derive(Debug)]
 pub struct LocalCluster {
     binary: PathBuf,
+    /// For the processes that run another.
+    installed: BTreeMap<Process, Program>,
     folder: PathBuf,
     cluster: Cluster,
     edge: Option<LocalEdge>,
@@ -96,6 +98,7 @@ impl LocalCluster {
         let children = BTreeMap::new();
         Self {
             binary: binary.into(),
+            installed: BTreeMap::new(),
             folder,
             cluster,
             edge: None,
@@ -182,6 +185,11 @@ impl LocalCluster {
         self.children.get(&process.into()).map(Child::id)
     }
 
+    /// Has the process run `program` from its next start.
+    pub fn install(&mut self, process: Process, program: Program) {
+        self.installed.insert(process, program);
+    }
+
     /// Starts every process that is not running.
     pub fn start_all(&mut self) -> Result<(), LocalError> {
         self.processes().try_for_each(|process| self.start(process))
@@ -198,12 +206,13 @@ impl LocalCluster {
         if self.children.get_mut(&process).is_some_and(|child| exit_of(child).is_none()) {
             return Ok(());
         }
-        let mut command = self.command(process);
+        let program = self.installed.get(&process).cloned().unwrap_or_else(|| Program::at(&self.binary));
+        let mut command = program.choose_release(self.command(process, &program.path));
         command.env_remove(config::IDENTITY_VARIABLE);
         let path = self.log_file(process);
         let log = File::options().create(true).append(true).open(&path).map_err(about(&path))?;
         command.arg("--cluster").arg(file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-        let child = spawner::spawn(command).map_err(|error| LocalError::Start(self.binary.clone(), error))?;
+        let child = spawner::spawn(command).map_err(|error| LocalError::Start(program.path, error))?;
         self.children.insert(process, child);
         Ok(())
     }
@@ -275,8 +284,8 @@ impl LocalCluster {
         ended
     }
 
-    fn command(&self, process: Process) -> Command {
-        let mut command = Command::new(&self.binary);
+    fn command(&self, process: Process, binary: &Path) -> Command {
+        let mut command = Command::new(binary);
         match process {
             Process::Voter(_) => command.args(["arbiter", "--name", self.name(process)]),
             Process::Node(node) => command.args([Role::of(node).name(), "--name", self.name(process)]),
@@ -285,7 +294,7 @@ impl LocalCluster {
                 command.args(["archive", "--file-seconds", "5", "--to"]).arg(self.data_dir(process));
                 command.args(is_late.then_some("--accept-gap"))
             }
-            Process::Edge => return self.edge.as_ref().expect("an edge was added").command(&self.binary),
+            Process::Edge => return self.edge.as_ref().expect("an edge was added").command(binary),
         };
         command
     }

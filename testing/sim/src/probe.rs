@@ -22,6 +22,9 @@ pub enum Probe {
     SealedForJoiner,
     SealedForTime,
     SealedForDrain,
+    SealedForUpgrade,
+    FinalizedInStorm,
+    OldReleaseRefused,
     Proposed,
     ProposedCold,
     Began,
@@ -224,7 +227,8 @@ impl Probe {
             Reason::ClockSetBack => Self::SealedForTime,
             Reason::Slow(_) => Self::SealedForSlowness,
             Reason::Overdue(_) | Reason::GivenUp(_) => Self::SealedForLoss,
-            Reason::Upkeep | Reason::Upgrade => Self::SealedForUpkeep,
+            Reason::Upgrade => Self::SealedForUpgrade,
+            Reason::Upkeep => Self::SealedForUpkeep,
         }
     }
 

@@ -88,6 +88,7 @@ impl Run {
             tuning.suspect_after = tuning.crash_after;
         }
         let mut world = World::new(parameters, rng, trace);
+        world.is_upgraded = self.seed % 3 == 1 && !self.is_plain;
         world.say(Trace::Events, format_args!("{:?}", world.parameters));
 
         let ending = world.run_and_check(random_scenarios::tell);

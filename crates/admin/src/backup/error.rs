@@ -47,6 +47,9 @@ pub enum BackupError {
     /// The manifest is of another release.
     #[error("the backup has format {0}, which this release cannot read; use the release that took it")]
     OtherFormat(u32),
+    /// This program does not speak the cluster's version.
+    #[error(transparent)]
+    WrongRelease(#[from] types::WrongRelease),
     /// Its log is of a later release.
     #[error(
         "the backup has a log under version {0} of the ledger's rules, which this release does not know; use the release that took it"

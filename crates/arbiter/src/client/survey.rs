@@ -155,22 +155,16 @@ impl Arbiter {
 
 /// Fails if the first voter to give a verdict would keep this program out of the cluster. It passes if none replies.
 pub fn check_release(cluster: &Cluster, credentials: &Credentials) -> Result<(), WrongRelease> {
-    let (verdicts, verdict) = crossbeam_channel::bounded(cluster.voters.len());
-    for voter in &cluster.voters {
-        let (mut link, verdicts) = (link_to(voter, cluster.voter_identity(), credentials), verdicts.clone());
-        // Nobody waits for a voter that is slow, once another has replied.
-        _ = thread::Builder::new().name("voter-link".into()).spawn(move || {
-            let found = match message::call(&mut link, &ToVoter::Status) {
-                Ok(FromVoter::Status(status)) => {
-                    status.versions.map(|it| Admission::new(Versions::own()).check(it))
-                }
-                other => other.err().and_then(|error| error.wrong_release()).map(Err),
-            };
-            found.map(|it| verdicts.try_send(it))
-        });
-    }
-    drop(verdicts);
-    verdict.recv_timeout(crate::CALL_TIMEOUT).unwrap_or(Ok(()))
+    let calls = cluster.voters.iter().map(|voter| {
+        let mut link = link_to(voter, cluster.voter_identity(), credentials);
+        move || match message::call(&mut link, &ToVoter::Status) {
+            Ok(FromVoter::Status(status)) => {
+                status.versions.map(|it| Admission::new(Versions::own()).check(it))
+            }
+            other => other.err()?.wrong_release().map(Err),
+        }
+    });
+    net::first_answer(calls, crate::CALL_TIMEOUT).unwrap_or(Ok(()))
 }
 
 fn link_to(voter: &VoterConfig, identity: Identity, credentials: &Credentials) -> Link<String> {

@@ -77,11 +77,7 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
 
 /// Fails if the voter has stored a version in use that this program does not speak.
 fn take_up_version(store: &Store) -> Result<(), ArbiterError> {
-    if let Some(in_use) = store.versions().map(|it| it.version_in_use) {
-        Versions::own().expect(in_use)?;
-        net::versions::take_up(in_use);
-    }
-    Ok(())
+    Ok(store.versions().map_or(Ok(()), |it| net::versions::take_up(it.version_in_use))?)
 }
 
 fn listen(address: &Address) -> Result<TcpListener, ArbiterError> {

@@ -85,6 +85,8 @@ pub struct Member {
     pub id: u64,
     pub host: String,
     pub pid: u32,
+    #[serde(default)]
+    pub release: String,
     /// Two archivers that have the same see each other's processes.
     pub pid_space: Option<String>,
     /// The number of its last commit.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fs, process, thread};
 
 use client::feed::Sources;
-use types::{ClusterId, ShardId, UnixTime};
+use types::{ClusterId, ShardId, UnixTime, Versions};
 
 use super::Writer;
 use super::work::Work;
@@ -34,6 +34,7 @@ impl Writer {
             id,
             host,
             pid,
+            release: Versions::release().into(),
             pid_space: pid_space(),
             last_commit: 0,
             seen: UnixTime(0),
@@ -199,6 +200,7 @@ mod tests {
             id,
             host: String::new(),
             pid: 1,
+            release: String::new(),
             pid_space: None,
             last_commit,
             seen: UnixTime(0),

@@ -152,6 +152,9 @@ pub enum FeedError {
         "the feed is only for the role `settlement`; use such a certificate, at the nodes' admin addresses"
     )]
     WrongRole,
+    /// This program does not speak the cluster's version.
+    #[error(transparent)]
+    WrongRelease(types::WrongRelease),
     /// No replica of a shard has served for as long as the reader's timeout.
     #[error(
         "no replica of shard {shard} serves the feed ({reasons}see `clockwork status`); start again where it stopped"

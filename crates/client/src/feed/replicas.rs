@@ -144,6 +144,11 @@ impl Replicas {
         if refusals.iter().any(is_wrong_role) {
             return Some(FeedError::WrongRole);
         }
+        let wrong_release =
+            |it: &Refusal| if let Refusal::Unreachable(error) = it { error.wrong_release() } else { None };
+        if let Some(why) = refusals.iter().find_map(wrong_release) {
+            return Some(FeedError::WrongRelease(why));
+        }
         // A replica that is down may have what the others lack. Once as many have answered as the shard has, none is down.
         let lacking = refusals.iter().filter(|refusal| matches!(refusal, Refusal::Off | Refusal::Gone(_)));
         if lacking.count() >= self.sources.grid.replicas.into() {

@@ -109,6 +109,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     }
     let cluster = args.cluster.load()?;
     let credentials = cluster.credentials_of_archiver()?.watch()?;
+    server::check_version(&cluster, &credentials)?;
     let patience = if args.until_now { PATIENCE_UNTIL_NOW } else { PATIENCE };
     let sources = Sources::follow(credentials, cluster.follow_feed())?.with_patience(patience);
     let (place, stop) = (args.cluster.archive(args.to.as_ref(), "--to")?, Stop::on_signals()?);
@@ -165,6 +166,7 @@ fn page(archive: &Archive, writer: &Writer, path: &str) -> Response {
         return Response::text(Response::NOT_FOUND, "try /metrics");
     }
     let (mut page, status) = (Exposition::default(), archive.status().unwrap_or_default());
+    page.versions();
     let seconds = Vec::from_iter(status.shards.iter().map(|shard| shard.through.time.millis() as f64 / 1e3));
     let help = "The ledger time up to which the archive has every change, or 0 if it cannot be read";
     page.gauge(

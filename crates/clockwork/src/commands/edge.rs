@@ -2,7 +2,8 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -66,6 +67,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         matches!(holder.role(), Role::Gateway | Role::Issuer),
         "{holder} may not send requests; use a gateway's or an issuer's certificate"
     );
+    server::check_version(&cluster, &credentials)?;
     net::host::raise_descriptor_limit();
     let mut edge = Edge::new(credentials.clone())?;
     // A test may do without the card key, which saves a round trip for each message, or the archive. See journal/card-key.md.
@@ -113,8 +115,15 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_signals()?;
     ports.iter().for_each(|port| say!("Serving {port}"));
     edge.open(ports, &client)?;
+    let (outdated, flag) = (Arc::new(OnceLock::new()), stop.flag());
+    let found = Arc::clone(&outdated);
+    thread::Builder::new().name("version".into()).spawn(move || {
+        _ = found.set(server::watch_version(&cluster, &credentials));
+        flag.store(true, Ordering::Relaxed);
+    })?;
     stop.wait();
     edge.drain();
+    outdated.get().map_or(Ok(()), |&why| Err(why))?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -14,13 +14,14 @@ use types::{ClusterId, Grid};
 
 use crate::support::{Background, CommandLine, clockwork, eventually};
 
-/// A stopped cluster of the old program, with certificates that are valid today, and what it must answer.
 fn sample(name: &str) -> (TempDir, Value) {
-    let (folder, archive) = (
-        TempDir::new().unwrap(),
-        format!("{}/../admin/samples/folders/{name}.tar.xz", env!("CARGO_MANIFEST_DIR")),
-    );
-    assert!(Command::new("tar").args(["-xJf", &archive]).current_dir(&folder).status().unwrap().success());
+    unpack(format!("{}/../admin/samples/folders/{name}.tar.xz", env!("CARGO_MANIFEST_DIR")).as_ref())
+}
+
+/// A stopped cluster, with certificates that are valid today, and what it must answer.
+pub fn unpack(archive: &Path) -> (TempDir, Value) {
+    let folder = TempDir::new().unwrap();
+    assert!(Command::new("tar").arg("-xJf").arg(archive).current_dir(&folder).status().unwrap().success());
     let read = |name| fs::read_to_string(folder.path().join(name)).unwrap();
     let file: toml::Table = read("cluster.toml").parse().unwrap();
     let number = |key: &str| file[key].as_integer().unwrap();

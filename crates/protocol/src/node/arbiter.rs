@@ -4,7 +4,7 @@
 //! a risk, one epoch may have two configurations. Their fingerprints show that, and nodes of two histories never work together.
 
 use types::planted::Bug;
-use types::{Epoch, Point, ReplicaId, Versions};
+use types::{Epoch, Point, ReplicaId};
 
 use super::{Node, ShardState};
 use crate::recovery::join::Rebuild;
@@ -12,10 +12,10 @@ use crate::transport::datagram::{Report, Standing};
 use crate::{Disagreement, Event, Fatal};
 
 impl Node {
-    /// Once a slot. A witness has only the version in use to learn there, and only while that can rise.
+    /// Once a slot. A witness has only the version in use to learn there, once a peer has a newer one.
     pub(super) fn watch_arbiter(&mut self) {
-        let may_learn = !self.cx.is_witness() || self.report.version < Versions::own().newest;
-        if self.report.standing == Standing::Open && may_learn {
+        let is_behind = || self.peers.all_heard().any(|(_, it)| it.report.version > self.report.version);
+        if self.report.standing == Standing::Open && (!self.cx.is_witness() || is_behind()) {
             let gap = self.cx.timing.arbiter_watch;
             self.arbiter_client.read(&mut self.cx, gap);
         }

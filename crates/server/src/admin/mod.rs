@@ -68,6 +68,7 @@ pub struct Report<S> {
     /// How well it keeps time.
     pub timings: Timings,
     /// What its clock and network layers inject.
+    #[serde(default, deserialize_with = "types::tagged::or_default")]
     pub faults: Faults,
 }
 

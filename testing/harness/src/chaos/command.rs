@@ -21,6 +21,9 @@ pub struct Args {
     /// Requests a second, in place of the scenario's own rate.
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(100..))]
     pub rate: Option<u32>,
+    /// The program of the previous release, for the scenarios that upgrade. By default they go to a trial of the next.
+    #[arg(long, value_name = "PROGRAM")]
+    pub previous: Option<PathBuf>,
     /// How many times to run it.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     pub runs: u64,
@@ -55,7 +58,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     let mut verdicts = Vec::new();
     for seed in (0..args.runs).map(|run| first_seed.wrapping_add(run)) {
-        let options = Options { binary: binary.clone(), parent: parent.clone(), seed, rate: args.rate };
+        let options = Options {
+            binary: binary.clone(),
+            previous: args.previous.clone(),
+            parent: parent.clone(),
+            seed,
+            rate: args.rate,
+        };
         for scenario in &scenarios {
             eprintln!("running {} with seed {seed}", scenario.name);
             let verdict = crate::chaos::run(scenario, &options)?;

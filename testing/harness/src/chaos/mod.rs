@@ -23,6 +23,8 @@ pub use scenarios::Scenario;
 pub struct Options {
     /// The `clockwork` that runs the nodes.
     pub binary: PathBuf,
+    /// The release that upgrades begin with. With none, they go from `binary` to the trial release.
+    pub previous: Option<PathBuf>,
     /// Where the run makes its own folder.
     pub parent: PathBuf,
     /// Decides the traffic, the fault layers and the random mix. The host still decides the timing.
@@ -70,16 +72,25 @@ pub fn run(scenario: &Scenario, options: &Options) -> anyhow::Result<Verdict> {
     setup.workload.rate = options.rate.unwrap_or(setup.workload.rate);
 
     let layout = setup.layout(options.seed);
-    let mut harness = Harness::create(&options.binary, &options.parent, scenario.name, &layout)?;
+    let mut harness = if setup.has_two_releases {
+        Harness::create_for_upgrade(&options.binary, options.previous.as_deref(), &options.parent, &layout)?
+    } else {
+        Harness::create(&options.binary, &options.parent, scenario.name, &layout)?
+    };
     harness.seed = options.seed;
     let ScenarioResult { failure, timeline, check, second_opinion } =
         harness.run_scenario(setup.workload, scenario.script);
 
     let rate = options.rate.map(|rate| format!(" --rate {rate}")).unwrap_or_default();
+    let previous =
+        options.previous.as_ref().map(|it| format!(" --previous {}", it.display())).unwrap_or_default();
     let failure = failure.map(|error| Failure {
         reason: format!("{error:#}"),
         folder: harness.into_folder().expect("the harness made its own folder").keep(),
-        replay: format!("clockwork chaos --scenario {} --seed {}{rate}", scenario.name, options.seed),
+        replay: format!(
+            "clockwork chaos --scenario {} --seed {}{rate}{previous}",
+            scenario.name, options.seed
+        ),
     });
     let (seed, setup, seconds) = (options.seed, setup.to_string(), started.elapsed().as_secs_f64());
     let verdict =

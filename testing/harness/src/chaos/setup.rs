@@ -19,6 +19,8 @@ pub(crate) struct Setup {
     pub workload: Workload,
     /// Why it does not have production timing, if so.
     pub relaxed: Option<Because>,
+    /// Whether it begins on an older release, and has a newer one at hand.
+    pub has_two_releases: bool,
     voters: u8,
     sites_apart: Option<Duration>,
     overrides: Vec<Override>,
@@ -52,6 +54,7 @@ pub(crate) fn grid(replicas: u8, shards: u16) -> Setup {
         grid: Grid::new(replicas, shards),
         workload: Workload::default(),
         relaxed: None,
+        has_two_releases: false,
         voters: config::fewest_voters(replicas),
         sites_apart: None,
         overrides: Vec::new(),
@@ -84,6 +87,10 @@ impl Setup {
     /// With spares, and so with every answer on as many disks as there are replicas.
     pub fn with_spares(self, spares: u16) -> Self {
         Self { grid: Grid { spares, ..self.grid }, ..self }
+    }
+
+    pub fn on_two_releases(self) -> Self {
+        Self { has_two_releases: true, ..self }
     }
 
     /// With half of the load on one account.

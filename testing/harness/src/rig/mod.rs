@@ -16,6 +16,7 @@ mod intruders;
 mod isolation;
 mod open_loop;
 mod processes;
+mod releases;
 mod scenario;
 mod storm;
 mod strangers;
@@ -45,13 +46,14 @@ pub use self::detour::Meddling;
 pub use self::disks::DataFile;
 use self::processes::Life;
 pub use self::processes::Target;
+pub use self::releases::Release;
 pub use self::scenario::ScenarioResult;
 use self::timeline::Origin;
 pub use self::timeline::{Sighting, Step, Timeline};
 use self::traffic::Traffic;
 pub use self::traffic::{Workload, hash_key};
 use self::waits::TIMEOUT;
-use crate::{Layout, LocalCluster, LocalEdge, Process};
+use crate::{Layout, LocalCluster, LocalEdge, Process, Program};
 
 /// A cluster of real processes under test. Dropping it kills them and removes their folder.
 pub struct Harness {
@@ -62,6 +64,8 @@ pub struct Harness {
     local: LocalCluster,
     temporary: Option<TempDir>,
     binary: PathBuf,
+    /// The old and the new, which the operator uses. They differ only in an upgrade.
+    releases: [Program; 2],
     folder: PathBuf,
     timeout: Duration,
     interrupt: Arc<AtomicBool>,
@@ -102,6 +106,7 @@ impl Harness {
             local,
             temporary: None,
             binary: binary.into(),
+            releases: [binary; 2].map(Program::at),
             folder: folder.into(),
             timeout: TIMEOUT,
             interrupt: Arc::default(),
@@ -170,8 +175,9 @@ impl Harness {
     /// Runs `clockwork` with these words and the cluster file, as an operator would.
     pub fn operate(&mut self, words: &[&str]) -> Result<()> {
         self.note(format_args!("the operator runs `clockwork {}`", words.join(" ")));
-        let said =
-            self.output_of(Command::new(&self.binary).args(words).arg("--cluster").arg(self.local.file()))?;
+        let said = self.output_of(
+            self.program(Release::New).command().args(words).arg("--cluster").arg(self.local.file()),
+        )?;
         // The nodes that it has drained may end.
         let drained = said.lines().filter_map(|line| line.strip_prefix("Drained ")?.strip_suffix('.'));
         for name in drained.flat_map(|names| names.split(',')) {

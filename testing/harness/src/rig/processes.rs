@@ -65,6 +65,8 @@ pub(super) struct Life {
     log_start: usize,
     pub is_frozen: bool,
     pub is_terminated: bool,
+    /// Whether it is of a release that the cluster does not admit.
+    pub must_refuse: bool,
     pub faults: Faults,
     pub disk_fault: DiskFault,
     /// How it ended, if it did so by itself.
@@ -79,7 +81,9 @@ impl Life {
 
     /// A drain excuses only a clean end, or one by a further SIGTERM.
     fn may_end_with(&self, exit: ExitStatus) -> bool {
-        self.is_doomed() || self.is_terminated && (exit.success() || exit.signal() == Some(SIGTERM))
+        self.is_doomed()
+            || self.must_refuse
+            || self.is_terminated && (exit.success() || exit.signal() == Some(SIGTERM))
     }
 }
 

@@ -43,6 +43,8 @@ pub enum Move {
     EndFault(Fault, NodeId),
     Restart(NodeId),
     MendVoter(VoterId),
+    /// Take one step of an upgrade, and plan the next.
+    Upgrade,
     /// Start the node if it is down, strike it again, and do the same after the period.
     Relapse {
         fault: Fault,
@@ -180,6 +182,7 @@ impl World {
             Move::Inject(fault, node) => self.inject(node, fault)?,
             Move::EndFault(fault, node) => self.end_fault(fault, node),
             Move::Restart(node) => self.start(node),
+            Move::Upgrade => self.take_step_of_upgrade()?,
             Move::MendVoter(voter) => self.mend_voter(voter),
             Move::Relapse { fault, node, period } => {
                 self.start(node);

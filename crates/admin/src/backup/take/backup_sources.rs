@@ -137,6 +137,7 @@ impl BackupSources {
                 },
                 Ok(_) => format!("{name} does not serve backups"),
                 Err(error) => {
+                    error.wrong_release().map_or(Ok(()), Err)?;
                     let trouble = format!("{name}: {error}");
                     self.exchange_first();
                     trouble

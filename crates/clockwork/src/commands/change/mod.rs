@@ -1,4 +1,4 @@
-//! Changing a cluster while it serves: `drain`, `restart`, `wait`, `move`, `replica`, `routers`, `voter` and `raise-memory`.
+//! Changing a cluster while it serves: `drain`, `restart`, `upgrade`, `wait`, `move`, `replica`, `routers`, `voter` and `raise-memory`.
 
 mod drain;
 mod feed;
@@ -9,6 +9,7 @@ mod output_mode;
 mod restart;
 mod routers;
 mod successor;
+mod upgrade;
 mod voters;
 mod wait;
 
@@ -20,6 +21,8 @@ pub enum Command {
     Drain(drain::Args),
     /// Restart voters, nodes and routers in place and in turn, each once the cluster is whole again
     Restart(restart::Args),
+    /// Check that every process runs this release, and make that final
+    Upgrade(upgrade::Args),
     /// Wait until every node, router and voter serves, and the older feed has been fetched
     Wait(wait::Args),
     /// Have a spare take over from a node, drain it, and give it another host in the cluster file. Also for a router
@@ -41,6 +44,7 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Drain(args) => drain::run(args)?,
         Command::Restart(args) => restart::run(args)?,
+        Command::Upgrade(args) => upgrade::run(args)?,
         Command::Wait(args) => wait::run(args)?,
         Command::Move(args) => layout::move_node(args)?,
         Command::Replica(command) => layout::change_replicas(command)?,

@@ -168,7 +168,9 @@ pub fn restart(
     arbiter.stop_voter(voter.number, Ending::Restart)?;
     arbiter.wait_until_named(&[voter.number], timeout.duration())?;
     let seconds = started.elapsed().as_secs_f64();
-    output_mode.say(format!("{} serves again after {seconds:.1} s.", voter.name));
-    output_mode.report(&json!({ "restarted": voter.name, "seconds": seconds }));
+    let version = arbiter.survey().into_iter().find(|it| it.number == voter.number).and_then(|it| it.release);
+    let version = version.context("it has stopped again")?;
+    output_mode.say(format!("{} serves again after {seconds:.1} s, with version {version}.", voter.name));
+    output_mode.report(&json!({ "restarted": voter.name, "seconds": seconds, "version": version }));
     Ok(())
 }

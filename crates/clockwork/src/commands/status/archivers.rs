@@ -39,7 +39,7 @@ impl Archiving {
 
     pub fn to_json(&self) -> Vec<Value> {
         self.archivers()
-            .map(|(it, state)| json!({ "name": it.name, "state": state, "shards": it.shards }))
+            .map(|(it, state)| json!({ "name": it.name, "state": state, "shards": it.shards, "version": it.release }))
             .collect()
     }
 

@@ -32,6 +32,7 @@ impl Overview<'_> {
             "shard": shard,
             "serving": self.serves(shard),
             "epoch": lineup.map(|it| it.epoch),
+            "version": self.version_of(shard),
             "members": part(|it| it.members),
             "witnesses": part(|it| it.witnesses),
             "retired": part(|it| it.retired),

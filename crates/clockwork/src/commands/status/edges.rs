@@ -6,8 +6,9 @@ use std::net::TcpStream;
 use config::EdgeConfig;
 use serde_json::{Value, json};
 use server::admin::CALL_TIMEOUT;
+use types::Version;
 
-/// A health page has a few headers and one line.
+/// A health page has a few headers and one line, and the metrics begin with the release.
 const LONGEST_PAGE: u64 = 4 << 10;
 
 pub struct Edge<'a> {
@@ -15,29 +16,39 @@ pub struct Edge<'a> {
     pub state: &'static str,
     /// Why it does not serve.
     pub trouble: Option<String>,
+    pub release: Option<String>,
 }
 
 impl<'a> Edge<'a> {
     pub fn ask(config: &'a EdgeConfig) -> Self {
-        let (state, trouble) = match get_readiness(config) {
+        let (state, trouble) = match get(config, "/readyz") {
             Ok(page) if page.split(' ').nth(1) == Some("200") => ("serving", None),
             Ok(page) => {
                 ("not ready", Some(page.lines().next_back().unwrap_or_default().escape_debug().to_string()))
             }
             Err(error) => ("down", Some(format!("cannot reach it at {}: {error}", config.metrics))),
         };
-        Self { config, state, trouble }
+        let release = (state != "down").then(|| edge_release(config)).flatten().map(|(release, _)| release);
+        Self { config, state, trouble, release }
     }
 
     pub fn to_json(&self) -> Value {
         let EdgeConfig { name, metrics } = self.config;
-        json!({ "name": name, "state": self.state, "metrics_url": format!("http://{metrics}/metrics") })
+        json!({ "name": name, "state": self.state, "version": self.release, "metrics_url": format!("http://{metrics}/metrics") })
     }
 }
 
-fn get_readiness(EdgeConfig { metrics, .. }: &EdgeConfig) -> io::Result<String> {
+/// The release that an edge runs, and the newest version that this speaks.
+pub fn edge_release(config: &EdgeConfig) -> Option<(String, Version)> {
+    let page = get(config, "/metrics").ok()?;
+    let sample = page.lines().find_map(|line| line.strip_prefix("clockwork_version_newest{release=\""))?;
+    let (release, newest) = sample.split_once("\"} ")?;
+    Some((release.escape_debug().to_string(), Version(newest.parse().ok()?)))
+}
+
+fn get(EdgeConfig { metrics, .. }: &EdgeConfig, path: &str) -> io::Result<String> {
     let mut stream = TcpStream::connect_timeout(&metrics.resolve()?, CALL_TIMEOUT)?;
     stream.set_read_timeout(Some(CALL_TIMEOUT))?;
-    stream.write_all(format!("GET /readyz HTTP/1.0\r\nHost: {metrics}\r\n\r\n").as_bytes())?;
+    stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: {metrics}\r\n\r\n").as_bytes())?;
     io::read_to_string(stream.take(LONGEST_PAGE))
 }

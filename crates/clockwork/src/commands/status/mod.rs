@@ -6,6 +6,7 @@ mod copies;
 mod edges;
 mod extremes;
 mod sites;
+mod versions;
 mod voters;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use types::{MemberId, NodeId, NodeSet, ShardId, ShardSet};
 
 use self::archivers::Archiving;
 use self::edges::Edge;
+pub use self::edges::edge_release;
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::{MOST_LISTED, count, say, size, table};
 use crate::survey::survey_patiently;
@@ -184,6 +186,8 @@ impl<'a> Overview<'a> {
             "cluster": self.cluster.id.to_string(),
             "serving": self.is_serving(),
             "epoch": self.epoch(),
+            "version_in_use": self.versions().map(|it| it.version_in_use),
+            "raising_to": self.versions().and_then(|it| it.raising_to),
             "quorum": self.has_quorum(),
             "arbiter_pid": self.voters.iter().find_map(|voter| voter.pid),
             "arbiter_state": self.arbiter_state(),
@@ -295,9 +299,7 @@ impl<'a> Overview<'a> {
             let (state, version) = (state(report).to_owned(), version(report).unwrap_or_default());
             let Ok(ProcessReport { pid, status: Some(status), .. }) = report else {
                 let pid = report.as_ref().map(|report| report.pid.to_string()).unwrap_or_default();
-                let mut cells: [String; COLUMNS] = row([name, state, pid]);
-                cells[COLUMNS - 1] = version;
-                return cells;
+                return row([name, state, pid], version);
             };
             let ledger = status.ledger.as_ref();
             [
@@ -314,17 +316,23 @@ impl<'a> Overview<'a> {
             ]
         });
         let voters = self.each_voter().map(|(config, status)| {
-            row([
-                config.name.clone(),
-                status.state.name().into(),
-                status.pid.map(|pid| pid.to_string()).unwrap_or_default(),
-            ])
+            row(
+                [
+                    config.name.clone(),
+                    status.state.name().into(),
+                    status.pid.map(|pid| pid.to_string()).unwrap_or_default(),
+                ],
+                status.release.clone().unwrap_or_default(),
+            )
         });
         let header =
             ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG", "VERSION"];
-        let edges = self.edges.iter().map(|edge| row([edge.config.name.clone(), edge.state.into()]));
+        let edges = self.edges.iter().map(|edge| {
+            row([edge.config.name.clone(), edge.state.into()], edge.release.clone().unwrap_or_default())
+        });
         let archivers = self.archiving.iter().flat_map(Archiving::archivers);
-        let archivers = archivers.map(|(it, state)| row([format!("archiver {}", it.name), state.into()]));
+        let archivers = archivers
+            .map(|(it, state)| row([format!("archiver {}", it.name), state.into()], it.release.clone()));
         table(header, nodes.chain(voters).chain(edges).chain(archivers))
     }
 
@@ -340,6 +348,7 @@ impl<'a> Overview<'a> {
         notes.extend(self.notes_on_voters());
         notes.extend(self.notes_on_sites());
         notes.extend(self.notes_on_copies());
+        notes.extend(self.notes_on_versions());
         for (node, report) in self.nodes.iter().chain(&self.spares).chain(&self.routers) {
             let named = |remark| format!("{}: {remark}", self.cluster.grid.name(*node));
             match report {
@@ -522,8 +531,10 @@ fn version(report: &Found) -> Option<String> {
     }
 }
 
-/// A row with only its first cells filled.
-fn row<const FILLED: usize, const N: usize>(cells: [String; FILLED]) -> [String; N] {
+/// A row with only its first cells and its last filled.
+fn row<const FILLED: usize>(cells: [String; FILLED], version: String) -> [String; COLUMNS] {
     let mut cells = cells.into_iter();
-    std::array::from_fn(|_| cells.next().unwrap_or_default())
+    let mut row = std::array::from_fn(|_| cells.next().unwrap_or_default());
+    row[COLUMNS - 1] = version;
+    row
 }

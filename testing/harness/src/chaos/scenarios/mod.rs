@@ -34,6 +34,7 @@ mod routers;
 mod security;
 mod sites;
 mod spares;
+mod upgrades;
 mod voters;
 
 /// A script of faults, with the cluster that it runs on.
@@ -102,12 +103,18 @@ impl Scenario {
             disks::SCENARIOS,
             operators::SCENARIOS,
             changes::SCENARIOS,
+            upgrades::SCENARIOS,
             security::SCENARIOS,
             datagram_transport::SCENARIOS,
             elsewhere::SCENARIOS,
             &[random::MIX_WITH_DRAINS, random::MIX_WITH_SPARES, Self::RANDOM],
         ];
         subjects.into_iter().flatten()
+    }
+
+    /// Whether it goes from one release to another.
+    pub fn upgrades(&self) -> bool {
+        (self.setup)(0).has_two_releases
     }
 
     /// Why it runs with longer timeouts than a production cluster has, if it does.

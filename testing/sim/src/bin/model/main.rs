@@ -12,7 +12,7 @@
 //! member applies speculatively, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
 //!
-//! Four models stand apart: [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
+//! Five models stand apart: [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
 //! Rule 20 while the cluster changes. Where two of them have too many states, they are only [`walk`]ed through.
 
 mod attempts;
@@ -28,6 +28,7 @@ mod steps;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod upgrades;
 mod voters;
 mod walk;
 mod witnesses;
@@ -129,6 +130,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
         let bounds = SUITE.map(|it| it.parse::<Bounds>().expect("the suite is well written"));
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
         checks.extend(searches!(voters::SUITE, identity));
+        checks.extend(searches!(upgrades::Upgrades::SUITE, identity));
         checks.extend(searches!(bounds, Protocol::new));
         checks.extend(searches!(changes::suite::SEARCHED, Changes::new));
         checks.extend(walks!(changes::suite::walked(), Changes::new));

@@ -1,0 +1,109 @@
+//! Running a cluster on two releases.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use config::{Cluster, Draft, Override};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use types::Versions;
+
+use super::{Harness, TIMEOUT, Target};
+use crate::{Layout, LocalCluster, LocalEdge, Process, Program, spawner};
+
+/// One of the two releases of an upgrade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    /// The one that has made the cluster.
+    Old,
+    /// The one after it.
+    New,
+}
+
+impl Harness {
+    /// Has the old release lay out a cluster with an edge and an archiver, so that every file is as that release writes it.
+    ///
+    /// That is the program at `previous`, and `binary` is the new one. With none, `binary` is the old one, and acts as the new one too.
+    pub fn create_for_upgrade(
+        binary: &Path,
+        previous: Option<&Path>,
+        parent: &Path,
+        layout: &Layout,
+    ) -> Result<Self> {
+        let old = Program::at(previous.unwrap_or(binary));
+        let new = Program { is_trial: previous.is_none(), ..Program::at(binary) };
+        if new.is_trial {
+            // The harness must go on talking with the cluster, and reading its disks. Towards other clusters it stays as it was.
+            Versions::become_trial_release();
+        }
+        let folder = TempDir::with_prefix_in("clockwork-upgrade-", parent)?;
+        lay_out(&old, folder.path(), layout)?;
+
+        let (mut edge, file) = (LocalEdge::new()?, LocalCluster::file_in(folder.path()));
+        edge.archive = Cluster::load(&file)?.archive.map(Into::into);
+        Draft::read(&file)?.with(&[Override::new("edges.edge.metrics", &edge.metrics)]).write(&file)?;
+        let mut harness = Self::resume(&old.path, folder.path())?;
+        harness.add_edge(edge);
+        (harness.temporary, harness.releases) = (Some(folder), [old, new]);
+        Ok(harness)
+    }
+
+    /// The program of that release.
+    pub fn program(&self, release: Release) -> &Program {
+        &self.releases[release as usize]
+    }
+
+    /// Has the process run `release` from its next start.
+    pub fn install(&mut self, target: impl Target, release: Release) {
+        let process = self.process(target);
+        self.note(format!("install the {release:?} release for {}", self.local.name(process)).to_lowercase());
+        self.local.install(process, self.program(release).clone());
+    }
+
+    /// Stops the process as a supervisor would, starts it with `release`, and waits until the cluster is whole.
+    pub fn switch(&mut self, name: &str, release: Release) -> Result<()> {
+        self.install(name, release);
+        self.terminate(name);
+        self.wait_until_ended(name)?;
+        self.start(name)?;
+        self.operate(&["wait", "--seconds", &self.timeout.as_secs().to_string()])
+    }
+
+    /// Starts the process, and demands that it ends with a message that has `text`.
+    pub fn expect_refusal_to_start(&mut self, name: &str, text: &'static str) -> Result<()> {
+        let process: Process = self.process(name);
+        self.start(process)?;
+        self.life(process).must_refuse = true;
+        self.allow_alarm(text);
+        self.expect_exit(name, text)
+    }
+}
+
+/// Runs `dev` until it has written the cluster file, which it does last.
+fn lay_out(program: &Program, folder: &Path, Layout { grid, overrides, .. }: &Layout) -> Result<()> {
+    const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
+    let mut command = program.command();
+    command.arg("dev").arg("--dir").arg(folder).stdout(Stdio::null());
+    let counts = [
+        ("replicas", grid.replicas.into()),
+        ("shards", grid.shards),
+        ("routers", grid.routers),
+        ("spares", grid.spares),
+    ];
+    command.args(counts.map(|(what, count)| format!("--{what}={count}")));
+    command.args(overrides.iter().map(|it| format!("--set={it}")));
+    let (mut dev, started) = (spawner::spawn(command)?, Instant::now());
+    while !LocalCluster::file_in(folder).exists() && dev.try_wait()?.is_none() && started.elapsed() < TIMEOUT
+    {
+        thread::sleep(BETWEEN_LOOKS);
+    }
+    if dev.try_wait()?.is_none() {
+        kill_process(Pid::from_child(&dev), Signal::TERM)?;
+    }
+    let exit = dev.wait()?;
+    ensure!(exit.success(), "`{} dev` ended with {exit}", program.path.display());
+    Ok(())
+}
