@@ -43,3 +43,21 @@ The crate is a member of the workspace, so it shares the lock file, clippy and t
 The tests install it with pip too, but in the `dev` profile, in the same `target`. AWS-LC and the other large dependencies are reused.
 pyo3 has to be built, and some 20 crates again because their features differ from the binary's: 43 s the first time, of which cargo took 14 s
 (130 s of CPU in all), and 3 s after that. Copying a library from a workspace build would be quicker, and would leave `pip install` untested.
+
+## Toward 200,000 a second (2027-01-08)
+
+**The target was missed.** One event loop now carries about 90,000 authorizations a second, where it carried 50,000.
+
+    python clients/python/examples/speed.py ledger/cluster.toml 500 2
+
+These runs alternated on 12 cores of a very busy machine, with Python 3.11, a release build and a `dev` cluster of 2 x 1. Every balance was checked.
+
+| Tasks | Before, a second | Now | µs of the loop's thread before | Now |
+| --- | --- | --- | --- | --- |
+| 500 | 43,437, 55,484, 50,478 | 108,353, 86,012, 89,528 | 22.9, 17.8, 19.7 | 9.2, 11.6, 11.0 |
+| 2,000 | 45,468, 45,162 | 56,605, 57,778 | 22.0, 22.1 | 17.7, 17.3 |
+
+Five changes went in together, and were not timed alone. An ID's bits are made in Rust. The timeout and the annotations are converted once for a client. A call is a plain tuple. A reply without a payload needs no
+dictionary. A plain `Decision` and a `UUID` skip their constructors.
+
+With 2,000 tasks, over a third of the interpreter's time was its garbage collector, which walks the futures and coroutines in flight. The target leaves 5 µs for a request, and we expect that to need a call that takes many authorizations with one future.

@@ -13,7 +13,7 @@ use client::{
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use types::{Event, Malformed};
+use types::{EncodedAnnotations, Event, Malformed};
 
 use crate::ConnectError;
 use crate::pending::{Pending, lock};
@@ -33,6 +33,30 @@ pub fn read_cluster_file(path: PathBuf) -> PyResult<(Vec<Addresses>, Addresses, 
         addresses(&cluster.spares),
         cluster.certificates.folder.0,
     ))
+}
+
+/// What all calls of one Python client have in common, converted once.
+#[pyclass(frozen, module = "clockwork._native")]
+pub struct Terms {
+    timeout: Duration,
+    annotations: EncodedAnnotations,
+}
+
+#[pymethods]
+impl Terms {
+    #[new]
+    fn new(timeout: Duration, annotations: (u16, String, String, Option<u16>, bool)) -> Self {
+        let &(currency, ref retrieval_number, ref merchant, category, is_card_blocked) = &annotations;
+        let annotations = Annotations {
+            currency: Currency::new(currency),
+            retrieval_number,
+            merchant,
+            category,
+            is_card_blocked,
+            ..Annotations::default()
+        };
+        Self { timeout, annotations: EncodedAnnotations::new(&annotations) }
+    }
 }
 
 /// A [`Client`] that can be closed.
@@ -84,23 +108,14 @@ impl Gateway {
         account: u64,
         id: u128,
         arguments: &Bound<'_, PyTuple>,
-        timeout: Duration,
-        annotations: (u16, String, String, Option<u16>, bool),
+        terms: &Terms,
     ) -> PyResult<Pending> {
         if self.process != process::id() {
             return Err(PyRuntimeError::new_err("a client does not survive a fork; connect in each process"));
         }
-        let client = lock(&self.client).as_ref().map(|client| client.with_timeout(timeout));
+        let client = lock(&self.client).as_ref().map(|client| client.with_timeout(terms.timeout));
         let client = client.ok_or_else(|| PyRuntimeError::new_err("the client is closed"))?;
-        let &(currency, ref retrieval_number, ref merchant, category, is_card_blocked) = &annotations;
-        let client = client.with_annotations(&Annotations {
-            currency: Currency::new(currency),
-            retrieval_number,
-            merchant,
-            category,
-            is_card_blocked,
-            ..Annotations::default()
-        });
+        let client = client.with_annotations(&terms.annotations.get());
         call(&client, method, AccountId(account), RequestId(id), arguments).map(Pending::new)
     }
 

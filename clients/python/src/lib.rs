@@ -6,6 +6,7 @@
 
 mod archive;
 mod gateway;
+mod ids;
 mod mailbox;
 mod pending;
 mod reply;
@@ -30,7 +31,8 @@ mod _native {
     use crate::{
         ArchiveError, ConnectError, Error,
         archive::Archive,
-        gateway::{Gateway, read_cluster_file},
+        gateway::{Gateway, Terms, read_cluster_file},
+        ids::new_id,
         mailbox::Mailbox,
         pending::Pending,
     };

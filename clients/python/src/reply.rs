@@ -7,12 +7,13 @@ use pyo3::IntoPyObject;
 #[derive(IntoPyObject)]
 pub struct Reply(u8, Option<Decision>);
 
-/// The optional fields are readings of the payload, which mean nothing if that is a profile.
+/// The balance, the position, the node, and the payload unless it is empty.
 #[derive(IntoPyObject)]
-struct Decision {
-    position: (u64, u64),
-    balance: i64,
-    node: u16,
+struct Decision(i64, (u64, u64), u16, Option<Payload>);
+
+/// The optional fields are readings of it, which mean nothing if it is a profile.
+#[derive(IntoPyObject)]
+struct Payload {
     amount: Option<u64>,
     statement: Option<Statement>,
     posting: Option<(u64, u64)>,
@@ -50,10 +51,15 @@ impl From<client::Reply> for Reply {
 
 impl From<client::Decision> for Decision {
     fn from(decision: client::Decision) -> Self {
+        let client::Decision { balance, position, node, .. } = decision;
+        let payload = (!decision.payload.is_empty()).then(|| decision.into());
+        Self(balance, (position.slot.0, position.place), node.0, payload)
+    }
+}
+
+impl From<client::Decision> for Payload {
+    fn from(decision: client::Decision) -> Self {
         Self {
-            position: (decision.position.slot.0, decision.position.place),
-            balance: decision.balance,
-            node: decision.node.0,
             amount: decision.amount(),
             statement: decision.statement().map(Statement::from),
             posting: decision.posting().map(|posting| (posting.from_hold, posting.to_arrears)),

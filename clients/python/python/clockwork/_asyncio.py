@@ -49,7 +49,7 @@ class AsyncClient(Requests[Coroutine[Any, Any, Decision]]):
     async def _ask(self, call: Call) -> Decision:
         if asyncio.get_running_loop() is not self._waiters.loop:
             raise RuntimeError("an AsyncClient belongs to the event loop that connected it; connect in each loop")
-        return decision_of(call.method, call.id, await self._waiters.expect(self._send(call)))
+        return decision_of(call, await self._waiters.expect(self._send(call)))
 
     async def _ask_all(self, calls: Sequence[Call], combine: Callable[[Sequence[Decision]], Decision]) -> Decision:
         return combine(await asyncio.gather(*map(self._ask, calls)))

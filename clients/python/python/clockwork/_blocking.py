@@ -30,8 +30,8 @@ class Client(Requests[Decision]):
         self.close()
 
     def _ask(self, call: Call) -> Decision:
-        return decision_of(call.method, call.id, self._send(call).wait())
+        return decision_of(call, self._send(call).wait())
 
     def _ask_all(self, calls: Sequence[Call], combine: Callable[[Sequence[Decision]], Decision]) -> Decision:
         sent = [(call, self._send(call)) for call in calls]
-        return combine([decision_of(call.method, call.id, pending.wait()) for call, pending in sent])
+        return combine([decision_of(call, pending.wait()) for call, pending in sent])

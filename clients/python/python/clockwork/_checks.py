@@ -8,7 +8,7 @@ from datetime import timedelta
 from typing import SupportsIndex
 from uuid import UUID
 
-from ._ids import millis_of, present_millis
+from ._ids import present_millis
 
 _MOST_MONEY = 2**63 - 1
 _MOST_PROFILE_BYTES = 4096
@@ -34,7 +34,8 @@ def integer(name: str, value: int, least: int, most: int, wanted: str = "an int"
 
 
 def account(value: int) -> int:
-    value = _index("account", value, "an int")
+    if type(value) is not int:
+        value = _index("account", value, "an int")
     if not 0 <= value < 2**64:
         raise ValueError("account must be from 0 to 2**64 - 1")
     return value
@@ -45,7 +46,7 @@ def money(name: str, value: int, least: int = -_MOST_MONEY - 1) -> int:
 
 
 def amount(value: int) -> int:
-    return money("amount", value, least=1)
+    return value if type(value) is int and 1 <= value <= _MOST_MONEY else money("amount", value, least=1)
 
 
 def cap(value: int | None) -> int | None:
@@ -56,7 +57,7 @@ def id(name: str, value: UUID) -> int:
     if not isinstance(value, UUID):
         raise _wrong_type(name, "a UUID, such as one from clockwork.new_id()", value)
     # Clocks that merely disagree are for the ledger to judge.
-    if millis_of(value) > present_millis() + _DAY_MILLIS:
+    if value.int >> 80 > present_millis() + _DAY_MILLIS:
         raise ValueError(
             f"{name} must begin with the time at which it was made, unlike a uuid4; use clockwork.new_id()"
         )

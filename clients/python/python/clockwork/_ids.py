@@ -1,20 +1,20 @@
 """Request IDs."""
 
-import secrets
 import time
-from uuid import UUID
+from uuid import UUID, SafeUUID
+
+from . import _native
+
+_allocate, _set, _SAFETY = object.__new__, object.__setattr__, SafeUUID.unknown
 
 
 def new_id() -> UUID:
     """A fresh ID, which is a UUIDv7. Keep it for as long as the request may have to be retried or reversed."""
-    version, variant = 7, 0b10
-    high = present_millis() << 16 | version << 12 | secrets.randbits(12)
-    return UUID(int=high << 64 | variant << 62 | secrets.randbits(62))
-
-
-def millis_of(id: UUID) -> int:
-    """The Unix millisecond at which an ID says that it was made."""
-    return id.int >> 80
+    # This is what UUID(int=...) does, without the checks of its arguments that take most of its time.
+    id = _allocate(UUID)
+    _set(id, "int", _native.new_id())
+    _set(id, "is_safe", _SAFETY)
+    return id
 
 
 def present_millis() -> int:

@@ -4,7 +4,18 @@ from os import PathLike
 from pathlib import Path
 from typing import Self, TypeAlias, TypedDict, final, type_check_only
 
-__all__ = ["Archive", "ArchiveError", "ConnectError", "Error", "Gateway", "Mailbox", "Pending", "read_cluster_file"]
+__all__ = [
+    "Archive",
+    "ArchiveError",
+    "ConnectError",
+    "Error",
+    "Gateway",
+    "Mailbox",
+    "Pending",
+    "Terms",
+    "new_id",
+    "read_cluster_file",
+]
 
 class Error(Exception):
     """The base of this package's errors."""
@@ -32,10 +43,7 @@ class _Statement(TypedDict):
     closed: bool
 
 @type_check_only
-class _Decision(TypedDict):
-    position: tuple[int, int]
-    balance: int
-    node: int
+class _Payload(TypedDict):
     amount: int | None
     statement: _Statement | None
     posting: tuple[int, int] | None
@@ -43,9 +51,14 @@ class _Decision(TypedDict):
     applied: tuple[int, int, int, int] | None
     payload: bytes
 
-_Reply: TypeAlias = tuple[int, _Decision | None]
+_Reply: TypeAlias = tuple[int, tuple[int, tuple[int, int], int, _Payload | None] | None]
 
+def new_id() -> int: ...
 def read_cluster_file(path: str | PathLike[str]) -> tuple[list[list[str]], list[str], list[str], Path]: ...
+
+@final
+class Terms:
+    def __new__(cls, timeout: timedelta, annotations: tuple[int, str, str, int | None, bool]) -> Self: ...
 
 @final
 class Gateway:
@@ -63,8 +76,7 @@ class Gateway:
         account: int,
         id: int,
         arguments: tuple[object, ...],
-        timeout: timedelta,
-        annotations: tuple[int, str, str, int | None, bool],
+        terms: Terms,
     ) -> Pending: ...
     def close(self) -> None: ...
 

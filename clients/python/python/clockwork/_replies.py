@@ -5,13 +5,14 @@ from __future__ import annotations
 import enum
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 from uuid import UUID
 
 from ._native import Error
 
 if TYPE_CHECKING:
     from ._native import _Reply, _Statement
+    from ._requests import Call
 
 _UNKNOWN_CODE = 0
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
@@ -80,6 +81,11 @@ class Outcome(enum.Enum):
 
     def __str__(self) -> str:
         return self.name.lower()
+
+
+# Looking a member up in its class takes several times as long.
+_OK = Outcome.OK
+_OUTCOMES = {outcome.value: outcome for outcome in Outcome}
 
 
 class Position(NamedTuple):
@@ -175,7 +181,7 @@ class Decision:
     @property
     def ok(self) -> bool:
         """Whether it was carried out, rather than declined."""
-        return self.outcome is Outcome.OK
+        return self.outcome is _OK
 
     def __bool__(self) -> bool:
         return self.ok
@@ -218,15 +224,34 @@ class Unknown(Error):
         return f"{self.method} had no answer in time, and may yet be applied; retry with the same ID, {self.id.hex}"
 
 
-def decision_of(method: str, id: UUID | None, reply: _Reply) -> Decision:
+class _Unfrozen:
+    """Laid out like a `Decision`, whose own constructor takes over a microsecond to get round being frozen."""
+
+    __slots__ = Decision.__slots__
+
+
+def _plain_decision(outcome: Outcome, balance: int, position: Position, node: int) -> Decision:
+    it: Any = _Unfrozen()
+    it.outcome, it.balance, it.position, it.node = outcome, balance, position, node
+    it.amount = it.statement = it.profile = it.posting = it.card = it.card_id = it.applied = None
+    it.__class__ = Decision
+    decision: Decision = it
+    return decision
+
+
+def decision_of(call: Call, reply: _Reply) -> Decision:
     """The decision in the Rust client's reply. Raises if there is none."""
-    code, decided = reply
-    if decided is None:
+    (method, _, id, _), (code, answer) = call, reply
+    if answer is None:
         raise Unknown(method, id) if code == _UNKNOWN_CODE else Refused(method, id, Outcome(code))
-    outcome, balance = Outcome(code), decided["balance"]
-    head = outcome, balance, Position(*decided["position"]), decided["node"]
+    balance, position, node, decided = answer
+    outcome, position = _OUTCOMES.get(code) or Outcome(code), tuple.__new__(Position, position)
     if method == "read_profile":
-        return Decision(*head, profile=decided["payload"] if outcome is Outcome.OK else None)
+        profile = decided["payload"] if decided else b""
+        return Decision(outcome, balance, position, node, profile=profile if outcome is _OK else None)
+    if decided is None:
+        return _plain_decision(outcome, balance, position, node)
+    head = outcome, balance, position, node
     if method == "event" and (applied := decided["applied"]):
         return Decision(*head, amount=applied[0] or None, applied=Applied(*applied[1:]))
     if statement := decided["statement"]:

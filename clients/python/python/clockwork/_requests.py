@@ -4,25 +4,19 @@ import copy
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from datetime import timedelta
-from typing import Generic, Literal, NamedTuple, Self, TypeVar
+from typing import Generic, Literal, Self, TypeVar
 from uuid import UUID
 
 from . import _checks as check
 from ._cards import CardKey, CardSearch
-from ._native import Gateway, Pending
+from ._native import Gateway, Pending, Terms
 from ._replies import Decision
 
 # A `Decision`, or a coroutine that returns one.
 Result = TypeVar("Result")
 
-
-class Call(NamedTuple):
-    """A checked call of a method of the Rust client."""
-
-    method: str
-    account: int
-    id: UUID | None
-    arguments: tuple[object, ...]
+# A checked call of a method of the Rust client: its name, the account, the ID and the other arguments.
+Call = tuple[str, int, UUID | None, tuple[object, ...]]
 
 
 class Requests(ABC, Generic[Result]):
@@ -31,6 +25,7 @@ class Requests(ABC, Generic[Result]):
     def __init__(self, gateway: Gateway, timeout: float) -> None:
         self._gateway, self._timeout = gateway, check.seconds("timeout", timeout)
         self._annotations = check.annotations(None, "", "", None, False)
+        self._terms = Terms(self._timeout, self._annotations)
 
     def with_annotations(
         self,
@@ -56,12 +51,14 @@ class Requests(ABC, Generic[Result]):
             own_category if category is None else category,
             is_blocked if card_blocked is None else card_blocked,
         )
+        other._terms = Terms(other._timeout, other._annotations)
         return other
 
     def with_timeout(self, timeout: float) -> Self:
         """A client on the same connections, whose requests are tried for this many seconds."""
         other = copy.copy(self)
         other._timeout = check.seconds("timeout", timeout)
+        other._terms = Terms(other._timeout, other._annotations)
         return other
 
     def authorize(self, account: int, id: UUID, amount: int) -> Result:
@@ -155,11 +152,11 @@ class Requests(ABC, Generic[Result]):
     def find_card(self, key: CardKey, number: str) -> Result:
         """Like `read_card`, by the card's number, and gives its `card_id` too. A wrong key raises `Refused`."""
         search = CardSearch(key, number)
-        return self._ask_all([Call("read_card", 0, None, (card,)) for card in search.cards], search.result)
+        return self._ask_all([("read_card", 0, None, (card,)) for card in search.cards], search.result)
 
     def read_card(self, card: bytes) -> Result:
         """Reads a card's account, and whether it is blocked, into the decision's `card`. See `CardKey`."""
-        return self._ask(Call("read_card", 0, None, (check.card(card),)))
+        return self._ask(("read_card", 0, None, (check.card(card),)))
 
     def balance(self, account: int) -> Result:
         """Reads the available balance, which reflects every request that was answered before this call."""
@@ -240,14 +237,14 @@ class Requests(ABC, Generic[Result]):
 
     def _change(self, method: str, account: int, id: UUID, *arguments: object) -> Result:
         check.id("id", id)
-        return self._ask(Call(method, check.account(account), id, arguments))
+        return self._ask((method, check.account(account), id, arguments))
 
     def _read(self, method: str, account: int) -> Result:
-        return self._ask(Call(method, check.account(account), None, ()))
+        return self._ask((method, check.account(account), None, ()))
 
     def _send(self, call: Call) -> Pending:
-        id = 0 if call.id is None else call.id.int
-        return self._gateway.send(call.method, call.account, id, call.arguments, self._timeout, self._annotations)
+        method, account, id, arguments = call
+        return self._gateway.send(method, account, 0 if id is None else id.int, arguments, self._terms)
 
     @abstractmethod
     def _ask(self, call: Call) -> Result:
