@@ -40,6 +40,19 @@ These are from the simulator, with one seed, `crash_after` 50 and gateways that 
 
 The median is the round trip and about 1 ms. The lease did not change: safety rests on its length, and it is renewed with 2.5 s to spare.
 
+## Under load
+
+With sites 2 ms apart and 1.5 million requests a second on one shard and 12 cores, no run refused or lost anything. We did not run the full peak.
+
+| Event | Target | Slowest request of each run, in ms |
+| --- | --- | --- |
+| A site is lost with its voter | 100 | 79, 90 |
+| Only its replica is | 100 | 69, 73, 74, 99 |
+| That replica is admitted again | 50 | 60, 65, 77, 82 |
+
+**The return misses its target,** and so it did at a third of the rate (59 ms). In two logs, the change of epoch took 22 ms of it. The survivor was already slow while the joiner caught up, with a p99 of 49 to 112 ms.
+The joiner and the load share its cores here, which may be the cause, but we have not shown that.
+
 ## What we got wrong
 
 We thought that the table of timeouts was all. Scripts at 70 ms passed, and so did real processes. Random seeds then found three more faults, none of which loses anything.

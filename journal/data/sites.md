@@ -151,3 +151,82 @@ max_ms 21 34 26 44 76 110 33 36 37 28 27 30 48 30 35 47 22 23 19
 2027-01-08T16:46:56.985740Z  INFO serving in epoch 2 with r1s0, spare0 (witness) event="began"
 Every promise was kept.
 ```
+
+With routers of their own and the quick failover, at f2abb5c5. The first three are the dev build on three cores, which other tests shared. We did not find the cause of the 498 ms at the end of the first, after its fault
+had ended. In the third, the site had not rejoined when the load ended, 4 s after its start. The last is the release build on 12 cores.
+
+    python3 journal/data/sites-rig.py target/debug/clockwork 30000 2 loss flap lost routers
+    python3 journal/data/sites-rig.py target/release/clockwork 300000 2 loss routers
+
+```
+== loss at 17:24:18.381 30000 2
+{'decided_per_s': 30024.77852018919, 'refused': 0, 'unknown': 0, 'p50_ms': 11.468799, 'max_ms': 498.291921}
+p99_ms 59 25 28 22 27 31 71 81 36 25 18 28 25 23 31 21 44 436 438
+max_ms 71 33 34 28 169 172 234 137 48 30 24 38 29 27 43 29 50 477 498
+2027-01-08T17:24:20.564349Z  INFO sealed epoch 1: r0s0 held up too many slots event="sealed"
+2027-01-08T17:24:20.585718Z  INFO serving in epoch 2 with r1s0, spare0 (witness) event="began"
+Every promise was kept.
+== flap at 17:24:42.222 30000 2
+{'decided_per_s': 29914.466319903564, 'refused': 0, 'unknown': 0, 'p50_ms': 7.372799, 'max_ms': 133.011261}
+p99_ms 85 48 22 18 22 121 108 24 34 18 15 24 17 17 14 15 18 19 18
+max_ms 108 68 31 25 28 133 124 29 40 19 22 32 20 24 20 21 21 22 23
+2027-01-08T17:24:42.466463Z  INFO sealed epoch 1: no frames from r0s0 event="sealed"
+2027-01-08T17:24:42.478879Z  INFO serving in epoch 2 with r1s0, spare0 (witness) event="began"
+2027-01-08T17:24:42.918411Z  INFO sealed epoch 2: r0s0 caught up event="sealed"
+2027-01-08T17:24:42.937510Z  INFO serving in epoch 3 with r0s0, r1s0 event="began"
+2027-01-08T17:24:43.658189Z  INFO sealed epoch 3: no frames from r0s0 event="sealed"
+2027-01-08T17:24:43.665533Z  INFO serving in epoch 4 with r1s0, spare0 (witness) event="began"
+Every promise was kept.
+== lost at 17:25:06.357 30000 2
+{'decided_per_s': 29968.07895486276, 'refused': 0, 'unknown': 0, 'p50_ms': 8.585215, 'max_ms': 128.872152}
+p99_ms 15 14 25 16 96 52 16 15 17 23 21 20 21 23 25 111 77 32 54
+max_ms 21 18 29 18 115 66 20 19 20 30 25 28 25 30 32 129 102 37 62
+2027-01-08T17:25:06.433558Z  INFO sealed epoch 1: no frames from r0s0 event="sealed"
+2027-01-08T17:25:06.441278Z  INFO serving in epoch 2 with r1s0, spare0 (witness) event="began"
+Every promise was kept.
+== loss at 17:30:54.707 300000 2
+{'decided_per_s': 299953.520043114, 'refused': 0, 'unknown': 0, 'p50_ms': 6.946815, 'max_ms': 175.352845}
+p99_ms 13 11 13 11 14 22 42 18 16 14 12 8 8 9 8 8 8 8 8
+max_ms 23 16 17 16 97 137 175 25 26 20 17 11 11 11 10 10 10 10 10
+2027-01-08T17:30:56.578503Z  INFO sealed epoch 1: r0s0 held up too many slots event="sealed"
+2027-01-08T17:30:56.596940Z  INFO serving in epoch 2 with r1s0, spare0 (witness) event="began"
+Every promise was kept.
+```
+
+## Losing a site at half the peak
+
+The release build on 12 cores. `restart` leaves the site's voter running.
+
+    clockwork bench --shards 1 --accounts 4M --gateways 1000 --rate 1.5M --seconds 6 --dir /dev/shm --sites-apart-ms 2 \
+        --set id_memory=2GiB --set log_bytes=1GiB --set reserve_disk=false --scenario restart    # or: kill --with-voter
+
+With an early form of f76fd4ba on top of 3ca5c572:
+
+```
+rate      1.50M/s offered, 1.50M/s decided, 0 refused, 0 unknown; sent late p99 2.70 ms, max 8.21 ms
+fault     highest latency 78.84 ms; afterwards 1.50M/s at p99 15.27 ms
+check     clean: 12.3M answers, every one
+rate      1.50M/s offered, 1.50M/s decided, 0 refused, 0 unknown; sent late p99 5.77 ms, max 26.74 ms
+fault     highest latency 69.39 ms at the kill, 82.44 ms at admission; p99 53.48 ms until it was ready
+check     clean: 18.5M answers, every one
+rate      1.50M/s offered, 1.50M/s decided, 0 refused, 0 unknown; sent late p99 5.64 ms, max 27.73 ms
+fault     highest latency 72.92 ms at the kill, 64.79 ms at admission; p99 50.86 ms until it was ready
+check     clean: 19.7M answers, every one
+rate      1.50M/s offered, 1.50M/s decided, 0 refused, 0 unknown; sent late p99 6.19 ms, max 33.07 ms
+fault     highest latency 99.40 ms at the kill, 77.15 ms at admission; p99 49.28 ms until it was ready
+check     clean: 19.2M answers, every one
+```
+
+At f2abb5c5:
+
+```
+rate      1.50M/s offered, 1.50M/s decided, 0 refused, 0 unknown; sent late p99 3.41 ms, max 17.05 ms
+fault     highest latency 90.37 ms; afterwards 1.50M/s at p99 14.48 ms
+check     clean: 10.6M answers, every one
+rate      1.50M/s offered, 1.50M/s decided, 0 refused, 0 unknown; sent late p99 12.58 ms, max 39.43 ms
+fault     highest latency 73.53 ms at the kill, 59.87 ms at admission; p99 111.67 ms until it was ready
+check     clean: 19.0M answers, every one
+rate      500k/s offered, 500k/s decided, 0 refused, 0 unknown; sent late p99 3.88 ms, max 22.27 ms
+fault     highest latency 63.76 ms at the kill, 58.61 ms at admission; p99 35.39 ms until it was ready
+check     clean: 6.61M answers, every one
+```
