@@ -32,6 +32,7 @@ Each replica was kept to two cores of a shared and very busy machine, so that th
 | --- | --- | --- | --- | --- | --- |
 | New | 3.5 million a second | 3.12 million | 0 | 55 ms | 0 |
 | New | 8 million | 2.63 million | 0 | 284 ms | 0 |
+| New, with the quick failover and the log in memory | 8 million | 2.88 million | 0 | 80 ms | 0 |
 | `3aefa8f8` | 8 million | 2.52 million | 21,490 | 1,365 ms | 0 |
 
 So 84% of the goodput was kept at 2.6 times the capacity, against an aim of 90%. All four cores were full, so each refusal took time from the ledger. A refusal costs the I/O thread about 100 ns, of which admission is about 30. The rest is mostly the cipher and copies on

@@ -269,3 +269,18 @@ fairness  gateways got 58% to 356% of a fair share of each second, 58% to 356% o
 check     clean: 1.28M answers, of 2.0% of the accounts and the hottest; 2.00M balances audited, 0 wrong, 0 in doubt
 ```
 
+`f9d3f192`, which has the quick failover, with the log in memory:
+
+```
+1.50M/s   1.50M/s decided, 0 refused, 0 unknown; p50 4.59 ms, p99 10.35 ms, worst 10 s 10.35 ms; late p99 0.73 ms; 2.6 cores
+8.00M/s   2.88M/s decided, 20199002 refused, 0 unknown; p50 missed, p99 missed, worst 10 s missed; late p99 91.23 ms; 3.9 cores
+1.50M/s   1.56M/s decided, 20107 refused, 0 unknown; p50 4.82 ms, p99 34.08 ms, worst 10 s 34.08 ms; late p99 0.68 ms; 2.8 cores
+cores     nodes 3.95 (2.43 user, 1.52 system); load 5.89 (4.54 user, 1.35 system); steal 0.06 s
+threads   router 0.81+0.97, core 1.43+0.29, disk-bulk 0.11+0.16, disk-log 0.04+0.08, admin-accept 0.01+0.01, warmer 0.00+0.01
+nodes     0 evictions, 0 new epochs (now 1), 0 checkpoints
+routers   140k messages/s in, 116k out; inside p50 61.44, p99 393.22, p99.9 425.98, max 425.98 ms
+syncs     p50 0.04, p99 4.10, p99.9 45.06, max 73.73 ms
+refusals  p50 9.70 ms, p99 79.69 ms, max 254.30 ms
+fairness  gateways got 80% to 164% of a fair share of each second, 80% to 164% of one of the whole
+check     clean: 2.98M answers, of 2.0% of the accounts and the hottest; 2.00M balances audited, 0 wrong, 0 in doubt
+```
