@@ -30,7 +30,9 @@ connections and keys of a whole batch. These two changes were timed only togethe
 
 **Only as many threads as needed.** By the table, a further thread costs 0.07 cores even with timed reads, and a survivor needs eight. So the connections lie in eight groups, which the first few threads share.
 A thread that finds no rest for 4 ms doubles their number. On the busy machine, at 20,000 requests a second, that took the routers from 0.68 cores to 0.30 (one run each).
-At the peak it should cost what four threads do, and it is those that took 4.3 cores. **We have timed neither that nor a failover on a quiet machine.** A stalled thread also looks busy, so a noisy host keeps more at work.
+The 4.3 cores are those of four fixed threads. **The first rule for shrinking made the peak worse:** [on a quiet machine with two shards](data/syncs/results.md), the routers took 6.6 cores in place of 5.3,
+in builds that differed in other ways too. That rule took half as many threads to be twice as busy, and wanted them under 66%, so we suppose that it never shrank. It now allows for a thread's fixed cost, and accepts 80%.
+We have timed neither this rule nor a failover on a quiet machine. A stalled thread also looks busy, so a noisy host keeps more at work.
 
 ## What did not help
 

@@ -111,3 +111,14 @@ cw-6 --set router_threads=2: p50 6.88 ms, p99 17.69 ms|nodes 4.06; load 4.12; st
 cw-6 --set router_threads=4 --scenario kill: p50 7.01 ms, p99 62.13 ms|nodes 3.84; load 4.33; steal 1.53 s|router 0.28+1.67, core 0.70+0.38, disk-bulk 0.09+0.10|223k messages/s in, 219k out; inside p50 2.30, p99 40.96|clean: 6.44M 
 cw-6 --set router_threads=2 --scenario kill: p50 6.68 ms, p99 83.89 ms|nodes 3.38; load 4.08; steal 0.22 s|router 0.22+1.43, core 0.61+0.41, disk-bulk 0.09+0.08|230k messages/s in, 208k out; inside p50 1.28, p99 40.96|clean: 6.43M 
 ```
+
+The second rule for shrinking (`cw-7`). The machine was overloaded, and they show nothing:
+
+```text
+cw-7 --set router_threads=4: p50 15.73 ms, p99 116.39 ms|nodes 3.07; load 2.71; steal 0.16 s|router 0.28+1.31, core 0.81+0.22, disk-bulk 0.12+0.16|146k messages/s in, 145k out; inside p50 5.12, p99 30.72|clean: 6.43M 
+cw-6 --set router_threads=4: p50 19.27 ms, p99 112.20 ms|nodes 2.89; load 2.45; steal 0.18 s|router 0.33+1.26, core 0.71+0.19, disk-bulk 0.11+0.13|145k messages/s in, 140k out; inside p50 6.14, p99 65.54|clean: 6.43M 
+cw-7 --set router_threads=2: p50 7.93 ms, p99 59.51 ms|nodes 3.74; load 3.83; steal 0.05 s|router 0.32+1.74, core 0.98+0.24, disk-bulk 0.17+0.13|214k messages/s in, 208k out; inside p50 2.56, p99 53.25|clean: 6.43M 
+cw-7 --set router_threads=4: p50 22.02 ms, p99 149.95 ms|nodes 2.72; load 2.19; steal 0.18 s|router 0.24+1.09, core 0.75+0.22, disk-bulk 0.12+0.14|123k messages/s in, 123k out; inside p50 6.14, p99 30.72|clean: 6.43M 
+cw-6 --set router_threads=4: p50 6.75 ms, p99 16.58 ms|nodes 4.05; load 4.12; steal 0.12 s|router 0.38+1.90, core 0.90+0.37, disk-bulk 0.18+0.17|224k messages/s in, 223k out; inside p50 2.05, p99 7.17|clean: 6.44M 
+cw-7 --set router_threads=2: p50 27.26 ms, p99 164.63 ms|nodes 2.65; load 2.12; steal 0.15 s|router 0.28+0.94, core 0.78+0.21, disk-bulk 0.14+0.17|111k messages/s in, 111k out; inside p50 6.14, p99 36.86|clean: 6.43M 
+```

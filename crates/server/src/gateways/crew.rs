@@ -3,7 +3,7 @@
 //! A survivor needs twice the threads that it needed before, and needs them within milliseconds. But each thread at work
 //! costs about a fourteenth of a core, since it wakes in every slot to a cold cache. So the connections are divided into as many
 //! groups as there are threads, and the first few threads share the groups. A thread that finds no rest doubles their number.
-//! It falls again when all agree that fewer would do.
+//! It halves again when all agree that half would do.
 
 use std::io;
 use std::ops::Range;
@@ -18,8 +18,10 @@ use types::Moment;
 const GROW_AT_PERCENT: usize = 95;
 const GROW_AFTER: Duration = Duration::from_millis(4);
 /// It shrinks when, over this long, no thread of the smaller crew would have been this busy.
-const SHRINK_BELOW_PERCENT: usize = 66;
-const SHRINK_AFTER: Duration = Duration::from_millis(50);
+const SHRINK_BELOW_PERCENT: usize = 80;
+const SHRINK_AFTER: Duration = Duration::from_millis(25);
+/// About so much of a thread's time does not depend on how many groups it has.
+const OVERHEAD_PERCENT: usize = 10;
 
 #[derive(Debug)]
 pub struct Crew {
@@ -93,11 +95,13 @@ impl Crew {
             self.resize(size, groups.min(2 * size), work.end);
         }
         let Some(percent) = timesheet.to_shrink.add(&work, SHRINK_AFTER).filter(|_| size > 1) else { return };
-        let (each, then_each) = (groups.div_ceil(size), groups.div_ceil(size - 1));
-        if percent * then_each >= SHRINK_BELOW_PERCENT * each {
+        let half = size.div_ceil(2);
+        let for_groups =
+            percent.saturating_sub(OVERHEAD_PERCENT) * groups.div_ceil(half) / groups.div_ceil(size);
+        if OVERHEAD_PERCENT + for_groups >= SHRINK_BELOW_PERCENT {
             self.needed_at.store(work.end.0, Relaxed);
         } else if work.end - Moment(self.needed_at.load(Relaxed)) > 2 * SHRINK_AFTER {
-            self.resize(size, groups.div_ceil(then_each), work.end);
+            self.resize(size, half, work.end);
         }
     }
 
@@ -140,7 +144,7 @@ mod tests {
         assert_eq!(sizes(&crew, 1, [260; 8]), [(0, 1), (4, 2), (8, 4)]);
         assert_eq!(sizes(&crew, 2, [520; 8]), [(0, 4), (4, 8)]);
         let falling: Vec<_> = sizes(&crew, 3, [50; 8]).into_iter().map(|(_, size)| size).collect();
-        assert_eq!(falling, [8, 4, 3, 2, 1]);
+        assert_eq!(falling, [8, 4, 2, 1]);
     }
 
     #[test]
