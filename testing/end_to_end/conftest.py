@@ -1,6 +1,13 @@
+import os
+
 import pytest
 from clients import Curl, Line
 from processes import Cluster
+
+
+def pytest_xdist_auto_num_workers():
+    """Each worker keeps a cluster or two on their schedule."""
+    return len(os.sched_getaffinity(0)) // 8
 
 
 @pytest.fixture(scope="session")
