@@ -27,8 +27,13 @@ These are ns on one thread, with undo records and trails. "After" has the new ta
 | The same with a daily cap | 751 | 146 |
 | The same where it names a currency | 459 | 180 |
 
+On a second machine that ran nothing else, with 30 million accounts and three alternating runs, the gain was smaller. An authorization with even access went from 163 to 171 ns down to 117 to 125,
+an opening from about 415 to 320, and a snapshot stayed at 24. One shard there had not finished `bench` with 80 million accounts after 70 s.
+
 **We aimed at 60 to 80 ns in a running cluster, and missed.** A profile of one with 30 million accounts and even access, on the busy machine, had about 165 ns for deciding: 85 to find the account,
 24 to hash and to fetch the ID's line, and 58 for the rest. The load's retries and reversals added over 20, and snapshots 39, as its log of 1 GiB forced one every few seconds. An opening took 550 ns of that thread in all.
+
+A third of the 85 was the directory of segments, which we had wrongly expected to stay in the cache. With one miss there instead of two, a second profile had 65, and about 140 in all. The microbenchmark showed no difference.
 
 ## Where a row lies
 
@@ -93,5 +98,7 @@ This is one run on 12 reserved cores of the busy machine, with 10 million accoun
 | 2 | 319 µs | 171 ns | 712 µs | 161 ns |
 | 4 | 230 µs | 212 ns | 483 µs | 183 ns |
 
+On the second machine, an entry of 3,000 took 335, 375 and 295 µs, and 114, 204 and 268 ns of CPU for each.
+
 Every thread must read and hash every command, and be woken in every slot. Four threads double the CPU to save under 0.3 ms. A real design would also need budgets by bucket, which would change answers.
-Shards divide the same work with neither cost, so a replica has one applying thread. At 100 ns that thread is half busy with the ledger alone at 5 million a second, so such a rate needs more than one shard.
+Shards divide the same work with neither cost, so a replica has one applying thread. At 120 to 140 ns the ledger alone takes half of that thread at about 4 million a second, so such rates need several shards.

@@ -10,7 +10,7 @@ threads. After every 16,384 rows it waited for all answers, and synced a bookmar
 
 ## What changed
 
-- Chunks of 2,048 lines are parsed on other threads. The file's digest is still taken in order, so old bookmarks match.
+- Chunks of 2,048 lines are parsed on other threads. The file's digest is still taken in order, so that old bookmarks should match.
 - A *lane* is a gateway on its own thread that makes first attempts only. Whatever it does not decide goes to the old sender, which has all the rules for retries.
 - The check uses `read`, the cheapest request. Only an account that exists, and is not the bookmark's, is compared in full, at the old speed.
 - A batch doubles while it takes under a quarter of a second, and the bookmark has runs of lines. More rows can thus be in doubt after a crash.
@@ -35,6 +35,10 @@ The file has 16-digit numbers and a currency. No payment was refused.
 | 5 million | 1 | 300,000 | 0.74 million | 2.3, 3.1 | 2.9, 7.2 |
 
 **The target was 3 million, and these runs miss it.** In the first, the shard's thread was 80% busy, with about 850 ns for a row, and the importer took 1.7 µs of CPU for one.
+
+A second machine, with 32 cores, a disk and nothing else to do, was no faster: 0.70 million rows a second with one shard, 0.65 with two, and 0.53 with two beside a million payments a second. Their p99 was 12.1 ms
+just before the import, and 6.6 in its first 5 s. Since a second shard gains nothing, the ledger is not the only limit. We suspect the window: a lane sends in lumps, and takes the time of its own lump for a queue.
+Spreading each window over its round trip is the next thing to try.
 
 ## The memory for IDs
 

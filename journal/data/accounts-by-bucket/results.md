@@ -233,3 +233,39 @@ and then the samples of the applying threads, in ns for each command.
        3.3 <core::iter::adapters::map::Map<I,F> as core::iter::traits::iterator::Iterator>::fold
        3.3 types::hash_key::HashKey::hash_columns::wide
 
+The same with one miss in the directory (`acd6e37b`).
+
+    defaults are at 38% of the peak, for 12 cores, 135 GB of memory and 111 GB of free disk
+    steady    2x1 nodes, 1 spares, 3 voters, 30.0M accounts, pattern even, 1000 gateways, 1.50M/s, 6 s, seed 2705275186
+    opening accounts: 15.2M
+    sending requests: 2.32M
+    steady    2x1 nodes, 1 spares, 3 voters, 30.0M accounts, pattern even, 1000 gateways, 1.50M/s, 6 s, seed 2705275186; opened in 15.7 s
+    rate      1.50M/s offered, 1.50M/s decided, 0 refused, 0 unknown; sent late p99 4.18 ms, max 10.86 ms
+    latency   p50 6.03 ms, p99 17.69 ms, p99.9 25.03 ms, max 42.47 ms; worst p99 over 10 s 17.69 ms
+    cores     nodes 4.02 (1.87 user, 2.15 system); load 3.72 (1.91 user, 1.81 system); steal 0.05 s
+    threads   router 0.30+1.76, core 1.15+0.26, disk-bulk 0.29+0.11, disk-log 0.04+0.05, admin-accept 0.01+0.01, certificates 0.00+0.00
+    of load   load-sender 1.71+1.73, load 0.15+0.02, load-figures 0.05+0.02, load-history 0.00+0.04
+    by third  memory 8.54 GB, 8.54 GB, 8.55 GB; disk 5.11 GB, 5.21 GB, 5.21 GB
+    each      36 B between nodes, 0 B to disk, 33 B of each replica's memory
+    nodes     0 evictions, 0 new epochs (now 1), 2 checkpoints
+    routers   226k messages/s in, 225k out; inside p50 1.66, p99 8.19, p99.9 13.31, max 18.43 ms
+    syncs     p50 0.02, p99 0.10, p99.9 0.51, max 1.92 ms
+    core      iterations p50 0.04, p99 0.32, p99.9 1.15, max 4.61 ms; late p50 0.05, p99 1.28, p99.9 2.30, max 4.10 ms
+    check     clean: 21.7M answers, every one
+      64.9 ledger::accounts::table::Table::guess_all
+      53.7 ledger::batch::Batch::apply
+      42.2 ledger::accounts::snapshot::<impl ledger::accounts::Accounts>::step_snapshot
+      23.3 ledger::idempotency::pages::Pages::find
+      19.7 ledger::batch::Batch::prefetch
+       2.3 ledger::rules::State::execute_in_full
+
+## A second machine, with nothing else running
+
+`ledger_speed --millions 30 --slots 1000 --id-gib 16 --retry-window-millis 120000`, in this order. "new" has the code of `acd6e37b`.
+
+    old: opening 417.9; Even 164.6; Zipf 159.6; Hot 144.9; undoing 33.8; snapshot 23.8; Even 170.3; loading 175.6
+    new: opening 307.1; Even 117.2; Zipf 103.0; Hot 98.8; undoing 33.5; snapshot 24.5; Even 123.5; loading 118.2
+    old: opening 415.5; Even 163.3; Zipf 172.3; Hot 140.1; undoing 26.9; snapshot 23.2; Even 164.2; loading 171.5
+    new: opening 328.0; Even 124.7; Zipf 100.5; Hot 97.2; undoing 33.5; snapshot 24.3; Even 125.2; loading 122.5
+    old: opening 411.5; Even 170.8; Zipf 162.2; Hot 153.5; undoing 37.6; snapshot 31.5; Even 234.7; loading 196.4
+    new: opening 327.3; Even 119.1; Zipf 105.0; Hot 100.6; undoing 33.5; snapshot 25.0; Even 125.1; loading 117.3
