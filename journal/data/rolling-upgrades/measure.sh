@@ -10,11 +10,12 @@ old() { "$program" "$@"; }
 new() { CLOCKWORK_TRIAL_RELEASE=1 "$program" "$@"; }
 say() { echo -n "$(( ($(date +%s%N) - began) / 100000000 ))ds:$* "; }
 "$program" dev --dir . --no-archive "$@" >dev.out 2>&1 &
-until [ -e cluster.toml ]; do kill -0 $! || { cat dev.out; exit 1; }; sleep 0.1; done
+dev=$!
+until [ -e cluster.toml ]; do kill -0 $dev || { cat dev.out; exit 1; }; sleep 0.1; done
 old wait --seconds 120 >/dev/null || exit 1
 declare -A pids
 while read -r name _ pid _; do pids[$name]=$pid; done < <(old status | grep -E '^(r[0-9]+s|spare|arbiter|router)[0-9]+ ')
-kill "$(pgrep -P $! -f ' edge ')"
+kill "$(pgrep -P $dev -f " edge ")"
 switch() {
     local release=$1 name role variable=()
     [ "$release" = new ] && variable=(CLOCKWORK_TRIAL_RELEASE=1)

@@ -14,6 +14,7 @@ mod disasters;
 mod doctor;
 mod durability;
 mod feed;
+mod formats;
 mod hangups;
 mod import;
 mod large_clusters;

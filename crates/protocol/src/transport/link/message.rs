@@ -86,3 +86,36 @@ impl<'a> Message<'a> {
         Ok(Reply::Applied { first, results: fields.rest(), was_framed_before })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{env, fs};
+
+    use super::*;
+
+    /// `cargo xtask samples` writes the sample.
+    #[test]
+    fn messages_have_the_same_bytes_as_their_version_had() {
+        let (slot, digest, first) = (Slot(1), Digest(2), Position { slot: Slot(3), place: 4 });
+        let senders = types::TopSenders::decode(&mut Reader::new(&[5; 256])).unwrap();
+        let mut bytes = Vec::new();
+        for message in [
+            Message::Commands(slot, b"commands"),
+            Message::Durable(Point { slot, digest }),
+            Message::ResultsDigest(slot, digest),
+            Message::TopSenders(senders),
+            Message::Requests(6, 9, b"requests"),
+            Message::Reply(7, Reply::Undecided(Outcome::OVERLOADED)),
+            Message::Reply(8, Reply::Applied { first, results: b"results", was_framed_before: true }),
+        ] {
+            message.encode(|part| bytes.extend_from_slice(part));
+        }
+        let folder =
+            format!("{}/../../testing/formats/{}", env!("CARGO_MANIFEST_DIR"), types::Version::CURRENT);
+        let path = format!("{folder}/link-messages");
+        if env::var_os("CLOCKWORK_WRITE_SAMPLES").is_some() {
+            fs::create_dir_all(folder).and_then(|()| fs::write(&path, &bytes)).unwrap();
+        }
+        assert_eq!(fs::read(path).unwrap(), bytes);
+    }
+}

@@ -1,0 +1,58 @@
+# Rolling upgrades
+
+**Question.** How does a serving cluster move to a release with other messages, files and rules, and go back from halfway?
+**Answer.** One version number, kept by the voters and raised in two swaps around a survey. Each shard takes it up with an epoch.
+**Date.** 2027-01-08. **Status.** It stands, but has met only a trial release. [The manual](../docs/upgrading.md) has Rules U1 to U4.
+
+## The problem
+
+Two builds could neither talk nor read each other's folders, so an upgrade took a stop and a restore. Calls were positional, so one more counter in a report broke
+`status`. Release 0.2 cannot be changed once it is out, so all that the old side of an upgrade must do had to be built before any new side existed.
+
+## How to finalize
+
+The hard case is a process that goes back to the old program just after it was found to run the new one.
+
+| Option | Result |
+| --- | --- |
+| Do nothing | Every upgrade stops payments. |
+| Survey, then swap | The model finds an old program taking part after the swap. |
+| Each process pledges on its disk, then one swap | Only reasoned. A refusal leaves some unable to go back, an old disk forgets its pledge, and routers have none. |
+| Two swaps, with a survey at once between them | The model fails it. A chosen record need not be one that a starting process hears of. |
+| Two swaps that compare only the versions | The model fails it. One command cancels and begins again under another's survey. |
+| **Two swaps with a revision, and a survey once every voter has the first** | Safe in 1,582,210 states with 2 processes and 2 commands, and 135,508 with 3 and 1. |
+
+We first meant each process to read the cluster's record as it starts. That would have put a second quorum in the way of every cold start. So voters put three
+numbers of that record in every reply, and nodes make no further call.
+
+A shard could have changed its rules within an epoch, by a command in its log. An epoch is simpler: it names the very incarnations that have reported the new version, so
+no old program can be among those that decide it. It costs one change of epoch for each shard and upgrade.
+
+The model takes the cluster's record as one register, with copies that lag, and has every disk count. A process whose disk does not count, and that is paused through
+the survey, may wake as an old program. It stops at its next reply from a voter, and Rule U3 keeps it out of the new version. The simulator has that case.
+
+## Formats
+
+Every call now names its fields. Datagrams, log entries and the feed's blocks stay positional. A heartbeat grew by one byte.
+
+- **Unknown fields are skipped, and not kept.** Keeping them would let an old proposer copy a field whose meaning its own change had undone. Instead a field that decides
+  anything is used only under a version that the old program refuses. Fingerprints cover a fixed list of numbers.
+- **Each message and file has an outer type of its own, but `Configuration` and `Image` are still shared inside them.** A copy for each use would repeat two dozen fields three
+  times. `testing/formats` lists every declaration instead, so a change fails a test, and that is the time to part the types.
+
+| What comes next | Before finalizing | Afterwards, 0.2 |
+| --- | --- | --- |
+| Splits: ranges, a child's record, `moved`, the feed's blocks | `shard split` must refuse | stops at the file `version`, or at a voter's word |
+| A continuous backup | The present calls serve it | is turned away in the greeting |
+| A standby: leases, a chain, a role, keys of the cluster file | None may be written | names the key and its own release |
+| Transfers: a kind and an outbox | Rules 7 must refuse the kind | takes up no such configuration |
+
+## Tests
+
+    cargo xtask model --only "an upgrade"
+    cargo xtask sim --profile storm --seeds 600
+    clockwork chaos --scenario upgrade
+    clockwork chaos --scenario upgrade_interrupted
+
+All 600 seeds passed. Of their 200 upgrades, 161 were finalized amid the faults, and in 35 an old program was refused. The scenario `upgrade` made 24 restarts, and
+none of its 386,489 checked requests was refused.
