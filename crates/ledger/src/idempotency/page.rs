@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use types::{Malformed, Reader, Slot};
+use types::{Malformed, Outcome, Reader, Slot};
 
 use super::stored_response::{Framed, Origin, StoredResponse};
 use super::streams::Stream;
@@ -83,6 +83,14 @@ impl<'a> PageReader<'a> {
     #[inline(always)]
     pub fn rest(&self) -> &'a [u8] {
         self.reader.rest()
+    }
+
+    /// The outcome and the balance of the next, if it is a plain authorization that came right after the last. It may decline any.
+    #[inline(always)]
+    pub fn skim_payment(&mut self) -> Option<(Outcome, i64)> {
+        let (outcome, balance, length) = StoredResponse::skim_payment(self.rest())?;
+        (self.reader, self.next) = (Reader::new(&self.rest()[length..]), self.next.next());
+        Some((outcome, balance))
     }
 
     #[inline(always)]

@@ -14,8 +14,10 @@ use super::stored_response::{Detail, Framed, Origin, StoredResponse};
 use crate::annex::Day;
 
 const LONGEST_RUN: usize = u8::MAX as usize;
-/// How many commands were passed over; the kind; the outcome; the balance; the day; and the terms unless they are the amount.
+/// The outcome; the balance; how many commands were passed over; the kind; the day; and the terms unless they are the amount.
 const COLUMNS: usize = 6;
+/// What the last columns have for a plain authorization.
+const USUAL: [u64; COLUMNS - 2] = [0, Kind::AUTHORIZE.0 as u64, 0, 0];
 const MISMATCH: Malformed = Malformed("a page's residue does not go with the log");
 
 /// The residue of a `page`, all of whose stored responses were decided from one log.
@@ -25,7 +27,9 @@ pub fn residue_of(page: &[u8]) -> Vec<u8> {
     residue.extend(&page[..HEADER_BYTES]);
     while !reader.rest().is_empty() {
         let stored = reader.read().expect("a page holds stored responses");
-        if !run.add(&stored, origin, &mut residue) {
+        if run.add(&stored, origin, &mut residue) {
+            run.add_payments(&mut reader);
+        } else {
             run.finish(origin, &mut residue);
             let mut piece = [0; 1 + StoredResponse::MAX_BYTES];
             let length = { stored }.encode(origin, &mut piece[1..]);
@@ -51,7 +55,7 @@ pub fn page_from(residue: &[u8], entries: &[Entry], length: usize) -> Result<Vec
         run.decode(count.into(), origin, &mut reader)?;
         commands.seek(run.first).ok_or(MISMATCH)?;
         for row in 0..run.count {
-            let [passed, kind, outcome, balance, day, terms] = run.columns.each_ref().map(|it| it[row]);
+            let [outcome, balance, passed, kind, day, terms] = run.columns.each_ref().map(|it| it[row]);
             let (kind, outcome) = (Kind(kind as u8), Outcome(outcome as u8));
             let next = commands.after(passed).filter(|_| writer.length <= length && is_logged(kind));
             let (framed, Request { account, id, amount, .. }) = next.ok_or(MISMATCH)?;
@@ -76,13 +80,37 @@ struct Run {
     first: Framed,
     next: Framed,
     count: usize,
+    /// Whether the last columns have only their [`USUAL`] values. Beyond `count` they always have.
+    is_usual: bool,
     columns: Box<[[u64; LONGEST_RUN]; COLUMNS]>,
 }
 
 impl Run {
     fn new() -> Self {
         let (first, next) = Default::default();
-        Self { first, next, count: 0, columns: Box::new([[0; LONGEST_RUN]; COLUMNS]) }
+        let mut run =
+            Self { first, next, count: 0, is_usual: false, columns: Box::new([[0; LONGEST_RUN]; COLUMNS]) };
+        run.make_usual(LONGEST_RUN);
+        run
+    }
+
+    fn make_usual(&mut self, rows: usize) {
+        if !std::mem::replace(&mut self.is_usual, true) {
+            self.columns[2..].iter_mut().zip(USUAL).for_each(|(column, usual)| column[..rows].fill(usual));
+        }
+    }
+
+    /// Goes on with the plain authorizations that follow its last. Nearly all are, and this way is several times as fast.
+    #[inline(always)]
+    fn add_payments(&mut self, reader: &mut PageReader) {
+        let ([outcomes, balances, ..], mut row) = (&mut *self.columns, self.count);
+        while row < LONGEST_RUN
+            && let Some((outcome, balance)) = reader.skim_payment()
+        {
+            (outcomes[row], balances[row]) = (outcome.0.into(), (balance ^ i64::MIN).cast_unsigned());
+            row += 1;
+        }
+        self.next.index += (row - std::mem::replace(&mut self.count, row)) as u32;
     }
 
     /// False if no run can have it.
@@ -97,7 +125,8 @@ impl Run {
         }
         let (passed, balance) = (framed.index - self.next.index, (balance ^ i64::MIN).cast_unsigned());
         let terms = if kind == Kind::OPEN { terms } else { 0 };
-        let row = [passed.into(), kind.0.into(), outcome.0.into(), balance, day.0, terms];
+        let row = [outcome.0.into(), balance, passed.into(), kind.0.into(), day.0, terms];
+        self.is_usual &= row[2..] == USUAL;
         self.columns.iter_mut().zip(row).for_each(|(column, value)| column[self.count] = value);
         (self.count, self.next) = (self.count + 1, framed.next());
         true
@@ -110,7 +139,10 @@ impl Run {
             let mut head = [count as u8; 18];
             let length = self.first.encode(origin, &mut head[1..]);
             residue.extend(&head[..1 + length]);
-            self.columns.iter().for_each(|column| append_column(&column[..count], residue));
+            for (rank, column) in self.columns.iter().enumerate() {
+                append_column(&column[..if rank >= 2 && self.is_usual { 1 } else { count }], residue);
+            }
+            self.make_usual(count);
         }
     }
 
@@ -127,16 +159,19 @@ fn append_column(values: &[u64], out: &mut Vec<u8>) {
     let bits = if is_even { 0 } else { excess_over(least).ilog2() + 1 };
     out.push(bits as u8);
     packed::append([least], 0, out);
-    let (mut pending, mut pending_bits) = (0u128, 0);
-    for value in values.iter().take_while(|_| bits > 0) {
-        pending |= u128::from(value - least) << (pending_bits % u64::BITS);
-        pending_bits += bits;
-        if pending_bits >= u64::BITS {
-            out.extend((pending as u64).to_le_bytes());
-            (pending, pending_bits) = (pending >> u64::BITS, pending_bits - u64::BITS);
-        }
+    if bits == 0 {
+        return;
     }
-    out.extend(&pending.to_le_bytes()[..pending_bits.div_ceil(8) as usize]);
+    let (mut words, mut pending, mut at) = ([[0; 8]; LONGEST_RUN + 1], 0, 0u32);
+    for value in values {
+        let (word, wide) = (at as usize / 64, u128::from(value.wrapping_sub(least)) << (at % 64));
+        pending |= wide as u64;
+        words[word] = pending.to_le_bytes();
+        at = at.wrapping_add(bits);
+        pending = std::hint::select_unpredictable(at as usize / 64 == word, pending, (wide >> 64) as u64);
+    }
+    words[at as usize / 64] = pending.to_le_bytes();
+    out.extend(&words.as_flattened()[..at.div_ceil(8) as usize]);
 }
 
 fn take_column(reader: &mut Reader, values: &mut [u64]) -> Result<(), Malformed> {

@@ -369,6 +369,19 @@ impl StoredResponse {
         Ok(Self { account, id, kind, terms, outcome, balance, framed, detail })
     }
 
+    /// The outcome, the balance and the length of the one that `bytes` begin with, if it is a plain authorization without a place.
+    #[inline(always)]
+    pub(super) fn skim_payment(bytes: &[u8]) -> Option<(Outcome, i64, usize)> {
+        let bytes = bytes.first_chunk::<PLAIN_BYTES>()?;
+        let head = u32::from(u16::from_le_bytes([bytes[0], bytes[1]]));
+        let &(_, outcome) =
+            COMMON[..2].get((head >> FORM_SHIFT) as usize).filter(|_| head & HAS_PLACE == 0)?;
+        let width = |field: u32| (head >> (3 * field) & 7) as usize + 1;
+        let at = FIXED_BYTES + width(0) + width(1);
+        let balance = u64::from_le_bytes(*bytes[at..].first_chunk()?) & u64::MAX >> (64 - 8 * width(2));
+        Some((outcome, unzigzag(balance), at + width(2) + width(3)))
+    }
+
     #[inline(never)]
     fn decode_rest(
         form: u32,
