@@ -150,7 +150,7 @@ impl Source {
         let wait = cx.timing.slot * u32::try_from(slots).unwrap_or(u32::MAX);
         match self.pinned_checkpoints().map(|checkpoint| checkpoint.bytes()).reduce(u64::saturating_add) {
             Some(bytes) => self.spare_rate.adjust(&cx.timing, wait, bytes, !self.wanted.is_empty()),
-            None => self.spare_rate.observe(wait),
+            None => self.spare_rate.observe(&cx.timing, wait),
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! A copy shares the disk, the link and the cores with payments, and whichever of them runs short, commits come later. So the
 //! rate rises a little in each slot in which they are as prompt as they were before the copy, and falls sharply in any other. It
-//! settles where about one slot in a hundred is late. A copy must end on a noisy host too, so there is a least rate.
+//! settles where about one slot in a hundred is late, beyond those that a noisy host makes late anyway. A copy must end
+//! whatever happens, so there is a least rate.
 
 use std::time::Duration;
 
@@ -11,13 +12,19 @@ use crate::Timing;
 /// Any disk and link are taken to have this much to spare.
 const LEAST_BYTES_PER_S: f64 = (64 << 20) as f64;
 const AFTER_PROMPT_SLOT: f64 = 1.002;
-const AFTER_LATE_SLOT: f64 = 0.8;
+/// The share of slots that a copy may make late.
+const LATE_SHARE: f64 = 0.008;
+/// Noise varies, so this many times the usual share is put down to it.
+const NOISE_ALLOWANCE: f64 = 1.5;
 /// The usual wait is an average over about so many slots.
 const SLOTS_IN_AVERAGE: u32 = 256;
+/// Likewise the usual share of late slots, which come in bunches.
+const SLOTS_IN_SHARE: f64 = 4_096.0;
 
 #[derive(Default)]
 pub struct SpareRate {
     usual_wait: Duration,
+    usual_late_share: f64,
     bytes_per_s: f64,
 }
 
@@ -26,16 +33,24 @@ impl SpareRate {
         self.bytes_per_s.max(LEAST_BYTES_PER_S) as u64
     }
 
+    fn is_late(&self, timing: &Timing, wait: Duration) -> bool {
+        wait > self.usual_wait + timing.late_for_copy
+    }
+
     /// Takes a slot without a copy, in which the oldest uncommitted entry has had this `wait`.
-    pub fn observe(&mut self, wait: Duration) {
+    pub fn observe(&mut self, timing: &Timing, wait: Duration) {
+        self.usual_late_share +=
+            (f64::from(self.is_late(timing, wait)) - self.usual_late_share) / SLOTS_IN_SHARE;
         self.usual_wait = (self.usual_wait * (SLOTS_IN_AVERAGE - 1) + wait) / SLOTS_IN_AVERAGE;
         self.bytes_per_s = 0.0;
     }
 
     /// The same during a copy of so many `bytes`. The rate rises only while it `is_the_limit`.
     pub fn adjust(&mut self, timing: &Timing, wait: Duration, bytes: u64, is_the_limit: bool) {
-        if wait > self.usual_wait + timing.late_for_copy {
-            self.bytes_per_s *= AFTER_LATE_SLOT;
+        if self.is_late(timing, wait) {
+            // With this share of late slots, the rises and the falls cancel out.
+            let share = (LATE_SHARE + NOISE_ALLOWANCE * self.usual_late_share).min(0.5);
+            self.bytes_per_s /= 1.0 + (AFTER_PROMPT_SLOT - 1.0) * (1.0 - share) / share;
         } else if is_the_limit {
             self.bytes_per_s *= AFTER_PROMPT_SLOT;
         }
@@ -52,7 +67,7 @@ mod tests {
     fn copy(usual: Duration, spare: u64) -> (u64, u64) {
         let (timing, mut rate) =
             (Timing::new(&Default::default(), &Default::default()), SpareRate::default());
-        (0..5_000).for_each(|_| rate.observe(usual));
+        (0..5_000).for_each(|_| rate.observe(&timing, usual));
         let (mut sum, mut late) = (0, 0);
         for _ in 0..20_000 {
             let is_late = rate.bytes_per_s() > spare * 1_000_000;
@@ -68,6 +83,16 @@ mod tests {
             let (mean, late) = copy(Duration::from_millis(millis), spare);
             assert!((spare * 8 / 10..spare).contains(&mean) && late < 10, "{mean} {late}");
         }
+    }
+
+    #[test]
+    fn noise_that_was_there_before_does_not_hold_a_copy_back() {
+        let (timing, mut rate) =
+            (Timing::new(&Default::default(), &Default::default()), SpareRate::default());
+        let wait = |slot: u32| timing.late_for_copy * 3 * (slot % 100 < 8).into();
+        (0..20_000).for_each(|slot| rate.observe(&timing, wait(slot)));
+        (0..5_000).for_each(|slot| rate.adjust(&timing, wait(slot), 0, true));
+        assert!(rate.bytes_per_s() > 1 << 30, "{}", rate.bytes_per_s());
     }
 
     #[test]
