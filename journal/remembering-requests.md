@@ -1,5 +1,7 @@
 # Remembering requests, and finding accounts
 
+**Replaced in part:** [id-table.md](id-table.md) has the index and the sizes that the table has now.
+
 ## The problem
 
 At peak, 120 s of IDs is 360 million for each replica, so each byte of an entry costs 360 MB. Nearly every

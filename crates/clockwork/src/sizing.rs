@@ -458,8 +458,8 @@ mod tests {
         let shards = |demand: Demand| demand.fewest_shards(2, USUAL).unwrap();
         assert_eq!(shards(KESTREL), 8);
         assert_eq!(shards(Demand { cores: 2, ..KESTREL }), 30);
-        assert_eq!(shards(Demand { memory: ByteSize::gib(8), ..KESTREL }), 17);
-        assert_eq!(shards(Demand { disk: ByteSize::gib(16), ..KESTREL }), 12);
+        assert_eq!(shards(Demand { memory: ByteSize::gib(8), ..KESTREL }), 16);
+        assert_eq!(shards(Demand { disk: ByteSize::gib(16), ..KESTREL }), 11);
         assert_eq!(shards(Demand { accounts: 1_000, rate: 10, ..KESTREL }), 1);
     }
 

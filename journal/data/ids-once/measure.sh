@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# From the repository's root, after a release build: measure.sh table|copy|bytes|restart [further flags of bench]
+# From the repository's root, after a release build: measure.sh table|copy|bytes [further flags of bench]
 what=$1; shift
 bench="${CLOCKWORK:-target/release/clockwork} bench --dir $PWD/target"
 case $what in
@@ -7,8 +7,7 @@ table)
     d=crates/ledger/src/idempotency; cp journal/data/ids-once/speed.rs $d; echo '#[cfg(test)] mod speed;' >> $d/mod.rs
     cargo test --release -p clockwork-ledger --lib speed -- --nocapture 2>&1 | grep -E ' ns|error|panick'
     sed -i '$d' $d/mod.rs; rm $d/speed.rs ;;
-copy) $bench --scenario wipe --accounts 18M --profile-bytes 750 --rate 1M --seconds 10 "$@" ;;
-restart) $bench --scenario replay --accounts 10M --rate 2M --seconds 40 "$@" ;;
+copy) $bench --scenario wipe --profile-bytes 750 --seconds 6 "$@" ;;
 bytes)
     $bench "$@" > target/bench.txt 2>&1 & pid=$!
     written() { for p in $(pgrep -P $pid); do cat /proc/"$p"/io; done 2>/dev/null | awk '/^write_bytes/ {s += $2} END {printf "%d", s / 1e6}'; }

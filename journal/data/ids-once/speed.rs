@@ -31,7 +31,7 @@ fn speed() {
             table.undo_step(UndoStep::Begin);
             let mut framed = Framed { slot: Slot(slot), ..Framed::default() };
             for batch in keys.chunks(BATCH) {
-                crate::region::prefetch_batch(batch, |key| table.address_of(key));
+                crate::region::fetch_batch(batch, |key| table.address_of(key));
                 for key in batch {
                     let (kind, noise) = (Kind::AUTHORIZE, key.id.0 as u64);
                     let reservation = table.claim(key, kind, now).unwrap_or_else(|| table.reserve(key, kind, now).unwrap());
