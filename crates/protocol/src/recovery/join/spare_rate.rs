@@ -25,6 +25,7 @@ const SLOTS_IN_SHARE: f64 = 4_096.0;
 pub struct SpareRate {
     usual_wait: Duration,
     usual_late_share: f64,
+    late_in_a_row: u32,
     bytes_per_s: f64,
 }
 
@@ -39,8 +40,13 @@ impl SpareRate {
 
     /// Takes a slot without a copy, in which the oldest uncommitted entry has had this `wait`.
     pub fn observe(&mut self, timing: &Timing, wait: Duration) {
-        self.usual_late_share +=
-            (f64::from(self.is_late(timing, wait)) - self.usual_late_share) / SLOTS_IN_SHARE;
+        self.usual_late_share *= 1.0 - 1.0 / SLOTS_IN_SHARE;
+        if self.is_late(timing, wait) {
+            self.late_in_a_row = self.late_in_a_row.saturating_add(1);
+        } else if let slots @ ..SLOTS_IN_AVERAGE = std::mem::take(&mut self.late_in_a_row) {
+            // A longer run is no noise, but a change of the usual wait.
+            self.usual_late_share += f64::from(slots) / SLOTS_IN_SHARE;
+        }
         self.usual_wait = (self.usual_wait * (SLOTS_IN_AVERAGE - 1) + wait) / SLOTS_IN_AVERAGE;
         self.bytes_per_s = 0.0;
     }
