@@ -56,3 +56,25 @@ Every call now names its fields. Datagrams, log entries and the feed's blocks st
 
 All 600 seeds passed. Of their 200 upgrades, 161 were finalized amid the faults, and in 35 an old program was refused. The scenario `upgrade` made 24 restarts, and
 none of its 386,489 checked requests was refused.
+
+The three simpler protocols fail in 12, 15 and 26 steps.
+
+## What the restarts cost
+
+    CALM=3 GATEWAYS=1000 journal/data/rolling-upgrades/measure.sh target/release/clockwork /dev/shm/run 1500000 36 1000000 \
+        --shards 1 --set id_memory=2560MiB --set account_memory=512MiB --set log_bytes=1GiB
+
+Each run of commit 0fc15c49 made 12 restarts, on 12 cores of a shared and very busy machine, with its files in memory. [The raw lines](data/rolling-upgrades/runs.txt) have every second.
+
+| Requests a second | Refused or unknown | p99 | Longest | p99 in each of the 3 s before any restart |
+| --- | --- | --- | --- | --- |
+| 500,000, checked | 0 | 48 ms | 174 ms | 33 to 74 ms |
+| 1.5 million | 0 | 18 ms | 54 ms | 9 to 14 ms |
+| 1.5 million | 0 | 33 ms | 97 ms | 9 to 14 ms |
+| 1.5 million | 0 | 27 ms | 91 ms | 9 to 16 ms |
+
+Only the first run kept a history. Its finalizing was rightly refused, as the script had left an old edge running. In the third, the load ended just before finalizing.
+
+**The goals of 50 ms, and of 10 ms at p99, were missed.** The machine missed 10 ms even without restarts, so these runs cannot tell how much is the upgrade's. But at
+1.5 million the worst seconds mostly fall while a node restarts and catches up, where it shares its cores with the survivor and the load. The cause was not looked
+into. A run at 3 million a second, on a quiet machine with a real disk, is still to be made.
