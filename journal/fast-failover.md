@@ -63,7 +63,20 @@ At 1.5 million the paused replica was back 79 and 130 ms after it woke.
 
 **At the peak the target was missed by far.** On a quiet machine of 32 cores with its own disk, 2 shards and the feed on, the survivors had no capacity to spare. After a replica set went, even by a drain, requests waited 200 to 1,000 ms,
 and most runs refused some: up to 900,000, and 1.4 million when two of three went. A fixed count of 50 refused in one run of three. With four routers on their own, a freeze cost 58 ms and refused nothing. Those runs came before a node had twice the I/O threads.
-So the change of epoch is now the smaller part, and the backlog the larger.
+With those threads and the final build, the same machine gave:
+
+| Fault at the peak | Slowest request | Refused |
+| --- | --- | --- |
+| Kill | 87 and 94, against 293 with a fixed count of 50 | 0 |
+| Freeze | 62 and 223, and 70 at half the rate | 0 |
+| Drain | 118 | 0 |
+| Two of three frozen | 91 | 0 |
+| **Pause of 40 ms** | **678 and 894** | **0.76 and 1.06 million** |
+
+A drain detects nothing and costs as much as a kill, so the move of the gateways and the backlog are now the larger part.
+
+**The pause is an open fault.** Its eviction cost 77 and 79. The collapse began 200 to 300 ms later, about when the replicas rejoined (257 and 275 ms after they woke). An earlier build with `crash_after = 50` waited
+that pause out at 218 ms and refused nothing. We have not traced it. The suspects are all gateways returning at once to a router with few threads at work, the joiner's throttle, and the gateways' wait before repeats, which can reach 480 ms.
 
 ## Wrong guesses
 

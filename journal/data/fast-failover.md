@@ -202,3 +202,18 @@ The figures are the slowest request of each 100 ms, from 200 ms before the fault
 | `freeze --shards 4` | 0 | 43 31 209 205 223 219 188 108 86 83 102 97 63 |
 | `pause --shards 4` | 0 | 28 21 91 212 166 97 31 41 26 21 29 33 19 |
 | `freeze --routers 4` | 0 | 15 11 58 19 14 16 11 13 24 12 17 18 12 |
+
+The same with the final build:
+
+| Scenario | Refused | p99 afterwards | Slowest |
+| --- | --- | --- | --- |
+| `kill` | 0 | 18 | 17 17 94 71 60 57 25 16 14 16 11 16 24 |
+| `kill` | 0 | 16 | 29 21 87 73 53 13 18 18 12 10 15 16 16 |
+| `freeze` | 0 | 16 | 24 21 62 31 12 11 15 10 10 10 20 20 17 |
+| `freeze` | 0 | 102 | 19 16 223 182 170 158 146 113 71 23 10 24 10 |
+| `pause` | 1,057,090 | | 17 23 79 151 677 894 872 x x x x x x |
+| `pause` | 757,813 | | 13 20 77 120 678 667 641 620 583 549 x x x |
+| `kill --set crash_after=50` | 0 | 139 | 13 14 293 257 221 214 181 154 110 88 60 27 11 |
+| `freeze --replicas 3 --replicas-lost 2` | 0 | 41 | 21 29 91 61 29 23 33 12 10 21 50 32 15 |
+| `drain` | 0 | 15 | 14 27 118 84 45 17 17 14 11 12 11 16 12 |
+| `freeze --rate 1.5M` | 0 | 8 | 11 12 70 30 9 10 9 10 10 10 10 9 9 |
