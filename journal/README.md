@@ -13,6 +13,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | | |
 | --- | --- |
 | [main-job](main-job.md) | What is measured, and what each word of it rules out. |
+| [prior-work](prior-work.md) | Watchmaker and its relatives, and what we took from each. |
 | [slot-schedule](slot-schedule.md) | One order without a leader or a vote, whatever the clocks do. |
 | [independent-shards](independent-shards.md) | The second design: why no shard waits for another, what that costs, and its two trade-offs. |
 | [arbiter](arbiter.md) | Why two replicas need a third process. |
@@ -27,7 +28,11 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [loss-handling](loss-handling.md) | What happens at the fourth lost packet. |
 | [masking-losses](masking-losses.md) | Retransmission on request, against repeats ahead of need. |
 | [when-to-apply](when-to-apply.md) | After the commit, against on arrival with undo. |
-| [pauses](pauses.md) | Waiting out 40 ms, against evicting at once. |
+| [pauses](pauses.md) | Waiting out 40 ms, against evicting at once. The next entry has replaced it. |
+| [fast-failover](fast-failover.md) | A count of missed frames that follows the jitter. [Every run](data/fast-failover.md). |
+| [sites](sites.md), [sick-sites](sick-sites.md) | Surviving the loss of a site, and leaving one that is sick. |
+| [remaining-stalls](remaining-stalls.md) | Which of the known stalls can be fixed. |
+| [rolling-upgrades](rolling-upgrades.md) | One version for a cluster, and finalizing it safely. |
 | [slot-length](slot-length.md) | Short slots and send windows, against long ones. |
 | [news-at-once](news-at-once.md) | What need not wait for a slot boundary. |
 
@@ -36,6 +41,9 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | | |
 | --- | --- |
 | [remembering-requests](remembering-requests.md) | 360 million IDs in bounded memory. |
+| [id-table](id-table.md) | An ID in 30 bytes. It replaces the index of the entry above. |
+| [each-request-once](each-request-once.md) | Pages of IDs that rest on the log. |
+| [accounts-by-bucket](accounts-by-bucket.md) | Rows inside their hash table, and one applying thread against several. |
 | [keyed-hashes](keyed-hashes.md) | Why callers cannot choose IDs or accounts that collide. |
 | [ids-from-the-future](ids-from-the-future.md) | How one fast clock filled a shard. |
 | [ledger-time](ledger-time.md) | Why no one machine's clocks can move ledger time, and why an epoch that is learned of late does not begin in the past. |
@@ -47,6 +55,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [log-format](log-format.md) | Telling a torn tail from corruption. |
 | [checkpoint-snapshots](checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |
 | [coming-back](coming-back.md) | Copying a shard under load. |
+| [pacing-copies](pacing-copies.md) | A copy that goes as fast as commits allow. |
 | [catching-up](catching-up.md) | Replaying the log over a real network. |
 
 ## Gateways
@@ -83,6 +92,12 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [alternating-machines](data/alternating-machines.md) | Three alternating runs against 0.1 on separate machines, tries at doing better, and storms. |
 | [congestion](congestion.md) | Why bulk loads evicted live replicas, and a window that follows delay. |
 | [overloaded-links](overloaded-links.md) | Why a shard that was offered too much did less. |
+| [floor](floor.md) | Telling the host's noise from ours, and a load tool for 8 million a second. |
+| [parcels](parcels.md) | From the socket to the log, without handling requests one by one. |
+| [io-threads](io-threads.md), [send-windows](send-windows.md) | Which threads serve gateways, the kernel's cost, and AF_XDP. |
+| [long-syncs](long-syncs.md) | What makes a sync long, and a second one in flight. |
+| [overload-evictions](overload-evictions.md) | Telling an overloaded shard from a slow peer. |
+| [edge-speed](edge-speed.md), [fast-import](fast-import.md) | The other interfaces. |
 | [peers](peers.md) | Raft, etcd and PostgreSQL on the same job. |
 
 ## Operating
@@ -143,7 +158,7 @@ request's path. [ARCHITECTURE.md](../ARCHITECTURE.md#glossary) defines today's w
 | lane | sequencer |
 | door; keeper; seat; lobby | router, or a listener at the edge; I/O thread; connection; handshake queue |
 | room; ration; turn; gathering | in-flight limit; quota; send window, or an iteration of a loop; response batching |
-| shortcut; courier; pilot; parcel | datagram transport; reliable channel; path monitor; payload |
+| shortcut; courier; pilot; parcel (of a datagram) | datagram transport; reliable channel; path monitor; payload |
 | head; news; repair (of a datagram) | heartbeat; urgent message; retransmission |
 | a copy holds an entry; a sealed datagram | the entry is durable; an encrypted datagram |
 | apply ahead, or on arrival; withheld | speculative execution; pending results |
