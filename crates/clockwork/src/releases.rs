@@ -21,7 +21,7 @@ pub enum Kind {
     Node,
     Router,
     Edge,
-    /// An archiver, a backup or a reader of the feed. Only those of an older release than the nodes are known.
+    /// An archiver, a backup, an edge or a reader of the feed that has called a node. Only those of an older release than the nodes are known.
     Reader,
 }
 

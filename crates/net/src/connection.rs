@@ -51,7 +51,7 @@ impl Connection {
         credentials: &Credentials,
     ) -> Result<Greeting, NetError> {
         let stream = TimedStream::connect(address, Instant::now() + terms.timeout)?;
-        Ok(Self::exchange_greetings(stream, Session::connect(credentials, server)?, terms)?.greeting())
+        Ok(Self::exchange_greetings(stream, Session::connect(credentials, server)?, terms, true)?.greeting())
     }
 
     /// What the other end said when the stream was made.
@@ -102,8 +102,17 @@ impl Connection {
 
     /// Exchanges greetings, and checks the other end's.
     pub(crate) fn greet(stream: TimedStream, session: Session, terms: Terms) -> Result<Self, NetError> {
-        let connection = Self::exchange_greetings(stream, session, terms)?;
+        let connection = Self::exchange_greetings(stream, session, terms, true)?;
         connection.greeting().check(terms.service).map(|()| connection)
+    }
+
+    /// Tells a caller that the service is not for its role, and returns its greeting.
+    pub(crate) fn turn_away(
+        stream: TimedStream,
+        session: Session,
+        terms: Terms,
+    ) -> Result<Greeting, NetError> {
+        Ok(Self::exchange_greetings(stream, session, terms, false)?.greeting())
     }
 
     /// It first ends the handshake, if a handshake queue has not.
@@ -111,13 +120,14 @@ impl Connection {
         mut stream: TimedStream,
         mut session: Session,
         terms: Terms,
+        is_welcome: bool,
     ) -> Result<Self, NetError> {
         if !session.shake_hands(&mut stream)? {
             return Err(NetError::TimedOut);
         }
         let mut arrived = Vec::new();
         session.receive(&[], |bytes| arrived.extend_from_slice(bytes))?;
-        let outgoing = greeting::encode(terms.service, true);
+        let outgoing = greeting::encode(terms.service, is_welcome);
         let mut connection = Self { stream, session, terms, arrived, outgoing, greeting: None };
         connection.write_outgoing()?;
         connection.greeting = Some(Greeting::read(|| connection.take_array())?);

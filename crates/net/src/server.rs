@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::{IpAddr, TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,11 +15,15 @@ use tls::{Credentials, Role, Session};
 
 use crate::guests::Guests;
 use crate::{
-    Connection, HandshakeQueue, HandshakeQueueLimits, NetError, Terms, TimedStream, descriptor_limit,
-    greeting, versions,
+    Connection, HandshakeQueue, HandshakeQueueLimits, NetError, Service, Terms, TimedStream,
+    descriptor_limit, greeting, versions,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An edge sends its greeting with the end of its handshake.
+const EDGE_GREETS_WITHIN: Duration = Duration::from_millis(500);
+/// Any more are turned away unheard.
+const MOST_WAITING_EDGES: usize = 16;
 
 /// A port that is ready to be served.
 pub struct Server {
@@ -66,8 +70,20 @@ impl Server {
     ) -> ! {
         let pools = [vec![ServicePool::new(self.terms, self.max_connections, handler)], self.others].concat();
         let (service, mut arrivals) = (self.terms.service, 0);
+        let edges = (service == Service::Transfer).then(|| hear_edges(self.terms));
         loop {
-            self.handshake_queue.round(|mut socket, mut session| {
+            self.handshake_queue.round(|socket, mut session| {
+                let mut socket = TcpStream::from(socket);
+                if let (Some(edges), Role::Gateway | Role::Issuer) =
+                    (&edges, session.peer().identity().role())
+                {
+                    match edges.try_send((socket, session)) {
+                        Ok(()) => return,
+                        Err(mpsc::TrySendError::Full(it) | mpsc::TrySendError::Disconnected(it)) => {
+                            (socket, session) = it
+                        }
+                    }
+                }
                 let caller = session.peer().identity();
                 let Some(pool) = pools.iter().find(|pool| pool.terms.service.is_for(caller.role())) else {
                     tracing::debug!("the {service} service is not for {caller}");
@@ -75,12 +91,30 @@ impl Server {
                     return;
                 };
                 arrivals += 1;
-                if let Err(error) = pool.welcome(arrivals, socket.into(), session) {
+                if let Err(error) = pool.welcome(arrivals, socket, session) {
                     tracing::warn!("the {} service could not take a connection: {error}", pool.terms.service);
                 }
             });
         }
     }
+}
+
+/// An edge greets only to learn the version in use, and stops if it does not speak that. So an older one is noted, to hold up
+/// the finalizing that would stop it.
+fn hear_edges(terms: Terms) -> mpsc::SyncSender<(TcpStream, Session)> {
+    let hear = move |(socket, session): (TcpStream, Session)| -> Result<(), NetError> {
+        let (name, host) =
+            (format!("an edge of {}", session.peer().identity().name()), socket.peer_addr()?.ip());
+        let stream = TimedStream::new(socket, Instant::now() + EDGE_GREETS_WITHIN)?;
+        versions::note_reader(&name, host, Connection::turn_away(stream, session, terms)?.speaks);
+        Ok(())
+    };
+    let (edges, waiting) = mpsc::sync_channel(MOST_WAITING_EDGES);
+    let hear_all = move || waiting.into_iter().for_each(|edge| _ = hear(edge));
+    if let Err(error) = thread::Builder::new().name("edges".into()).spawn(hear_all) {
+        tracing::warn!("cannot note which releases the edges run: {error}");
+    }
+    edges
 }
 
 /// Answers the calls on one stream, until either end hangs up. The number is that of its arrival among the guests.

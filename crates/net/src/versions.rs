@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use types::{Version, Versions, WrongRelease};
 
-/// A reader that runs calls much more often than this.
+/// A reader or an edge that runs calls at least twice in this time.
 pub const CALLER_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// One is enough to hold up an upgrade, and the others only help to find them all.
 const MOST_CALLERS: usize = 32;
@@ -19,7 +19,7 @@ const MOST_CALLERS: usize = 32;
 static IN_USE: AtomicU16 = AtomicU16::new(0);
 static OLDER_READERS: Mutex<BTreeMap<OlderReader, Instant>> = Mutex::new(BTreeMap::new());
 
-/// An archiver, a backup or a reader of the feed that runs an older release than this process.
+/// An archiver, a backup, an edge or a reader of the feed that runs an older release than this process.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OlderReader {
     /// The name in its certificate.

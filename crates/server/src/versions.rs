@@ -21,8 +21,8 @@ use crate::{NodeError, PEER_TERMS, threads};
 /// In a process's `data_dir`. It has the version in use as a decimal number, once an older program could misread the folder.
 const MARK: &str = "version";
 
-/// How often a router or an edge greets one node.
-const GREET_EVERY: Duration = Duration::from_secs(5);
+/// How often a router or an edge greets one node. The nodes must not forget an edge if one greeting fails.
+const GREET_EVERY: Duration = Duration::from_secs(2);
 /// How long that may take.
 const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
 /// So many are greeted at once by a program that starts, as some may be down.

@@ -48,15 +48,16 @@ impl Arbiter {
         let f = proposers.f();
         let calls = configurations.iter().map(|it| (Chain::Shard(it.shard), Call::rebuild(it, f, time)));
         let outcomes = proposers.found_all(calls.collect())?;
-        // Whatever some voter still has of the cluster's record is better than a new one.
+        // Whatever some voter still has of the cluster's record is better than a new one, unless a shard has a later version.
         _ = proposers.call(Chain::Cluster, Call::Read, CALL_TIMEOUT);
         let reports = proposers.report_each(proposers.cluster().grid.shard_ids());
         let stored: Vec<_> = reports.into_iter().filter_map(|it| it.ok()?.configuration).collect();
+        let newest = stored.iter().map(|it| it.version).max();
         let value = proposers
             .latest(Chain::Cluster)
+            .filter(|it| it.versions().map(|it| it.version_in_use) >= newest)
             .map_or_else(|| proposers.first_value(&stored), |it| it.value.clone());
-        proposers
-            .found_all(vec![(Chain::Cluster, Call::Rebuild { value, f, time, follows: |_, _| false })])?;
+        proposers.found_all(vec![(Chain::Cluster, Call::rebuild_cluster(value, f, time))])?;
         ensure_stored(configurations, outcomes)
     }
 }

@@ -153,18 +153,24 @@ impl Arbiter {
     }
 }
 
-/// Fails if the first voter to give a verdict would keep this program out of the cluster. It passes if none replies.
+/// Fails if the voters would keep this program out of the cluster. It passes if none replies.
 pub fn check_release(cluster: &Cluster, credentials: &Credentials) -> Result<(), WrongRelease> {
+    let check = |state| Admission::new(Versions::own()).check(state);
     let calls = cluster.voters.iter().map(|voter| {
         let mut link = link_to(voter, cluster.voter_identity(), credentials);
         move || match message::call(&mut link, &ToVoter::Status) {
-            Ok(FromVoter::Status(status)) => {
-                status.versions.map(|it| Admission::new(Versions::own()).check(it))
-            }
+            Ok(FromVoter::Status(status)) => status.versions.map(check),
             other => other.err()?.wrong_release().map(Err),
         }
     });
-    net::first_answer(calls, crate::CALL_TIMEOUT).unwrap_or(Ok(()))
+    match net::first_answer(calls, crate::CALL_TIMEOUT).unwrap_or(Ok(())) {
+        // These reasons pass, and the first voter to reply may not have heard that they have.
+        first @ Err(WrongRelease::BeingRaised { .. } | WrongRelease::TooNew { .. }) => {
+            let voters = super::connect(cluster, credentials.clone()).survey();
+            voters.iter().filter_map(|it| it.versions).max().map_or(first, check)
+        }
+        first => first,
+    }
 }
 
 fn link_to(voter: &VoterConfig, identity: Identity, credentials: &Credentials) -> Link<String> {

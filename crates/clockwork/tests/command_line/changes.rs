@@ -32,8 +32,11 @@ fn be_a_later_release(cluster: &Cluster, process: &Identity, address: &Address, 
     });
 }
 
-fn both_versions() -> String {
-    format!("the other end speaks only version {LATER}")
+/// The own version is named as the cluster's, once the program has learned that.
+fn names_both_versions(text: &str) -> bool {
+    let theirs = format!("the other end speaks only version {LATER}");
+    let own = format!("version {}", types::Version::CURRENT);
+    text.lines().any(|line| line.contains(&theirs) && line.contains(&own))
 }
 
 #[test]
@@ -45,13 +48,13 @@ fn nodes_and_tools_name_both_versions_when_a_node_is_of_another_release() {
     be_a_later_release(cluster, &identity, &node.transfer, net::Service::Transfer);
     be_a_later_release(cluster, &identity, &node.admin, net::Service::Admin);
 
-    eventually("a complaint", || harness.local().log(R0S0).contains(&both_versions()).then_some(()));
+    eventually("a complaint", || names_both_versions(&harness.local().log(R0S0)).then_some(()));
     assert_eq!(harness.balance(), 1000);
     let status = harness.run("status --json").exits(0).json();
     assert_eq!(states(&status), ["serving", "incompatible"]);
     assert_eq!(status["nodes"][0]["version"], env!("CARGO_PKG_VERSION"));
-    harness.run("status").says(&format!("protocol {LATER}")).says(&both_versions());
-    harness.run("restart").fails_with(&both_versions());
+    assert!(names_both_versions(&harness.run("status").says(&format!("protocol {LATER}")).stdout));
+    assert!(names_both_versions(&harness.run("restart").fails_with("speaks only").stderr));
 }
 
 #[test]
@@ -62,10 +65,10 @@ fn nodes_and_tools_name_both_versions_when_the_arbiter_is_of_another_release() {
     let identity = cluster.voter_identity();
     be_a_later_release(cluster, &identity, &cluster.voters[0].address, net::Service::Arbiter);
 
-    harness.run("status").says(&both_versions());
+    assert!(names_both_versions(&harness.run("status").stdout));
     assert_eq!(harness.run("status --json").json()["arbiter_state"], "incompatible");
     harness.restart(R1S0).unwrap();
-    eventually("a complaint", || harness.local().log(R1S0).contains(&both_versions()).then_some(()));
+    eventually("a complaint", || names_both_versions(&harness.local().log(R1S0)).then_some(()));
 }
 
 #[test]

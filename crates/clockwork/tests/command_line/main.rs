@@ -32,4 +32,5 @@ mod shipping;
 mod sites;
 mod spares;
 mod support;
+mod upgrades;
 mod voters;

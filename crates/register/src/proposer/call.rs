@@ -71,6 +71,15 @@ impl Call {
         Self::Rebuild { value: value_of(newest), f, time, follows }
     }
 
+    /// The rebuilding of the cluster's chain. One that has a quorum is replaced only if its version in use is earlier.
+    pub fn rebuild_cluster(value: Bytes, f: u8, time: UnixTime) -> Self {
+        let follows: Follows = |next, current| {
+            let [next, current] = [next, current].map(|it| Some(versions_in(it)?.version_in_use));
+            next > current
+        };
+        Self::Rebuild { value, f, time, follows }
+    }
+
     /// What it wants in place of `current`, but for the rank.
     pub(super) fn change(&self, current: &Record) -> Option<Record> {
         let mut next = current.clone();

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use arbiter::{Arbiter, ClusterRecord};
+use arbiter::{Arbiter, ClusterRecord, VoterStatus};
 use config::Cluster;
 use net::versions::CALLER_REMEMBERED_FOR;
 use serde_json::json;
@@ -97,7 +97,11 @@ impl Upgrade<'_> {
         } else {
             "process that is up"
         };
-        let next = if state.version_in_use < self.target {
+        let next = if let Some(to) = state.raising_to {
+            format!(
+                "The version is being raised to {to}, so no process can go back until `clockwork upgrade --cancel`."
+            )
+        } else if state.version_in_use < self.target {
             format!("`clockwork upgrade --finalize` raises the version to {}.", self.target)
         } else {
             "There is nothing to finalize.".into()
@@ -132,6 +136,12 @@ impl Upgrade<'_> {
                     obstacles.join("\n  ")
                 );
             }
+            // Whoever has cancelled was told that any process can go back.
+            let VersionState { version_in_use, raising_to, .. } = record.versions;
+            ensure!(
+                version_in_use == target || raising_to.is_some(),
+                "the cluster stays at version {version_in_use}, as another command has cancelled the finalizing"
+            );
         }
         self.wait_until_taken_up(record.versions).with_context(|| {
             format!("the cluster uses version {target}, and the rest of it will take that up by itself when it can")
@@ -157,6 +167,12 @@ impl Upgrade<'_> {
             version_in_use < self.target,
             "the cluster uses version {version_in_use} already, and that cannot be taken back"
         );
+        // A voter that has yet to hear would keep an older program out.
+        self.args.timeout.until(|| {
+            let is_behind = |it: &VoterStatus| it.versions.is_some_and(|it| it < record.versions);
+            let Some(behind) = self.arbiter.survey().into_iter().find(is_behind) else { return Ok(()) };
+            bail!("{} has yet to learn that the finalizing is cancelled", config::voter_name(behind.number))
+        })?;
         self.args
             .output_mode
             .say(format!("The cluster stays at version {version_in_use}. Any process can go back."));

@@ -57,7 +57,6 @@ scenarios! {
         harness.install("r1s0", Old);
         harness.expect_refusal_to_start("r1s0", BEING_RAISED)?;
         harness.operate(&["upgrade", "--cancel"])?;
-        wait_for_every_voter(harness)?;
         come_back(harness)?;
         // Or it has done so just before.
         begin_raising(harness)?;

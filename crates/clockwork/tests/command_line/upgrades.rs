@@ -1,0 +1,123 @@
+//! Finalizing and cancelling, on clusters whose processes all run the trial release. The fault scenarios do the rolling itself.
+
+use std::fs;
+use std::net::TcpListener;
+
+use config::{Draft, Override};
+use harness::Layout;
+use harness::rig::Harness;
+use rustix::process::Signal;
+
+use crate::support::{Background, CommandLine, PAIR, Ran, clockwork_with, eventually};
+
+const TRIAL: (&str, &str) = ("CLOCKWORK_TRIAL_RELEASE", "1");
+
+struct Upgraded {
+    voters: Vec<Background>,
+    nodes: Vec<Background>,
+    /// It runs nothing.
+    harness: Harness,
+}
+
+impl Upgraded {
+    fn new() -> Self {
+        let layout = Layout::small(PAIR).with_voters(3).set("crash_after", 700).set("hung_after", 10_000);
+        let mut cluster = Self { voters: Vec::new(), nodes: Vec::new(), harness: Harness::laid_out(&layout) };
+        cluster.start_voters();
+        cluster.nodes = (0..2).map(|it| cluster.start(&format!("node --name r{it}s0"))).collect();
+        cluster.run("wait --seconds 90").exits(0);
+        cluster
+    }
+
+    fn start_voters(&mut self) {
+        self.voters = (0..3).map(|it| self.start(&format!("arbiter --name arbiter{it}"))).collect();
+        self.voters.iter_mut().for_each(|it| _ = it.wait_for("listens on"));
+    }
+
+    fn start(&self, line: &str) -> Background {
+        Background::start_with_variable(self.harness.path(), line, TRIAL)
+    }
+
+    fn run(&self, line: &str) -> Ran {
+        clockwork_with(self.harness.path(), line, &[TRIAL])
+    }
+
+    /// A busy machine may keep a voter from replying in time.
+    fn succeeds(&self, line: &str) -> Ran {
+        eventually(line, || Some(self.run(line)).filter(|it| it.code == Some(0)))
+    }
+
+    /// A `--finalize` that is paused between its two swaps. Each of its surveys waits for an edge that this test plays.
+    fn finalize_halfway(&self) -> Background {
+        let edge = TcpListener::bind("127.0.0.1:0").unwrap();
+        edge.set_nonblocking(true).unwrap();
+        let listed = [Override::new("edges.slow.metrics", edge.local_addr().unwrap())];
+        let draft = Draft::read(&self.harness.path().join("cluster.toml")).unwrap().with(&listed);
+        draft.write(&self.harness.path().join("slow.toml")).unwrap();
+        let start = || self.start("upgrade --finalize --cluster slow.toml");
+        let mut finalizing = start();
+        eventually("the first swap", || {
+            // A pause in its first survey may make it take a process for down.
+            if finalizing.output().contains("error: ") {
+                finalizing = start();
+            }
+            let _asked = edge.accept().ok()?;
+            finalizing.signal(Signal::STOP);
+            if self.succeeds("upgrade --check --json").json()["raising_to"].is_null() {
+                finalizing.signal(Signal::CONT);
+                return None;
+            }
+            Some(())
+        });
+        finalizing
+    }
+}
+
+#[test]
+fn a_cancel_makes_a_finalizing_that_still_runs_fail() {
+    let cluster = Upgraded::new();
+    let mut finalizing = cluster.finalize_halfway();
+    cluster.succeeds("upgrade --cancel").says("Any process can go back");
+    finalizing.signal(Signal::CONT);
+    finalizing.wait_for("error: ");
+    cluster.succeeds("upgrade --check").says("--finalize` raises the version");
+}
+
+#[test]
+fn the_old_release_starts_as_soon_as_a_cancel_has_said_that_it_can() {
+    let mut cluster = Upgraded::new();
+    drop(cluster.finalize_halfway());
+    let check = cluster.succeeds("upgrade --check");
+    cluster.voters.pop();
+    cluster.succeeds("upgrade --cancel");
+    Background::start(cluster.harness.path(), "arbiter --name arbiter2").wait_for("listens on");
+    check.says("is being raised");
+}
+
+#[test]
+fn an_old_edge_that_the_cluster_file_does_not_list_holds_up_the_finalizing() {
+    let cluster = Upgraded::new();
+    let mut edge = Background::start(cluster.harness.path(), "edge --http 127.0.0.1:0");
+    edge.wait_for("Serving");
+    eventually("the edge", || {
+        cluster.run("upgrade --check --seconds 1").stderr.contains("an edge of issuer").then_some(())
+    });
+    cluster.run("upgrade --finalize --seconds 1").exits(1);
+    drop(edge);
+    cluster.succeeds("upgrade --finalize");
+}
+
+#[test]
+fn a_rebuild_from_a_voter_that_missed_the_finalizing_keeps_the_version() {
+    let mut cluster = Upgraded::new();
+    let voters = cluster.harness.cluster().voters.clone();
+    let logs =
+        ["log-0", "log-1"].map(|it| voters[2].data_dir.join(it)).map(|it| (fs::read(&it).unwrap(), it));
+    let version = cluster.succeeds("upgrade --finalize --json").json()["version_in_use"].clone();
+    cluster.voters.clear();
+    voters[..2].iter().for_each(|it| fs::remove_dir_all(&it.data_dir).unwrap());
+    logs.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    cluster.start_voters();
+    cluster.succeeds("recover rebuild-configuration");
+    assert_eq!(cluster.succeeds("upgrade --check --json").json()["version_in_use"], version);
+}
