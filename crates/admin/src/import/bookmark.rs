@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{Cursor, ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use types::{ClusterId, Digest, RequestId};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bulk::{Branches, Line};
 
@@ -88,14 +88,29 @@ impl Bookmark {
         }
     }
 
-    /// The ID with which the latest batch opens the account of `line`.
+    /// The ID with which the latest batch opens the account of `line`. A stored bookmark relies on how it is made.
     pub fn id_of(&self, line: Line) -> RequestId {
-        RequestId::new(self.sent_millis, xxh3_128_with_seed(self.rows.as_bytes(), line.0))
+        let mut name = Cursor::new([0; 64]);
+        write!(name, "import {} {}", self.rows, line.0).expect("a digest and a number are short");
+        RequestId::new(self.sent_millis, xxh3_128(&name.get_ref()[..name.position() as usize]))
     }
 
     /// Replaces the file whole, so that a crash leaves the old bookmark or the new.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         durable::replace(path, &serde_json::to_vec(self)?, 0o600)
             .with_context(|| format!("cannot write {}; choose another --bookmark", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bookmark_of_the_last_release_gives_the_ids_that_its_import_sent() {
+        let stored = r#"{"cluster": "1", "rows": "827e4daa4a063820", "reached": 17, "conflicts": [],
+            "unsure": [17], "sent_millis": 5, "branches": {}}"#;
+        let bookmark: Bookmark = serde_json::from_str(stored).unwrap();
+        assert_eq!(bookmark.id_of(Line(17)), RequestId::new(5, xxh3_128(b"import 827e4daa4a063820 17")));
     }
 }
