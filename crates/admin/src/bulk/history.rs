@@ -52,9 +52,11 @@ impl History {
     ) -> anyhow::Result<()> {
         let probes: BTreeMap<_, _> =
             answers.iter().map(|&(account, position)| (position.shard(), account)).collect();
+        let sent_millis = sender.client().new_id().millis();
         let reads =
             sender.settle(probes.values(), |_| 0, |client, _, &it| client.send(Lineage::request(it)))?;
         for (shard, read) in probes.into_keys().zip(reads) {
+            sender.set_clock(sent_millis, read.decision.position.slot);
             self.compare(shard, &Lineage::decode(&read.decision.payload)?, answers, branches)?;
         }
         Ok(())

@@ -4,6 +4,7 @@ mod columns;
 mod history;
 mod lanes;
 mod late;
+mod ledger_clock;
 mod observer;
 mod read_ahead;
 mod records;

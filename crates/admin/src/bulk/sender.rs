@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use client::{Client, Decision, Outcome, Pending, Reply, RequestId};
-use types::IdRoom;
+use types::{IdRoom, Settings, Slot};
+
+use super::ledger_clock::LedgerClock;
 
 /// Replies that are this late delay new requests, so a cluster that slows down is not pressed further.
 const LONGEST_LEAD: Duration = Duration::from_millis(20);
@@ -56,9 +58,10 @@ pub struct Sender {
     client: Client,
     between_requests: Duration,
     next_due: Arc<Mutex<Instant>>,
-    /// How far its IDs are dated back, and how long a ledger must then keep them.
+    /// How far its IDs are dated back.
     age_of_ids: Duration,
-    life_of_ids: Duration,
+    retry_window: Duration,
+    clock: LedgerClock,
     most_in_flight: usize,
     /// A ledger whose memory for IDs is full takes more only once it may forget some.
     time_to_make_room: Duration,
@@ -68,16 +71,16 @@ impl Sender {
     /// How long a tool goes on without an answer.
     pub const TIMEOUT: Duration = Duration::from_secs(60);
 
-    /// Sends at most `rate` requests a second to a ledger with this `retry_window`.
-    pub fn new(client: Client, rate: NonZero<u32>, retry_window: Duration) -> Self {
-        let between_requests = Duration::from_secs(1) / rate.get();
-        let life_of_ids = (retry_window / 32).max(SHORTEST_LIFE_OF_IDS).min(retry_window / 8);
+    /// Sends at most `rate` requests a second to a ledger with these `settings`.
+    pub fn new(client: Client, rate: NonZero<u32>, settings: &Settings) -> Self {
+        let (between_requests, retry_window) = (Duration::from_secs(1) / rate.get(), settings.retry_window());
         Self {
             client,
             between_requests,
             next_due: Arc::new(Mutex::new(Instant::now())),
-            age_of_ids: retry_window - life_of_ids,
-            life_of_ids,
+            age_of_ids: retry_window * 7 / 8,
+            retry_window,
+            clock: LedgerClock::new(settings.slot()),
             most_in_flight: MOST_IN_FLIGHT,
             time_to_make_room: Self::TIMEOUT + 2 * retry_window,
         }
@@ -93,15 +96,23 @@ impl Sender {
         Self { most_in_flight: self.most_in_flight / count, ..self.clone() }
     }
 
-    /// Slows it down, if need be, so that its IDs take no more than these `bytes` of `id_memory`.
+    /// Shortens the life of its IDs and then slows it down, as far as need be, so that they take no more than these `bytes` of `id_memory`.
     pub(crate) fn keep_ids_within(&mut self, bytes: u64) {
         let ids = (bytes / IdRoom::BYTES_FOR_AN_ID).max(1);
-        self.between_requests = self.between_requests.max(self.life_of_ids.div_f64(ids as f64));
+        let life = self.between_requests.mul_f64(ids as f64).max(self.retry_window / 32);
+        let life = life.max(SHORTEST_LIFE_OF_IDS).min(self.retry_window - self.age_of_ids);
+        self.age_of_ids = self.retry_window - life;
+        self.between_requests = self.between_requests.max(life.div_f64(ids as f64));
+    }
+
+    /// Learns the ledger's time from the `slot` of a read, which was sent after this machine's clock said `sent_millis`.
+    pub(super) fn set_clock(&mut self, sent_millis: u64, slot: Slot) {
+        self.clock.set(sent_millis, slot);
     }
 
     /// The time for an ID that need not be remembered for long. See [`Self::settle`].
     pub(crate) fn dated_back_millis(&self) -> u64 {
-        dated_back(self.client.new_id(), self.age_of_ids).millis()
+        self.clock.dated_back(self.client.new_id(), self.age_of_ids).millis()
     }
 
     /// Settles the request that `send` makes for each row. Every attempt has an ID of its own, so the request must
@@ -115,8 +126,8 @@ impl Sender {
         profile_bytes: impl Fn(&T) -> usize,
         send: impl Fn(&Client, RequestId, &T) -> Pending,
     ) -> anyhow::Result<Vec<Settled>> {
-        let (client, age) = (self.client.clone(), self.age_of_ids);
-        self.settle_from(rows, |_| dated_back(client.new_id(), age), profile_bytes, send)
+        let (client, clock, age) = (self.client.clone(), self.clock, self.age_of_ids);
+        self.settle_from(rows, |_| clock.dated_back(client.new_id(), age), profile_bytes, send)
     }
 
     /// The same, with each row's `first_id` for its first attempt.
@@ -238,10 +249,6 @@ impl Sender {
         }
         due.max(now)
     }
-}
-
-fn dated_back(id: RequestId, age: Duration) -> RequestId {
-    RequestId::new(id.millis().saturating_sub(age.as_millis() as u64), id.0)
 }
 
 fn check_for_hope(outcome: Outcome, waited: Duration, patience: Duration) -> anyhow::Result<()> {

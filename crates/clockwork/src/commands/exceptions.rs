@@ -45,7 +45,7 @@ impl Books {
     }
 
     pub fn sender(cluster: &Cluster, rate: NonZero<u32>) -> anyhow::Result<Sender> {
-        Ok(Sender::new(connect_for_a_file(cluster)?, rate, cluster.settings.retry_window()))
+        Ok(Sender::new(connect_for_a_file(cluster)?, rate, &cluster.settings))
     }
 }
 

@@ -50,7 +50,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
     let client = connect_for_a_file(&cluster)?;
-    let sender = Sender::new(client, args.rate, cluster.settings.retry_window());
+    let sender = Sender::new(client, args.rate, &cluster.settings);
     let bookmark = args.bookmark.clone().unwrap_or_else(|| args.file.with_added_extension("bookmark"));
     let lanes = Lanes::connect(|| endpoints_for_a_file(&cluster))?;
     let import = Import::check(&args.file, &bookmark, cluster.id, sender, lanes, Progress::new(&args.file))?;

@@ -36,7 +36,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
     let key = args.key.load(&cluster)?;
     let client = connect_for_a_file(&cluster)?;
-    let sender = Sender::new(client, args.rate, cluster.settings.retry_window());
+    let sender = Sender::new(client, args.rate, &cluster.settings);
     let tally @ Tally { rows, linked, done_before, errors } =
         link_cards(&args.file, &key, sender, Progress::new(&args.file))?;
     if args.json {
