@@ -202,11 +202,13 @@ fn log_bytes(file: &File) -> Result<u64, Mistake> {
     }
 }
 
-/// `suspect_after` and `crash_after`. A host pauses for no less time because slots are short, so the defaults grow then.
+/// `suspect_after` and `crash_after`. A host pauses for no less time because slots are short, so the defaults grow then,
+/// as far as `hung_after` lets them.
 fn missed_frames(file: &File) -> Result<(u32, u32), Mistake> {
     let (usual, loss_bound) = (Tuning::default(), file.testing.loss_bound);
     let in_slots = |millis: u32| (millis * 1_000).div_ceil(file.slot_micros.clamp(1, 1_000));
-    let crash_after = file.crash_after.unwrap_or(in_slots(usual.crash_after));
+    let grown = in_slots(usual.crash_after).min(file.hung_after).max(usual.crash_after);
+    let crash_after = file.crash_after.unwrap_or(grown);
     require!(
         crash_after > loss_bound,
         "crash_after is {crash_after}, so ordinary losses would evict a node; \

@@ -62,6 +62,7 @@ fn a_file_that_sets_only_crash_after_waits_out_every_shorter_pause() {
     };
     assert_eq!(counts(&["slot_micros=1000"]), (8, 50));
     assert_eq!(counts(&["slot_micros=500"]), (16, 100));
+    assert_eq!(counts(&["slot_micros=100", "hung_after=400"]), (80, 400));
     assert_eq!(counts(&["crash_after=200"]), (200, 200));
     assert_eq!(counts(&["crash_after=200", "suspect_after=20"]), (20, 200));
 }
