@@ -20,6 +20,8 @@ pub struct ShardLayout {
     pub shard: ShardId,
     /// Those that sync every answer.
     pub members: NodeSet,
+    /// Those whose disks count as copies of its accounts, whether they run or not. A witness has only the log.
+    pub holders: NodeSet,
     /// Those that have its accounts and run, be they members or not.
     pub replicas: NodeSet,
     /// Those that could stand in.
@@ -142,12 +144,12 @@ impl Cluster {
 
     /// The sites that a shard with this `layout` cannot do without.
     pub fn risks_to_shard(&self, layout: ShardLayout) -> Vec<SiteRisk> {
-        let ShardLayout { shard, members, replicas, standbys } = layout;
+        let ShardLayout { shard, members, holders, replicas, standbys } = layout;
         let wanted = usize::from(self.settings.min_copies);
         self.risks(|site| {
             let left = (members | replicas | standbys).filter(|it| self.node(it).zone != site);
             let places = || left.iter().map(|it| self.place_of(it));
-            if (members & left).is_empty() {
+            if (members & left).is_empty() || (holders - self.processes_in(site)).is_empty() {
                 Some(Harm::LosesAnswers(shard))
             } else if (replicas & left).is_empty() || Place::copies(places(), wanted, false) < wanted {
                 Some(Harm::TooFewCopies(shard))
@@ -176,11 +178,16 @@ impl Cluster {
         let grid = self.grid;
         let mut risks = self.risks_to_all(grid.router_ids(), |_| true);
         for shard in grid.shard_ids() {
-            let (replicas, standbys) = (grid.replicas_of(shard), grid.spares_of(shard));
-            risks.extend(self.risks_to_shard(ShardLayout { shard, members: replicas, replicas, standbys }));
+            risks.extend(self.risks_with_replicas(shard, grid.replicas_of(shard)));
         }
         risks.sort();
         risks
+    }
+
+    /// The sites that `shard` cannot do without, while these are its `replicas` and every process runs.
+    pub fn risks_with_replicas(&self, shard: ShardId, replicas: NodeSet) -> Vec<SiteRisk> {
+        let standbys = self.grid.replicas_of(shard) | self.grid.spares_of(shard);
+        self.risks_to_shard(ShardLayout { shard, members: replicas, holders: replicas, replicas, standbys })
     }
 
     fn risks(&self, harm: impl Fn(&str) -> Option<Harm>) -> Vec<SiteRisk> {

@@ -1,5 +1,7 @@
 //! Layouts with sites, and processes that reach only a part of a cluster.
 
+use std::time::Duration;
+
 use config::{Cluster, Draft, Override};
 use harness::Layout;
 use harness::rig::Harness;
@@ -47,6 +49,48 @@ fn a_later_change_is_refused_in_the_same_way() {
     let near = seen_from("west").unwrap().follow_gateways()().near;
     assert_eq!(near, NodeSet::only(NodeId(1)).with(NodeId::router(1)));
     assert!(seen_from("south").unwrap_err().to_string().contains("has east, north, west"));
+}
+
+fn in_three_sites(replicas: u8) -> Layout {
+    let grid = Grid { spares: u16::from(replicas) - 1, ..Grid::new(replicas, 1) };
+    Layout::small(grid).with_sites(Some(Duration::ZERO)).set("spares.spare0.witness_only", true)
+}
+
+fn wait_until_all_accounts_are_in_site0(harness: &Harness) {
+    eventually("status to say that site0 has the only copy", || {
+        (harness.run("status --json").json()["sites"][0]["loss_loses_answers"] == true).then_some(())
+    });
+}
+
+#[test]
+fn a_site_with_the_only_copy_of_the_accounts_is_said_to_lose_answers() {
+    let mut harness = Harness::started(&in_three_sites(2));
+    harness.wait_until_all_serve().unwrap();
+    harness.wipe("r1s0").unwrap();
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    assert_eq!(harness.run("status --json").json()["sites"][0]["loss_loses_answers"], false);
+    harness.run("recover give-up r1s0 --risk-acknowledged-answers").exits(0);
+    wait_until_all_accounts_are_in_site0(&harness);
+}
+
+#[test]
+fn the_last_replica_outside_a_site_is_not_removed_after_a_replacement() {
+    let mut harness = Harness::started(&in_three_sites(3).set("replace_after_millis", 2_000));
+    harness.wait_until_all_serve().unwrap();
+    harness.kill("r1s0");
+    let replicas = harness.named(&["r0s0", "spare1", "r2s0"]);
+    harness.wait_for_lineup(0, "site0 has two replicas", |_, it| it.replicas() == replicas).unwrap();
+    harness.start("r1s0").unwrap();
+    harness.run("wait").exits(0);
+    harness.run("replica remove").fails_with("losing site site0 would lose answers of shard 0");
+
+    // An editor knows nothing of the replacement. No spare outside that site has the room to mend it.
+    harness.kill("r1s0");
+    let (file, frame_bytes) = (harness.local().file().to_owned(), harness.cluster().settings.frame_bytes);
+    let keys = [("replicas", 2), ("min_copies", 2), ("frame_bytes", frame_bytes)];
+    let draft = Draft::read(&file).unwrap().with(&keys.map(|(key, value)| Override::new(key, value)));
+    draft.without_node("r2s0").write(&file).unwrap();
+    wait_until_all_accounts_are_in_site0(&harness);
 }
 
 #[test]

@@ -28,13 +28,15 @@ pub struct Lineup {
 impl Lineup {
     /// The sites that a shard cannot do without just now, by the `status` of a replica that is a member.
     pub fn site_risks(cluster: &Cluster, status: &Status) -> Vec<SiteRisk> {
-        let &Status { shard, members, roster, recruits, hears, standbys, .. } = status;
+        let &Status { shard, members, witnesses, retired, roster, recruits, hears, standbys, .. } = status;
         let known = cluster.grid.with_disks();
-        let [members, replicas, standbys] =
-            [members, (roster - recruits) & hears, standbys].map(|it| it & known);
+        let placed = roster - recruits;
+        let [members, holders, replicas, standbys] =
+            [members, (members - witnesses) | (placed & retired), placed & hears, standbys]
+                .map(|it| it & known);
         let applies = cluster.tuning.min_sites.is_some() && status.state == protocol::State::Serving;
         if applies {
-            cluster.risks_to_shard(ShardLayout { shard, members, replicas, standbys })
+            cluster.risks_to_shard(ShardLayout { shard, members, holders, replicas, standbys })
         } else {
             Vec::new()
         }

@@ -341,7 +341,8 @@ fn remove_by_file(
 }
 
 /// A witness cannot stand in for a replica that leaves for good, as it has the log only from now on. So the replicas that stay
-/// must be members, or the removed disk would be a copy that nothing replaces.
+/// must be members, or the removed disk would be a copy that nothing replaces. They must be in two sites too, which the file does
+/// not show once a spare has replaced one.
 fn expect_enough_replicas(cluster: &Cluster, removed: NodeSet) -> anyhow::Result<()> {
     for configuration in read_configurations(cluster, removed)? {
         let lineup = Lineup::recorded(&configuration, cluster.grid);
@@ -352,6 +353,15 @@ fn expect_enough_replicas(cluster: &Cluster, removed: NodeSet) -> anyhow::Result
             configuration.shard.0,
             names(cluster, lineup.roster - lineup.replicas() - removed)
         );
+        let staying = (lineup.replicas() - removed) & cluster.grid.with_disks();
+        let risks = cluster.risks_with_replicas(configuration.shard, staying);
+        if let Some(risk) = risks.iter().find(|it| it.harm.loses_answers() && !cluster.sites().is_empty()) {
+            bail!(
+                "nothing was removed, as with only {} {risk}; first give the place of one of them to another site, with \
+                 `clockwork drain NAME --hand-over`",
+                names(cluster, staying)
+            );
+        }
     }
     Ok(())
 }

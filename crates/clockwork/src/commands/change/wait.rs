@@ -44,7 +44,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     args.timeout.until(|| {
         expect_whole(&cluster)?;
         voters::expect_all_serve(&cluster)?;
-        expect_payments_taken(&cluster)
+        expect_nothing_to_cure(&cluster)
     })?;
     let routers = if cluster.grid.routers == 0 { "" } else { " and every router" };
     args.output_mode.say(format!("All {} nodes{routers} serve.", cluster.grid.size()));
@@ -86,11 +86,18 @@ impl Timeout {
     }
 }
 
-/// This is no part of being whole, since a restart with more `feed_bytes` is one of the cures.
-fn expect_payments_taken(cluster: &Cluster) -> anyhow::Result<()> {
+/// These are no part of being whole, since a restart with another cluster file is one of the cures.
+fn expect_nothing_to_cure(cluster: &Cluster) -> anyhow::Result<()> {
     for (node, report) in survey(cluster.grid.with_disks(), |node| admin::process_status(cluster, node)) {
+        let Some(status) = report?.status else { continue };
+        // An operator lets go of old disks once the wait has ended.
+        if cluster.tuning.spans_sites()
+            && let Some(risk) = Lineup::site_risks(cluster, &status).iter().find(|it| it.harm.loses_answers())
+        {
+            anyhow::bail!("{risk}; see ClockworkSiteVital in docs/runbook.md");
+        }
         ensure!(
-            report?.status.is_none_or(|status| !status.refuses_payments()),
+            !status.refuses_payments(),
             "{} refuses payments until the archive catches up; see ClockworkFeedUnarchived in docs/runbook.md",
             cluster.grid.name(node)
         );
