@@ -185,6 +185,11 @@ impl Checkpoints {
         let is_urgent = self.is_wanted || self.is_hurried;
         self.is_put_off = !ledger.can_begin_snapshot() || (self.is_suspended && !is_urgent);
         if matches!(self.stage, Stage::Idle) && !self.is_put_off {
+            self.is_repairing = std::mem::take(&mut self.is_wanted);
+            if self.is_repairing {
+                // Damage to the log may lie under any number of pages, and the scrub would find them only one at a time.
+                self.rewrite(ledger, &self.resting.all());
+            }
             ledger.begin_snapshot(cx.config.tuning.part_bytes as usize);
             let replay_from = self.next_replay_from(ledger, log);
             self.stage = Stage::Writing(Draft {
@@ -194,7 +199,6 @@ impl Checkpoints {
                 in_flight: 0,
                 image: None,
             });
-            self.is_repairing = std::mem::take(&mut self.is_wanted);
             // It waits for a tick, which clears up behind the last one even if they follow without a gap.
             self.steps_left = 0;
         }
@@ -404,6 +408,9 @@ impl Checkpoints {
         self.published = checkpoint;
         // Equal parts share a file, so one that was replaced may still be listed.
         self.published.parts.iter().for_each(|id| _ = self.garbage.remove(id));
+        if self.is_repairing {
+            self.resting.forget(&self.published.parts.iter().copied().collect());
+        }
         self.replay_from = replay_from;
         (self.written_bytes, self.garbage_bytes) = (written, self.garbage.iter().map(|id| id.bytes()).sum());
         let CheckpointStatus { slot, digest, bytes } = self.status();
@@ -420,12 +427,17 @@ impl Checkpoints {
 
     /// A part could not be read. That does not matter if it has been replaced since.
     pub fn handle_corrupt_part(&mut self, cx: &mut Context, ledger: &mut Ledger, id: PartId) {
-        let parts = self.published.image.parts.iter().zip(&self.published.parts);
-        let keys: Vec<PartKey> = parts.filter(|(_, file)| **file == id).map(|(key, _)| *key).collect();
-        if !keys.is_empty() {
-            keys.into_iter().for_each(|key| ledger.rewrite_part(key));
+        if self.rewrite(ledger, &BTreeSet::from([id])) {
             self.handle_corruption(cx, format!("part {id}"));
         }
+    }
+
+    /// Has the next checkpoint replace these `files`. Returns whether the published one has any of them.
+    fn rewrite(&self, ledger: &mut Ledger, files: &BTreeSet<PartId>) -> bool {
+        let parts = self.published.image.parts.iter().zip(&self.published.parts);
+        let keys: Vec<PartKey> = parts.filter(|(_, id)| files.contains(id)).map(|(key, _)| *key).collect();
+        keys.iter().for_each(|&key| ledger.rewrite_part(key));
+        !keys.is_empty()
     }
 
     pub fn handle_corruption(&mut self, cx: &mut Context, what: String) {

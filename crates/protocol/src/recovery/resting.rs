@@ -50,6 +50,10 @@ impl RestingParts {
         self.waiting.insert((from, id));
     }
 
+    pub fn all(&self) -> BTreeSet<PartId> {
+        self.waiting.iter().map(|(_, id)| *id).chain(self.being_made_whole()).collect()
+    }
+
     /// From where they need the log.
     pub fn oldest(&self) -> Option<LogPosition> {
         self.being_made_whole.values().copied().chain(self.waiting.first().map(|(from, _)| *from)).min()
@@ -82,8 +86,8 @@ impl RestingParts {
         self.being_made_whole.remove(&id);
     }
 
-    /// Nothing will read these files again.
-    pub fn forget(&mut self, removed: &BTreeSet<PartId>) {
-        self.waiting.retain(|(_, id)| !removed.contains(id));
+    /// These files are durably whole, or nothing will read them again.
+    pub fn forget(&mut self, files: &BTreeSet<PartId>) {
+        self.waiting.retain(|(_, id)| !files.contains(id));
     }
 }

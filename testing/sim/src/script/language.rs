@@ -230,7 +230,12 @@ pub enum DiskEvent {
     /// Removes their logs' files.
     DeleteLog { nodes: Vec<String> },
     /// Flips every bit of their logs' files.
-    CorruptLog { nodes: Vec<String> },
+    CorruptLog {
+        nodes: Vec<String>,
+        /// Only so much at the start of each.
+        #[arg(long)]
+        first: Option<ByteSize>,
+    },
     /// Flips a bit in one part of their checkpoints.
     CorruptPart { nodes: Vec<String> },
     /// Zeroes one sector of the last entries in their logs.

@@ -298,7 +298,7 @@ impl<'a> Player<'a> {
             }
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
             DeleteLog { nodes }
-            | CorruptLog { nodes }
+            | CorruptLog { nodes, .. }
             | CorruptPart { nodes }
             | ZeroLastEntries { nodes }
             | TakeBackLastEntries { nodes }
@@ -344,8 +344,9 @@ impl<'a> Player<'a> {
                 }
                 DeleteFeed { .. } => while world.disk_to_damage(node)[folder].remove_file(FileKind::Feed) {},
                 CorruptPart { .. } => assert!(world.disk_to_damage(node)[folder].flip_bit(FileKind::Part)),
-                CorruptLog { .. } => {
-                    world.disk_to_damage(node)[folder].corrupt("log", 0..log_bytes, |byte| !byte)
+                CorruptLog { first, .. } => {
+                    let bytes = first.map_or(log_bytes, |size| size.0 as usize);
+                    world.disk_to_damage(node)[folder].corrupt("log", 0..bytes, |byte| !byte)
                 }
             }
         }
