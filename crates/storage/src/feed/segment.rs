@@ -139,11 +139,12 @@ pub(super) fn headers(mut blocks: Bytes) -> impl Iterator<Item = BlockHeader> {
 /// Each unbroken run of sound blocks in `contents`, of the entries `after` one slot and `through` another, as a closed
 /// segment with its bytes.
 ///
-/// A corrupt block may lie about its length, so the next sound one is sought byte by byte.
-pub(super) fn sound_runs(contents: &Bytes, after: Slot, through: Slot) -> Vec<(Segment, Bytes)> {
-    let is_wanted = |(before, slot): (Slot, Slot)| after <= before && before < slot && slot <= through;
+/// A corrupt block may lie about its length, so the next sound one is sought byte by byte. Runs only go forward: an older
+/// block behind one is left from the file's earlier use.
+pub(super) fn sound_runs(contents: &Bytes, mut after: Slot, through: Slot) -> Vec<(Segment, Bytes)> {
     let (mut runs, mut offset) = (Vec::new(), 0);
     while offset < contents.len() {
+        let is_wanted = |(before, slot): (Slot, Slot)| after <= before && before < slot && slot <= through;
         let Some((before, _)) = Block::claimed_slots(&contents[offset..]).filter(|&slots| is_wanted(slots))
         else {
             offset += 1;
@@ -155,6 +156,7 @@ pub(super) fn sound_runs(contents: &Bytes, after: Slot, through: Slot) -> Vec<(S
             let (filled, bytes) = (end.offset, end.offset);
             let segment = Segment { after: before, through: end.slot, is_open: false, filled, bytes };
             runs.push((segment, contents.slice(offset..offset + bytes as usize)));
+            after = end.slot;
         }
         offset += (end.offset as usize).max(1);
     }

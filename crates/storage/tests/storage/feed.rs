@@ -8,13 +8,17 @@ use storage::{Allowance, Checkpoint, Disk, Done, FeedRepair, Job, MemoryDisk, St
 use types::feed::{Block, Call, Frontier, Reach, Reply};
 use types::{Slot, Tuning};
 
-use crate::rig::{IDENTITY, Rig, configuration, intact, recovery, settings};
+use crate::rig::{IDENTITY, PAGE, Rig, configuration, intact, recovery, settings};
 
 /// A file is a sixteenth of it, and holds about a dozen small blocks.
 const FEED_BYTES: u64 = 19 << 10;
 
 pub fn open(disk: &MemoryDisk) -> Store<MemoryDisk> {
-    let tuning = Tuning { log_bytes: 1 << 20, feed_bytes: FEED_BYTES, ..Tuning::default() };
+    open_with(disk, FEED_BYTES)
+}
+
+fn open_with(disk: &MemoryDisk, feed_bytes: u64) -> Store<MemoryDisk> {
+    let tuning = Tuning { log_bytes: 1 << 20, feed_bytes, ..Tuning::default() };
     Store::open(disk.clone(), IDENTITY, settings(), tuning, Memory::default()).unwrap()
 }
 
@@ -303,4 +307,32 @@ fn a_full_feed_writes_over_its_oldest_files_and_stays_whole_through_a_power_cut_
         scrub(&rig);
         assert!(read_whole(&rig) < first && !reach(&rig).has_gap, "seed {seed}");
     }
+}
+
+/// A replica whose feed has long blocks in files that had short ones. After its restart, it knows no better than to hand out
+/// those files to their ends.
+fn restarted_with_reused_files() -> (MemoryDisk, Rig) {
+    let (disk, feed_bytes) = (MemoryDisk::new(0), 16 * 2 * PAGE as u64);
+    let start = |job| {
+        let store = open_with(&disk, feed_bytes);
+        Rig { state: intact(recovery(store.run(job).unwrap())), store }
+    };
+    let mut rig =
+        start(Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) });
+    for commands in [[1; 1_200].as_slice(), &[50, 300].repeat(6)].concat() {
+        rig.write(commands);
+        feed_and_checkpoint(&mut rig).unwrap();
+    }
+    drop(rig);
+    let rig = start(Job::Recover);
+    (disk, rig)
+}
+
+#[test]
+fn a_peer_repairs_a_feed_from_files_that_end_in_blocks_of_their_earlier_use() {
+    let ((_, peer), (disk, rig)) = (restarted_with_reused_files(), restarted_with_reused_files());
+    (1..disk.list("feed").unwrap().len() - 1).for_each(|file| flip(&disk, file, 0));
+    scrub(&rig);
+    repair_from(&rig, &peer).unwrap();
+    assert_eq!(read_whole(&rig), read_whole(&peer));
 }
