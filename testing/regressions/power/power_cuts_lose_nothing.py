@@ -351,8 +351,8 @@ def read_archive(folder):
     for name in sorted(glob.glob(folder + '/changes/*/*.parquet')):
         try: table = pyarrow.parquet.read_table(pyarrow.BufferReader(open(name, 'rb').read()), columns=['slot', 'place', 'id', 'account', 'balance']).to_pydict()
         except pyarrow.ArrowException as error: raise Broken(f'{name} is damaged: {error}')
-        rows += sorted(zip(table['slot'], table['place'], (int.from_bytes(i, 'big') for i in table['id']), table['account'], table['balance']))
-    return rows
+        rows += list(zip(table['slot'], table['place'], (int.from_bytes(i, 'big') for i in table['id']), table['account'], table['balance']))
+    return sorted(rows)  # Each shard has its own progress, so the files overlap.
 
 def check_history(load, history):
     """Replays the history on a model, and compares each answer, each balance and each retry with that."""
@@ -660,7 +660,7 @@ def cut_tools(rng, kind):
     def keep_template(): shutil.rmtree(template, ignore_errors=True); shutil.copytree(bench.at, template)
     sizes = [word for key, value in SIZES.items() for word in ('--set', f'{key}={value}')] + ['--set', 'feed_bytes=8MiB']
     init = lambda *more: ['init', '--cluster', file, '--hosts', ','.join(f'127.0.0.{10 + n}' for n in range(4)), '--arbiter', '127.0.0.2',
-                          '--spares', '127.0.0.100', '--port', port, *sizes, *more]
+                          '--spares', '127.0.0.100', '--port', port, '--set', 'allow_faults=true', *sizes, *more]
     try:
         def check_init(has_ended):
             if not os.path.exists(file) or not (setting('EXACT', 0) or os.path.exists(bench.at + '/certificates/holders')):
