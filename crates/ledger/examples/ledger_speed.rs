@@ -105,6 +105,8 @@ struct Run {
     accounts: u64,
     /// What every request says besides, encoded.
     annotations: Vec<u8>,
+    /// Those of the last slot.
+    commands: Vec<u8>,
     last: Point,
     random: Xoshiro256PlusPlus,
 }
@@ -112,17 +114,23 @@ struct Run {
 impl Run {
     /// Applies one slot of requests that are like `model`, but for these accounts and amounts.
     fn apply(&mut self, calls: &mut Calls, model: Request, orders: impl Iterator<Item = (u64, u64)>) {
-        let last = self.last;
-        let millis = START_MILLIS + last.slot.0;
+        let millis = START_MILLIS + self.last.slot.0;
         let kind = Kind(model.kind.0 | if self.annotations.is_empty() { 0 } else { Kind::ANNOTATED });
         let payload = &[&self.annotations, model.payload].concat();
-        let (mut commands, mut body) = (Vec::new(), Vec::new());
+        self.commands.clear();
         for (account, amount) in orders {
             // Gateways' clocks differ.
             let id = RequestId::new(millis - self.random.random_range(0..20), self.random.random());
-            Request { kind, id, account: AccountId(account), amount, payload }.encode(&mut commands);
+            Request { kind, id, account: AccountId(account), amount, payload }.encode(&mut self.commands);
         }
-        Entry::push_frame(&mut body, ReplicaId(1), &commands);
+        self.apply_commands(calls);
+    }
+
+    /// A second call makes retries of them all.
+    fn apply_commands(&mut self, calls: &mut Calls) {
+        let (last, mut body) = (self.last, Vec::new());
+        let millis = START_MILLIS + last.slot.0;
+        Entry::push_frame(&mut body, ReplicaId(1), &self.commands);
         let entry =
             Entry::new(last.digest, Epoch(1), last.slot.next(), UnixTime(millis * 1_000_000), body.into());
         self.last = entry.point;
@@ -238,13 +246,20 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let (accounts, payments) = (options.millions * 1_000_000, options.slots * options.in_slot);
     let random = Xoshiro256PlusPlus::seed_from_u64(std::process::id().into());
-    let mut run = Run { ledger, options, accounts, annotations, last: Point::default(), random };
+    let mut run =
+        Run { ledger, options, accounts, annotations, commands: Vec::new(), last: Point::default(), random };
     run.open();
     for traffic in [Traffic::Even, Traffic::Zipf, Traffic::Hot] {
         let mut calls = Calls::default();
         (0..run.options.slots).for_each(|_| run.pay(&mut calls, traffic));
         calls.report(&format!("{traffic:?}"), payments, "payment");
     }
+    let mut retries = Calls::default();
+    for _ in 0..run.options.slots {
+        run.pay(&mut Calls::default(), Traffic::Zipf);
+        run.apply_commands(&mut retries);
+    }
+    retries.report("retries", payments, "payment");
     run.undo();
 
     let (image, mut parts) = run.snapshot_under_load();

@@ -61,7 +61,7 @@ impl State {
         Some((outcome, balance))
     }
 
-    /// The same for a command that may have annotations, or be of any kind.
+    /// The same for a command that may have annotations, or be of any kind. A plain authorization has had its try.
     #[inline(never)]
     pub(super) fn decide_any_shortly(
         &mut self,
@@ -70,7 +70,7 @@ impl State {
         now_millis: u64,
     ) -> Option<(Outcome, i64)> {
         let kind = Kind(command.request.kind.0 & !Kind::ANNOTATED);
-        if !matches!(kind, Kind::AUTHORIZE | Kind::OPEN) {
+        if !matches!(kind, Kind::AUTHORIZE | Kind::OPEN) || command.request.is_plain_authorization() {
             return None;
         }
         let split = command.request.split();
