@@ -78,6 +78,8 @@ pub struct Timing {
     pub close_behind: Duration,
     /// If it has been ready for this long and has never come so close, they seal all the same (100 ms).
     pub closing_in: Duration,
+    /// A member with a backlog to apply keeps a ready joiner waiting for at most this long (1 s).
+    pub working_off: Duration,
     /// A node stutters if it has three times been silent for `late` within this time (250 ms).
     pub stutter: Duration,
     /// How long a replica that was left out waits to be admitted again (30 ms), before any back-off. That leaves the
@@ -192,6 +194,7 @@ impl Timing {
             joiner: slot * 20,
             close_behind: slot * 4,
             closing_in: slot * 100,
+            working_off: slot * 1_000,
             stutter: slot * 250,
             readmission: slot * 30,
             probation: slot * 250,

@@ -72,6 +72,8 @@ pub struct Situation<'a> {
     pub has_handed_over: bool,
     /// Whether its slot clock has been set back behind slots that it has closed.
     pub has_closed_ahead: bool,
+    /// Whether its ledger is more than a few slots behind the commits.
+    pub has_backlog: bool,
 }
 
 #[derive(Default)]
@@ -292,7 +294,7 @@ impl Reconfiguration {
             Phase::Watching { since } => cx.since(since) >= cx.timing.settle,
             phase => matches!(phase, Phase::Confirming { .. }),
         };
-        let joiners = Some(self.joiners_worth_a_seal(cx, evidence)).filter(|joiners| !joiners.is_empty());
+        let joiners = Some(self.joiners_worth_a_seal(cx, situation)).filter(|joiners| !joiners.is_empty());
         let reason = (evidence.failure(cx).or(trouble.filter(|_| has_lasted)))
             .or(joiners.map(|joiners| Reason::Joiner(cx.names(joiners))))
             .or(situation.has_handed_over.then(|| Reason::Drained(cx.name(cx.me()))))
@@ -312,7 +314,11 @@ impl Reconfiguration {
     }
 
     /// Every request waits from the seal until the joiners have the rest of the log, so it picks a moment when that is little.
-    fn joiners_worth_a_seal(&mut self, cx: &Context, evidence: Evidence<'_>) -> ReplicaSet {
+    ///
+    /// It also works off its own backlog first. The next epoch frames every unanswered request again, so the ledger would have to
+    /// go through that backlog twice, and a retry takes it several times as long as a new request.
+    fn joiners_worth_a_seal(&mut self, cx: &Context, situation: Situation<'_>) -> ReplicaSet {
+        let Situation { evidence, has_backlog, .. } = situation;
         let due = self.due_joiners(cx, evidence);
         // A shard that is short of copies answers nothing meanwhile.
         if due.is_empty()
@@ -322,6 +328,9 @@ impl Reconfiguration {
             return due;
         }
         let waited = cx.since(*self.joiner_due_at.get_or_insert(cx.awake));
+        if has_backlog && waited < cx.timing.working_off {
+            return ReplicaSet::EMPTY;
+        }
         let lagging = evidence.peers.such_that(due.replicas(), evidence.configuration.epoch, |report| {
             let end = report.standing.durable().unwrap_or_default();
             let behind = evidence.own.committed.slot.0.saturating_sub(end.slot.0);

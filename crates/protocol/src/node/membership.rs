@@ -233,6 +233,7 @@ impl Node {
             has_member_peer: self.has_member_peer(),
             has_handed_over: self.has_handed_over(),
             has_closed_ahead: self.has_closed_ahead(now),
+            has_backlog: self.shard_state.replica().is_some_and(|replica| replica.has_backlog()),
         };
         match self.reconfiguration.advance(&mut self.cx, situation) {
             None => {}

@@ -44,6 +44,7 @@ impl Scene {
             has_member_peer: false,
             has_handed_over: false,
             has_closed_ahead: false,
+            has_backlog: false,
         };
         match self.machine.advance(&mut self.cx, situation) {
             None => "nothing",
