@@ -75,11 +75,26 @@ With those threads and the final build, the same machine gave:
 
 A drain detects nothing and costs as much as a kill, so the move of the gateways and the backlog are now the larger part.
 
-**The pause is an open fault.** Its eviction cost 77 and 79. The collapse began 200 to 300 ms later, about when the replicas rejoined (257 and 275 ms after they woke). An earlier build with `crash_after = 50` waited
-that pause out at 218 ms and refused nothing. We have not traced it. The suspects are all gateways returning at once to a router with few threads at work, the joiner's throttle, and the gateways' wait before repeats, which can reach 480 ms.
+## The collapse after a rejoin
+
+In the two pauses above, the eviction cost 77 and 79. The collapse began 200 to 300 ms later, when the replicas rejoined. An earlier build with `crash_after = 50` waited that pause out at 218 ms and refused nothing.
+
+One shard at 1.5 million showed it too: for 400 ms it answered 299,000 a second, which is one full entry in each 100 ms. A trace of every slot showed prompt commits, no throttle, and a ledger that fell behind. **The cause was retries.**
+A new epoch frames every unanswered request again, even those that are committed and only wait to be applied. And the new [table of IDs](id-table.md) had made a retry cost 2 to 3 µs, since it decoded a whole block, three times over.
+So a rejoin multiplied whatever backlog the eviction had left.
+
+Now a member applies its backlog before it seals for a joiner, for up to 1 s. The scenario `rejoin-doubles-the-backlog` fails without that. A retry also searches its block twice in place of three times. We measured the two together:
+
+| Four alternating runs at 1.5 million, with a load of 170 to 270 on the host | Slowest request | Refused | Back after |
+| --- | --- | --- | --- |
+| Before | 269, 1,175, 133, 231 | 0, 1.02 million, 0, 0 | 165, 730, 196, 359 |
+| After | 180, 355, 176, 161 | 0 | 80, 243, 370, 553 |
+
+The run with 355 had 351 before its pause. Four runs with one collapse prove little by themselves, and **the peak has not been measured again.** A busy shard's replica now returns later, while the witness keeps the second copy.
 
 ## Wrong guesses
 
+- **We blamed the collapse on the gateways' return, their wait before repeats, or the joiner's throttle.** The simulator could not show it, as it charges no time for a retry.
 - **We first trusted one node's ears.** A node that went deaf to two peers, 4 ms apart, then evicted a healthy one. Now all others must miss the same nodes, and a bad link takes the old 50 frames.
 - **We thought that a quick eviction helps with a starved replica.** It got that replica out before it was found slow, so it was tried again every few hundred milliseconds.
 - **We thought that repeating a request early is free.** A request that the standby refuses must end as `unknown` while the paused node still has it. The simulator's calm profile caught that, and such a request now waits up to 60 ms for the other refusal.
@@ -87,6 +102,7 @@ that pause out at 218 ms and refused nothing. We have not traced it. The suspect
 
 ## Not built
 
+- **Answering what the last epoch committed, without framing it again.** It would make every change of epoch cheap under a backlog, but it changes Rule 7.
 - **Promises in advance.** Asking the voters for them during the seal would save one sync, which is about half of the swap.
 - **The new configuration in the first frame.** It would save the witness's read. Both are small beside the backlog of a busy survivor.
 - **A witness that always follows the log.** It would add half to the logs' bytes, and the standby is usually ready before the count ends.

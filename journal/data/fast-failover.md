@@ -217,3 +217,35 @@ The same with the final build:
 | `freeze --replicas 3 --replicas-lost 2` | 0 | 41 | 21 29 91 61 29 23 33 12 10 21 50 32 15 |
 | `drain` | 0 | 15 | 14 27 118 84 45 17 17 14 11 12 11 16 12 |
 | `freeze --rate 1.5M` | 0 | 8 | 11 12 70 30 9 10 9 10 10 10 10 9 9 |
+
+## Before and after the wait for the backlog, on twelve cores of a very busy machine
+
+    clockwork bench --scenario pause --shards 1 --accounts 1M --rate 1.5M --gateways 400 --seconds 3 --warm-seconds 1 \
+        --history-share 0.02 --set id_memory=1GiB --set log_bytes=1GiB --set witness_bytes=512MiB --json --dir /dev/shm
+
+The lines have the slowest decided request and the thousands answered a second, for each 100 ms from 300 ms before the fault.
+
+    after 1 refused 0 epochs 2 back 0.080 s
+     slowest 71 59 180 156 100 56 52 46 32 31 70 83 69 108 87 49 32 38 21 23 26 21 34
+     answered 1419 1551 1420 1023 1835 1671 1503 1540 1391 1428 1557 1564 1500 1495 1526 1602 1469 1493 1564 1437 1529 1480 1533
+    before 1 refused 0 epochs 2 back 0.164 s
+     slowest 63 37 139 169 132 83 43 57 173 237 253 269 234 171 91 94 80 47 32 66 46 66 66
+     answered 1556 1791 994 983 1063 2664 1729 1433 1513 1368 1261 1501 1285 1263 2078 1446 1791 1417 1638 1422 1476 1329 1687
+    after 2 refused 0 epochs 2 back 0.242 s
+     slowest 351 335 355 348 338 306 298 272 279 280 293 277 258 261 260 227 199 198 178 169 157 158 129
+     answered 1375 1364 1123 1401 1201 1626 1638 1597 1594 1585 1629 1468 1805 1673 1567 1425 1538 1777 1823 1573 1600 1466 1358
+    before 2 refused 1023256 epochs 2 back 0.729 s
+     slowest 185 294 388 292 265 260 259 255 902 1175 1174 1110 1090 1080 984 942 844 744 604 0 0 327 246
+     answered 1773 1594 1476 649 126 756 1591 1750 1636 1783 143 57 242 265 198 313 299 342 168 298 298 2382 2880
+    after 3 refused 0 epochs 2 back 0.369 s
+     slowest 71 71 112 176 142 118 124 90 83 58 63 63 84 57 50 97 140 117 73 47 55 71 56
+     answered 1408 1381 1759 664 403 2418 1844 1973 1828 1593 976 1468 1645 1634 1490 1512 1204 1361 1955 1543 1362 1558 1596
+    before 3 refused 0 epochs 2 back 0.195 s
+     slowest 105 64 133 126 119 68 26 27 33 24 36 30 35 39 39 48 55 47 37 48 53 55 40
+     answered 1479 2082 866 718 2155 2022 1547 1535 1607 1529 1293 1457 1404 1655 1493 1573 1507 1514 1378 1600 1447 1531 1487
+    after 4 refused 0 epochs 3 back 0.552 s
+     slowest 40 33 161 159 144 87 112 116 84 36 39 33 38 66 36 45 35 29 26 26 31 24 30
+     answered 1507 1547 1263 618 523 2611 1471 1741 2008 1692 1424 1354 1630 1483 1596 1372 1481 1590 1453 1493 1530 1464 1612
+    before 4 refused 0 epochs 2 back 0.358 s
+     slowest 57 50 231 231 194 147 82 42 50 51 49 38 47 77 68 35 51 87 85 69 44 39 37
+     answered 1306 1678 1227 876 330 1726 3163 1622 1524 1461 1563 1579 1331 1162 1928 1545 1252 1688 1183 1692 1625 1469 1320
