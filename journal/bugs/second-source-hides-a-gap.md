@@ -12,3 +12,7 @@ That one lost its feed just after the copy. Two disks were harmed, and a part of
 **Test.** The scenario `second-source-hides-a-gap`.
 
 **Cost.** The disk of that state, until the gap has been fetched.
+
+**Later (2027-01-08).** The scenario missed its 4 s with 3 seeds of about 60. In the one that we traced, a member lost five slots that were too new for the others' files when it asked them,
+and it rested for a second before it asked again. A round that fills a part of the gaps is now followed by the next at once, and those three seeds take 3.65 to 3.83 s.
+The others took 3.41 to 3.95 s, of which about 3 s are the pace of repairs, so the margin stays thin. `SCENARIO_SEEDS=60` repeats this.

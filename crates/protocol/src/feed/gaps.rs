@@ -66,6 +66,8 @@ pub struct Gaps {
     /// Whether a call has failed in this round, and in how many earlier ones that happened.
     has_failure: bool,
     failed_rounds: u8,
+    /// Whether this round has filled some of a gap.
+    has_gained: bool,
     is_hurried: bool,
     has_gap: bool,
 }
@@ -85,6 +87,7 @@ impl Gaps {
             has_had_round: false,
             has_failure: false,
             failed_rounds: 0,
+            has_gained: false,
             is_hurried: false,
             has_gap: false,
         }
@@ -118,7 +121,11 @@ impl Gaps {
 
     /// Those that it has never heard, if it lacks entries that they may have. Perhaps no replica has those.
     pub fn not_compared_with(&self) -> ReplicaSet {
-        self.unheard.filter(|_| self.own.gaps().any(|gap| gap.through > self.origin))
+        self.unheard.filter(|_| self.lacks_entries())
+    }
+
+    fn lacks_entries(&self) -> bool {
+        self.own.gaps().any(|gap| gap.through > self.origin)
     }
 
     /// Whether it is short of what the replicas that it has heard have, or has yet to ask them.
@@ -152,7 +159,7 @@ impl Gaps {
         let is_new_member = self.is_informed.is_none() && heard.is_some();
         match (&mut self.step, heard) {
             (Step::Resting, _) if self.pace.allows(cx.awake) || is_new_member => {
-                (self.step, self.asked_for) = (Step::Looking, Slot::NEVER);
+                (self.step, self.asked_for, self.has_gained) = (Step::Looking, Slot::NEVER, false);
                 cx.run(Job::RepairFeed { gap: Slot::NEVER, blocks: Bytes::new() });
             }
             (Step::Looked, Some(heard)) => self.step = Step::Surveying(Survey::new(cx, heard, epoch)),
@@ -184,7 +191,12 @@ impl Gaps {
                 let is_flawed = self.has_failure || !(self.sources - heard).is_empty();
                 self.failed_rounds = self.failed_rounds.saturating_add(is_flawed.into());
                 self.has_had_round |= !is_flawed || self.failed_rounds >= MOST_FAILED_ROUNDS;
-                self.rest(cx);
+                // What is left may have been too new for the others' files when they were asked, so it asks again at once.
+                if self.has_gained && self.lacks_entries() {
+                    self.step = Step::Resting;
+                } else {
+                    self.rest(cx);
+                }
             }
         }
     }
@@ -219,6 +231,7 @@ impl Gaps {
             cx.counters.corruption_found += 1;
             cx.tell(Event::FeedDamaged { reason });
         }
+        self.has_gained |= matches!(self.step, Step::Storing) && ranges.gaps().ne(self.own.gaps());
         (self.own, self.has_gap) = (ranges, has_gap);
         self.step = if matches!(self.step, Step::Looking) { Step::Looked } else { Step::Choosing };
     }
@@ -263,6 +276,18 @@ mod tests {
                 }
                 None => {}
             }
+        }
+    }
+
+    #[test]
+    fn only_a_round_that_fills_a_part_of_the_gaps_is_followed_by_another_at_once() {
+        for (filled_after, goes_on) in [(100, false), (50, true), (0, false)] {
+            let mut cx = Context::example();
+            let mut gaps = Gaps { step: Step::Storing, own: with_run(100, 200), ..Gaps::new(Slot(0)) };
+            let ranges = with_run(filled_after, 200);
+            gaps.handle_repaired(&mut cx, FeedRepair { ranges, damage: Vec::new(), has_gap: false });
+            gaps.fetch_next(&mut cx, ReplicaSet::EMPTY);
+            assert_eq!(gaps.pace.allows(cx.awake), goes_on, "filled after {filled_after}");
         }
     }
 
