@@ -92,6 +92,9 @@ Now a member applies its backlog before it seals for a joiner, for up to 1 s. Th
 
 The run with 355 had 351 before its pause. Four runs with one collapse prove little by themselves, and **the peak has not been measured again.** A busy shard's replica now returns later, while the witness keeps the second copy.
 
+A retry then still took 1,670 ns against 140 for a new payment, in the dev build of the ledger's `ledger_speed` example (`--millions 1 --slots 200 --id-gib 1`). Skipping the block's other payments, in place of decoding them, brought it to 570 and 710.
+With that too, two more pairs of runs gave 34 and 106, against 138 and 297 before. Two further pairs show nothing: the host was so busy that both new runs waited 600 ms before their pause, and reached 774 and 859 against 513 and 465. None of the eight refused anything.
+
 ## Wrong guesses
 
 - **We blamed the collapse on the gateways' return, their wait before repeats, or the joiner's throttle.** The simulator could not show it, as it charges no time for a retry.

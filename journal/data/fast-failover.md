@@ -249,3 +249,30 @@ The lines have the slowest decided request and the thousands answered a second, 
     before 4 refused 0 epochs 2 back 0.358 s
      slowest 57 50 231 231 194 147 82 42 50 51 49 38 47 77 68 35 51 87 85 69 44 39 37
      answered 1306 1678 1227 876 330 1726 3163 1622 1524 1461 1563 1579 1331 1162 1928 1545 1252 1688 1183 1692 1625 1469 1320
+
+The same, where a retry also skips other payments:
+
+    after 5 refused 0 epochs 2 back 0.070 s
+     slowest 7 8 34 27 11 10 10 31 17 27 23 15 48 24 16 21 21 18 14 23 20 18 14
+     answered 1464 1438 1563 1609 1444 1606 1423 1413 1425 1650 1350 1432 1658 1578 1452 1452 1546 1475 1374 1679 1502 1454 1474
+    before 5 refused 0 epochs 2 back 0.243 s
+     slowest 25 26 90 61 85 73 26 12 18 27 83 85 87 69 77 68 25 81 111 138 134 117 117
+     answered 1416 1481 1317 1661 1370 1335 1903 1491 1351 1456 1425 1381 1548 1569 1548 1561 1693 1264 1353 1350 1142 1593 1563
+    after 6 refused 0 epochs 2 back 0.220 s
+     slowest 39 26 95 77 30 31 39 56 106 101 96 64 26 44 57 54 22 38 79 98 33 24 43
+     answered 1666 1517 1171 1453 1643 1641 1530 1332 1394 1192 1611 1869 1641 1374 1449 1610 1400 1591 1374 1243 1822 1470 1372
+    before 6 refused 0 epochs 2 back 0.290 s
+     slowest 84 82 237 194 297 279 182 144 127 70 44 33 23 37 77 68 59 29 59 26 98 65 86
+     answered 1493 1420 1208 761 1314 1617 591 3117 1861 1693 1570 1590 1443 1608 1425 1424 1338 1643 1356 1591 1430 1708 1363
+    after 7 refused 0 epochs 2 back 0.586 s
+     slowest 592 672 614 561 469 418 400 372 403 362 402 463 502 608 698 774 771 729 697 655 614 563 480
+     answered 1524 1753 2881 1038 672 801 1341 2595 2372 1609 2144 2087 1846 1164 1504 1093 1003 973 1149 793 862 1061 1438
+    before 7 refused 0 epochs 2 back 1.202 s
+     slowest 220 446 513 471 373 302 259 229 219 119 158 182 265 432 422 412 368 391 391 392 387 338 293
+     answered 1231 1335 1260 483 520 536 1549 3495 2085 2345 1193 1155 1112 1198 990 610 257 1617 2275 2422 1403 1580 1571
+    after 8 refused 0 epochs 3 back 0.692 s
+     slowest 648 629 804 789 717 728 735 777 776 789 802 825 850 859 807 778 737 694 646 628 579 510 424
+     answered 1440 1322 1325 400 1426 1573 1361 1358 743 282 2754 1251 1646 1357 1208 1466 1628 1530 1454 1344 1372 2823 1745
+    before 8 refused 0 epochs 3 back 0.506 s
+     slowest 55 76 224 321 256 183 167 138 95 90 82 66 71 57 68 89 279 383 424 465 462 430 417
+     answered 1710 1338 1194 696 517 1583 2857 1264 2162 1679 1467 1712 1446 1447 1556 1486 1301 878 821 1372 797 1087 818
