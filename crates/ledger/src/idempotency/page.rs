@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use types::{Malformed, Outcome, Reader, Slot};
+use types::{Malformed, Outcome, Reader, RequestId, Slot};
 
 use super::stored_response::{Framed, Origin, StoredResponse};
 use super::streams::Stream;
@@ -91,6 +91,12 @@ impl<'a> PageReader<'a> {
         let (outcome, balance, length) = StoredResponse::skim_payment(self.rest())?;
         (self.reader, self.next) = (Reader::new(&self.rest()[length..]), self.next.next());
         Some((outcome, balance))
+    }
+
+    /// Passes over the next if it is a plain authorization that surely has another ID, and returns whether it did.
+    #[inline(always)]
+    pub fn skip_other_than(&mut self, id: RequestId) -> bool {
+        !StoredResponse::may_have_id(self.rest(), id) && self.skim_payment().is_some()
     }
 
     #[inline(always)]

@@ -283,6 +283,9 @@ impl Pages {
             let first = self.bytes[place * self.place_bytes + self.page_bytes + start / BLOCK_BYTES];
             let mut reader = PageReader::within(self.pages[place].writer.origin, &block[first.into()..]);
             while reader.rest().len() > block.len().saturating_sub(BLOCK_BYTES) {
+                if reader.skip_other_than(id) {
+                    continue;
+                }
                 let stored_response = reader.read().expect("a page holds stored responses");
                 if (stored_response.id, stored_response.account) == (id, account) {
                     found.push(stored_response);

@@ -369,6 +369,12 @@ impl StoredResponse {
         Ok(Self { account, id, kind, terms, outcome, balance, framed, detail })
     }
 
+    /// Whether the one that `bytes` begin with has the low 64 bits of `id`.
+    #[inline(always)]
+    pub(super) fn may_have_id(bytes: &[u8], id: RequestId) -> bool {
+        bytes[2..].starts_with(&(id.0 as u64).to_le_bytes())
+    }
+
     /// The outcome, the balance and the length of the one that `bytes` begin with, if it is a plain authorization without a place.
     #[inline(always)]
     pub(super) fn skim_payment(bytes: &[u8]) -> Option<(Outcome, i64, usize)> {
