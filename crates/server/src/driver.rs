@@ -36,6 +36,9 @@ const MAX_BATCHES_PER_ITERATION: usize = 256;
 /// However much the protocol has to do, it stops after this long, so that frames, syncs and answers are passed on. It must be
 /// well within the leads of [`protocol::Timing`]: a tick that is later than those costs its requests a whole slot.
 const LONGEST_WORK: Duration = Duration::from_micros(125);
+/// While no tick is near, it may go on so many times as long. The rest of an iteration begins with a cold cache, and would
+/// otherwise take much of the thread in a burst.
+const STRETCH_BETWEEN_TICKS: u32 = 4;
 /// A spare that has nothing to do still looks this often for a signal, and posts its report.
 const LONGEST_REST: Duration = Duration::from_millis(50);
 /// Fewer than the shortest time after which a job counts as stuck.
@@ -145,7 +148,7 @@ impl Driver {
         self.outside.router.take_parcels(|parcel, commands| self.process.handle_parcel(parcel, commands));
         let now = self.hear_peers();
         self.watch_disks(now.monotonic);
-        let work_until = Instant::now() + LONGEST_WORK.min(self.slot / 8);
+        let work_until = Instant::now() + self.time_for_work(now.monotonic);
         let deadline = self.process.advance(now, || Instant::now() < work_until);
         while let Some((member, action)) = self.process.poll_action() {
             self.perform(member, action)?;
@@ -175,6 +178,12 @@ impl Driver {
         };
         let deadline = deadline.min(now.monotonic + longest);
         Ok(self.network.next_deadline().map_or(deadline, |due| due.min(deadline)))
+    }
+
+    fn time_for_work(&self, now: Moment) -> Duration {
+        let usual = LONGEST_WORK.min(self.slot / 8);
+        let tick = self.process.members().map(Node::next_tick).fold(self.process.next_intake(), Moment::min);
+        (tick.max(now) - now).clamp(usual, usual * STRETCH_BETWEEN_TICKS)
     }
 
     fn sleep(&mut self, iteration_started: Moment, deadline: Moment) {
