@@ -14,5 +14,4 @@ At that pace, 10 GB of pages would have taken 40 minutes on an idle shard.
 
 **Cost.** Such a checkpoint may write the whole idempotency table once, at the usual pace, even if the damage was elsewhere. The disk's budget counts whole pages anyway.
 
-**Still open.** If the damage also covers the page after the log's end, the repair leaves that as it is, and the next start takes the folder for damaged. The last release does the same.
-To see it, run the scenario without `--first` and `delete-log`.
+Damage to the page after the log's end was [a bug of its own](corrupt-page-after-the-end-of-the-log.md).

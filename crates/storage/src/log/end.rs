@@ -25,7 +25,7 @@ use crate::disk::SECTOR;
 use crate::error::ReadError;
 
 /// Every sector this close to the end is examined. It is about twice the most that is ever in flight.
-const NEAR_BYTES: u64 = 32 << 20;
+pub(super) const NEAR_BYTES: u64 = 32 << 20;
 /// How many pages are sampled from the rest of the ring.
 const PROBES: u64 = 256;
 

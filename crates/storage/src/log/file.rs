@@ -1,8 +1,8 @@
 //! Writing and reading the log's file.
 
 use std::ops::Range;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, RwLock};
 
 use types::Entry;
 
@@ -288,6 +288,88 @@ impl<F: DiskFile> LogFile<F> {
     /// The log may have come round since the scrub was planned, and what it overwrote is no loss.
     pub fn scrub(&self, scrub: &LogScrub) -> Result<(), ReadError> {
         self.check(scrub.range.clone())
+    }
+
+    /// Checks the free pages of a scrub, and the one after the log's end. All who write to the file share `writes`.
+    pub fn scrub_ahead(&self, scrub: &LogScrub, writes: &RwLock<()>) -> Result<(), ReadError> {
+        let head = self.free(scrub.kept_from).start;
+        for range in [head..head + PAGE as u64, scrub.ahead.clone()] {
+            if self.bad_free_pages(&range, scrub.kept_from)?.is_empty() {
+                continue;
+            }
+            // A read that meets a write may see half a sector.
+            let _no_writes = writes.write().unwrap();
+            if let Some(&page) = self.bad_free_pages(&range, scrub.kept_from)?.first() {
+                return Err(self.damage(page, "a corrupt page"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes every damaged free page blank. Batches wait for one piece at a time.
+    pub fn mend_ahead(&self, kept_from: LogPosition, writes: &RwLock<()>) -> Result<(), StoreError> {
+        let (free, mut blank) = (self.free(kept_from), Buffer::default());
+        for start in (free.start.0..free.end.0).step_by(REQUEST_BYTES).map(LogPosition) {
+            let piece = start..start + REQUEST_BYTES as u64;
+            if self.bad_free_pages(&piece, kept_from)?.is_empty() {
+                continue;
+            }
+            let _no_writes = writes.write().unwrap();
+            for run in self.bad_free_pages(&piece, kept_from)?.chunk_by(|a, b| *b - *a == PAGE as u64) {
+                blank.resize(run.len() * PAGE);
+                blank.as_chunks_mut().0.fill(self.ring.blank());
+                self.write(&self.file, run[0], &blank)?;
+            }
+            self.file.sync()?;
+        }
+        Ok(())
+    }
+
+    /// From the end of the batches in a row, as far as the ring is stamped and has nothing that is kept.
+    fn free(&self, kept_from: LogPosition) -> Range<LogPosition> {
+        let (head, stamped_to) = (self.written.lock().unwrap().head, self.stamped_to.load(Relaxed));
+        let end = head.min(kept_from) + self.ring.bytes();
+        if stamped_to < self.ring.bytes() {
+            head..LogPosition(stamped_to).max(head + PAGE as u64).min(end)
+        } else {
+            head..end
+        }
+    }
+
+    /// The free pages of `range` that are garbled or unreadable. Those of a batch that has overtaken another are not free.
+    fn bad_free_pages(
+        &self,
+        range: &Range<LogPosition>,
+        kept_from: LogPosition,
+    ) -> Result<Vec<LogPosition>, StoreError> {
+        let (free, early) = (self.free(kept_from), self.written.lock().unwrap().early);
+        let range = range.start.max(free.start)..range.end.min(free.end);
+        let mut bad = self.bad_pages(range)?;
+        bad.retain(|page| early.is_none_or(|it| !(it.start..it.end).contains(page)));
+        Ok(bad)
+    }
+
+    fn bad_pages(&self, range: Range<LogPosition>) -> Result<Vec<LogPosition>, StoreError> {
+        Ok(match survive(self.garbled_pages(range.clone()))? {
+            Ok(pages) => pages,
+            Err(_) if range.end - range.start == PAGE as u64 => vec![range.start],
+            // A failed read does not say where, and parts may rest on the sound pages beside that.
+            Err(_) => {
+                let middle = range.start + whole_pages((range.end - range.start) / 2);
+                [self.bad_pages(range.start..middle)?, self.bad_pages(middle..range.end)?].concat()
+            }
+        })
+    }
+
+    fn garbled_pages(&self, range: Range<LogPosition>) -> Result<Vec<LogPosition>, ReadError> {
+        let (mut sectors, mut pages) = (Sectors::new(self, range), Vec::new());
+        while let Some((position, found, _)) = sectors.next()? {
+            if found == Found::Garbled {
+                pages.push(LogPosition(position.0 - position.0 % PAGE as u64));
+            }
+        }
+        pages.dedup();
+        Ok(pages)
     }
 
     fn check(&self, range: Range<LogPosition>) -> Result<(), ReadError> {

@@ -63,6 +63,8 @@ pub struct Log {
     /// From where parts rest on it. That is protected too, but does not make it full, as they can do without.
     rested_on: Option<LogPosition>,
     scrubbed_to: LogPosition,
+    /// The same for the free part of the ring.
+    scrubbed_ahead_to: LogPosition,
     /// Whether a batch with entries may be the last one.
     ends_with_entries: bool,
     /// How far jobs of their own have been asked to stamp the first lap, and whether one is at it.
@@ -115,12 +117,14 @@ impl LogRead {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogScrub {
     pub(crate) range: Range<LogPosition>,
+    /// A range of the free part of the ring, which a start reads too.
+    pub(crate) ahead: Range<LogPosition>,
     /// Nothing before this position is needed.
     pub(crate) kept_from: LogPosition,
 }
 
 impl LogScrub {
-    /// How much it reads.
+    /// How much it reads of what is kept.
     pub fn bytes(&self) -> u64 {
         self.range.end - self.range.start
     }
@@ -149,6 +153,7 @@ impl Log {
             kept_from: live.start,
             rested_on: None,
             scrubbed_to: live.start,
+            scrubbed_ahead_to: live.end,
             ends_with_entries: false,
             stamped_to: live.end,
             is_stamping: false,
@@ -461,16 +466,25 @@ impl Log {
 
     /// Plans to check the next range of what is kept and synced, round and round. `None` if there is none.
     pub fn plan_scrub(&mut self, max_bytes: usize) -> Option<LogScrub> {
-        let kept = self.kept_from..self.synced_head;
-        let start = if kept.contains(&self.scrubbed_to) { self.scrubbed_to } else { kept.start };
-        let bytes = ring::whole_pages(self.ring.bytes().min(max_bytes as u64));
-        self.scrubbed_to = kept.end.min(start + bytes);
-        (!kept.is_empty()).then_some(LogScrub { range: start..self.scrubbed_to, kept_from: kept.start })
+        Some(self.plan_scrub_of_file(max_bytes)).filter(|it| !it.range.is_empty())
     }
 
-    /// The same, but an empty log gets a check of its file alone.
+    /// The same, but an empty log gets a check of its file and its free pages.
     pub fn plan_scrub_of_file(&mut self, max_bytes: usize) -> LogScrub {
-        let kept_from = self.kept_from;
-        self.plan_scrub(max_bytes).unwrap_or(LogScrub { range: kept_from..kept_from, kept_from })
+        let (kept_from, head) = (self.kept_from, self.synced_head.max(self.kept_from));
+        let bytes = ring::whole_pages(self.ring.bytes().min(max_bytes as u64));
+        let step = |cursor: &mut LogPosition, all: Range<LogPosition>| {
+            let start = if all.contains(cursor) { *cursor } else { all.start };
+            *cursor = all.end.min(start + bytes);
+            start..*cursor
+        };
+        // Most of the first lap has nothing to check yet.
+        let near = head + end::NEAR_BYTES;
+        let free_to = if near.0 < self.ring.bytes() { near } else { kept_from + self.ring.bytes() };
+        LogScrub {
+            range: step(&mut self.scrubbed_to, kept_from..head),
+            ahead: step(&mut self.scrubbed_ahead_to, head..free_to),
+            kept_from,
+        }
     }
 }

@@ -145,7 +145,7 @@ impl Ring {
     }
 
     /// What a sector has before its first batch: a checksum, and a number that no position has.
-    fn blank(self) -> Sector {
+    pub(super) fn blank(self) -> Sector {
         let mut sector = [u8::MAX; SECTOR];
         let checksum = self.checksum(&sector);
         sector[..4].copy_from_slice(&checksum);

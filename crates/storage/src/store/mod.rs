@@ -213,9 +213,7 @@ impl<D: Disk> Store<D> {
                 Done::SavedRemoved
             }
             Job::ScrubLog(scrub) => {
-                // Opened by name, as recovery would: the open file would still read well after its removal.
-                let scrubbed = LogFile::open(folder, self.log().ring).and_then(|log| log.scrub(&scrub));
-                Done::LogScrubbed { intact: survive(scrubbed)?.is_ok() }
+                Done::LogScrubbed { intact: survive(self.scrub_log(&self.log(), &scrub))?.is_ok() }
             }
             Job::MendLog(scrub) => Done::LogMended { intact: survive(self.mend_log(&scrub))?.is_ok() },
             Job::AppendFeed(trails) => self.feed().append(folder, &trails).map(|()| Done::FeedAppended)?,
@@ -275,11 +273,21 @@ impl<D: Disk> Store<D> {
         self.log.lock().unwrap().clone().expect("this job needs a folder that was recovered intact")
     }
 
+    fn scrub_log(&self, log: &LogFile<D::File>, scrub: &LogScrub) -> Result<(), ReadError> {
+        // Opened by name, as recovery would: the open file would still read well after its removal.
+        LogFile::open(&self.folder, log.ring)?.scrub(scrub)?;
+        log.scrub_ahead(scrub, &self.log_writes)
+    }
+
     /// A new checkpoint leaves damaged entries behind, but it keeps the file. So that is replaced if it has lost its
-    /// name, its length or its label.
+    /// name, its length or its label, and otherwise its free pages are restored.
     fn mend_log(&self, scrub: &LogScrub) -> Result<(), ReadError> {
         let log = self.log();
-        if survive(LogFile::open(&self.folder, log.ring))?.is_ok() {
+        if let Ok(named) = survive(LogFile::open(&self.folder, log.ring))? {
+            log.mend_ahead(scrub.kept_from, &self.log_writes)?;
+            if survive(named.scrub(scrub))?.is_ok() {
+                return Ok(());
+            }
             // If the open file is sound, another one has taken its name.
             log.scrub(scrub)?;
         }

@@ -76,8 +76,23 @@ fn a_flipped_bit_anywhere_in_the_live_log_is_damage_and_in_dead_space_is_not() {
         } else {
             assert_eq!(intact(recover(&disk)).log.end(), end, "byte {offset}");
         }
-        assert_eq!(rig.scrub_log(), !live(offset), "byte {offset}");
+        // The scrub finds it anywhere in the ring, as a batch may yet be torn over it.
+        assert_eq!(rig.scrub_log(), offset >= LOG_BYTES as usize, "byte {offset}");
         flip();
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_a_free_page_becomes_damage_under_a_torn_batch_unless_it_is_mended() {
+    for is_mended in [false, true] {
+        let (disk, mut rig) = Rig::new();
+        disk.corrupt("log", 0..1, |byte| byte ^ 1);
+        if is_mended {
+            rig.store.run(Job::MendLog(rig.state.log.plan_scrub_of_file(PAGE))).unwrap();
+        }
+        rig.append(1, TWO_PAGES);
+        tear(&disk, &mut rig, 0x0ff0);
+        assert_eq!(matches!(recover(&disk), Recovery::Intact(_)), is_mended);
     }
 }
 

@@ -96,3 +96,58 @@ fn a_part_that_was_repaired_just_before_a_restart_stays_so_through_a_power_cut()
     disk.crash_keeping(|| false);
     intact(recover(&disk));
 }
+
+/// Zeroes the page that the batch with this number takes, if each before it took one.
+fn zero_page(disk: &MemoryDisk, batch: usize) {
+    let offset = batch % PAGES * PAGE;
+    disk.corrupt("log", offset..offset + PAGE, |_| 0);
+}
+
+#[test]
+fn damage_ahead_of_the_head_is_found_and_restored_before_the_log_ends_there() {
+    for (batches, ahead) in [3, PAGES - 2, PAGES + 3].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let (disk, mut rig) = log_after(batches, 0);
+        zero_page(&disk, batches + 2 + ahead);
+        assert!(!rig.scrub_log(), "{ahead} pages after {batches} batches");
+        assert!(mend(&mut rig) && rig.scrub_log());
+        (0..ahead).for_each(|_| drop(rig.write(1)));
+        disk.crash_keeping(|| false);
+        assert_eq!(intact(recover(&disk)).log.end(), rig.state.log.end());
+    }
+}
+
+#[test]
+fn a_zeroed_ring_stays_damaged_until_a_checkpoint_completes_its_repair() {
+    for batches in [3, PAGES + 3] {
+        let (disk, mut rig) = log_after(batches, 0);
+        disk.corrupt("log", 0..LOG_BYTES as usize, |_| 0);
+        assert!(!mend(&mut rig));
+        assert!(matches!(recover(&disk), Recovery::Damaged { .. }), "it looks like a shorter log");
+        rig.checkpoint().unwrap();
+        disk.crash_keeping(|| false);
+        assert_eq!(intact(recover(&disk)).log.end(), rig.state.log.end());
+    }
+}
+
+#[test]
+fn a_repair_ahead_of_the_head_spares_a_batch_that_has_overtaken_another() {
+    for (batches, is_hit) in [3, PAGES + 3].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (disk, mut rig) = log_after(batches, 0);
+        let [first, second] = [(); 2].map(|()| {
+            rig.append(1, 1);
+            Job::Append(rig.state.log.poll_batch().unwrap())
+        });
+        rig.store.run(second).unwrap();
+        zero_page(&disk, batches + 2);
+        if is_hit {
+            zero_page(&disk, batches + 3);
+        }
+        assert!(!rig.scrub_log() && mend(&mut rig));
+        rig.store.run(first).unwrap();
+        disk.crash_keeping(|| false);
+        match recover(&disk) {
+            found if is_hit => assert!(matches!(found, Recovery::Damaged { .. }), "a batch is dropped"),
+            found => assert_eq!(intact(found).log.end(), rig.state.log.end()),
+        }
+    }
+}
