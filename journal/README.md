@@ -95,6 +95,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [floor](floor.md) | Telling the host's noise from ours, and a load tool for 8 million a second. |
 | [parcels](parcels.md) | From the socket to the log, without handling requests one by one. |
 | [io-threads](io-threads.md), [send-windows](send-windows.md) | Which threads serve gateways, the kernel's cost, and AF_XDP. |
+| [whole-cluster-speed](whole-cluster-speed.md) | Why those gains hardly show in a whole cluster, and what to try next. |
 | [long-syncs](long-syncs.md) | What makes a sync long, and a second one in flight. |
 | [overload-evictions](overload-evictions.md) | Telling an overloaded shard from a slow peer. |
 | [edge-speed](edge-speed.md), [fast-import](fast-import.md) | The other interfaces. |
