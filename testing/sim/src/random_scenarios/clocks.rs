@@ -41,6 +41,8 @@ pub fn bad_clock(world: &mut World) -> Step {
 
     let clock = world.rng.pick(&[
         ClockFaults { monotonic_jump_millis: EIGHT_DAYS_MILLIS, ..none },
+        // Beyond the limit, but too short to be refused as a leap.
+        ClockFaults { monotonic_jump_millis: 8_000, ..none },
         // Within the limit, so the node may close slots by it before it is corrected.
         ClockFaults { monotonic_jump_millis: 4_000, ..none },
         // The most that chrony slews by default.

@@ -80,7 +80,7 @@ fn no_request_is_decided_at_the_time_before_an_outage() {
 
 #[test]
 fn a_monotonic_clock_that_jumps_or_drifts_neither_moves_ledger_time_nor_stops_the_cluster() {
-    demand_scenario_passes(Profile::BadClock, 0..80);
+    demand_scenario_passes(Profile::BadClock, 0..100);
 }
 
 #[test]

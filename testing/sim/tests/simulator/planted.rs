@@ -65,7 +65,7 @@ fn rule_5_trusting_one_clock_is_caught() {
 
 #[test]
 fn rule_5_carrying_readings_forward_by_the_local_clock_is_caught() {
-    demand_caught(Bug::CarryReadingsForward, Profile::Storm, &[Check::LedgerTime]);
+    demand_caught(Bug::CarryReadingsForward, Profile::BadClock, &[Check::LedgerTime]);
 }
 
 #[test]
