@@ -300,53 +300,6 @@ tests:
               summary: "Shard 0 has given up a replica, so its older state has a copy fewer"
               runbook: docs/runbook.md#clockworkreplicalost
 
-  - name: fires for a shard that hears no spare, but not for a joiner's view or in a cluster that does without
-    interval: 15s
-    input_series:
-      - series: clockwork_spares{job="clockwork", instance="a"}
-        values: 1x80
-      - series: clockwork_shard_standbys{job="clockwork", instance="a", shard="0"}
-        values: 0x80
-      - series: clockwork_shard_standbys{job="clockwork", instance="b", shard="1"}
-        values: 1x80
-      - series: clockwork_shard_standbys{job="clockwork", instance="joiner", shard="1"}
-        values: 0x80
-      - series: clockwork_spares{job="clockwork-without", instance="c"}
-        values: 0x80
-      - series: clockwork_shard_standbys{job="clockwork-without", instance="c", shard="0"}
-        values: 0x80
-    alert_rule_test:
-      - { alertname: ClockworkNoSpareLeft, eval_time: 0s, exp_alerts: [] }
-      - alertname: ClockworkNoSpareLeft
-        eval_time: 2m
-        exp_alerts:
-          - exp_labels: { job: clockwork, shard: "0", severity: critical }
-            exp_annotations:
-              summary: "No spare stands by for shard 0, so the next failure stops it"
-              runbook: docs/runbook.md#clockworknospareleft
-
-  - name: fires for a spare that only one of the replicas that serve can hear
-    interval: 15s
-    input_series:
-      - series: clockwork_spares{job="clockwork", instance="a"}
-        values: 1x80
-      - series: clockwork_ready{job="clockwork", instance="a"}
-        values: 1x80
-      - series: clockwork_ready{job="clockwork", instance="b"}
-        values: 1x80
-      - series: clockwork_shard_standbys{job="clockwork", instance="a", shard="0"}
-        values: 0x80
-      - series: clockwork_shard_standbys{job="clockwork", instance="b", shard="0"}
-        values: 1x80
-    alert_rule_test:
-      - alertname: ClockworkNoSpareLeft
-        eval_time: 2m
-        exp_alerts:
-          - exp_labels: { job: clockwork, shard: "0", severity: critical }
-            exp_annotations:
-              summary: "No spare stands by for shard 0, so the next failure stops it"
-              runbook: docs/runbook.md#clockworknospareleft
-
   - name: fires for a site that has all the copies, a voter too many, or the last router
     interval: 15s
     input_series:
@@ -393,6 +346,55 @@ tests:
             exp_annotations:
               summary: The path between a and r1s0 is poor
               runbook: docs/runbook.md#clockworkpathpoor
+
+  - name: fires for a shard that hears no spare, but not for a joiner's view or in a cluster that does without
+    interval: 15s
+    input_series:
+      - series: clockwork_spares{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_shard_standbys{job="clockwork", instance="a", shard="0"}
+        values: 0x80
+      - series: clockwork_shard_standbys{job="clockwork", instance="b", shard="1"}
+        values: 1x80
+      - series: clockwork_shard_standbys{job="clockwork", instance="joiner", shard="1"}
+        values: 0x80
+      - series: clockwork_spares{job="clockwork-without", instance="c"}
+        values: 0x80
+      - series: clockwork_shard_standbys{job="clockwork-without", instance="c", shard="0"}
+        values: 0x80
+    alert_rule_test:
+      - { alertname: ClockworkSiteVital, eval_time: 0s, exp_alerts: [] }
+      - { alertname: ClockworkPathPoor, eval_time: 0s, exp_alerts: [] }
+      - { alertname: ClockworkNoSpareLeft, eval_time: 0s, exp_alerts: [] }
+      - alertname: ClockworkNoSpareLeft
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, shard: "0", severity: critical }
+            exp_annotations:
+              summary: "No spare stands by for shard 0, so the next failure stops it"
+              runbook: docs/runbook.md#clockworknospareleft
+
+  - name: fires for a spare that only one of the replicas that serve can hear
+    interval: 15s
+    input_series:
+      - series: clockwork_spares{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_ready{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_ready{job="clockwork", instance="b"}
+        values: 1x80
+      - series: clockwork_shard_standbys{job="clockwork", instance="a", shard="0"}
+        values: 0x80
+      - series: clockwork_shard_standbys{job="clockwork", instance="b", shard="0"}
+        values: 1x80
+    alert_rule_test:
+      - alertname: ClockworkNoSpareLeft
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, shard: "0", severity: critical }
+            exp_annotations:
+              summary: "No spare stands by for shard 0, so the next failure stops it"
+              runbook: docs/runbook.md#clockworknospareleft
 
   - name: fires for a witness that is nearly full
     interval: 15s

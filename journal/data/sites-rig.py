@@ -17,7 +17,7 @@ from pathlib import Path
 
 BINARY, RATE, ROUND_TRIP_MS, *WORDS = sys.argv[1:]
 SITES = ["east", "west", "north"]
-HOSTS = {site: f"10.77.0.{number}" for number, site in enumerate(SITES, 1)}
+HOSTS = {site: f"192.0.2.{number}" for number, site in enumerate(SITES, 1)}
 BINARY = str(Path(BINARY).resolve())
 ROUTERS = "routers" in WORDS
 PROCESSES = {
@@ -46,7 +46,7 @@ def wire() -> None:
     for site in ["hub", *SITES]:
         subprocess.run(["ip", "netns", "add", space(site)], check=True)
         run(site, "ip link set lo up")
-    run("hub", "ip -batch -", "link add name hub0 type bridge\naddr add 10.77.0.9/24 dev hub0\nlink set dev hub0 up\n")
+    run("hub", "ip -batch -", "link add name hub0 type bridge\naddr add 192.0.2.9/24 dev hub0\nlink set dev hub0 up\n")
     for site, host in HOSTS.items():
         run("hub", f"ip link add {site} master hub0 up type veth peer name out netns {space(site)}")
         run(site, "ip -batch -", f"addr add {host}/24 dev out\nlink set out up\n")
