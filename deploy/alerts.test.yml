@@ -324,6 +324,8 @@ tests:
       - series: clockwork_path_poor{job="clockwork", instance="a", peer="r1s0"}
         values: 1x80
     alert_rule_test:
+      - { alertname: ClockworkSiteVital, eval_time: 0s, exp_alerts: [] }
+      - { alertname: ClockworkPathPoor, eval_time: 0s, exp_alerts: [] }
       - alertname: ClockworkSiteVital
         eval_time: 2m
         exp_alerts:
@@ -363,8 +365,6 @@ tests:
       - series: clockwork_shard_standbys{job="clockwork-without", instance="c", shard="0"}
         values: 0x80
     alert_rule_test:
-      - { alertname: ClockworkSiteVital, eval_time: 0s, exp_alerts: [] }
-      - { alertname: ClockworkPathPoor, eval_time: 0s, exp_alerts: [] }
       - { alertname: ClockworkNoSpareLeft, eval_time: 0s, exp_alerts: [] }
       - alertname: ClockworkNoSpareLeft
         eval_time: 2m
