@@ -85,3 +85,11 @@ The gains are estimates.
 1. Do the core's duties of membership and reporting once in a tick or on a change, and wake other threads less often: 0.5 to 0.8 cores.
 2. Run the ledger on a thread of its own. At 200 ns, one shard would then carry 3 million at 60%, and one shard takes about 2.5 cores less than two.
 3. Grow the crew at once when a peer is lost, and slowly otherwise: 0.4 cores. Beyond that, the routers need fewer packets.
+
+## At full size
+
+`c694b703` and `c86cc828` took turns on 32 quiet cores, with 80 million accounts, 2,000 gateways, 3 million a second and the feed. [The raw lines](data/whole-cluster-speed/full-size.txt) have every run.
+In runs of 20 s, p99 was 14.8 and 15.2 ms on 10.6 and 9.9 cores, against 172, 32 and 122 ms on 10.8 to 11.4 cores. The floor had 6.5 ms on 5.1 cores, so we are at 2.3 times its p99 and twice its cores.
+
+The third run was to last ten minutes, and filled its disk. We first suspected the pages that rest on the log. On another machine the same command showed the cause: a replica was evicted while the accounts were being opened,
+and the spare then reserved a witness's log as large as a replica's for each shard, which the sizing in `bench` does not count. Both faults are open.
