@@ -93,3 +93,9 @@ In runs of 20 s, p99 was 14.8 and 15.2 ms on 10.6 and 9.9 cores, against 172, 32
 
 The third run was to last ten minutes, and filled its disk. We first suspected the pages that rest on the log. On another machine the same command showed the cause: a replica was evicted while the accounts were being opened,
 and the spare then reserved a witness's log as large as a replica's for each shard, which the sizing in `bench` does not count. Both faults are open.
+
+The reason given for those evictions was "held up too many slots", and both replicas of one shard were evicted in turn.
+
+With `--set witness_bytes=1GiB`, that machine ran `7ec210af` for ten minutes, with 319 s of steal. **It refused 20 million of 1.8 billion requests, so p99 was missed altogether.** The median was 6.4 ms on 8.9 cores, and the check was clean.
+There were two evictions, 32 checkpoints and a sync of 426 ms. The floor's p99 was 7.3 ms before and 6.9 ms after at about the same rate of steal, so the host alone does not explain it.
+We did not keep the time line, and have not found the cause. Each request wrote 120 bytes, of which the feed has about 44, where we had inferred 92 after the log's first lap.
