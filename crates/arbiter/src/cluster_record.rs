@@ -20,7 +20,7 @@ impl ClusterRecord {
         Self {
             versions: VersionState::first(version),
             first_shards: grid.shards,
-            shards: grid.shard_ids().collect(),
+            shards: grid.first_shards().collect(),
         }
     }
 }

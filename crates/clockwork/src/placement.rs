@@ -137,8 +137,8 @@ impl<'a> Placement<'a> {
     pub fn weaknesses(&self) -> Vec<Weakness> {
         let grid = self.cluster.grid;
         let failures = usize::from(grid.replicas) - 1;
-        let any_shard = |test: &dyn Fn(ShardId) -> bool| grid.shard_ids().any(test);
-        let is_shared = |shard| self.count_machines(grid.replicas_of(shard)) <= failures;
+        let any_shard = |test: &dyn Fn(ShardId) -> bool| grid.first_shards().any(test);
+        let is_shared = |shard| self.count_machines(grid.home_nodes(shard)) <= failures;
         let found = [
             (Weakness::StopsWithArbiter, any_shard(&|it| self.machines_to_stop_failover(it) <= failures)),
             (
@@ -164,7 +164,7 @@ impl<'a> Placement<'a> {
             let kept = (0..=sizes.len()).rev().find(|&kept| 2 * left(kept) <= members.len()).unwrap_or(0);
             1 + sizes.len() - kept
         };
-        grid.replicas_of(shard)
+        grid.home_nodes(shard)
             .iter()
             .map(|node| with(&self.machines[&node]))
             .min()
@@ -174,8 +174,8 @@ impl<'a> Placement<'a> {
     /// Whether some shard has no spare that could take the place of whichever replica it loses.
     fn lacks_spare_with_room(&self) -> bool {
         let grid = self.cluster.grid;
-        grid.shard_ids().any(|shard| {
-            let (replicas, spares) = (grid.replicas_of(shard), grid.spares_of(shard));
+        grid.first_shards().any(|shard| {
+            let (replicas, spares) = (grid.home_nodes(shard), grid.spares_of(shard));
             let with_room = spares.filter(|spare| !self.cluster.node(spare).is_witness_only);
             self.count_machines(replicas | with_room) == self.count_machines(replicas)
         })
@@ -184,7 +184,7 @@ impl<'a> Placement<'a> {
     /// A few sentences on the failures that cost no answer, and on those through which payments go on.
     pub fn what_it_survives(&self) -> String {
         let Cluster { grid, settings, .. } = self.cluster;
-        let copies = grid.shard_ids().map(|shard| self.count_machines(grid.replicas_of(shard))).min();
+        let copies = grid.first_shards().map(|shard| self.count_machines(grid.home_nodes(shard))).min();
         let durability = match copies.unwrap_or(0).min(settings.min_copies.into()) {
             ..=1 => "An answer may be on one disk only, and is lost if that machine is destroyed.".to_owned(),
             copies => format!(
@@ -192,7 +192,8 @@ impl<'a> Placement<'a> {
                 any_machines(copies - 1)
             ),
         };
-        let service = match grid.shard_ids().map(|shard| self.machines_to_spare(shard)).min().unwrap_or(0) {
+        let service = match grid.first_shards().map(|shard| self.machines_to_spare(shard)).min().unwrap_or(0)
+        {
             0 => "Losing one machine can stop payments".to_owned(),
             count => format!("While most voters are up, payments go on without {}", any_machines(count)),
         };
@@ -234,8 +235,8 @@ impl<'a> Placement<'a> {
     /// How many of its machines a shard can lose, and still have a replica and `min_copies` members.
     fn machines_to_spare(&self, shard: ShardId) -> usize {
         let Cluster { grid, settings, .. } = self.cluster;
-        let all = self.count_machines(grid.replicas_of(shard) | grid.spares_of(shard));
-        all.saturating_sub(settings.min_copies.into()).min(self.count_machines(grid.replicas_of(shard)) - 1)
+        let all = self.count_machines(grid.home_nodes(shard) | grid.spares_of(shard));
+        all.saturating_sub(settings.min_copies.into()).min(self.count_machines(grid.home_nodes(shard)) - 1)
     }
 
     /// The zones whose loss stops payments.
@@ -247,7 +248,7 @@ impl<'a> Placement<'a> {
         let grid = self.cluster.grid;
         let failures = usize::from(grid.replicas) - 1;
         let is_short = |&shard: &ShardId| grid.spares > 0 && self.machines_to_spare(shard) < failures;
-        grid.shard_ids().find(is_short).map(|shard| {
+        grid.first_shards().find(is_short).map(|shard| {
             format!(
                 "shard {} is on too few machines to go on without {}; it needs {failures} of its spares on machines \
                  that have no other spare and none of its replicas",

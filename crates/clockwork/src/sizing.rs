@@ -165,7 +165,10 @@ impl Spread {
 
     /// The same with the shards and the spares of `grid`.
     pub fn with_grid(self, grid: Grid) -> Self {
-        let served = grid.spare_ids().iter().map(|spare| grid.shards_served_by(spare).len() as u64);
+        let served = grid
+            .spare_ids()
+            .iter()
+            .map(|spare| grid.shards_served_by(spare, grid.first_shards()).len() as u64);
         Self { shards: grid.shards, witnessed_shards: served.max().unwrap_or(0), ..self }
     }
 }

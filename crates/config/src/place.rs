@@ -25,7 +25,7 @@ impl Cluster {
     pub fn possible_members(&self, process: NodeId) -> impl Iterator<Item = MemberId> + use<> {
         let grid = self.grid;
         let replicas =
-            grid.shard_ids().filter_map(move |shard| Some((shard, grid.replica_id(process, shard)?)));
+            grid.first_shards().filter_map(move |shard| Some((shard, grid.replica_id(process, shard)?)));
         replicas.flat_map(|(shard, id)| [id, id.as_witness()].map(|replica| MemberId { shard, replica }))
     }
 
@@ -50,10 +50,9 @@ impl Cluster {
         let machine = machine_of(voter);
         // A shard that has only one machine, with every voter on it, could otherwise never serve.
         let is_beside = |process| self.place_of(process).machine == machine;
-        let is_confined =
-            |shard| (self.grid.replicas_of(shard) | self.grid.spare_ids()).iter().all(is_beside);
+        let is_confined = |shard| (self.grid.home_nodes(shard) | self.grid.spare_ids()).iter().all(is_beside);
         let are_together = self.voters.iter().all(|it| machine_of(it) == machine);
-        if are_together && self.grid.shard_ids().any(is_confined) { !machine } else { machine }
+        if are_together && self.grid.first_shards().any(is_confined) { !machine } else { machine }
     }
 }
 

@@ -177,8 +177,8 @@ impl Cluster {
     pub fn risks_of_layout(&self) -> Vec<SiteRisk> {
         let grid = self.grid;
         let mut risks = self.risks_to_all(grid.router_ids(), |_| true);
-        for shard in grid.shard_ids() {
-            risks.extend(self.risks_with_replicas(shard, grid.replicas_of(shard)));
+        for shard in grid.first_shards() {
+            risks.extend(self.risks_with_replicas(shard, grid.home_nodes(shard)));
         }
         risks.sort();
         risks
@@ -186,7 +186,7 @@ impl Cluster {
 
     /// The sites that `shard` cannot do without, while these are its `replicas` and every process runs.
     pub fn risks_with_replicas(&self, shard: ShardId, replicas: NodeSet) -> Vec<SiteRisk> {
-        let standbys = self.grid.replicas_of(shard) | self.grid.spares_of(shard);
+        let standbys = self.grid.home_nodes(shard) | self.grid.spares_of(shard);
         self.risks_to_shard(ShardLayout { shard, members: replicas, holders: replicas, replicas, standbys })
     }
 

@@ -71,7 +71,13 @@ impl Admission {
         holder: Arc<Holder>,
         grid: Grid,
     ) -> Self {
-        Self { io_thread, connection, permissions, holder, in_flight: grid.shard_ids().map(|_| 0).collect() }
+        Self {
+            io_thread,
+            connection,
+            permissions,
+            holder,
+            in_flight: grid.first_shards().map(|_| 0).collect(),
+        }
     }
 
     #[inline]

@@ -68,7 +68,7 @@ impl Holders {
             .or_insert_with_key(|it| (Weak::new(), SentIds::new(SenderKey::of_holder(it), config).into()));
         known.upgrade().unwrap_or_else(|| {
             let part = |_| Part {
-                in_flight: config.grid.shard_ids().map(|_| AtomicU32::new(0)).collect(),
+                in_flight: config.grid.first_shards().map(|_| AtomicU32::new(0)).collect(),
                 read: AtomicUsize::new(0),
                 read_in: AtomicU64::new(0),
             };

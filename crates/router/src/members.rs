@@ -94,7 +94,7 @@ impl Members {
     /// Starts a witness for each shard that the process stands by for, and for `more`, unless it has one.
     fn stand_by(&mut self, more: impl Iterator<Item = ShardId>) {
         let Config { grid, me, receive_buffer_bytes, .. } = self.config;
-        let shards = grid.shards_served_by(me) | more.collect();
+        let shards = grid.shards_served_by(me, grid.first_shards()) | more.collect();
         for shard in shards.filter(|shard| !self.witnesses.contains_key(&shard)).iter() {
             let Some(replica) = grid.replica_id(me, shard).map(|it| it.as_witness()) else { continue };
             if self.failed.contains_key(&MemberId { shard, replica }) {

@@ -101,7 +101,7 @@ impl Packer {
         Self {
             io_thread,
             full_cost: (shared.config.in_flight_limit / FULL_PART).clamp(1, FULL_COST),
-            lanes: shared.config.grid.shard_ids().map(|_| Lane::default()).collect(),
+            lanes: shared.config.grid.first_shards().map(|_| Lane::default()).collect(),
             in_use: Vec::new(),
             manifests: Slab::new(),
             spare_lists: Vec::new(),

@@ -189,10 +189,10 @@ impl Shared {
             limits,
             in_flight_limits: config
                 .grid
-                .shard_ids()
+                .first_shards()
                 .map(|_| InFlightLimit::new(config.in_flight_limit))
                 .collect(),
-            crowding: config.grid.shard_ids().map(|_| Crowding::default()).collect(),
+            crowding: config.grid.first_shards().map(|_| Crowding::default()).collect(),
             routers: Counter::default(),
             ledger_millis: Counter::default(),
             counters: Counters::default(),

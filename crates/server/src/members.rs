@@ -89,7 +89,7 @@ impl Members {
             request(&self.starts, Start::ArbiterCaller);
         }
         let (grid, me) = self.place;
-        for source in grid.replicas_of(member.shard).without(me).iter() {
+        for source in grid.home_nodes(member.shard).without(me).iter() {
             self.queue_for(source, Callers::First);
         }
         life

@@ -2,6 +2,9 @@
 //!
 //! A shard begins on its *home* nodes. Any of those may be replaced by a spare, and then becomes a spare itself. So that a
 //! shard can name everyone who may ever serve it in one byte, shards form *pools* of eight, and a node serves only its own pool.
+//!
+//! The grid has only the *first* shards, with which the cluster began. A split makes a *child*, whose number is higher. A child
+//! has no home nodes, so spares have all its places. Which children exist is in the shards' configurations.
 
 use std::fmt;
 
@@ -50,7 +53,7 @@ id! {
     ///
     /// | Number | Who |
     /// | --- | --- |
-    /// | 0 to 7 | The shard's home nodes: the `1` of `r1s0` |
+    /// | 0 to 7 | The shard's home nodes: the `1` of `r1s0`. In a child they stand for places that nobody has yet. |
     /// | 8 to 63 | The nodes of the pool's other shards, eight numbers for each |
     /// | 64 to 127 | The spares |
     /// | 128 to 255 | The same processes again, as witnesses |
@@ -212,7 +215,7 @@ impl From<(Grid, Vec<String>)> for EntryPoints {
 pub struct Grid {
     /// The replicas of each shard.
     pub replicas: u8,
-    /// The parts into which the accounts are divided.
+    /// The shards that the cluster began with. A split does not change this number.
     pub shards: u16,
     /// Routers that run on their own. With none, gateways use those that are built into the nodes.
     pub routers: u16,
@@ -229,7 +232,7 @@ impl Grid {
     pub const MAX_NODES: usize = 1_024;
     /// The most routers that run on their own. The same goes for it.
     pub const MAX_ROUTERS: usize = 512;
-    /// The most spares.
+    /// The most spares, which is as many as a [`ReplicaId`] can name. It limits how far splits can grow a cluster.
     pub const MAX_SPARES: usize = 64;
     /// How many shards share their machines.
     pub const POOL_SHARDS: u16 = 8;
@@ -290,22 +293,38 @@ impl Grid {
         }
     }
 
-    /// Every shard.
-    pub fn shard_ids(self) -> impl Iterator<Item = ShardId> + Clone {
+    /// Whether `shard` comes from a split, if it exists.
+    pub fn is_child(self, shard: ShardId) -> bool {
+        shard.0 >= self.shards
+    }
+
+    /// The shards that the cluster began with. It may have more by now.
+    pub fn first_shards(self) -> impl Iterator<Item = ShardId> + Clone {
         (0..self.shards).map(ShardId)
     }
 
-    /// The shards for which `keep` holds.
-    pub fn shards_where(self, mut keep: impl FnMut(ShardId) -> bool) -> ShardSet {
-        self.shard_ids().filter(|&shard| keep(shard)).collect()
+    /// Those of the first shards for which `keep` holds.
+    pub fn first_shards_where(self, mut keep: impl FnMut(ShardId) -> bool) -> ShardSet {
+        self.first_shards().filter(|&shard| keep(shard)).collect()
     }
 
-    /// The replicas that each shard has.
+    /// The number of each replica set. In one of the first shards they are also those of its [homes](Self::homes).
     pub fn replica_ids(self) -> ReplicaSet {
         (0..self.replicas).map(ReplicaId).collect()
     }
 
-    /// The process that is this replica or witness of `shard`. It must be among the [candidates](Self::candidates), or home.
+    /// The replicas that `shard` has on home nodes. A child has none.
+    pub fn homes(self, shard: ShardId) -> ReplicaSet {
+        if self.is_child(shard) { ReplicaSet::EMPTY } else { self.replica_ids() }
+    }
+
+    /// The process that is this replica or witness of `shard`, unless the number is of a home node that a child lacks.
+    pub fn process(self, replica: ReplicaId, shard: ShardId) -> Option<NodeId> {
+        let is_nobody = matches!(replica.locate(shard), Origin::Node { home, .. } if self.is_child(home));
+        (!is_nobody).then(|| self.node(replica, shard))
+    }
+
+    /// The same, for one that is among the [candidates](Self::candidates) or a first shard's home node.
     pub fn node(self, replica: ReplicaId, shard: ShardId) -> NodeId {
         match replica.locate(shard) {
             Origin::Node { set, home } => NodeId(u16::from(set) * self.shards + home.0),
@@ -315,6 +334,9 @@ impl Grid {
 
     /// Who `process` would be as a replica of `shard`, if it could ever be one. The grid need not have it yet.
     pub fn replica_id(self, process: NodeId, shard: ShardId) -> Option<ReplicaId> {
+        if shard.index() >= Self::MAX_SHARDS {
+            return None;
+        }
         if let Some(number) = process.spare_number() {
             return (usize::from(number) < Self::MAX_SPARES)
                 .then(|| ReplicaId(ReplicaId::FIRST_SPARE + number as u8));
@@ -340,29 +362,34 @@ impl Grid {
         (0..ReplicaId::WITNESS).map(ReplicaId).filter(exists).collect()
     }
 
-    /// The shards that `process` stands by for while it is a spare.
-    pub fn shards_served_by(self, process: NodeId) -> ShardSet {
+    /// Whether `process` stands by for `shard` while it is a spare.
+    pub fn stands_by_for(self, process: NodeId, shard: ShardId) -> bool {
         let groups = (self.spares / Self::POOL_SPARES).clamp(1, self.shards.div_ceil(Self::POOL_SHARDS));
-        self.shards_where(|shard| match process.spare_number() {
+        match process.spare_number() {
             Some(number) => number % groups == Self::pool_of(shard) % groups,
             None => self.replica_id(process, shard).is_some(),
-        })
+        }
+    }
+
+    /// Those of `shards` that `process` stands by for while it is a spare.
+    pub fn shards_served_by(self, process: NodeId, shards: impl IntoIterator<Item = ShardId>) -> ShardSet {
+        shards.into_iter().filter(|&shard| self.stands_by_for(process, shard)).collect()
     }
 
     /// The spares that stand by for `shard`.
     pub fn spares_of(self, shard: ShardId) -> NodeSet {
-        self.spare_ids().filter(|spare| self.shards_served_by(spare).contains(shard))
+        self.spare_ids().filter(|spare| self.stands_by_for(spare, shard))
     }
 
     /// Who the home nodes and the spares of `shard` would be as its replicas.
     pub fn home_nodes_and_spares(self, shard: ShardId) -> ReplicaSet {
         let spares = self.spares_of(shard).iter().filter_map(|spare| self.replica_id(spare, shard));
-        self.replica_ids() | spares.collect()
+        self.homes(shard) | spares.collect()
     }
 
     /// Every process that may have a replica of `shard` by now, the likeliest first.
     pub fn search_order(self, shard: ShardId) -> Vec<NodeId> {
-        let (home, spares) = (self.replicas_of(shard), self.spares_of(shard));
+        let (home, spares) = (self.home_nodes(shard), self.spares_of(shard));
         // A node leaves its home only after a spare has taken its place there.
         let others =
             (self.nodes_of(shard, self.candidates(shard)) - home - spares).filter(|_| self.spares > 0);
@@ -409,12 +436,12 @@ impl Grid {
 
     /// The nodes that are these replicas of `shard`.
     pub fn nodes_of(self, shard: ShardId, replicas: ReplicaSet) -> NodeSet {
-        replicas.iter().map(|replica| self.node(replica, shard)).collect()
+        replicas.iter().filter_map(|replica| self.process(replica, shard)).collect()
     }
 
-    /// Every node that is a replica of `shard`.
-    pub fn replicas_of(self, shard: ShardId) -> NodeSet {
-        self.nodes_of(shard, self.replica_ids())
+    /// The nodes that `shard` began on. A child has none.
+    pub fn home_nodes(self, shard: ShardId) -> NodeSet {
+        self.nodes_of(shard, self.homes(shard))
     }
 
     /// The name that people use, such as `r1s0`, `router3` or `spare0`.
@@ -458,7 +485,7 @@ mod tests {
     #[test]
     fn a_shard_knows_each_process_that_may_serve_it_by_one_number() {
         let grid = Grid { replicas: 3, shards: 21, routers: 2, spares: 9 };
-        for shard in grid.shard_ids() {
+        for shard in (0..40).map(ShardId) {
             let servers = grid.processes().filter(|process| grid.replica_id(process, shard).is_some());
             assert_eq!(grid.nodes_of(shard, grid.candidates(shard)), servers);
             for replica in grid.candidates(shard).iter() {
@@ -466,8 +493,17 @@ mod tests {
                 assert_eq!(grid.replica_id(process, shard), Some(replica));
                 assert_eq!(replica.process_name(shard), grid.name(process));
             }
-            let spares = grid.spare_ids().filter(|spare| grid.shards_served_by(spare).contains(shard));
-            assert!(spares.len() >= Grid::POOL_SPARES.into());
+            assert!(grid.spares_of(shard).len() >= Grid::POOL_SPARES.into());
+            assert_eq!(grid.search_order(shard).into_iter().collect::<NodeSet>(), servers);
         }
+    }
+
+    #[test]
+    fn a_child_has_no_home_nodes_and_is_looked_for_on_the_spares() {
+        let (grid, child) = (Grid { replicas: 2, shards: 2, routers: 0, spares: 3 }, ShardId(2));
+        assert_eq!(grid.home_nodes(child) | grid.nodes_of(child, grid.replica_ids()), NodeSet::EMPTY);
+        assert_eq!(grid.nodes_of(child, grid.home_nodes_and_spares(child)), grid.spare_ids());
+        assert_eq!(grid.search_order(child)[..3], [0, 1, 2].map(NodeId::spare));
+        assert_eq!(grid.replica_id(NodeId::spare(0), ShardId(Grid::MAX_SHARDS as u16)), None);
     }
 }

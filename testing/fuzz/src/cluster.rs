@@ -86,7 +86,7 @@ impl Cluster {
             grid,
             tuning,
             configurations: grid
-                .shard_ids()
+                .first_shards()
                 .map(|shard| Configuration::genesis(ID, shard, settings(grid.shards), HASH_KEY))
                 .collect(),
             disks: (0..grid.size() as u64).map(MemoryDisk::new).collect(),

@@ -30,7 +30,7 @@ impl Summary {
     pub fn configurations_for(&self, cluster: &Cluster) -> Result<Vec<Configuration>, BackupError> {
         cluster
             .grid
-            .shard_ids()
+            .first_shards()
             .map(|shard| self.configuration_of(FOLDERS_EPOCH.next(), cluster, shard))
             .collect()
     }
@@ -78,8 +78,8 @@ impl Backup {
         currency: Option<Currency>,
     ) -> Result<Vec<Rebuilt>, BackupError> {
         let mut restored = Vec::new();
-        for shard in cluster.grid.shard_ids() {
-            let replicas = nodes & cluster.grid.replicas_of(shard);
+        for shard in cluster.grid.first_shards() {
+            let replicas = nodes & cluster.grid.home_nodes(shard);
             if replicas.is_empty() {
                 continue;
             }

@@ -129,7 +129,7 @@ fn restores(format: u32) {
 /// The position that the old cluster gave the account's first request, which sequencer 1 framed.
 fn first_position(backup: &Backup, format: u32, account: AccountId) -> Position {
     let has_it = |&shard: &ShardId| backup.replay(shard).unwrap().list_accounts().any(|it| it.0 == account);
-    let shard = u64::from(GRID.shard_ids().find(has_it).unwrap().0);
+    let shard = u64::from(GRID.first_shards().find(has_it).unwrap().0);
     let place = if format == 1 { 1 << 32 | shard << 24 } else { shard << 32 | 1 << 24 };
     Position { slot: Slot(account.0), place }
 }
@@ -157,7 +157,7 @@ fn write_the_sample() {
     let place = place(FORMAT);
     assert!(place.is_empty().unwrap());
     let settings = manifest_of(Vec::new()).settings;
-    manifest_of(GRID.shard_ids().map(|shard| write_shard(&place, shard, &settings)).collect())
+    manifest_of(GRID.first_shards().map(|shard| write_shard(&place, shard, &settings)).collect())
         .write_to(&place)
         .unwrap();
 }

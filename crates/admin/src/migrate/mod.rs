@@ -79,7 +79,7 @@ fn migrate_on<D: Disk>(
     };
     let folders = (0..old.shards).flat_map(|shard| old.folders_of(shard));
     let locks = folders.map(|it| lock(&it.join("lock"))).collect::<Result<Vec<_>, _>>()?;
-    let shards = cluster.grid.shard_ids().collect();
+    let shards = cluster.grid.first_shards().collect();
     let shards =
         in_parallel(net::host::usable_cores(), shards, |shard| Shard::examine(cluster, &old, shard))?;
     // The voters get their chains only once every shard is switched, so until then any that they have are of another history.

@@ -50,7 +50,7 @@ impl Arbiter {
         let outcomes = proposers.found_all(calls.collect())?;
         // Whatever some voter still has of the cluster's record is better than a new one, unless a shard has a later version.
         _ = proposers.call(Chain::Cluster, Call::Read, CALL_TIMEOUT);
-        let reports = proposers.report_each(proposers.cluster().grid.shard_ids());
+        let reports = proposers.report_each(proposers.cluster().grid.first_shards());
         let stored: Vec<_> = reports.into_iter().filter_map(|it| it.ok()?.configuration).collect();
         let newest = stored.iter().map(|it| it.version).max();
         let value = proposers
@@ -106,11 +106,14 @@ impl Proposers {
     fn create_missing(&mut self, cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
         let genesis = |shard, key| Configuration::genesis(cluster.id, shard, cluster.settings, key);
         let key_of = |report: Result<Report, _>| Some(report.ok()?.configuration?.hash_key);
-        let key = self.report_each(cluster.grid.shard_ids()).into_iter().find_map(key_of).unwrap_or(hash_key);
+        let key =
+            self.report_each(cluster.grid.first_shards()).into_iter().find_map(key_of).unwrap_or(hash_key);
         let first = self.begin_shards(&[genesis(ShardId(0), key)])?.remove(0);
         let first = configuration_of(&first)?.ok_or(ArbiterError::Unreadable(Chain::Shard(ShardId(0))))?;
         let key = first.hash_key;
-        self.begin_shards(&cluster.grid.shard_ids().skip(1).map(|it| genesis(it, key)).collect::<Vec<_>>())?;
+        self.begin_shards(
+            &cluster.grid.first_shards().skip(1).map(|it| genesis(it, key)).collect::<Vec<_>>(),
+        )?;
         self.begin_cluster(&[first])
     }
 }

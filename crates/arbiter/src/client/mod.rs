@@ -68,7 +68,7 @@ impl Arbiter {
 
     /// Reads every shard's configuration, all at once.
     pub fn report_all(&mut self, grid: Grid) -> Result<Vec<Report>, ArbiterError> {
-        self.report_each(grid.shard_ids()).into_iter().collect()
+        self.report_each(grid.first_shards()).into_iter().collect()
     }
 
     /// The latest configuration of `shard` that any voter has shown in earlier calls. It was stored once, but may not be current.
@@ -98,7 +98,7 @@ impl Arbiter {
     /// Drops a voter from every record. It must have stopped, or else it adds itself again.
     pub fn remove_voter(&mut self, number: u8) -> Result<(), ArbiterError> {
         let (voter, grid) = (VoterId(number), self.proposers.cluster().grid);
-        let chains = grid.shard_ids().map(Chain::Shard).chain([Chain::Cluster]);
+        let chains = grid.first_shards().map(Chain::Shard).chain([Chain::Cluster]);
         let calls = chains.map(|chain| (chain, Call::Remove(voter))).collect();
         for outcome in self.proposers.call_all(calls, OPERATOR_TIMEOUT) {
             if let Some(record) = record_of(&outcome?).filter(|it| it.seat(voter).is_some()) {

@@ -31,7 +31,7 @@ pub(crate) fn has_part(
 
 fn stands_by(process: NodeId, grid: Grid, shard: ShardId) -> bool {
     let with_it = |number: u16| Grid { spares: grid.spares.max(number + 1), ..grid };
-    process.spare_number().is_some_and(|number| with_it(number).shards_served_by(process).contains(shard))
+    process.spare_number().is_some_and(|number| with_it(number).stands_by_for(process, shard))
 }
 
 #[cfg(test)]

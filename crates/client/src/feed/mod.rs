@@ -347,7 +347,7 @@ impl Sources {
 
     /// The cluster's shards. No other may be asked about.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        self.grid.shard_ids()
+        self.grid.first_shards()
     }
 
     fn reach_of(&self, shard: ShardId) -> Result<Reach, FeedError> {
@@ -363,7 +363,7 @@ impl Sources {
         &self,
         ask: impl Fn(ShardId) -> Result<T, E> + Sync,
     ) -> Result<Vec<T>, E> {
-        let (shards, mut all) = (self.grid.shard_ids().collect::<Vec<_>>(), Vec::new());
+        let (shards, mut all) = (self.grid.first_shards().collect::<Vec<_>>(), Vec::new());
         for group in shards.chunks(SHARDS_AT_ONCE) {
             thread::scope(|scope| {
                 let threads: Vec<_> = group.iter().map(|shard| scope.spawn(|| ask(*shard))).collect();

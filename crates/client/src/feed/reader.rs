@@ -68,7 +68,7 @@ impl FeedReader {
         let (shards, demand) = (sources.grid.shards, Arc::<Demand>::default());
         let ((failed, failures), mut fetched) = (bounded(shards.into()), Vec::new());
         let followed = Followed::new(shards, read);
-        for shard in sources.grid.shard_ids() {
+        for shard in sources.grid.first_shards() {
             let ((sender, receiver), failed) = (bounded(PAGES_AHEAD), failed.clone());
             let expected = read.get(shard.index()).and_then(Lineage::newest).map(|branch| branch.first);
             let mut fetcher = Fetcher {

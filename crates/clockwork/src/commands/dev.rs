@@ -210,7 +210,7 @@ fn suggest(binary: &Path, file: &Path) {
 /// Every node serves the same page. One of each replica set is named, as the first may be what gets killed.
 fn suggest_page(cluster: &Cluster) {
     let url = |node| format!("http://{}/", cluster.node(node).metrics);
-    let urls: Vec<_> = cluster.grid.replicas_of(ShardId(0)).iter().map(url).collect();
+    let urls: Vec<_> = cluster.grid.home_nodes(ShardId(0)).iter().map(url).collect();
     say!("The status page is at {}\n", urls.join(" and at "));
 }
 

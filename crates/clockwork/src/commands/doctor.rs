@@ -102,7 +102,7 @@ fn is_measured(grid: Grid, one: NodeId, other: NodeId) -> bool {
     if one.is_spare() != other.is_spare() {
         // A spare's links with routers matter only once it is a replica.
         let (spare, node) = if one.is_spare() { (one, other) } else { (other, one) };
-        let served = grid.shards_served_by(spare);
+        let served = grid.shards_served_by(spare, grid.first_shards());
         return node.is_node() && served.iter().take(SHARDS_OF_A_ROUTER).any(|it| it == grid.shard_of(node));
     }
     match (one.router_number(), other.router_number()) {

@@ -50,7 +50,7 @@ fn with_a_flipped_bit(layout: Layout) -> (Harness, [NodeId; 2]) {
     harness.decide(&format!("open --account {CARD} --balance {}", BALANCE + 5)).exits(0);
     harness.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
     let replicas: Vec<_> = SQUARE
-        .replicas_of(types::ShardMap::new(KEY, SQUARE.shards).shard_for(types::AccountId(CARD)))
+        .home_nodes(types::ShardMap::new(KEY, SQUARE.shards).shard_for(types::AccountId(CARD)))
         .iter()
         .collect();
     flip_a_bit(&harness, replicas[0]);

@@ -263,7 +263,7 @@ fn a_loss_is_accepted_for_the_shards_that_are_named_and_for_no_other() {
     harness.start("arbiter").unwrap();
     let survivors: NodeSet = (0..5).map(NodeId).collect();
     survivors.iter().for_each(|node| harness.start(node).unwrap());
-    harness.wait_until_in_service(grid.replicas_of(ShardId(0))).unwrap();
+    harness.wait_until_in_service(grid.home_nodes(ShardId(0))).unwrap();
     let waits = |status: &Value, shard: u16| has_note(status, &format!("waits for r1s{shard}"));
     status_when(harness.path(), "three shards to wait", |status| (1..4).all(|shard| waits(status, shard)));
     harness.run("recover accept-loss").says("shard 3 waits for r1s3").fails_with("add --shard 1,2,3 --lose");

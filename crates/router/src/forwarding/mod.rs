@@ -192,7 +192,7 @@ impl Forwarder {
             config,
         };
         let ForwarderConfig { grid, me, .. } = cx.config;
-        let mut routes: Vec<_> = grid.shard_ids().map(|shard| Route::new(&mut cx, shard)).collect();
+        let mut routes: Vec<_> = grid.first_shards().map(|shard| Route::new(&mut cx, shard)).collect();
         for route in &mut routes {
             if grid.is_entry_point(me) || grid.home_member(me).is_some_and(|home| home.shard == route.shard())
             {
@@ -522,7 +522,7 @@ mod tests {
     #[test]
     fn a_node_behind_routers_dials_only_the_first_clocks_until_it_has_a_request() {
         let mut node = forwarder(NodeId(100));
-        let own_and_first = |count| GRID.shards_where(|shard| shard.0 < count || shard.0 == 100);
+        let own_and_first = |count| GRID.first_shards_where(|shard| shard.0 < count || shard.0 == 100);
         assert_eq!(dialled(&mut node, 0..50), own_and_first(4));
         assert_eq!(dialled(&mut node, 50..3_000), own_and_first(11));
         let read = Request {

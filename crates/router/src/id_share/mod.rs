@@ -99,7 +99,7 @@ impl SentIds {
     }
 
     pub fn new(holder: SenderKey, config: &RouterConfig) -> Self {
-        let by_shard = |_| config.grid.shard_ids().map(|_| Sent::default()).collect();
+        let by_shard = |_| config.grid.first_shards().map(|_| Sent::default()).collect();
         Self { holder, counts: (0..config.threads).map(by_shard).collect(), callers: Mutex::default() }
     }
 

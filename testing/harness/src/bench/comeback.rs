@@ -142,7 +142,7 @@ impl Comeback {
             let ask = |node| admin::status(harness.cluster(), node).ok();
             // A node that has just woken does not know yet that it was left out, but a survivor does.
             let survivors: Vec<_> =
-                grid.shard_ids().map(|shard| ask(grid.node(ReplicaId(0), shard))).collect();
+                grid.first_shards().map(|shard| ask(grid.node(ReplicaId(0), shard))).collect();
             joiners.iter().for_each(|node| diaries.entry(node).or_default().note(began, ask(node)));
             let is_whole = |survivor: &NodeReport| {
                 let Lineup { epoch, members, witnesses, .. } = Lineup::known_to(&survivor.status);

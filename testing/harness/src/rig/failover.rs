@@ -103,6 +103,6 @@ impl Harness {
     /// Whether each shard of `victims` has a running member that is not one of them.
     fn can_spare(&self, victims: NodeSet, members: NodeSet) -> bool {
         let (grid, others) = (self.cluster().grid, (members - victims).filter(|node| self.is_awake(node)));
-        victims.iter().all(|victim| !(grid.replicas_of(grid.shard_of(victim)) & others).is_empty())
+        victims.iter().all(|victim| !(grid.home_nodes(grid.shard_of(victim)) & others).is_empty())
     }
 }

@@ -22,7 +22,7 @@ impl Harness {
     /// Notes how every shard but `troubled` stands, for [`Harness::expect_bystanders_undisturbed`].
     pub fn bystanders_of(&mut self, troubled: u16) -> Result<Bystanders> {
         let (grid, troubled) = (self.cluster().grid, ShardId(troubled));
-        let epochs = (grid.nodes() - grid.replicas_of(troubled)).iter().map(|node| {
+        let epochs = (grid.nodes() - grid.home_nodes(troubled)).iter().map(|node| {
             let status = self.status(&grid.name(node))?;
             Ok((grid.name(node), status.epoch, status.counters.seals))
         });

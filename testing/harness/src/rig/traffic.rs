@@ -96,7 +96,7 @@ impl Harness {
     pub fn prove_alone(&mut self, name: &str) -> Result<()> {
         self.wait_until_serving(name)?;
         let (grid, node) = (self.cluster().grid, self.node(name));
-        let others = grid.replicas_of(grid.shard_of(node)).without(node);
+        let others = grid.home_nodes(grid.shard_of(node)).without(node);
         self.kill_and_fail_over(&others.iter().map(|other| grid.name(other)).collect::<Vec<_>>())?;
         self.expect_same_answers(&format!("{name} alone"))
     }
@@ -247,7 +247,7 @@ impl Harness {
     pub(super) fn sentinels(&self) -> Vec<AccountId> {
         const FIRST: u64 = 0x7717_0000_0000_0000;
         let in_shard = |shard| self.shard_map().accounts_of(shard, FIRST).take(SENTINELS_PER_SHARD);
-        self.cluster().grid.shard_ids().flat_map(in_shard).collect()
+        self.cluster().grid.first_shards().flat_map(in_shard).collect()
     }
 
     pub(super) fn shard_map(&self) -> ShardMap {

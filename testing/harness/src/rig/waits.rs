@@ -223,7 +223,7 @@ impl Harness {
     pub fn members(&self) -> Option<NodeSet> {
         let grid = self.cluster().grid;
         let members_of = |shard| Some(grid.nodes_of(shard, self.configuration_of(shard)?.member_set()));
-        grid.shard_ids().try_fold(NodeSet::EMPTY, |members, shard| Some(members | members_of(shard)?))
+        grid.first_shards().try_fold(NodeSet::EMPTY, |members, shard| Some(members | members_of(shard)?))
     }
 
     /// The arbiter's configuration of the first shard, if it can be read.
@@ -289,7 +289,7 @@ impl Harness {
                 && own()
                     .all(|(_, it)| it.state == State::Serving && it.members == all && Some(it.epoch) == epoch)
         };
-        grid.shard_ids().all(is_whole).then(|| statuses.into_iter().map(|(_, status)| status).collect())
+        grid.first_shards().all(is_whole).then(|| statuses.into_iter().map(|(_, status)| status).collect())
     }
 
     fn describe_nodes(&self) -> String {

@@ -12,7 +12,7 @@ pub fn operate(world: &mut World) -> Step {
     warm_up(world)?;
     let (grid, node) = (world.grid(), world.any_node());
     drain(world, NodeSet::only(node))?;
-    drain(world, grid.replicas_of(grid.shard_of(node)))?;
+    drain(world, grid.home_nodes(grid.shard_of(node)))?;
     if let Some(router) = world.rng.node(grid.router_ids()) {
         world.drain(router);
         world.demand("the router has left", |world| world.tally.has_reached(Probe::RouterDrained))?;

@@ -363,7 +363,7 @@ impl<'a> Player<'a> {
 
     fn wait_for(&mut self, condition: &Condition, limit: Duration) -> Step {
         if let Condition::Payment = condition {
-            self.world.grid().shard_ids().for_each(|shard| self.pay(shard, Purpose::Proof));
+            self.world.grid().first_shards().for_each(|shard| self.pay(shard, Purpose::Proof));
         }
         let end = self.world.now() + limit;
         while !self.holds(condition) {
@@ -447,14 +447,14 @@ impl<'a> Player<'a> {
             Forbidden::Epochs { over } => {
                 let count = |shard| epochs.clone().filter(|&(its, _)| its == shard).count();
                 demand!(
-                    grid.shard_ids().all(|it| count(it) <= *over as usize),
+                    grid.first_shards().all(|it| count(it) <= *over as usize),
                     Forbidden,
                     "more than {over} new epochs"
                 )
             }
             Forbidden::Eviction { nodes } => {
                 let bad = epochs.find(|&(shard, members)| {
-                    !((self.nodes(nodes) & grid.replicas_of(shard)) - members).is_empty()
+                    !((self.nodes(nodes) & grid.home_nodes(shard)) - members).is_empty()
                 });
                 demand!(
                     bad.is_none(),

@@ -14,7 +14,7 @@ pub struct Folders(BTreeMap<MemberId, MemoryDisk>);
 
 impl Folders {
     pub fn new(grid: Grid, process: NodeId, seed: u64) -> Self {
-        let shards = grid.shards_served_by(process).filter(|_| grid.spares > 0);
+        let shards = grid.shards_served_by(process, grid.first_shards()).filter(|_| grid.spares > 0);
         let others = shards.iter().flat_map(|shard| {
             let replica = grid.replica_id(process, shard).expect("it serves the shard");
             [replica, replica.as_witness()].map(|replica| MemberId { shard, replica })

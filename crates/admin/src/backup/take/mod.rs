@@ -64,7 +64,7 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
         return Err(BackupError::OtherShards(settings.shards));
     }
     place.claim()?;
-    let mut copiers: Vec<Copier> = cluster.grid.shard_ids().map(copier).collect();
+    let mut copiers: Vec<Copier> = cluster.grid.first_shards().map(copier).collect();
 
     let slot = loop {
         copy_checkpoints(&mut copiers)?;
@@ -119,7 +119,7 @@ fn copy_checkpoints(copiers: &mut [Copier]) -> Result<(), BackupError> {
 /// Gives every shard a committed entry, and returns the latest of their slots.
 fn mark_slot(client: &Client, grid: Grid, hash_key: HashKey, limits: Limits) -> Result<Slot, BackupError> {
     let map = ShardMap::new(hash_key, grid.shards);
-    let slots = in_parallel(&mut grid.shard_ids().collect::<Vec<_>>(), |shard| {
+    let slots = in_parallel(&mut grid.first_shards().collect::<Vec<_>>(), |shard| {
         read_from(client, map, *shard, limits)
     })?;
     Ok(slots.into_iter().max().expect("a cluster has a shard"))

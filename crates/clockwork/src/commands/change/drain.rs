@@ -156,7 +156,7 @@ pub fn read_configurations(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<
     let grid = cluster.grid;
     let shards_of = |process| match grid.spares {
         0 => ShardSet::only(grid.shard_of(process)),
-        _ => grid.shards_served_by(process),
+        _ => grid.shards_served_by(process, grid.first_shards()),
     };
     let shards =
         (nodes & grid.with_disks()).iter().map(shards_of).fold(ShardSet::EMPTY, |all, some| all | some);

@@ -320,7 +320,7 @@ fn remove_by_file(
     // their old number of replicas until it has left, which may wait some seconds for the next epoch.
     let is_unaware = |node| match admin::process_status(before, node) {
         Ok(report) => !report.is_draining(),
-        Err(_) => before.grid.replicas_of(before.grid.shard_of(node)).without(node).iter().any(|other| {
+        Err(_) => before.grid.home_nodes(before.grid.shard_of(node)).without(node).iter().any(|other| {
             let status = admin::process_status(before, other).ok().and_then(|report| report.status);
             status.is_some_and(|it| it.replicas != after.grid.replicas)
         }),

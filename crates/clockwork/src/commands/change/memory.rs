@@ -50,7 +50,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let replicas = expect_room(&before, wanted)?;
     let cluster = write(&draft, &args.cluster, args.output_mode)?;
 
-    let mut left = cluster.grid.shards_where(|_| true);
+    let mut left = cluster.grid.first_shards_where(|_| true);
     args.timeout.until(|| {
         let raised = survey(replicas, |node| admin::raise_budgets(&cluster, node, wanted).ok());
         left = left - raised.into_iter().filter_map(|(_, shard)| shard).collect::<ShardSet>();

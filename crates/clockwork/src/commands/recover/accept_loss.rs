@@ -110,7 +110,7 @@ impl Unheard {
         };
         let were_replaced = newest.is_some_and(|it| !it.replacements.is_empty());
         let former =
-            (cluster.grid.replicas_of(shard) | cluster.grid.spares_of(shard)).filter(|_| were_replaced);
+            (cluster.grid.home_nodes(shard) | cluster.grid.spares_of(shard)).filter(|_| were_replaced);
         let others = (silent & former) - cluster.grid.nodes_of(shard, unheard);
         Self { holders: unheard.iter().map(describe).collect(), others: names(cluster, others) }
     }
@@ -175,7 +175,7 @@ fn waiting(cluster: &Cluster, nodes: NodeSet) -> Vec<(ShardId, Stuck)> {
         let (_, stuck) = why_waiting(shard, statuses.map(|status| (status.epoch, status.stuck))).ok()?;
         Some((shard, stuck))
     };
-    cluster.grid.shard_ids().filter_map(why).collect()
+    cluster.grid.first_shards().filter_map(why).collect()
 }
 
 fn explain_refusal(

@@ -65,8 +65,9 @@ fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> Vec<ShardId> {
     let is_current = |stored: &Configuration| {
         statuses.iter().all(|it| it.shard != stored.shard || it.epoch <= stored.epoch)
     };
-    let stored = arbiter.report_each(cluster.grid.shard_ids()).into_iter().map(|it| it.ok()?.configuration);
-    let shards = cluster.grid.shard_ids().zip(stored);
+    let stored =
+        arbiter.report_each(cluster.grid.first_shards()).into_iter().map(|it| it.ok()?.configuration);
+    let shards = cluster.grid.first_shards().zip(stored);
     shards.filter(|(_, stored)| !stored.as_ref().is_some_and(is_current)).map(|(shard, _)| shard).collect()
 }
 

@@ -45,12 +45,12 @@ impl Overview<'_> {
     /// The shard's replicas that are not on its home nodes.
     fn replacements(&self, shard: ShardId) -> NodeSet {
         let holders = self.lineups[shard.index()].map_or(NodeSet::EMPTY, |it| it.roster - it.recruits);
-        holders - self.cluster.grid.replicas_of(shard)
+        holders - self.cluster.grid.home_nodes(shard)
     }
 
     /// A line for each shard that is not simply served by its home nodes, with a spare standing by.
     pub(super) fn notes_on_copies(&self) -> Vec<String> {
-        let shards = self.cluster.grid.shard_ids().filter(|_| self.cluster.grid.spares > 0);
+        let shards = self.cluster.grid.first_shards().filter(|_| self.cluster.grid.spares > 0);
         shards.filter_map(|shard| self.note_on(shard)).collect()
     }
 

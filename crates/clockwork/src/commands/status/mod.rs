@@ -124,7 +124,7 @@ impl<'a> Overview<'a> {
     }
 
     fn is_serving(&self) -> bool {
-        self.cluster.grid.shard_ids().all(|shard| self.serves(shard)) && !self.lacks_router()
+        self.cluster.grid.first_shards().all(|shard| self.serves(shard)) && !self.lacks_router()
     }
 
     /// Whether a replica of the shard takes requests, with enough replicas to decide them, and none of those refuses payments.
@@ -181,7 +181,7 @@ impl<'a> Overview<'a> {
         let grid = self.cluster.grid;
         let [nodes, routers, spares] = [&self.nodes, &self.routers, &self.spares]
             .map(|processes| processes.iter().map(|it| self.process_to_json(it)).collect::<Vec<_>>());
-        let shards = grid.shard_ids().map(|shard| self.shard_to_json(shard));
+        let shards = grid.first_shards().map(|shard| self.shard_to_json(shard));
         json!({
             "cluster": self.cluster.id.to_string(),
             "serving": self.is_serving(),
@@ -212,7 +212,7 @@ impl<'a> Overview<'a> {
         };
         let parts = [
             (grid.shards > 1).then(|| {
-                format!("{} of {} shards", grid.shards_where(|it| self.serves(it)).len(), grid.shards)
+                format!("{} of {} shards", grid.first_shards_where(|it| self.serves(it)).len(), grid.shards)
             }),
             (grid.routers > 0).then(|| format!("{} routers", share(&self.routers))),
             Some(format!("{} nodes", share(&self.nodes))),
@@ -273,13 +273,13 @@ impl<'a> Overview<'a> {
     }
 
     fn unserved(&self) -> ShardSet {
-        self.cluster.grid.shards_where(|shard| !self.serves(shard))
+        self.cluster.grid.first_shards_where(|shard| !self.serves(shard))
     }
 
     /// The accounts of the shards that answer.
     fn accounts(&self) -> String {
         let accounts_of = |node| Some(self.status_of(node)?.ledger.as_ref()?.accounts);
-        let shards = self.cluster.grid.shard_ids();
+        let shards = self.cluster.grid.first_shards();
         let accounts = shards.filter_map(|it| self.replicas_of(it).iter().filter_map(accounts_of).max());
         format!("{} accounts.", count(accounts.sum()))
     }
@@ -489,9 +489,9 @@ fn shards_of_replicas(
     found: &[(NodeId, Found)],
 ) -> BTreeMap<NodeId, ShardId> {
     let mut shards = BTreeMap::new();
-    for (shard, lineup) in cluster.grid.shard_ids().zip(lineups) {
+    for (shard, lineup) in cluster.grid.first_shards().zip(lineups) {
         let roster = lineup.map(|it| it.roster).filter(|roster| !roster.is_empty());
-        let roster = roster.unwrap_or_else(|| cluster.grid.replicas_of(shard)) & cluster.grid.with_disks();
+        let roster = roster.unwrap_or_else(|| cluster.grid.home_nodes(shard)) & cluster.grid.with_disks();
         shards.extend(roster.iter().map(|node| (node, shard)));
     }
     let told =

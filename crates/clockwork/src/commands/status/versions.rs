@@ -25,8 +25,10 @@ impl Overview<'_> {
             .chain(self.voters.iter().filter_map(|it| it.release.as_deref()))
             .chain(self.edges.iter().filter_map(|it| it.release.as_deref()))
             .collect();
-        let behind =
-            self.cluster.grid.shards_where(|it| self.version_of(it).is_some_and(|it| it < version_in_use));
+        let behind = self
+            .cluster
+            .grid
+            .first_shards_where(|it| self.version_of(it).is_some_and(|it| it < version_in_use));
         let note = match raising_to {
             Some(to) => format!(
                 "the version is being raised to {to}, so no older program can start; if that was interrupted, run `clockwork \

@@ -121,7 +121,7 @@ fn expect_refusal(harness: &mut Harness, why: &str) -> Result<()> {
 
 fn finalize(harness: &mut Harness) -> Result<()> {
     harness.operate(&["upgrade", "--finalize", "--seconds", "60"])?;
-    for shard in harness.cluster().grid.shard_ids() {
+    for shard in harness.cluster().grid.first_shards() {
         let version =
             harness.wait_for("the configuration is read", |it| Ok(it.configuration_of(shard)))?.version;
         ensure!(version == target(harness), "shard {} uses version {version}", shard.0);
