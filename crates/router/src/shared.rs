@@ -209,8 +209,8 @@ impl Shared {
 
     /// The core's heartbeat. Returns whether `serving` has changed.
     pub(crate) fn beat(&self, now: Moment, period: Duration, serving: Option<ShardMap>) -> bool {
-        if let Some(map) = serving {
-            self.shard_map.get_or_init(|| map);
+        if let Some(map) = &serving {
+            self.shard_map.get_or_init(|| map.clone());
         }
         self.heartbeat.store(now.0, Relaxed);
         self.period_micros.store(period.as_micros() as u64, Relaxed);

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Digest, Epoch, Grid, HashKey, Incarnation, MachineTime, Place, Point, ReplicaId, ReplicaSet,
-    Schedule, Settings, ShardId, ShardMap, Slot, Version, tagged,
+    Buckets, ClusterId, Digest, Epoch, Grid, HashKey, Incarnation, MachineTime, Place, Point, ReplicaId,
+    ReplicaSet, Schedule, Settings, ShardId, ShardMap, Slot, Split, Version, tagged,
 };
 
 /// Who one shard's members are, and where each of its earlier epochs ended. An epoch has exactly one configuration.
@@ -68,6 +68,27 @@ pub struct Configuration {
     pub reason: String,
     /// Only in the arbiter's copy: an operator gave it back without the word of a process that may have seen a later epoch.
     pub is_rebuilt_at_risk: bool,
+    /// Every split in the history of the shard's log, oldest first: its ancestors', the one that made it, and its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub splits: Vec<Split>,
+    /// The split that is being prepared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub splitting: Option<Splitting>,
+    /// The first configuration of each shard that was split from this one (Rule 23).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub children: Vec<Configuration>,
+    /// Only in a [reservation](Self::reservation): the shard from which this one may be split.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reserved_for: Option<ShardId>,
+}
+
+/// A split that has yet to be decided.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Splitting {
+    /// The shard that it would make.
+    pub child: ShardId,
+    /// For each replica set, the spare that copies the parent to take that place in the child, as the parent numbers it.
+    pub recruits: BTreeMap<u8, ReplicaId>,
 }
 
 /// Tells apart two configurations of one epoch, which only faults beyond those that the voters tolerate can bring about.
@@ -136,7 +157,27 @@ impl Configuration {
             reason: String::new(),
             awaits_replicas: false,
             is_rebuilt_at_risk: false,
+            splits: Vec::new(),
+            splitting: None,
+            children: Vec::new(),
+            reserved_for: None,
         }
+    }
+
+    /// What begins the chain of a `child` that may be split from this shard. Only the child's first configuration succeeds it.
+    pub fn reservation(&self, child: ShardId) -> Self {
+        let genesis = Self::genesis(self.cluster, child, self.settings, self.hash_key);
+        Self {
+            version: self.version,
+            slot_offset: self.slot_offset,
+            reserved_for: Some(self.shard),
+            ..genesis
+        }
+    }
+
+    /// Whether it is a [reservation](Self::reservation), and so of no shard yet.
+    pub fn is_reservation(&self) -> bool {
+        self.reserved_for.is_some()
     }
 
     /// Whether its slots come after its cuts, its lists fit together, its counters are far from overflowing, and it has a key.
@@ -148,6 +189,9 @@ impl Configuration {
                 .all(|(&set, replica)| usize::from(set) < Grid::MAX_REPLICAS && !replica.is_witness())
             && (self.members.is_empty() || self.first_slot > Slot(0))
             && self.hash_key != HashKey::NONE
+            && self.shard_map().splits().len() == self.splits.len()
+            && self.split_recruits().witnesses().is_empty()
+            && self.children.iter().all(|child| child.origin().is_some() && child.is_plausible())
             && self.epoch.0.max(self.first_slot.0).max(self.slot_offset) < Slot::NEVER.0
     }
 
@@ -175,6 +219,13 @@ impl Configuration {
         add(&mut self.outside_replicas.iter().map(|it| it.0.into()));
         add(&mut self.ended.last().map(|ended| ended.is_accepted_loss().into()).into_iter());
         add(&mut self.lineage.last().map(|parent| u32::from_le_bytes(parent.0).into()).into_iter());
+        // Neither exists before version 15.
+        for Split { parent, child, first_bucket, cut } in &self.splits {
+            add(&mut [parent.0.into(), child.0.into(), first_bucket.0.into(), cut.0].into_iter());
+        }
+        if let Some(Splitting { child, recruits }) = &self.splitting {
+            add(&mut recruits.values().map(|it| it.0.into()).chain([child.0.into()]));
+        }
         Fingerprint((digest.0 as u32).to_le_bytes())
     }
 
@@ -208,13 +259,42 @@ impl Configuration {
         let is_next = || earlier.epoch.0.checked_add(1) == Some(self.epoch.0);
         (self.cluster, self.shard) == (earlier.cluster, earlier.shard)
             && self.epoch > earlier.epoch
-            && self.fingerprint_of(earlier.epoch).map_or_else(is_next, |it| it == earlier.fingerprint())
+            && match earlier.reserved_for {
+                Some(parent) => self.origin().is_some_and(|split| split.parent == parent),
+                None => {
+                    self.fingerprint_of(earlier.epoch).map_or_else(is_next, |it| it == earlier.fingerprint())
+                }
+            }
     }
 
-    /// Which shard has each account.
-    #[inline]
+    /// Which shard has each account, as far as this one knows. It is right about its own.
     pub fn shard_map(&self) -> ShardMap {
-        ShardMap::new(self.hash_key, self.settings.shards)
+        ShardMap::new(self.hash_key, self.settings.shards).with(self.splits.iter().copied())
+    }
+
+    /// The buckets that the shard has in this epoch. A reservation has none.
+    pub fn buckets(&self) -> Buckets {
+        self.shard_map().buckets_of(self.shard).unwrap_or(Buckets { end: Buckets::ALL.first, ..Buckets::ALL })
+    }
+
+    /// The split that made the shard, unless the cluster began with it.
+    pub fn origin(&self) -> Option<Split> {
+        self.splits.iter().copied().find(|split| split.child == self.shard)
+    }
+
+    /// The shard that began this one's log. It is one of those that the cluster began with.
+    pub fn first_ancestor(&self) -> ShardId {
+        self.splits.first().map_or(self.shard, |split| split.parent)
+    }
+
+    /// The first configuration of `shard`, if that was split from this one.
+    pub fn child(&self, shard: ShardId) -> Option<&Self> {
+        self.children.iter().find(|child| child.shard == shard)
+    }
+
+    /// The spares that copy the shard for the split that is being prepared.
+    pub fn split_recruits(&self) -> ReplicaSet {
+        self.splitting.iter().flat_map(|splitting| splitting.recruits.values().copied()).collect()
     }
 
     /// The members.

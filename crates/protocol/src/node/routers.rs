@@ -38,7 +38,7 @@ impl Node {
             is_member: self.is_member() && !self.cx.is_witness(),
             is_serving: self.is_serving(),
             sick: self.sick_replica,
-            shard_map: configuration.map(|it| it.shard_map()),
+            shard_map: configuration.map(|it| it.shard_map().first()),
             id_room: self.id_room,
             top_senders: self.senders.total.nonempty(),
         }

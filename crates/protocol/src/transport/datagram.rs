@@ -361,7 +361,7 @@ mod tests {
 
     fn largest_of_a_session() -> SessionHeader {
         let (most, Heartbeat { report, clocks, .. }) = (u64::MAX, largest().heartbeat.unwrap());
-        let shard_map = Some(ShardMap::new(HashKey::new([u8::MAX; 16]), u16::MAX));
+        let shard_map = Some(ShardMap::new(HashKey::new([u8::MAX; 16]), u16::MAX).first());
         let top_senders = TopSenders::decode(&mut Reader::new(&[u8::MAX; 256])).ok();
         let view = Some(ShardView {
             sick: Some(ReplicaId(u8::MAX)),

@@ -20,7 +20,7 @@
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{
-    Epoch, IdRoom, Incarnation, Malformed, Moment, ReplicaSet, ShardId, ShardMap, TopSenders, UnixTime,
+    Epoch, FirstMap, IdRoom, Incarnation, Malformed, Moment, ReplicaSet, ShardId, TopSenders, UnixTime,
 };
 
 use super::MIN_DATAGRAM_BYTES;
@@ -141,7 +141,7 @@ pub struct ShardView {
     /// A replica whose site the shard has left for being sick, if the routers of this one's site can take over.
     pub sick: Option<types::ReplicaId>,
     /// Which shard has each account, once it has seen a configuration.
-    pub shard_map: Option<ShardMap>,
+    pub shard_map: Option<FirstMap>,
     /// How much space its ledger has for new IDs, unless that is plenty.
     pub id_room: Option<IdRoom>,
     /// Who has then sent most, through all routers.

@@ -231,7 +231,7 @@ impl Forwarder {
 
     /// Which shard has each account, once a replica has said.
     pub fn shard_map(&self) -> Option<ShardMap> {
-        self.shard_map
+        self.shard_map.clone()
     }
 
     /// How much space the shards have for new IDs, where that has changed since the last call.
@@ -286,7 +286,7 @@ impl Forwarder {
             sender.ok_or(Malformed("a datagram names a shard that its sender cannot serve"))?;
         let verdict = route.handle_datagram(&mut self.cx, now, replica, datagram);
         self.shard_map =
-            self.shard_map.or_else(|| route.shard_map().filter(|map| map.shards() == grid.shards));
+            self.shard_map.take().or_else(|| route.shard_map().filter(|map| map.shards() == grid.shards));
         verdict
     }
 
@@ -407,7 +407,7 @@ impl Forwarder {
         let closed = replica.configuration().zip(replica.last_closed_slot());
         self.note_ledger_time(closed.map(|(configuration, slot)| configuration.schedule().time_of(slot)));
         self.cx.is_setting_clock = replica.is_setting_clock();
-        self.shard_map = self.shard_map.or(view.shard_map);
+        self.shard_map = self.shard_map.take().or(view.shard_map.map(ShardMap::from));
     }
 
     /// The slot clocks of the first few members that it hears, in the [order](Grid::rank_of) that all processes share. If

@@ -135,7 +135,7 @@ impl Route {
     }
 
     pub fn shard_map(&self) -> Option<ShardMap> {
-        self.targets.iter().find_map(|target| target.view.shard_map)
+        self.targets.iter().find_map(|target| target.view.shard_map).map(ShardMap::from)
     }
 
     pub fn is_idle(&self) -> bool {

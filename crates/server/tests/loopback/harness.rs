@@ -71,7 +71,7 @@ impl Core {
                 .encode_result(position, &mut result);
             self.router.answer(Verdict::applied(ticket, 1, position), &result);
         }
-        self.router.flush(self.is_serving.then_some(self.shard_map));
+        self.router.flush(self.is_serving.then(|| self.shard_map.clone()));
     }
 }
 

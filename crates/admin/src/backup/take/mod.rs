@@ -120,12 +120,12 @@ fn copy_checkpoints(copiers: &mut [Copier]) -> Result<(), BackupError> {
 fn mark_slot(client: &Client, grid: Grid, hash_key: HashKey, limits: Limits) -> Result<Slot, BackupError> {
     let map = ShardMap::new(hash_key, grid.shards);
     let slots = in_parallel(&mut grid.first_shards().collect::<Vec<_>>(), |shard| {
-        read_from(client, map, *shard, limits)
+        read_from(client, &map, *shard, limits)
     })?;
     Ok(slots.into_iter().max().expect("a cluster has a shard"))
 }
 
-fn read_from(client: &Client, map: ShardMap, shard: ShardId, limits: Limits) -> Result<Slot, BackupError> {
+fn read_from(client: &Client, map: &ShardMap, shard: ShardId, limits: Limits) -> Result<Slot, BackupError> {
     // The account need not exist: `unknown_account` has a position too.
     let account = map.accounts_of(shard, 0).next().expect("every shard has accounts");
     let mut outage = Outage::from_now(shard, limits.longest_outage);
