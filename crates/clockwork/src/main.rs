@@ -128,10 +128,6 @@ impl Command {
 }
 
 fn main() {
-    #[cfg(feature = "rigs")]
-    if std::env::var_os(harness::TRIAL_VARIABLE).is_some() {
-        types::Versions::become_trial_release();
-    }
     let matches = help::grouped(Command::command().version(types::Versions::release())).get_matches();
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     command.hangup().arrange().expect("a new process can block a signal and start a thread");

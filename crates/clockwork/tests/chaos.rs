@@ -16,23 +16,16 @@ const CORES_PER_TEST: usize = 4;
 
 fn main() -> ExitCode {
     let named = Scenario::all().filter(|scenario| scenario.name != Scenario::RANDOM.name);
-    let named = named.map(|scenario| test(scenario.name.into(), scenario, 1, None));
     // `cargo xtask test` builds it.
     let previous = std::env::var_os("CLOCKWORK_PREVIOUS").map(PathBuf::from);
-    let upgrades = Scenario::all().filter(|it| it.upgrades() && previous.is_some());
-    let upgrades =
-        upgrades.map(|it| test(format!("{}_from_the_previous_release", it.name), it, 1, previous.clone()));
+    let named = named.map(|it| test(it.name.into(), it, 1, previous.clone().filter(|_| it.upgrades())));
     let random =
         RANDOM_SEEDS.iter().map(|&seed| test(format!("random_{seed}"), &Scenario::RANDOM, seed, None));
 
     let mut arguments = Arguments::from_args();
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert((cores / CORES_PER_TEST).max(1));
-    libtest_mimic::run(
-        &arguments,
-        named.chain(upgrades).chain(random).chain(tests_of_the_harness()).collect(),
-    )
-    .exit_code()
+    libtest_mimic::run(&arguments, named.chain(random).chain(tests_of_the_harness()).collect()).exit_code()
 }
 
 fn test(name: String, scenario: &'static Scenario, seed: u64, previous: Option<PathBuf>) -> Trial {

@@ -46,7 +46,7 @@ impl NetError {
     /// Why this program cannot take part in the cluster, if that is what went wrong.
     pub fn wrong_release(&self) -> Option<WrongRelease> {
         let Self::OtherVersion(mismatch) = self else { return None };
-        Versions::own().expect(mismatch.in_use?).err()
+        Versions::CURRENT.expect(mismatch.in_use?).err()
     }
 }
 

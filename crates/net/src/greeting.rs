@@ -78,7 +78,7 @@ pub struct Mismatch {
 impl Mismatch {
     /// Fails unless both ends speak the version in use or, if that is unknown, some one version.
     pub(crate) fn check(theirs: Versions, in_use: Option<Version>) -> Result<(), NetError> {
-        let own = Versions::own();
+        let own = Versions::CURRENT;
         let needed = in_use.unwrap_or(own.oldest.max(theirs.oldest));
         let is_fine = own.contains(needed) && theirs.contains(needed);
         if is_fine { Ok(()) } else { Err(NetError::OtherVersion(Self { theirs, in_use })) }
@@ -87,7 +87,7 @@ impl Mismatch {
 
 impl fmt::Display for Mismatch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (own, theirs) = (Versions::own(), self.theirs);
+        let (own, theirs) = (Versions::CURRENT, self.theirs);
         match self.in_use.map(|it| (it, own.expect(it))) {
             Some((_, Err(own_fault))) => own_fault.fmt(f),
             Some((in_use, Ok(()))) => write!(
@@ -106,7 +106,7 @@ impl fmt::Display for Mismatch {
 
 /// The greeting of one end.
 pub fn encode(service: Service, is_welcome: bool) -> Vec<u8> {
-    let Versions { oldest, newest } = Versions::own();
+    let Versions { oldest, newest } = Versions::CURRENT;
     let [oldest, newest, in_use] =
         [oldest.0, newest.0, versions::in_use().map_or(0, |it| it.0)].map(u16::to_le_bytes);
     [&MAGIC[..], &oldest, &[service as u8, is_welcome.into()], &newest, &in_use].concat()

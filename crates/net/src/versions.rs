@@ -38,7 +38,7 @@ pub fn in_use() -> Option<Version> {
 /// From now on this process talks only with programs that speak `version`, and tells the others why not. It fails if this
 /// program is not among them.
 pub fn take_up(version: Version) -> Result<(), WrongRelease> {
-    Versions::own().expect(version).map(|()| _ = IN_USE.fetch_max(version.0, Ordering::SeqCst))
+    Versions::CURRENT.expect(version).map(|()| _ = IN_USE.fetch_max(version.0, Ordering::SeqCst))
 }
 
 /// Those that have called lately.
@@ -47,7 +47,7 @@ pub fn older_readers() -> Vec<OlderReader> {
 }
 
 pub(crate) fn note_reader(name: &str, host: IpAddr, speaks: Versions) {
-    if speaks.newest < Versions::own().newest {
+    if speaks.newest < Versions::CURRENT.newest {
         let (mut readers, reader) =
             (recent(), OlderReader { name: name.into(), host: host.to_string(), speaks });
         if readers.len() < MOST_CALLERS || readers.contains_key(&reader) {

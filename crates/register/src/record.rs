@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{Configuration, Incarnation, Malformed, ShardId, Version, VersionState, Versions, tagged};
+use types::{Configuration, Incarnation, Malformed, ShardId, VersionState, tagged};
 
 /// The N of `arbiterN`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -150,16 +150,11 @@ pub(crate) fn everybody<'a>(directory: &'a [Peer], listed: impl Iterator<Item = 
 /// The value of a shard's record. What the voters keep of a shard besides its configuration goes here.
 #[derive(Serialize, Deserialize)]
 struct ShardRecord<C> {
-    /// [`Version::TRIAL`] has it under another name, so that an older program cannot read it.
-    configuration: Option<C>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    trial: Option<C>,
+    configuration: C,
 }
 
 pub(crate) fn configuration_in(value: &[u8]) -> Result<Configuration, Malformed> {
-    let ShardRecord { configuration, trial } = tagged::decode(value)?;
-    let trial = trial.filter(|_| Versions::own() == Versions::TRIAL);
-    configuration.or(trial).ok_or(Malformed("a shard's record has no configuration"))
+    tagged::decode(value).map(|ShardRecord { configuration }| configuration)
 }
 
 pub(crate) fn versions_in(value: &[u8]) -> Option<VersionState> {
@@ -173,7 +168,5 @@ pub(crate) fn versions_in(value: &[u8]) -> Option<VersionState> {
 
 /// A configuration as the value of its shard's record.
 pub fn value_of(configuration: &Configuration) -> Bytes {
-    let mut usual = Some(configuration);
-    let trial = usual.take_if(|it| it.version == Version::TRIAL);
-    tagged::encode(&ShardRecord { configuration: usual, trial }).into()
+    tagged::encode(&ShardRecord { configuration }).into()
 }

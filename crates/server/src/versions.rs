@@ -59,7 +59,7 @@ pub(crate) struct Gate {
 
 impl Gate {
     pub(crate) fn new(cluster: &Cluster, me: NodeId) -> Self {
-        Self { admission: Admission::new(Versions::own()), mark: cluster.node(me).data_dir.join(MARK) }
+        Self { admission: Admission::new(Versions::CURRENT), mark: cluster.node(me).data_dir.join(MARK) }
     }
 
     /// A member may see `report` only after this. So the folder is marked before anything of a newer version gets into it.
@@ -70,8 +70,8 @@ impl Gate {
         let Some(version) = report.version_in_use().filter(|&it| Some(it) > net::versions::in_use()) else {
             return Ok(());
         };
-        Versions::own().expect(version)?;
-        if version > Versions::own().oldest {
+        Versions::CURRENT.expect(version)?;
+        if version > Versions::CURRENT.oldest {
             durable::replace(&self.mark, format!("{version}\n").as_bytes(), 0o600)
                 .map_err(|cause| NodeError::VersionFile { path: self.mark.clone(), cause })?;
             tracing::info!(

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Epoch, Reader, ReplicaId, Slot, UnixTime, Versions};
+use crate::{Epoch, Reader, ReplicaId, Slot, UnixTime};
 
 /// A fingerprint by which replicas compare what they have. It guards against faults, not against forgery.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,15 +50,16 @@ pub struct Point {
 pub struct RulesVersion(pub u16);
 
 impl RulesVersion {
-    /// The newest that this program knows, and that of a new cluster. Logs under the six before it did not name theirs.
-    pub const CURRENT: Self = Self(7);
-    /// Those of [`Version::TRIAL`](crate::Version::TRIAL). They count an entry as a byte longer, which shows in the digest of the state.
-    pub const TRIAL: Self = Self(Self::CURRENT.0 + 1);
+    /// The first that a log names. Logs under the six before it did not name theirs.
+    pub const FIRST: Self = Self(7);
+    /// The first under which a ledger has a range of buckets.
+    pub const SPLITS: Self = Self(8);
+    /// The newest that this program knows, and that of a new cluster.
+    pub const CURRENT: Self = Self::SPLITS;
 
     /// Whether this program can decide an entry by these rules.
     pub fn is_known(self) -> bool {
-        let Versions { oldest, newest } = Versions::own();
-        (oldest.rules()..=newest.rules()).contains(&self)
+        (Self::FIRST..=Self::CURRENT).contains(&self)
     }
 }
 
@@ -120,7 +121,7 @@ impl Entry {
 
     /// How much nearer it brings the next checkpoint.
     pub fn counted_bytes(&self) -> u64 {
-        self.body.len() as u64 + u64::from(self.rules == RulesVersion::TRIAL)
+        self.body.len() as u64
     }
 
     /// Appends one sequencer's commands to a body that is being built.

@@ -5,7 +5,6 @@
 //! so until then any process can go back. `docs/upgrading.md` has the rules, U1 to U4.
 
 use std::fmt;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,15 +16,15 @@ pub struct Version(pub u16);
 
 impl Version {
     /// This release's own, with which a new cluster begins.
-    pub const CURRENT: Self = Self(14);
-    /// The previous release's. No release before 0.2 can serve beside another.
+    pub const CURRENT: Self = Self(15);
+    /// The previous release's.
     pub const PREVIOUS: Self = Self(14);
-    /// Stands in for the next release's, in tests. Its rules, its frames and its records differ a little.
-    pub const TRIAL: Self = Self(Self::CURRENT.0 + 1);
+    /// The first under which a shard can be split.
+    pub const SPLITS: Self = Self(15);
 
     /// The rules that decide a shard's entries under this version.
     pub fn rules(self) -> RulesVersion {
-        if self == Self::TRIAL { RulesVersion::TRIAL } else { RulesVersion::CURRENT }
+        if self < Self::SPLITS { RulesVersion::FIRST } else { RulesVersion::SPLITS }
     }
 }
 
@@ -42,8 +41,6 @@ impl fmt::Display for Version {
     }
 }
 
-static IS_TRIAL_RELEASE: AtomicBool = AtomicBool::new(false);
-
 /// The versions that a program speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Versions {
@@ -56,26 +53,12 @@ pub struct Versions {
 impl Versions {
     /// This release's.
     pub const CURRENT: Self = Self { oldest: Version::PREVIOUS, newest: Version::CURRENT };
-    /// Those of the release that tests upgrade to.
-    pub const TRIAL: Self = Self { oldest: Version::CURRENT, newest: Version::TRIAL };
-
-    /// This program's.
-    #[inline]
-    pub fn own() -> Self {
-        if IS_TRIAL_RELEASE.load(Ordering::Relaxed) { Self::TRIAL } else { Self::CURRENT }
-    }
-
-    /// Makes this whole process the release that tests upgrade to. Nothing in a production build calls it.
-    pub fn become_trial_release() {
-        IS_TRIAL_RELEASE.store(true, Ordering::Relaxed);
-    }
+    /// The previous release's.
+    pub const PREVIOUS: Self = Self { oldest: Version::PREVIOUS, newest: Version::PREVIOUS };
 
     /// The name of this program's release, such as `0.2.0`.
     pub fn release() -> &'static str {
-        match Self::own() {
-            Self::TRIAL => concat!(env!("CARGO_PKG_VERSION"), "+trial"),
-            _ => env!("CARGO_PKG_VERSION"),
-        }
+        env!("CARGO_PKG_VERSION")
     }
 
     /// Whether `version` is one of them.
@@ -200,8 +183,8 @@ impl Admission {
 mod tests {
     use super::*;
 
-    const OLD: Version = Version::CURRENT;
-    const NEW: Version = Version::TRIAL;
+    const OLD: Version = Version::PREVIOUS;
+    const NEW: Version = Version::CURRENT;
 
     #[test]
     fn the_version_rises_only_after_two_surveys_in_a_row() {
@@ -221,16 +204,16 @@ mod tests {
         let before = VersionState::first(OLD);
         let raising = before.next(NEW, true).unwrap();
         let raised = raising.next(NEW, true).unwrap();
-        let (speaks, mut old) = (Versions::CURRENT, Admission::new(Versions::CURRENT));
+        let (speaks, mut old) = (Versions::PREVIOUS, Admission::new(Versions::PREVIOUS));
         assert_eq!(old.join(Some(raising)), Err(WrongRelease::BeingRaised { speaks, to: NEW }));
         assert_eq!([old.join(Some(before)), old.join(Some(raising))], [Ok(()); 2]);
         assert_eq!(old.check(raised), Err(WrongRelease::TooOld { speaks, in_use: NEW }));
-        assert_eq!(Admission::new(Versions::TRIAL).check(raising), Ok(()));
+        assert_eq!(Admission::new(Versions::CURRENT).check(raising), Ok(()));
     }
 
     #[test]
     fn a_program_that_skips_a_release_is_refused() {
-        let (speaks, in_use) = (Versions::TRIAL, Version(OLD.0 - 1));
+        let (speaks, in_use) = (Versions::CURRENT, Version(OLD.0 - 1));
         let refusal = Admission::new(speaks).check(VersionState::first(in_use));
         assert_eq!(refusal, Err(WrongRelease::TooNew { speaks, in_use }));
     }

@@ -34,7 +34,7 @@ pub fn receive(call: Call<'_>) {
                     [&bytes[..4], &bytes[6..8]],
                     "only versions may differ"
                 );
-                let own = Versions::own();
+                let own = Versions::CURRENT;
                 assert!(read.speaks.contains(own.oldest) || read.speaks.contains(own.newest));
             }
         }

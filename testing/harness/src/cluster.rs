@@ -12,7 +12,7 @@ use tls::{Authority, Role};
 use types::NodeId;
 
 use crate::ports::Ports;
-use crate::{Layout, LocalEdge, LocalError, Program, spawner};
+use crate::{Layout, LocalEdge, LocalError, spawner};
 
 /// One of a cluster's processes. Wherever one is asked for, a `NodeId` will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,7 +41,7 @@ impl From<NodeId> for Process {
 pub struct LocalCluster {
     binary: PathBuf,
     /// For the processes that run another.
-    installed: BTreeMap<Process, Program>,
+    installed: BTreeMap<Process, PathBuf>,
     folder: PathBuf,
     cluster: Cluster,
     edge: Option<LocalEdge>,
@@ -186,7 +186,7 @@ impl LocalCluster {
     }
 
     /// Has the process run `program` from its next start.
-    pub fn install(&mut self, process: Process, program: Program) {
+    pub fn install(&mut self, process: Process, program: PathBuf) {
         self.installed.insert(process, program);
     }
 
@@ -206,13 +206,13 @@ impl LocalCluster {
         if self.children.get_mut(&process).is_some_and(|child| exit_of(child).is_none()) {
             return Ok(());
         }
-        let program = self.installed.get(&process).cloned().unwrap_or_else(|| Program::at(&self.binary));
-        let mut command = program.choose_release(self.command(process, &program.path));
+        let program = self.installed.get(&process).unwrap_or(&self.binary).clone();
+        let mut command = self.command(process, &program);
         command.env_remove(config::IDENTITY_VARIABLE);
         let path = self.log_file(process);
         let log = File::options().create(true).append(true).open(&path).map_err(about(&path))?;
         command.arg("--cluster").arg(file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-        let child = spawner::spawn(command).map_err(|error| LocalError::Start(program.path, error))?;
+        let child = spawner::spawn(command).map_err(|error| LocalError::Start(program, error))?;
         self.children.insert(process, child);
         Ok(())
     }

@@ -13,7 +13,6 @@ mod cluster;
 mod edge;
 mod layout;
 mod ports;
-mod program;
 #[cfg(feature = "rigs")]
 pub mod rig;
 mod serving;
@@ -28,7 +27,6 @@ pub use cluster::{LocalCluster, Process};
 pub use edge::LocalEdge;
 pub use layout::Layout;
 pub use ports::free_voter_addresses;
-pub use program::{Program, TRIAL_VARIABLE};
 
 /// Why a local cluster could not be laid out or run.
 #[derive(Debug, thiserror::Error)]

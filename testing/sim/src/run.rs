@@ -87,8 +87,9 @@ impl Run {
         if self.seed % 3 == 2 || tuning.suspect_after > tuning.crash_after {
             tuning.suspect_after = tuning.crash_after;
         }
-        let mut world = World::new(parameters, rng, trace);
-        world.is_upgraded = self.seed % 3 == 1 && !self.is_plain;
+        let is_upgraded = parameters.profile == Profile::Storm && self.seed % 3 == 1 && !self.is_plain;
+        let version = if is_upgraded { types::Version::PREVIOUS } else { types::Version::CURRENT };
+        let mut world = World::new(parameters, version, rng, trace);
         world.say(Trace::Events, format_args!("{:?}", world.parameters));
 
         let ending = world.run_and_check(random_scenarios::tell);

@@ -122,7 +122,7 @@ impl Proposers {
         let outcome = self.proposers.get_mut(&chain).and_then(Proposer::poll_outcome);
         let outcome = outcome.expect("a chain has one call at a time, and every call ends");
         // The record may have fields that this program would overlook.
-        let own = Versions::own();
+        let own = Versions::CURRENT;
         self.versions.map_or(Ok(()), |it| own.expect(it.version_in_use.max(own.oldest)))?;
         if outcome.found != Found::NoQuorum {
             return Ok(outcome);

@@ -155,7 +155,7 @@ impl Arbiter {
 
 /// Fails if the voters would keep this program out of the cluster. It passes if none replies.
 pub fn check_release(cluster: &Cluster, credentials: &Credentials) -> Result<(), WrongRelease> {
-    let check = |state| Admission::new(Versions::own()).check(state);
+    let check = |state| Admission::new(Versions::CURRENT).check(state);
     let calls = cluster.voters.iter().map(|voter| {
         let mut link = link_to(voter, cluster.voter_identity(), credentials);
         move || match message::call(&mut link, &ToVoter::Status) {

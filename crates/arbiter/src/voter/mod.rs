@@ -120,7 +120,7 @@ impl Port {
             ToVoter::Time => FromVoter::Time(self.store.clock()),
             ToVoter::Status => {
                 let (chains, versions) = (self.store.summaries(), self.store.versions());
-                let (release, speaks) = (Versions::release().into(), Versions::own());
+                let (release, speaks) = (Versions::release().into(), Versions::CURRENT);
                 self.store.wait_for_disk().ok()?;
                 FromVoter::Status(Status {
                     seat: self.store.seat(),

@@ -35,8 +35,8 @@ fn be_a_later_release(cluster: &Cluster, process: &Identity, address: &Address, 
 /// The own version is named as the cluster's, once the program has learned that.
 fn names_both_versions(text: &str) -> bool {
     let theirs = format!("the other end speaks only version {LATER}");
-    let own = format!("version {}", types::Version::CURRENT);
-    text.lines().any(|line| line.contains(&theirs) && line.contains(&own))
+    let own = [format!("version {}", types::Version::CURRENT), types::Versions::CURRENT.to_string()];
+    text.lines().any(|line| line.contains(&theirs) && own.iter().any(|it| line.contains(it)))
 }
 
 #[test]

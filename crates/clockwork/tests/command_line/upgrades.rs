@@ -1,16 +1,14 @@
-//! Finalizing and cancelling, on clusters whose processes all run the trial release. The fault scenarios do the rolling itself.
+//! Finalizing and cancelling, on clusters that the previous release made and this one runs. The fault scenarios do the rolling itself.
 
-use std::fs;
 use std::net::TcpListener;
+use std::{env, fs};
 
 use config::{Draft, Override};
 use harness::Layout;
-use harness::rig::Harness;
+use harness::rig::{Harness, Release};
 use rustix::process::Signal;
 
-use crate::support::{Background, CommandLine, PAIR, Ran, clockwork_with, eventually};
-
-const TRIAL: (&str, &str) = ("CLOCKWORK_TRIAL_RELEASE", "1");
+use crate::support::{BINARY, Background, CommandLine, PAIR, Ran, eventually};
 
 struct Upgraded {
     voters: Vec<Background>,
@@ -22,7 +20,13 @@ struct Upgraded {
 impl Upgraded {
     fn new() -> Self {
         let layout = Layout::small(PAIR).with_voters(3).set("crash_after", 700).set("hung_after", 10_000);
-        let mut cluster = Self { voters: Vec::new(), nodes: Vec::new(), harness: Harness::laid_out(&layout) };
+        let previous =
+            env::var_os("CLOCKWORK_PREVIOUS").expect("`cargo xtask test` builds the previous release");
+        let mut harness =
+            Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
+        harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();
+        harness.kill_everything();
+        let mut cluster = Self { voters: Vec::new(), nodes: Vec::new(), harness };
         cluster.start_voters();
         cluster.nodes = (0..2).map(|it| cluster.start(&format!("node --name r{it}s0"))).collect();
         cluster.run("wait --seconds 90").exits(0);
@@ -35,11 +39,17 @@ impl Upgraded {
     }
 
     fn start(&self, line: &str) -> Background {
-        Background::start_with_variable(self.harness.path(), line, TRIAL)
+        Background::start(self.harness.path(), line)
+    }
+
+    fn start_old(&self, line: &str) -> Background {
+        let mut command = std::process::Command::new(self.harness.program(Release::Old));
+        command.args(line.split(' ')).arg("--cluster").arg(self.harness.local().file());
+        Background::spawn(self.harness.path(), &mut command, None)
     }
 
     fn run(&self, line: &str) -> Ran {
-        clockwork_with(self.harness.path(), line, &[TRIAL])
+        self.harness.run(line)
     }
 
     /// A busy machine may keep a voter from replying in time.
@@ -90,14 +100,14 @@ fn the_old_release_starts_as_soon_as_a_cancel_has_said_that_it_can() {
     let check = cluster.succeeds("upgrade --check");
     cluster.voters.pop();
     cluster.succeeds("upgrade --cancel");
-    Background::start(cluster.harness.path(), "arbiter --name arbiter2").wait_for("listens on");
+    cluster.start_old("arbiter --name arbiter2").wait_for("listens on");
     check.says("is being raised");
 }
 
 #[test]
 fn an_old_edge_that_the_cluster_file_does_not_list_holds_up_the_finalizing() {
     let cluster = Upgraded::new();
-    let mut edge = Background::start(cluster.harness.path(), "edge --http 127.0.0.1:0");
+    let mut edge = cluster.start_old("edge --http 127.0.0.1:0");
     edge.wait_for("Serving");
     eventually("the edge", || {
         cluster.run("upgrade --check --seconds 1").stderr.contains("an edge of issuer").then_some(())

@@ -63,7 +63,7 @@ impl Exposition {
 
     /// What every kind of process says of its release, and of the version in use.
     pub fn versions(&mut self) {
-        let (release, newest) = (types::Versions::release(), types::Versions::own().newest);
+        let (release, newest) = (types::Versions::release(), types::Versions::CURRENT.newest);
         self.gauges("version_newest", "The newest version that this program speaks")
             .sample(&[("release", release)], newest);
         if let Some(in_use) = crate::versions::in_use() {

@@ -32,7 +32,7 @@ impl Node {
             }
         }
         if let ArbiterReply::Current { version_in_use, .. } = reply {
-            self.report.version = self.report.version.max(version_in_use.min(Versions::own().newest));
+            self.report.version = self.report.version.max(version_in_use.min(Versions::CURRENT.newest));
         }
         let configuration =
             self.arbiter_client.handle_reply(&mut self.cx, now, self.configuration.as_ref(), reply);
@@ -60,7 +60,7 @@ impl Node {
             format!("other settings ({:?})", configuration.settings)
         } else if names_a_stranger || configuration.shard != self.shard() {
             "other nodes".to_owned()
-        } else if let Err(why) = Versions::own().expect(configuration.version) {
+        } else if let Err(why) = Versions::CURRENT.expect(configuration.version) {
             return Err(Fatal::WrongRelease(why));
         } else if !configuration.is_plausible() {
             return Err(Fatal::ImplausibleConfiguration { epoch: configuration.epoch });

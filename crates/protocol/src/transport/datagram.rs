@@ -273,7 +273,7 @@ impl Header {
             return Err(Malformed("a datagram's checksum is wrong"));
         }
         let is_spoken =
-            |byte: u8| (FIRST_OF_THIS_LAYOUT..=Versions::own().newest).contains(&Version(byte.into()));
+            |byte: u8| (FIRST_OF_THIS_LAYOUT..=Versions::CURRENT.newest).contains(&Version(byte.into()));
         let Some((_, rest)) = body.split_first().filter(|(version, _)| is_spoken(**version)) else {
             return Err(Malformed("a datagram is of a version that this program does not speak"));
         };

@@ -72,7 +72,7 @@ impl AdminService {
             }
             Request::Release => Some(Reply::Release(Release {
                 name: Versions::release().into(),
-                speaks: Versions::own(),
+                speaks: Versions::CURRENT,
                 in_use: net::versions::in_use(),
                 older_readers: net::versions::older_readers(),
             })),

@@ -21,7 +21,7 @@ pub struct Args {
     /// Requests a second, in place of the scenario's own rate.
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(100..))]
     pub rate: Option<u32>,
-    /// The program of the previous release, for the scenarios that upgrade. By default they go to a trial of the next.
+    /// The program of the previous release, for the scenarios that upgrade. Without it, `all` leaves those out.
     #[arg(long, value_name = "PROGRAM")]
     pub previous: Option<PathBuf>,
     /// How many times to run it.
@@ -48,7 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let scenarios: Vec<_> = match args.scenario.as_str() {
-        "all" => Scenario::all().collect(),
+        "all" => Scenario::all().filter(|it| args.previous.is_some() || !it.upgrades()).collect(),
         name => {
             vec![Scenario::find(name).with_context(|| format!("no scenario is named `{name}`; see --list"))?]
         }

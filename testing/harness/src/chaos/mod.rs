@@ -73,7 +73,13 @@ pub fn run(scenario: &Scenario, options: &Options) -> anyhow::Result<Verdict> {
 
     let layout = setup.layout(options.seed);
     let mut harness = if setup.has_two_releases {
-        Harness::create_for_upgrade(&options.binary, options.previous.as_deref(), &options.parent, &layout)?
+        let Some(previous) = &options.previous else {
+            anyhow::bail!(
+                "`{}` needs --previous, whose program `cargo xtask previous-release` builds",
+                scenario.name
+            );
+        };
+        Harness::create_for_upgrade(&options.binary, previous, &options.parent, &layout)?
     } else {
         Harness::create(&options.binary, &options.parent, scenario.name, &layout)?
     };

@@ -53,7 +53,7 @@ pub use self::timeline::{Sighting, Step, Timeline};
 use self::traffic::Traffic;
 pub use self::traffic::{Workload, hash_key};
 use self::waits::TIMEOUT;
-use crate::{Layout, LocalCluster, LocalEdge, Process, Program};
+use crate::{Layout, LocalCluster, LocalEdge, Process};
 
 /// A cluster of real processes under test. Dropping it kills them and removes their folder.
 pub struct Harness {
@@ -65,7 +65,7 @@ pub struct Harness {
     temporary: Option<TempDir>,
     binary: PathBuf,
     /// The old and the new, which the operator uses. They differ only in an upgrade.
-    releases: [Program; 2],
+    releases: [std::path::PathBuf; 2],
     folder: PathBuf,
     timeout: Duration,
     interrupt: Arc<AtomicBool>,
@@ -106,7 +106,7 @@ impl Harness {
             local,
             temporary: None,
             binary: binary.into(),
-            releases: [binary; 2].map(Program::at),
+            releases: [binary; 2].map(Into::into),
             folder: folder.into(),
             timeout: TIMEOUT,
             interrupt: Arc::default(),
@@ -176,7 +176,10 @@ impl Harness {
     pub fn operate(&mut self, words: &[&str]) -> Result<()> {
         self.note(format_args!("the operator runs `clockwork {}`", words.join(" ")));
         let said = self.output_of(
-            self.program(Release::New).command().args(words).arg("--cluster").arg(self.local.file()),
+            std::process::Command::new(self.program(Release::New))
+                .args(words)
+                .arg("--cluster")
+                .arg(self.local.file()),
         )?;
         // The nodes that it has drained may end.
         let drained = said.lines().filter_map(|line| line.strip_prefix("Drained ")?.strip_suffix('.'));

@@ -1,7 +1,7 @@
 //! Running a cluster on two releases.
 
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -9,10 +9,9 @@ use anyhow::{Result, ensure};
 use config::{Cluster, Draft, Override};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use types::Versions;
 
 use super::{Harness, TIMEOUT, Target};
-use crate::{Layout, LocalCluster, LocalEdge, Process, Program, spawner};
+use crate::{Layout, LocalCluster, LocalEdge, Process, spawner};
 
 /// One of the two releases of an upgrade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,35 +23,36 @@ pub enum Release {
 }
 
 impl Harness {
-    /// Has the old release lay out a cluster with an edge and an archiver, so that every file is as that release writes it.
-    ///
-    /// That is the program at `previous`, and `binary` is the new one. With none, `binary` is the old one, and acts as the new one too.
+    /// Has the program at `previous` lay out a cluster, so that every file is as that release writes it. `binary` is the new one.
+    pub fn made_by(previous: &Path, binary: &Path, parent: &Path, layout: &Layout) -> Result<Self> {
+        let folder = TempDir::with_prefix_in("clockwork-upgrade-", parent)?;
+        lay_out(previous, folder.path(), layout)?;
+        let mut harness = Self::resume(previous, folder.path())?;
+        (harness.temporary, harness.releases) = (Some(folder), [previous, binary].map(Into::into));
+        Ok(harness)
+    }
+
+    /// The same, with an edge and an archiver.
     pub fn create_for_upgrade(
         binary: &Path,
-        previous: Option<&Path>,
+        previous: &Path,
         parent: &Path,
         layout: &Layout,
     ) -> Result<Self> {
-        let old = Program::at(previous.unwrap_or(binary));
-        let new = Program { is_trial: previous.is_none(), ..Program::at(binary) };
-        if new.is_trial {
-            // The harness must go on talking with the cluster, and reading its disks. Towards other clusters it stays as it was.
-            Versions::become_trial_release();
-        }
-        let folder = TempDir::with_prefix_in("clockwork-upgrade-", parent)?;
-        lay_out(&old, folder.path(), layout)?;
-
-        let (mut edge, file) = (LocalEdge::new()?, LocalCluster::file_in(folder.path()));
+        let mut made = Self::made_by(previous, binary, parent, layout)?;
+        let (mut edge, file) = (LocalEdge::new()?, made.local.file());
         edge.archive = Cluster::load(&file)?.archive.map(Into::into);
         Draft::read(&file)?.with(&[Override::new("edges.edge.metrics", &edge.metrics)]).write(&file)?;
-        let mut harness = Self::resume(&old.path, folder.path())?;
+        let (path, kept) = (made.path().to_owned(), (made.temporary.take(), made.releases.clone()));
+        drop(made);
+        let mut harness = Self::resume(previous, &path)?;
         harness.add_edge(edge);
-        (harness.temporary, harness.releases) = (Some(folder), [old, new]);
+        (harness.temporary, harness.releases) = kept;
         Ok(harness)
     }
 
     /// The program of that release.
-    pub fn program(&self, release: Release) -> &Program {
+    pub fn program(&self, release: Release) -> &Path {
         &self.releases[release as usize]
     }
 
@@ -60,7 +60,7 @@ impl Harness {
     pub fn install(&mut self, target: impl Target, release: Release) {
         let process = self.process(target);
         self.note(format!("install the {release:?} release for {}", self.local.name(process)).to_lowercase());
-        self.local.install(process, self.program(release).clone());
+        self.local.install(process, self.program(release).into());
     }
 
     /// Stops the process as a supervisor would, starts it with `release`, and waits until the cluster is whole.
@@ -83,9 +83,9 @@ impl Harness {
 }
 
 /// Runs `dev` until it has written the cluster file, which it does last.
-fn lay_out(program: &Program, folder: &Path, Layout { grid, overrides, .. }: &Layout) -> Result<()> {
+fn lay_out(program: &Path, folder: &Path, Layout { grid, overrides, .. }: &Layout) -> Result<()> {
     const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
-    let mut command = program.command();
+    let mut command = Command::new(program);
     command.arg("dev").arg("--dir").arg(folder).stdout(Stdio::null());
     let counts = [
         ("replicas", grid.replicas.into()),
@@ -104,6 +104,6 @@ fn lay_out(program: &Program, folder: &Path, Layout { grid, overrides, .. }: &La
         kill_process(Pid::from_child(&dev), Signal::TERM)?;
     }
     let exit = dev.wait()?;
-    ensure!(exit.success(), "`{} dev` ended with {exit}", program.path.display());
+    ensure!(exit.success(), "`{} dev` ended with {exit}", program.display());
     Ok(())
 }

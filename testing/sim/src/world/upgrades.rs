@@ -1,4 +1,4 @@
-//! An operator who upgrades to the trial release during a storm, takes processes back, and tries to finalize all the while.
+//! An operator who upgrades from the previous release during a storm, takes processes back, and tries to finalize all the while.
 //!
 //! Every process here runs the same code. One of the old release differs in what its driver lets through, and the checks demand
 //! that it never gets anything of the new version. The cluster's record is one register, as the voters have checks of their own.
@@ -31,18 +31,16 @@ pub struct Upgrade {
     cuts: BTreeMap<ShardId, Slot>,
 }
 
-impl Default for Upgrade {
-    fn default() -> Self {
+impl Upgrade {
+    pub fn new(first: Version) -> Self {
         let (installed, marked, old, cuts) = Default::default();
-        Self { record: VersionState::first(Version::CURRENT), installed, marked, old, survey: None, cuts }
+        Self { record: VersionState::first(first), installed, marked, old, survey: None, cuts }
     }
 }
 
 impl World {
     /// The operator goes on until the world is healed.
     pub fn begin_upgrade(&mut self) {
-        // That changes nothing for a run whose version in use stays.
-        Versions::become_trial_release();
         self.plan(Duration::ZERO, Move::Upgrade);
     }
 
@@ -53,7 +51,7 @@ impl World {
             self.stop(node, Death::Killed);
             self.start(node);
         }
-        while let Some(next) = self.upgrade.record.next(Version::TRIAL, true) {
+        while let Some(next) = self.upgrade.record.next(Version::CURRENT, true) {
             self.upgrade.record = next;
         }
         self.demand("every shard uses the new version", |it| {
@@ -93,10 +91,10 @@ impl World {
             let follows =
                 if self.pid_of(node).is_some() { !self.upgrade.old.contains_key(&node) } else { !counts };
             self.upgrade.survey = Some((read, unasked.without(node), follows));
-        } else if let Some(next) = read.next(Version::TRIAL, all_follow) {
+        } else if let Some(next) = read.next(Version::CURRENT, all_follow) {
             self.say(Trace::Events, format_args!("== the cluster's record becomes {next:?}"));
             self.upgrade.record = next;
-            if next.version_in_use == Version::TRIAL {
+            if next.version_in_use == Version::CURRENT {
                 self.tally.reach(Probe::FinalizedInStorm);
             }
         }
@@ -105,8 +103,8 @@ impl World {
     /// The old release refuses a marked folder at once, and the operator then puts the new one back.
     pub(super) fn choose_release(&mut self, node: NodeId) {
         self.upgrade.old.remove(&node);
-        if !(self.upgrade.installed | self.upgrade.marked).contains(node) {
-            self.upgrade.old.insert(node, Admission::new(Versions::CURRENT));
+        if self.is_upgraded && !(self.upgrade.installed | self.upgrade.marked).contains(node) {
+            self.upgrade.old.insert(node, Admission::new(Versions::PREVIOUS));
         }
     }
 
@@ -120,7 +118,7 @@ impl World {
             self.plan(Duration::ZERO, Move::Inject(Fault::Kill, node));
             return None;
         }
-        if record.version_in_use == Version::TRIAL {
+        if record.version_in_use == Version::CURRENT {
             self.upgrade.marked = self.upgrade.marked.with(node);
         }
         Some(record.version_in_use)
@@ -129,7 +127,7 @@ impl World {
     pub(super) fn can_read(&self, node: NodeId, datagram: &[u8]) -> bool {
         !self.upgrade.old.contains_key(&node)
             || self.upgrade.marked.is_empty()
-            || Header::decode(datagram).is_ok_and(|(header, _)| header.version() < Version::TRIAL)
+            || Header::decode(datagram).is_ok_and(|(header, _)| header.version() < Version::CURRENT)
     }
 
     /// Rule U3.
@@ -138,7 +136,7 @@ impl World {
             (self.configuration(old.shard), self.roles(old.shard).members() - self.upgrade.marked);
         let (epoch, version, cut) = (new.epoch, new.version, new.last_cut().slot);
         demand!(version >= old.version, Membership, "epoch {epoch} goes back to version {version}");
-        if version == Version::TRIAL {
+        if self.is_upgraded && version == Version::CURRENT {
             demand!(
                 unmarked.is_empty(),
                 Membership,

@@ -74,7 +74,7 @@ impl Log {
         };
         let of_cluster = states.iter().rfind(|it| it.chain == Chain::Cluster);
         if let Some(versions) = of_cluster.and_then(|it| it.record.as_ref()?.versions()) {
-            Versions::own().expect(versions.version_in_use)?;
+            Versions::CURRENT.expect(versions.version_in_use)?;
         }
         let capacity = LEAST_BYTES + shards * BYTES_PER_SHARD;
         let files =

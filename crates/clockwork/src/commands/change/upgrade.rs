@@ -62,7 +62,7 @@ struct Upgrade<'a> {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let arbiter = arbiter::connect(&cluster, cluster.credentials_for(Role::Operator)?);
-    let mut upgrade = Upgrade { args, cluster, arbiter, target: Versions::own().newest };
+    let mut upgrade = Upgrade { args, cluster, arbiter, target: Versions::CURRENT.newest };
     match args.action {
         Action { check: true, .. } => upgrade.check(),
         Action { finalize: true, .. } => upgrade.finalize(),
@@ -112,10 +112,6 @@ impl Upgrade<'_> {
 
     fn finalize(&mut self) -> anyhow::Result<()> {
         let target = self.target;
-        ensure!(
-            target != Version::TRIAL || self.cluster.allow_faults,
-            "the trial release is only for test clusters"
-        );
         let mut record = self.read()?;
         if record.versions.version_in_use == target {
             self.args.output_mode.say(format!("The cluster already uses version {target}."));
@@ -244,6 +240,6 @@ impl Upgrade<'_> {
 
 fn expect_begun(record: Option<ClusterRecord>) -> anyhow::Result<ClusterRecord> {
     let record = record.context("the voters have no record of the cluster; see `clockwork status`")?;
-    Versions::own().expect(record.versions.version_in_use)?;
+    Versions::CURRENT.expect(record.versions.version_in_use)?;
     Ok(record)
 }

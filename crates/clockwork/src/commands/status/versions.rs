@@ -41,7 +41,7 @@ impl Overview<'_> {
                 "the releases {} run side by side, with version {version_in_use} in use; see `clockwork upgrade --check`",
                 Vec::from_iter(releases).join(" and ")
             ),
-            None if version_in_use < Versions::own().newest && releases.contains(Versions::release()) => {
+            None if version_in_use < Versions::CURRENT.newest && releases.contains(Versions::release()) => {
                 format!(
                     "version {version_in_use} is still in use; `clockwork upgrade --finalize` ends the upgrade"
                 )

@@ -1,16 +1,15 @@
 //! From one release to the next while the cluster serves.
-//!
-//! With `--previous` the old release is that program. Otherwise it is this one, and the new one is the trial release.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use arbiter::{Arbiter, ClusterRecord};
 use tls::Role;
-use types::Versions;
+use types::Version;
 
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
@@ -87,17 +86,13 @@ fn record(harness: &mut Harness) -> Result<(Arbiter, ClusterRecord)> {
 
 /// Two releases may have the same version, and then either can always take the other's place.
 fn has_version_to_raise(harness: &mut Harness) -> Result<bool> {
-    Ok(record(harness)?.1.versions.version_in_use < target(harness))
-}
-
-fn target(harness: &Harness) -> types::Version {
-    if harness.program(New).is_trial { Versions::TRIAL.newest } else { Versions::CURRENT.newest }
+    Ok(record(harness)?.1.versions.version_in_use < Version::CURRENT)
 }
 
 /// Leaves what `upgrade --finalize` would, if it were killed after its first swap.
 fn begin_raising(harness: &mut Harness) -> Result<()> {
     let (mut arbiter, record) = record(harness)?;
-    let versions = record.versions.next(target(harness), true).context("the version has risen already")?;
+    let versions = record.versions.next(Version::CURRENT, true).context("the version has risen already")?;
     arbiter.swap_cluster_record(&ClusterRecord { versions, ..record })?;
     wait_for_every_voter(harness)
 }
@@ -124,7 +119,7 @@ fn finalize(harness: &mut Harness) -> Result<()> {
     for shard in harness.cluster().grid.first_shards() {
         let version =
             harness.wait_for("the configuration is read", |it| Ok(it.configuration_of(shard)))?.version;
-        ensure!(version == target(harness), "shard {} uses version {version}", shard.0);
+        ensure!(version == Version::CURRENT, "shard {} uses version {version}", shard.0);
     }
     Ok(())
 }
@@ -151,9 +146,7 @@ fn expect_old_programs_to_refuse(harness: &mut Harness) -> Result<()> {
         &["feed", "--from", "start", "--until-now"],
         &["backup", "--to", &backup],
     ] {
-        let output = harness
-            .program(Old)
-            .command()
+        let output = Command::new(harness.program(Old))
             .args(words)
             .arg("--cluster")
             .arg(harness.local().file())

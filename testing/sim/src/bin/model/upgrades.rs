@@ -10,7 +10,7 @@ use stateright::{Model, Property};
 use types::{Admission, Version, VersionState, Versions};
 
 const VOTERS: usize = 3;
-const NEW: Version = Version::TRIAL;
+const NEW: Version = Version::CURRENT;
 
 /// A simpler protocol, which must fail.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -99,20 +99,20 @@ impl Model for Upgrades {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let record = VersionState::first(Version::CURRENT);
+        let record = VersionState::first(Version::PREVIOUS);
         vec![State {
             record,
             voters: [record; VOTERS],
             has_voter_gone_back: false,
             processes: vec![Process::default(); self.processes],
             commands: vec![None; self.commands],
-            shard: Version::CURRENT,
+            shard: Version::PREVIOUS,
         }]
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         for it in 0..self.processes {
-            steps.extend([Versions::CURRENT, Versions::TRIAL].map(|speaks| Step::Start(it, speaks)));
+            steps.extend([Versions::PREVIOUS, Versions::CURRENT].map(|speaks| Step::Start(it, speaks)));
             steps.extend([Step::Kill(it), Step::LoseMark(it)]);
             steps.extend((0..VOTERS).map(|voter| Step::Hear(it, voter)));
         }
@@ -142,7 +142,7 @@ impl Model for Upgrades {
             Step::VoterLearns(voter) => state.voters[voter] = state.record,
             Step::VoterGoesBack if state.has_voter_gone_back => return None,
             Step::VoterGoesBack => {
-                (state.voters[0], state.has_voter_gone_back) = (VersionState::first(Version::CURRENT), true)
+                (state.voters[0], state.has_voter_gone_back) = (VersionState::first(Version::PREVIOUS), true)
             }
             Step::Command(it) => match state.commands[it].take() {
                 None => state.commands[it] = Some((state.record, 0)),
@@ -184,7 +184,7 @@ impl Model for Upgrades {
                     it.record.version_in_use == NEW
                         || (it.shard < NEW
                             && it.processes.iter().all(|process| !process.is_marked)
-                            && Admission::new(Versions::CURRENT).check(cancelled).is_ok())
+                            && Admission::new(Versions::PREVIOUS).check(cancelled).is_ok())
                 },
             ),
             Property::always("the command can be run again to its end", |_, it: &State| {
