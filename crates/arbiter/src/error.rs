@@ -37,6 +37,12 @@ pub enum ArbiterError {
     /// There is a configuration already, of this epoch.
     #[error("the arbiter already has a configuration, of epoch {0}, and it was left as it is")]
     Exists(Epoch),
+    /// The voters have no record of the cluster.
+    #[error("the voters have no record of the cluster; see `clockwork status`")]
+    NotBegun,
+    /// Every number that a shard can have is taken.
+    #[error("a cluster can have no more than {} shards", types::Grid::MAX_SHARDS)]
+    NoShardNumber,
     /// A record's value is not what its chain is for.
     #[error("the arbiter's record of {0} cannot be read; run the release that wrote it")]
     Unreadable(Chain),

@@ -17,7 +17,7 @@ mod voter;
 pub use client::{
     Arbiter, Report, VoterState, VoterStatus, check_release, connect, initialize, initialize_with,
 };
-pub use cluster_record::ClusterRecord;
+pub use cluster_record::{ClusterRecord, NewChains, Reservation};
 pub use error::ArbiterError;
 pub use message::Ending;
 pub use timing::CALL_TIMEOUT;

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use archive::Place;
 use config::{Cluster, ConfigError, Draft};
-use types::NodeSet;
+use server::admin::Shards;
+use types::{NodeSet, ShardId};
 
 /// Where the cluster file is, and whom to speak as.
 #[derive(Debug, clap::Args)]
@@ -45,10 +46,14 @@ pub fn select_processes<'a>(
 ) -> anyhow::Result<NodeSet> {
     let grid = cluster.grid;
     names.into_iter().try_fold(NodeSet::EMPTY, |selected, name| {
+        let shard = name.strip_prefix('s').and_then(|number| number.parse().ok()).map(ShardId);
         let group = match name {
             "all" => grid.processes(),
             "routers" => grid.router_ids(),
             "spares" => grid.spare_ids(),
+            _ if let Some(child) = shard.filter(|&it| grid.is_child(it) && grid.spares > 0) => {
+                Shards::learn(cluster)?.replicas(child)
+            }
             _ => grid.nodes().filter(|node| {
                 name == format!("r{}", grid.replica_of(node).0)
                     || name == format!("s{}", grid.shard_of(node).0)

@@ -15,7 +15,6 @@ mod progress;
 mod releases;
 mod sizing;
 mod stop;
-mod survey;
 
 use std::process::ExitCode;
 
@@ -27,6 +26,7 @@ use commands::{
 #[cfg(feature = "rigs")]
 use commands::{bench, bench_edge, demo, fault};
 use hangup::Hangup;
+use server::admin::survey;
 
 /// A replicated ledger for card authorizations.
 #[derive(Debug, Parser)]

@@ -84,7 +84,7 @@ impl Releases {
                     .collect::<Vec<_>>(),
             )
         });
-        let reports = arbiter.report_all(cluster.grid)?;
+        let reports = arbiter.report_all()?;
         let configurations: Vec<_> = reports.into_iter().filter_map(|it| it.configuration).collect();
         let counted = counted_disks(cluster, &configurations);
 
@@ -149,9 +149,7 @@ fn of_edge(edge: &EdgeConfig) -> Program {
 /// The members, the retired, and whoever has a place or is recruited for one.
 fn counted_disks(cluster: &Cluster, configurations: &[Configuration]) -> NodeSet {
     let grid = cluster.grid;
-    let of_shard = |it: &Configuration| {
-        let shard = it.shard;
-        (it.listed() | it.roster(grid.replicas)).iter().map(move |replica| grid.node(replica, shard))
-    };
+    let of_shard =
+        |it: &Configuration| grid.nodes_of(it.shard, it.listed() | it.roster(grid.replicas)).iter();
     configurations.iter().flat_map(of_shard).collect()
 }

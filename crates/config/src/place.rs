@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use types::{Digest, MemberId, NodeId, Place};
+use types::{Digest, Grid, MemberId, NodeId, Place, ShardId};
 
 use crate::{Cluster, VoterConfig};
 
@@ -21,11 +21,11 @@ impl Cluster {
         data_dir.join(format!("{MEMBERS_FOLDER}/s{}-{part}", member.shard.0))
     }
 
-    /// Every member that `process` could be.
+    /// Every member that `process` could be, in the first shards or in any child.
     pub fn possible_members(&self, process: NodeId) -> impl Iterator<Item = MemberId> + use<> {
         let grid = self.grid;
-        let replicas =
-            grid.first_shards().filter_map(move |shard| Some((shard, grid.replica_id(process, shard)?)));
+        let shards = (0..Grid::MAX_SHARDS as u16).map(ShardId);
+        let replicas = shards.filter_map(move |shard| Some((shard, grid.replica_id(process, shard)?)));
         replicas.flat_map(|(shard, id)| [id, id.as_witness()].map(|replica| MemberId { shard, replica }))
     }
 

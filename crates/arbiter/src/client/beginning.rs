@@ -50,8 +50,8 @@ impl Arbiter {
         let outcomes = proposers.found_all(calls.collect())?;
         // Whatever some voter still has of the cluster's record is better than a new one, unless a shard has a later version.
         _ = proposers.call(Chain::Cluster, Call::Read, CALL_TIMEOUT);
-        let reports = proposers.report_each(proposers.cluster().grid.first_shards());
-        let stored: Vec<_> = reports.into_iter().filter_map(|it| it.ok()?.configuration).collect();
+        let reports = proposers.report_every_shard();
+        let stored: Vec<_> = reports.into_values().filter_map(|it| it.ok()?.configuration).collect();
         let newest = stored.iter().map(|it| it.version).max();
         let value = proposers
             .latest(Chain::Cluster)
@@ -63,7 +63,7 @@ impl Arbiter {
 }
 
 impl Proposers {
-    fn f(&self) -> u8 {
+    pub(super) fn f(&self) -> u8 {
         tolerance(self.cluster().voters.len(), self.cluster().grid.replicas)
     }
 
@@ -73,7 +73,7 @@ impl Proposers {
     }
 
     /// Only the proposer knows that a first record has been chosen, until a read has shown it to a quorum.
-    fn found_all(&mut self, calls: Vec<(Chain, Call)>) -> Result<Vec<Outcome>, ArbiterError> {
+    pub(super) fn found_all(&mut self, calls: Vec<(Chain, Call)>) -> Result<Vec<Outcome>, ArbiterError> {
         let reads = calls.iter().map(|&(chain, _)| (chain, Call::Read)).collect();
         for outcome in self.call_all(calls, OPERATOR_TIMEOUT) {
             if let Err(ArbiterError::NoQuorum(voters)) = outcome {

@@ -38,7 +38,7 @@ impl Transport for Folders {
     fn receive(&mut self, deadline: Moment) -> Vec<Reply> {
         let mut replies = Vec::new();
         for (store, requests) in self.voters.values_mut() {
-            match store.handle(&std::mem::take(requests), |_, _| true, |_, _| {}) {
+            match store.handle(&std::mem::take(requests), |_| true, |_, _| {}) {
                 Ok(more) => replies.extend(more),
                 Err(error) => _ = self.failures.try_send(error),
             }

@@ -3,8 +3,10 @@
 mod beginning;
 mod folders;
 mod proposers;
+mod reservations;
 mod survey;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -15,7 +17,7 @@ use register::{Call, Chain, Found, Outcome, Record, VoterId};
 pub use survey::{VoterState, VoterStatus, check_release};
 use tls::Credentials;
 use types::{
-    ArbiterReply, ArbiterRequest, Configuration, Grid, MachineTime, ShardId, Version, VersionState, tagged,
+    ArbiterReply, ArbiterRequest, Configuration, MachineTime, ShardId, Version, VersionState, tagged,
 };
 
 use crate::links::Links;
@@ -66,9 +68,16 @@ impl Arbiter {
         self.proposers.report_each(shards)
     }
 
-    /// Reads every shard's configuration, all at once.
-    pub fn report_all(&mut self, grid: Grid) -> Result<Vec<Report>, ArbiterError> {
-        self.report_each(grid.first_shards()).into_iter().collect()
+    /// Reads the configurations of the first shards, of their children, and so on.
+    ///
+    /// A child whose chain still has its reservation gets the first configuration that its parent gave it.
+    pub fn report_every_shard(&mut self) -> BTreeMap<ShardId, Result<Report, ArbiterError>> {
+        self.proposers.report_every_shard()
+    }
+
+    /// The same, in the order of the shards, if every read succeeds.
+    pub fn report_all(&mut self) -> Result<Vec<Report>, ArbiterError> {
+        self.report_every_shard().into_values().collect()
     }
 
     /// The latest configuration of `shard` that any voter has shown in earlier calls. It was stored once, but may not be current.
@@ -98,7 +107,12 @@ impl Arbiter {
     /// Drops a voter from every record. It must have stopped, or else it adds itself again.
     pub fn remove_voter(&mut self, number: u8) -> Result<(), ArbiterError> {
         let (voter, grid) = (VoterId(number), self.proposers.cluster().grid);
-        let chains = grid.first_shards().map(Chain::Shard).chain([Chain::Cluster]);
+        let reserved = match self.begin_new_chains() {
+            Err(ArbiterError::NotBegun) => Vec::new(),
+            record => record?.reservations,
+        };
+        let shards = grid.first_shards().chain(reserved.iter().map(|it| it.child));
+        let chains = shards.map(Chain::Shard).chain([Chain::Cluster]);
         let calls = chains.map(|chain| (chain, Call::Remove(voter))).collect();
         for outcome in self.proposers.call_all(calls, OPERATOR_TIMEOUT) {
             if let Some(record) = record_of(&outcome?).filter(|it| it.seat(voter).is_some()) {
@@ -110,6 +124,27 @@ impl Arbiter {
 }
 
 impl Proposers {
+    fn report_every_shard(&mut self) -> BTreeMap<ShardId, Result<Report, ArbiterError>> {
+        let mut reports = BTreeMap::new();
+        let mut unread: BTreeMap<_, _> = self.cluster().grid.first_shards().map(|it| (it, None)).collect();
+        while !unread.is_empty() {
+            let found = self.report_each(unread.keys().copied());
+            for ((shard, first), mut report) in std::mem::take(&mut unread).into_iter().zip(found) {
+                // A split is never taken back, so a record need not be current to show one.
+                let shown = self.latest(Chain::Shard(shard)).and_then(|it| it.configuration().ok());
+                unread.extend(shown.into_iter().flat_map(|it| it.children).map(|it| (it.shard, Some(it))));
+                if let Ok(Report { configuration, .. }) = &mut report
+                    && configuration.as_ref().is_some_and(Configuration::is_reservation)
+                {
+                    *configuration = first;
+                }
+                reports.insert(shard, report);
+            }
+            unread.retain(|shard, _| !reports.contains_key(shard));
+        }
+        reports
+    }
+
     fn report_each(
         &mut self,
         shards: impl IntoIterator<Item = ShardId>,

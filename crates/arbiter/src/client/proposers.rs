@@ -43,6 +43,17 @@ impl Proposers {
         self.proposers.get(&chain)?.latest()
     }
 
+    /// Takes a record that is known to be chosen. The next call on its chain shows it to the voters that lack it.
+    pub fn learn(&mut self, record: &Record) {
+        self.of(record.chain).learn(record);
+    }
+
+    /// Each call gives it the voters and the timeout.
+    fn of(&mut self, chain: Chain) -> &mut Proposer {
+        let fresh = || Proposer::new(chain, Incarnation(rand::random()), Vec::new(), Duration::ZERO);
+        self.proposers.entry(chain).or_insert_with(fresh)
+    }
+
     pub fn keep_warm(&mut self) -> io::Result<()> {
         self.follow();
         self.transport.keep_warm(&directory_of(&self.cluster))
@@ -68,8 +79,7 @@ impl Proposers {
         let (chains, directory): (Vec<_>, _) =
             (calls.iter().map(|it| it.0).collect(), directory_of(&self.cluster));
         for (chain, call) in calls {
-            let fresh = || Proposer::new(chain, Incarnation(rand::random()), Vec::new(), timeout);
-            let proposer = self.proposers.entry(chain).or_insert_with(fresh);
+            let proposer = self.of(chain);
             proposer.set_directory(directory.clone());
             proposer.set_timeout(timeout);
             proposer.start(now(), call);

@@ -4,10 +4,13 @@
 
 use register::{Ask, Chain, Record, Request};
 use tls::{Identity, Role};
-use types::{ClusterId, Grid};
+use types::{ClusterId, Configuration, Grid};
 
 use super::part::has_part;
 use crate::message::MOST_VALUE_BYTES;
+
+/// Gives the voter's latest record of a chain.
+type Records<'a> = &'a dyn Fn(Chain) -> Option<Record>;
 
 pub(super) struct Guard {
     pub cluster: ClusterId,
@@ -15,9 +18,9 @@ pub(super) struct Guard {
 }
 
 impl Guard {
-    /// Whether `caller` may make `request` of a voter whose latest record of that chain is `own`.
-    pub fn allows(&self, caller: &Identity, request: &Request, own: Option<&Record>) -> bool {
-        let is_allowed = self.is_sound(request) && self.has_right(caller, request, own);
+    /// Whether `caller` may make `request` of a voter that has these `records`.
+    pub fn allows(&self, caller: &Identity, request: &Request, records: Records) -> bool {
+        let is_allowed = self.is_sound(request) && self.has_right(caller, request, records);
         if !is_allowed {
             tracing::debug!("refused {caller} a request about {}", request.chain);
         }
@@ -44,25 +47,36 @@ impl Guard {
         is_sound_ask && shown.as_ref().is_none_or(|it| belongs(it) && Some(it.rank) == *base)
     }
 
-    fn has_right(&self, caller: &Identity, request: &Request, own: Option<&Record>) -> bool {
+    fn has_right(&self, caller: &Identity, request: &Request, records: Records) -> bool {
         let Request { chain, base, shown, ask, .. } = request;
         if shown.is_none() && matches!(ask, Ask::Read | Ask::Survey) {
             return true;
         }
         let next = if let Ask::Accept(_, next) = ask { Some(next) } else { None };
         let begins = base.is_none_or(|base| next.is_some_and(|it| it.rank.generation != base.generation));
+        let own = records(*chain);
         match (caller.role(), chain) {
             // A steward finishes whatever others have left.
             (Role::Arbiter, _) => base.is_some(),
             // A person begins chains and changes voters, but only those with a part in a shard decide who its members are.
             (Role::Operator, Chain::Shard(_)) if !begins => {
-                let current = shown.as_ref().or(own).filter(|it| Some(it.rank) == *base);
+                let current = shown.as_ref().or(own.as_ref()).filter(|it| Some(it.rank) == *base);
                 next.zip(current).is_none_or(|(next, current)| next.value == current.value)
             }
             (Role::Operator, _) => true,
             (_, Chain::Shard(shard)) => {
                 let stored = own.and_then(|it| it.configuration().ok());
-                !begins && has_part(caller, self.grid, *shard, stored.as_ref())
+                let Some(parent) = stored.as_ref().and_then(|it| it.reserved_for) else {
+                    return !begins && has_part(caller, self.grid, *shard, stored.as_ref());
+                };
+                // A child begins only as its parent's record says. A voter that has yet to learn of the split is asked again.
+                let parent = records(Chain::Shard(parent)).and_then(|it| it.configuration().ok());
+                let first = parent.as_ref().and_then(|it| it.child(*shard));
+                let is_given = |it: Configuration| {
+                    it.is_reservation() || first.is_some_and(|first| it == *first || it.succeeds(first))
+                };
+                let is_sound = next.is_none_or(|it| it.configuration().is_ok_and(is_given));
+                !begins && is_sound && has_part(caller, self.grid, *shard, first)
             }
             (_, Chain::Cluster) => false,
         }
@@ -72,7 +86,7 @@ impl Guard {
 #[cfg(test)]
 mod tests {
     use register::{Ballot, DiskId, Life, Peer, Rank, Seat, Tag, VoterId, value_of};
-    use types::{Configuration, Epoch, HashKey, Incarnation, Settings, ShardId};
+    use types::{Epoch, HashKey, Incarnation, Settings, ShardId};
 
     use super::*;
 
@@ -104,7 +118,7 @@ mod tests {
             ("arbiter", Role::Arbiter),
         ];
         let may = |&(name, role): &_| {
-            GUARD.allows(&Identity::new(GUARD.cluster, role, name).unwrap(), &request, Some(&own))
+            GUARD.allows(&Identity::new(GUARD.cluster, role, name).unwrap(), &request, &|_| Some(own.clone()))
         };
         callers.into_iter().filter(may).map(|it| it.0).collect()
     }
@@ -120,6 +134,31 @@ mod tests {
         assert_eq!(accept(0, 1), ["r0s0", "arbiter"]);
         assert_eq!(accept(0, 0), ["r0s0", "operator", "arbiter"]);
         assert_eq!(accept(1, 1), ["operator", "arbiter"]);
+    }
+
+    #[test]
+    fn a_reservation_gives_way_only_to_the_child_that_the_parents_record_has() {
+        let guard = Guard { grid: Grid { spares: 1, ..GUARD.grid }, ..GUARD };
+        let (unsplit, child) = (record(GUARD.cluster, 0, 0, 0), ShardId(2));
+        let parent = unsplit.configuration().unwrap();
+        let with = |version, it: &Configuration| Record {
+            chain: Chain::Shard(it.shard),
+            value: value_of(it),
+            ..record(GUARD.cluster, 0, version, 0)
+        };
+        let first = Configuration { shard: child, epoch: Epoch(4), ..parent.clone() };
+        let split = with(1, &Configuration { children: vec![first.clone()], ..parent.clone() });
+        let reserved = with(0, &parent.reservation(child));
+        let may_swap = |next: &Configuration, of_parent: &Record| {
+            let (tag, ask) =
+                (Tag { asker: Incarnation(1), step: 1 }, Ask::Accept(Ballot::default(), with(1, next)));
+            let request = Request { tag, chain: reserved.chain, base: Some(reserved.rank), shown: None, ask };
+            let records = |chain| [&reserved, of_parent].into_iter().find(|it| it.chain == chain).cloned();
+            guard.allows(&Identity::new(GUARD.cluster, Role::Spare, "spare0").unwrap(), &request, &records)
+        };
+        assert!(may_swap(&first, &split));
+        assert!(!may_swap(&first, &unsplit));
+        assert!(!may_swap(&Configuration { slot_offset: 1, ..first.clone() }, &split));
     }
 
     #[test]

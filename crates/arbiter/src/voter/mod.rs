@@ -111,7 +111,7 @@ impl Port {
                 }
                 let replies = self.store.handle(
                     &requests,
-                    |request, own| self.guard.allows(caller, request, own),
+                    |request| self.guard.allows(caller, request, &|chain| self.store.record(chain)),
                     store::announce,
                 );
                 let replies = replies.and_then(|it| take_up_version(&self.store).map(|()| it));

@@ -5,15 +5,20 @@ use std::time::UNIX_EPOCH;
 use config::Cluster;
 use net::http::Response;
 use net::metrics::Exposition;
+use register::Chain;
 use tls::Credentials;
+use types::tagged;
 
 use super::Store;
+use crate::ClusterRecord;
 
 /// Answers a `GET` for a voter of `cluster`.
 pub(super) fn get(path: &str, store: &Store, cluster: &Cluster, credentials: &Credentials) -> Response {
     let summaries = store.summaries();
-    // Each shard has a chain, and so has the cluster.
-    let chains = summaries.len().max(usize::from(cluster.grid.shards) + 1);
+    let record = store.record(Chain::Cluster).and_then(|it| tagged::decode(&it.value).ok());
+    let reserved = record.map_or(0, |it: ClusterRecord| it.reservations.len());
+    // Each first shard and each reserved number has a chain, and so has the cluster.
+    let chains = summaries.len().max(usize::from(cluster.grid.shards) + reserved + 1);
     let named = summaries.iter().filter(|it| it.is_named).count();
     match path {
         "/metrics" => {

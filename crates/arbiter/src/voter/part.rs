@@ -23,7 +23,7 @@ pub(crate) fn has_part(
         return false;
     };
     let is_named = |stored: &Configuration| {
-        let mut named = stored.listed().iter().chain(stored.roster(largest.replicas).iter());
+        let mut named = (stored.listed() | stored.roster(largest.replicas) | stored.split_recruits()).iter();
         named.any(|node| largest.replica_id(process, shard) == Some(node.as_replica()))
     };
     is_at_home(caller, grid, shard) || stands_by(process, grid, shard) || stored.is_some_and(is_named)

@@ -74,18 +74,20 @@ impl Store {
         self.state().writes_synced
     }
 
-    /// Answers the requests that `allows` lets through, which is also given the voter's record of that chain. Once a later
-    /// record is durable, `tell` is given the earlier and that one.
+    pub fn record(&self, chain: Chain) -> Option<Record> {
+        self.state().voter.record(chain).cloned()
+    }
+
+    /// Answers the requests that `allows` lets through. Once a later record is durable, `tell` is given the earlier and that one.
     pub fn handle(
         &self,
         requests: &[Request],
-        allows: impl Fn(&Request, Option<&Record>) -> bool,
+        allows: impl Fn(&Request) -> bool,
         tell: fn(Option<&Record>, &Record),
     ) -> Result<Vec<Reply>, ArbiterError> {
         let (mut replies, mut learned) = (Vec::new(), Vec::new());
         for request in requests {
-            let own = self.state().voter.record(request.chain).cloned();
-            if !allows(request, own.as_ref()) {
+            if !allows(request) {
                 continue;
             }
             let mut state = self.state();
@@ -179,7 +181,7 @@ mod tests {
 
     fn ask(store: &Store, shard: u16, ask: Ask) -> Result<Vec<Reply>, ArbiterError> {
         let (tag, chain) = (Tag { asker: Incarnation(1), step: 1 }, Chain::Shard(ShardId(shard)));
-        store.handle(&[Request { tag, chain, base: None, shown: None, ask }], |_, _| true, |_, _| {})
+        store.handle(&[Request { tag, chain, base: None, shown: None, ask }], |_| true, |_, _| {})
     }
 
     const PREPARE: Ask = Ask::Prepare(Ballot { counter: 1, proposer: Incarnation(1) });

@@ -106,7 +106,8 @@ fn is_measured(grid: Grid, one: NodeId, other: NodeId) -> bool {
         return node.is_node() && served.iter().take(SHARDS_OF_A_ROUTER).any(|it| it == grid.shard_of(node));
     }
     match (one.router_number(), other.router_number()) {
-        _ if one.is_spare() => false,
+        // A split makes them replicas of one shard.
+        _ if one.is_spare() => one.index().abs_diff(other.index()) <= NEIGHBOURS,
         (Some(_), Some(_)) => false,
         (Some(router), None) => steps(usize::from(router) * SHARDS_OF_A_ROUTER, other) < SHARDS_OF_A_ROUTER,
         (None, Some(_)) => is_measured(grid, other, one),

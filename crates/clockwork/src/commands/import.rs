@@ -47,6 +47,13 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     again_if_outrun(|| run_once(args))
 }
 
+/// Only an operator can ask how many shards there are. For anybody else, every spare may have gone to a split.
+fn most_shards(cluster: &config::Cluster) -> u64 {
+    let (first, children) = (cluster.grid.shards, cluster.grid.spares / u16::from(cluster.grid.replicas));
+    let known = (children > 0).then(|| server::admin::Shards::learn(cluster).ok()?.recorded.ok()).flatten();
+    known.map_or((first + children).into(), |shards| shards.len() as u64)
+}
+
 fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
     let client = connect_for_a_file(&cluster)?;
@@ -54,7 +61,7 @@ fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let bookmark = args.bookmark.clone().unwrap_or_else(|| args.file.with_added_extension("bookmark"));
     let lanes = Lanes::connect(|| endpoints_for_a_file(&cluster))?;
     let import = Import::check(&args.file, &bookmark, cluster.id, sender, lanes, Progress::new(&args.file))?;
-    let space = cluster.budgets.account_memory.saturating_mul(cluster.grid.shards.into());
+    let space = cluster.budgets.account_memory.saturating_mul(most_shards(&cluster));
     ensure!(
         import.needed_memory() <= space,
         "nothing was opened, as these accounts need {} of account_memory and all shards together have {}; size a \

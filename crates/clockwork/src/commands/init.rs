@@ -466,7 +466,7 @@ fn draft_with(grid: Grid, addresses: &[[Address; NodeConfig::PORTS]]) -> Draft {
 /// A new cluster's configuration, given to one that has run before, would let empty nodes start a second ledger.
 fn create_configuration(cluster: &Cluster) -> anyhow::Result<()> {
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    let (grid, reports) = (cluster.grid, arbiter.report_all(cluster.grid)?);
+    let (grid, reports) = (cluster.grid, arbiter.report_all()?);
     let existing = || reports.iter().filter_map(|report| report.configuration.as_ref());
     let newest = existing().map(|configuration| configuration.epoch).max().unwrap_or_default();
     let lacking = grid.nodes().filter(|node| reports[grid.shard_of(node).index()].configuration.is_none());

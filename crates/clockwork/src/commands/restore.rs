@@ -151,7 +151,7 @@ fn has_all_changes(backup: &Backup, end: Slot) -> bool {
 fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNotice) -> anyhow::Result<()> {
     let (grid, mut configurations) = (cluster.grid, backup.summary().configurations_for(cluster)?);
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    let existing: Vec<_> = arbiter.report_all(grid)?.into_iter().map(|report| report.configuration).collect();
+    let existing: Vec<_> = arbiter.report_all()?.into_iter().map(|report| report.configuration).collect();
     let Configuration { epoch, slot_offset, .. } = configurations[0];
     existing.iter().flatten().try_for_each(|found| ensure_is_restored(found, slot_offset))?;
     ensure!(

@@ -52,8 +52,7 @@ fn swap(cluster: &Cluster, next: Configuration) -> Option<Configuration> {
 }
 
 fn stored(cluster: &Cluster) -> Vec<Configuration> {
-    let reports =
-        eventually("the arbiter's reply", || connect(cluster, "operator").report_all(cluster.grid).ok());
+    let reports = eventually("the arbiter's reply", || connect(cluster, "operator").report_all().ok());
     reports.into_iter().map(|report| report.configuration.unwrap()).collect()
 }
 

@@ -157,6 +157,8 @@ pub enum LossRefusal {
     NoLog,
     /// Only these replicas have one, and the configuration no longer lists them. Its members may run on, and need no lease.
     Unlisted(ReplicaSet),
+    /// Every log ends before this cut of a split, whose other half has the entries up to it.
+    BeforeSplit(Slot),
 }
 
 /// The newest epoch among `nodes`, and why `shard` cannot leave it, if that is for want of replicas.
@@ -226,6 +228,9 @@ pub fn accept_loss(
     let usable = lease::usable(newest, lease::loss(newest, standing), with_log);
     let ends = usable.iter().filter_map(|it| standing(it)?.durable());
     let keep_through = ends.map(|end| end.slot).max().ok_or(LossRefusal::Unlisted(with_log))?;
+    if let Some(split) = newest.splits.last().filter(|split| keep_through < split.cut) {
+        return Err(LossRefusal::BeforeSplit(split.cut));
+    }
     Ok((Consent { shard, epoch, keep_through }, stuck))
 }
 

@@ -65,7 +65,7 @@ impl Call {
     pub fn rebuild(newest: &Configuration, f: u8, time: UnixTime) -> Self {
         let follows: Follows = |newest, current| {
             compare(newest, current, |newest, current| {
-                newest.epoch > current.epoch || newest.is_at_odds_with(current)
+                newest.epoch > current.epoch || (newest.is_at_odds_with(current) && !newest.is_reservation())
             })
         };
         Self::Rebuild { value: value_of(newest), f, time, follows }

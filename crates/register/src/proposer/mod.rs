@@ -171,7 +171,8 @@ impl Proposer {
         self.running = Some(running);
     }
 
-    fn learn(&mut self, record: &Record) -> bool {
+    /// Takes a record that is known to be chosen, and returns whether it is later than the base. A driver does so between calls.
+    pub fn learn(&mut self, record: &Record) -> bool {
         let is_later = record.chain == self.chain && record.is_plausible() && Some(record.rank) > self.rank();
         if is_later {
             self.base = Some(record.clone());

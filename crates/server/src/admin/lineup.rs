@@ -2,7 +2,7 @@
 
 use config::{Cluster, ShardLayout, SiteRisk};
 use protocol::Status;
-use types::{Configuration, Epoch, Grid, NodeSet, ReplicaSet};
+use types::{Configuration, Epoch, Grid, NodeSet, ReplicaSet, ShardId};
 
 /// The processes that have a part in one epoch of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +67,11 @@ impl Lineup {
     /// The members that are replicas.
     pub fn replicas(self) -> NodeSet {
         self.members - self.witnesses
+    }
+
+    /// Those that have the place of one of the home nodes of `shard`. A child never had any such nodes.
+    pub fn replacements(self, grid: Grid, shard: ShardId) -> NodeSet {
+        (self.roster - self.recruits - grid.home_nodes(shard)).filter(|_| !grid.is_child(shard))
     }
 
     /// The replicas whose disks no longer count. With spares, those that came back empty or were given up.

@@ -3,6 +3,8 @@
 
 mod lineup;
 pub(crate) mod service;
+mod shards;
+pub mod survey;
 
 use std::time::Duration;
 
@@ -20,6 +22,7 @@ use types::fault_injection::Faults;
 use types::{Budgets, Configuration, Epoch, MemberId, NodeId, ShardId, Version, Versions};
 
 pub use self::lineup::Lineup;
+pub use self::shards::Shards;
 pub use crate::datagrams::DatagramStats;
 
 /// A node answers within a slot or two, even while it recovers. One that takes this long is frozen or gone.

@@ -131,9 +131,6 @@ impl AdminService {
                 let next = self.check_files().map_err(|error| format!("it would not start again: {error}"))?;
                 self.expect_same_folder(&next)
             }
-            Request::AcceptLoss(Consent { shard, .. }) if shard.0 >= self.cluster.grid.shards => Err(
-                format!("there is no shard {}; give a number below {}", shard.0, self.cluster.grid.shards),
-            ),
             _ => Ok(()),
         }
     }

@@ -126,7 +126,7 @@ impl Subject<'_> {
         let lost = (lineup.lost()
             | (status.overdue - lineup.recruits).filter(|_| lineup.recruits.is_empty()))
         .filter(|_| !lineup.is_whole);
-        let replacements = lineup.roster - lineup.recruits - grid.home_nodes(status.shard);
+        let replacements = lineup.replacements(grid, status.shard);
         for (name, help, processes) in [
             (
                 "shard_copies",

@@ -7,7 +7,7 @@ use config::Cluster;
 use serde_json::json;
 use server::admin::{self, AdminError, AfterDrain, Lineup};
 use tls::Role;
-use types::{Configuration, Incarnation, NodeId, NodeSet, ShardSet};
+use types::{Configuration, Incarnation, NodeId, NodeSet, ShardId};
 
 use super::feed::OlderFeed;
 use super::last_router::{expect_routers_reach, wait_for_another_router};
@@ -154,16 +154,18 @@ pub fn read_members(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<Vec<(No
 /// The configurations of the shards that one of `nodes` may serve.
 pub fn read_configurations(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<Vec<Configuration>> {
     let grid = cluster.grid;
-    let shards_of = |process| match grid.spares {
-        0 => ShardSet::only(grid.shard_of(process)),
-        _ => grid.shards_served_by(process, grid.first_shards()),
+    let nodes = nodes & grid.with_disks();
+    if nodes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let may_serve = |process, shard| match grid.spares {
+        0 => grid.shard_of(process) == shard,
+        _ => grid.replica_id(process, shard).is_some(),
     };
-    let shards =
-        (nodes & grid.with_disks()).iter().map(shards_of).fold(ShardSet::EMPTY, |all, some| all | some);
-    let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    let read = |shard| {
-        let report = arbiter.report(shard).context("no node can hand over without the arbiter")?;
+    let reports = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?).report_every_shard();
+    let read = |(_, report): (ShardId, Result<arbiter::Report, _>)| {
+        let report = report.context("no node can hand over without the arbiter")?;
         report.configuration.context("the arbiter has no configuration; see `clockwork status`")
     };
-    shards.iter().map(read).collect()
+    reports.into_iter().filter(|(shard, _)| nodes.iter().any(|it| may_serve(it, *shard))).map(read).collect()
 }

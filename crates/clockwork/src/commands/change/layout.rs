@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use config::{Cluster, Draft, NodeConfig, Override, Size};
 use serde_json::json;
-use server::admin::{self, Lineup};
+use server::admin::{self, Lineup, Shards};
 use tls::{Authority, DEFAULT_LIFETIME, Identity, Role, TrustError};
 use types::{Grid, NodeId, NodeSet, ReplicaId};
 
@@ -242,6 +242,13 @@ fn add(
         "give --site if the cluster has sites, and only then"
     );
     let grid = config::grid(replicas + 1, shards, routers.into(), spares.into())?;
+    let children = if spares == 0 { 0 } else { Shards::learn(&before)?.ids().len() - usize::from(shards) };
+    let lacking = (children * usize::from(grid.replicas)).saturating_sub(spares.into());
+    ensure!(
+        lacking == 0,
+        "nothing was changed, as each shard that comes from a split needs a spare for its new replica; add {lacking} with \
+         `clockwork spares add` first"
+    );
     let added = grid.nodes() - before.grid.nodes();
     let mut draft =
         site.place(added.iter().map(|it| grid.name(it)), with_replicas(file, &before, grid.replicas)?)?;
@@ -279,23 +286,29 @@ fn remove(
         .check(&file.path)
         .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
     expect_own_places(&before, removed)?;
-    expect_enough_replicas(&before, removed)?;
+    let in_children = last_replicas_of_children(&before)?;
+    let leaving = removed | in_children;
+    expect_enough_replicas(&before, leaving)?;
     // With no witness to stand in, a replica can go only once the others' files have a lower `min_copies`.
     let needs_file = grid.spares == 0 && before.settings.min_copies > grid.replicas;
     if !needs_file {
         expect_dispensable(&before, removed)?;
     }
-    older_feed.expect_kept_without(&before, removed)?;
+    older_feed.expect_kept_without(&before, leaving)?;
     if needs_file {
         return remove_by_file(&before, &draft()?, file, timeout, output_mode);
     }
     drain(&before, removed, timeout, output_mode)?;
     // A replica may have been left out during the drain, and the drained disks would then be counted on again.
-    expect_enough_replicas(&before, removed)
-        .and_then(|()| older_feed.expect_members_have_it(&before, removed))
+    expect_enough_replicas(&before, leaving)
+        .and_then(|()| older_feed.expect_members_have_it(&before, leaving))
         .with_context(|| format!("start {} again", names(&before, removed)))?;
     let revoked = revoke(&before, removed, output_mode)?;
     let after = write(&draft()?, file, output_mode)?;
+    if !in_children.is_empty() {
+        let spares = names(&before, in_children);
+        output_mode.say(format!("{spares} will drain when the new file arrives, and be spares again."));
+    }
     if grid.replicas == 1 {
         eprintln!(
             "warning: one replica of each shard is left, so any failure stops payments, and a lost disk loses accounts"
@@ -303,6 +316,13 @@ fn remove(
     }
     Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, output_mode);
     Ok(())
+}
+
+/// The spares that have the last replica set's places in the shards that come from splits.
+fn last_replicas_of_children(cluster: &Cluster) -> anyhow::Result<NodeSet> {
+    let (grid, configurations) = (cluster.grid, read_configurations(cluster, cluster.grid.spare_ids())?);
+    let children = configurations.iter().filter(|it| grid.is_child(it.shard));
+    Ok(children.filter_map(|it| grid.process(it.holder_of(grid.replicas - 1), it.shard)).collect())
 }
 
 /// The nodes drain by themselves when the file reaches their hosts. Until then they are members, and need their certificates.
@@ -376,6 +396,16 @@ fn expect_own_places(cluster: &Cluster, removed: NodeSet) -> anyhow::Result<()> 
             "nothing was changed, as a replica of shard {} is being replaced; run `clockwork wait` first",
             shard.0
         );
+        if cluster.grid.is_child(shard) {
+            let in_the_way = names(cluster, roster & removed);
+            ensure!(
+                in_the_way.is_empty(),
+                "nothing was changed, as {in_the_way} has a place in shard {}; run `clockwork drain {in_the_way} --hand-over`, and \
+                 repeat this",
+                shard.0
+            );
+            continue;
+        }
         let [home, holder] =
             [ReplicaId(last), configuration.holder_of(last)].map(|it| cluster.grid.node(it, shard));
         // A node that has another place must leave that before it can take its own.

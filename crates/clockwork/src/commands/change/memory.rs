@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::ensure;
 use config::{Cluster, Draft, Override, Size};
 use serde_json::json;
-use server::admin::{self, Room};
+use server::admin::{self, Room, Shards};
 use types::{Budgets, NodeId, NodeSet, ShardSet};
 
 use super::layout::{load_alone, write};
@@ -50,10 +50,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let replicas = expect_room(&before, wanted)?;
     let cluster = write(&draft, &args.cluster, args.output_mode)?;
 
-    let mut left = cluster.grid.first_shards_where(|_| true);
+    let mut done = ShardSet::EMPTY;
     args.timeout.until(|| {
         let raised = survey(replicas, |node| admin::raise_budgets(&cluster, node, wanted).ok());
-        left = left - raised.into_iter().filter_map(|(_, shard)| shard).collect::<ShardSet>();
+        done = done | raised.into_iter().filter_map(|(_, shard)| shard).collect();
+        // A shard that is split after this has passed its budgets on.
+        let left = Shards::learn(&cluster)?.ids() - done;
         left.iter().next().map_or(Ok(()), |shard| {
             anyhow::bail!("shard {} has not decided it; run this again when that serves", shard.0)
         })

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use config::Cluster;
 use protocol::State;
 use serde_json::json;
-use server::admin::{self, AdminError, Lineup, ProcessReport};
+use server::admin::{self, AdminError, Lineup, ProcessReport, Shards};
 
 use super::feed::OlderFeed;
 use super::output_mode::{OutputMode, name_list};
@@ -47,7 +47,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         expect_nothing_to_cure(&cluster)
     })?;
     let routers = if cluster.grid.routers == 0 { "" } else { " and every router" };
-    args.output_mode.say(format!("All {} nodes{routers} serve.", cluster.grid.size()));
+    let nodes = Shards::learn(&cluster)?.ids().len() * usize::from(cluster.grid.replicas);
+    args.output_mode.say(format!("All {nodes} nodes{routers} serve."));
     args.output_mode.report(&json!({ "serving": name_list(&cluster, cluster.grid.processes()) }));
     Ok(())
 }
@@ -126,6 +127,11 @@ pub fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
         if let Some(status) = status {
             let missing = status.roster - Lineup::known_to(status).replicas();
             ensure!(missing.is_empty(), "{} has yet to be admitted", names(cluster, missing));
+            ensure!(
+                status.roster.len() >= grid.replicas.into(),
+                "shard {} has a place for one more replica; add a spare with `clockwork spares add`",
+                status.shard.0
+            );
             let extra = Lineup::known_to(status).replicas() - grid.with_disks();
             ensure!(
                 extra.is_empty(),

@@ -8,9 +8,9 @@ use archive::Notice;
 use config::Cluster;
 use protocol::recover::{Consent, LossRefusal, Testimonies, accept_loss, why_waiting, with_displaced};
 use protocol::{Holdup, Stuck};
-use server::admin;
+use server::admin::{self, Shards};
 use tls::Role;
-use types::{NodeSet, ReplicaId, ShardId, Slot};
+use types::{NodeSet, ReplicaId, ShardId, ShardSet, Slot};
 
 use super::{each_shard, gather_testimonies, involved};
 use crate::archive_notice::ArchiveNotice;
@@ -39,10 +39,10 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
-    let (mut shards, count): (Vec<_>, _) =
-        (args.shard.iter().copied().map(ShardId).collect(), cluster.grid.shards);
-    for shard in &shards {
-        ensure!(shard.0 < count, "there is no shard {}; give one from 0 to {}", shard.0, count - 1);
+    let (mut shards, known): (Vec<_>, _) =
+        (args.shard.iter().copied().map(ShardId).collect(), Shards::learn(cluster)?.ids());
+    for &shard in &shards {
+        ensure!(known.contains(shard), "there is no shard {}; `clockwork status` lists them", shard.0);
     }
     if shards.is_empty() {
         shards = waiting(cluster, cluster.grid.with_disks()).into_iter().map(|(shard, _)| shard).collect();
@@ -98,7 +98,7 @@ impl Unheard {
     fn of(cluster: &Cluster, shard: ShardId, testimonies: &Testimonies, silent: NodeSet) -> Self {
         let newest =
             testimonies.values().filter_map(|it| it.configuration.as_ref()).max_by_key(|it| it.epoch);
-        let unheard = involved(cluster, testimonies).filter(|it| !testimonies.contains_key(&it));
+        let unheard = involved(cluster, shard, testimonies).filter(|it| !testimonies.contains_key(&it));
         let describe = |holder: ReplicaId| {
             let part = if holder.is_witness() { "a witness's stretch of the log" } else { "the log" };
             let has = match newest.map(|it| (it.members.contains_key(&holder), it.retired.get(&holder))) {
@@ -123,7 +123,7 @@ impl Unheard {
 /// Says what the shard may lose. Returns the consent to that, and the nodes to give it to.
 fn examine(cluster: &Cluster, shard: ShardId) -> anyhow::Result<(Consent, NodeSet)> {
     let (mut testimonies, silent) = gather_testimonies(cluster, shard);
-    let involved = with_displaced(involved(cluster, &testimonies), &testimonies);
+    let involved = with_displaced(involved(cluster, shard, &testimonies), &testimonies);
     let unheard = Unheard::of(cluster, shard, &testimonies, silent.into_iter().map(|(it, _)| it).collect());
     testimonies.retain(|&member, _| involved.contains(member));
     let (consent, stuck) = accept_loss(shard, involved, &testimonies)
@@ -175,7 +175,7 @@ fn waiting(cluster: &Cluster, nodes: NodeSet) -> Vec<(ShardId, Stuck)> {
         let (_, stuck) = why_waiting(shard, statuses.map(|status| (status.epoch, status.stuck))).ok()?;
         Some((shard, stuck))
     };
-    cluster.grid.first_shards().filter_map(why).collect()
+    statuses.iter().map(|it| it.shard).collect::<ShardSet>().iter().filter_map(why).collect()
 }
 
 fn explain_refusal(
@@ -216,6 +216,10 @@ fn explain_refusal(
              need no lease, so they may still be answering out of reach. Nothing was changed; turn them off, and then start one of \
              them with its data folder, however old, or restore a backup",
             names(cluster, cluster.grid.nodes_of(shard, replicas))
+        ),
+        LossRefusal::BeforeSplit(cut) => anyhow!(
+            "every log that is left of shard {number} ends before its split at slot {cut}, from which another shard has gone on. \
+             Nothing was changed; start a replica with a folder from after that slot, or restore a backup"
         ),
         LossRefusal::NoLog => {
             let silent = [unheard.holder_names(), unheard.others.clone()].join(",");

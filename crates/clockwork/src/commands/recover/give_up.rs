@@ -36,7 +36,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let (name, mut arbiter) =
         (&args.node, arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?));
-    let reports = arbiter.report_all(cluster.grid)?;
+    let reports = arbiter.report_all()?;
     let counting =
         reports.into_iter().filter_map(|it| it.configuration).filter(|it| !counted(it, name).is_empty());
     let shards: Vec<_> = counting.map(|it| it.shard).collect();

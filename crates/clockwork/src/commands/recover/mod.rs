@@ -58,7 +58,7 @@ fn gather_testimonies(cluster: &Cluster, shard: ShardId) -> (Testimonies, Vec<(N
 }
 
 /// Those whose word counts: the replicas, members and retired of the newest configuration that anybody has.
-fn involved(cluster: &Cluster, testimonies: &Testimonies) -> ReplicaSet {
+fn involved(cluster: &Cluster, shard: ShardId, testimonies: &Testimonies) -> ReplicaSet {
     let newest = testimonies.values().filter_map(|it| it.configuration.as_ref()).max_by_key(|it| it.epoch);
-    newest.map_or(cluster.grid.replica_ids(), |it| holders(it, cluster.grid.replicas))
+    newest.map_or(cluster.grid.homes(shard), |it| holders(it, cluster.grid.replicas))
 }

@@ -1,12 +1,12 @@
 //! `clockwork recover rebuild-configuration`, which begins new chains at the voters. [`protocol::recover::rebuild_configuration`] decides, and says why that
 //! is safe.
 
-use anyhow::anyhow;
+use anyhow::{anyhow, bail};
 use arbiter::Arbiter;
 use archive::Notice;
 use config::Cluster;
 use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration};
-use server::admin::{self, AdminError};
+use server::admin::{self, AdminError, Shards};
 use tls::Role;
 use types::{Configuration, NodeId, NodeSet, ReplicaSet, ShardId};
 
@@ -31,7 +31,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let excused = select(cluster, args.risk_lost_answers_without.iter().map(String::as_str))?;
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    let lost = lost_shards(cluster, &mut arbiter);
+    let (known, lost) = lost_shards(cluster, &mut arbiter);
     if lost.is_empty() && !arbiter.cluster_record().is_ok_and(|it| it.is_some()) {
         arbiter.rebuild(&[])?;
         say!("The arbiter has the cluster's own record again. No shard's configuration was lost.");
@@ -47,6 +47,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let shown =
             arbiter.last_shown(shard).filter(|it| it.epoch >= newest.epoch && !it.is_at_odds_with(&newest));
         let newest = shown.unwrap_or(newest);
+        let mut splits = known.configurations().filter_map(Configuration::origin);
+        if let Some(split) = splits.find(|it| it.parent == shard && !newest.splits.contains(it)) {
+            bail!(
+                "nothing was changed for shard {}, as its nodes know only of epochs before it gave half of its accounts to shard {}; \
+                 start one that has a later folder, or restore a backup",
+                shard.0,
+                split.child.0
+            );
+        }
         if is_risk {
             args.notice.post(cluster, Notice::Risk)?;
         }
@@ -54,21 +63,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         arbiter.rebuild(&[Configuration { is_rebuilt_at_risk, ..newest }])?;
         say!("The arbiter has the configuration of epoch {epoch} again, for shard {}.", shard.0);
         Ok(())
-    })
+    })?;
+    Ok(arbiter.rebuild_reservations()?)
 }
 
-/// The shards for which the voters have no quorum, no configuration, or an older one than some node had before they were asked.
-fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> Vec<ShardId> {
+/// Every shard, and those for which the voters have no quorum, no configuration, or an older one than some node had before they were asked.
+fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> (Shards, Vec<ShardId>) {
     let reports = survey(cluster.grid.with_disks(), |process| admin::process_status(cluster, process));
     let statuses: Vec<_> =
         reports.iter().flat_map(|(_, report)| report).flat_map(|it| it.statuses()).collect();
     let is_current = |stored: &Configuration| {
         statuses.iter().all(|it| it.shard != stored.shard || it.epoch <= stored.epoch)
     };
-    let stored =
-        arbiter.report_each(cluster.grid.first_shards()).into_iter().map(|it| it.ok()?.configuration);
-    let shards = cluster.grid.first_shards().zip(stored);
-    shards.filter(|(_, stored)| !stored.as_ref().is_some_and(is_current)).map(|(shard, _)| shard).collect()
+    let known = Shards::learn_from(cluster, arbiter);
+    let stored = arbiter.report_each(known.ids().iter()).into_iter().map(|it| it.ok()?.configuration);
+    let lost = known.ids().iter().zip(stored).filter(|(_, stored)| !stored.as_ref().is_some_and(is_current));
+    let lost = lost.map(|(shard, _)| shard).collect();
+    (known, lost)
 }
 
 /// The newest configuration that the shard's processes have, and whether one that is `excused` may have seen a later one.
@@ -81,7 +92,7 @@ fn newest_at_nodes(
     // A spare that is not involved need not answer, but one that does may have seen the newest epoch.
     let sure = testimonies.iter().filter(|(_, it)| it.vouched_configuration().is_ok());
     let sure: ReplicaSet = sure.map(|(&member, _)| member).collect();
-    let mut asked = involved(cluster, &testimonies) | sure;
+    let mut asked = involved(cluster, shard, &testimonies) | sure;
     // Without the word of one that is involved, a later epoch may have had any other process as a member.
     if asked != sure {
         let unanswered = silent.iter().filter_map(|&(process, _)| grid.replica_id(process, shard));

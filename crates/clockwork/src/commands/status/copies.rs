@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use server::admin::Lineup;
-use types::{NodeId, NodeSet, ShardId};
+use types::{Configuration, NodeId, NodeSet, ShardId};
 
 use super::Overview;
 use crate::cluster_file::names;
@@ -14,7 +14,7 @@ impl Overview<'_> {
     }
 
     fn standbys_of_each(&self, shard: ShardId) -> impl Iterator<Item = (NodeId, NodeSet)> {
-        let members = self.lineups[shard.index()].map_or(NodeSet::EMPTY, Lineup::replicas);
+        let members = self.lineups.get(&shard).copied().map_or(NodeSet::EMPTY, Lineup::replicas);
         members.iter().filter_map(|member| Some((member, self.status_of(member)?.standbys)))
     }
 
@@ -25,14 +25,20 @@ impl Overview<'_> {
     }
 
     pub(super) fn shard_to_json(&self, shard: ShardId) -> Value {
-        let (grid, lineup) = (self.cluster.grid, self.lineups[shard.index()]);
+        let (grid, lineup) = (self.cluster.grid, self.lineups.get(&shard).copied());
         let list = |processes: NodeSet| processes.iter().map(|it| grid.name(it)).collect::<Vec<_>>();
         let part = |pick: fn(Lineup) -> NodeSet| list(lineup.map_or(NodeSet::EMPTY, pick));
+        let configuration = self.known.configuration(shard);
+        let splitting =
+            self.splitting(shard).map(|(child, spares)| json!({ "child": child, "spares": list(spares) }));
         json!({
             "shard": shard,
             "serving": self.serves(shard),
             "epoch": lineup.map(|it| it.epoch),
             "version": self.version_of(shard),
+            "parent": configuration.and_then(|it| Some(it.origin()?.parent)),
+            "buckets": configuration.map(Configuration::buckets),
+            "splitting": splitting,
             "members": part(|it| it.members),
             "witnesses": part(|it| it.witnesses),
             "retired": part(|it| it.retired),
@@ -42,21 +48,26 @@ impl Overview<'_> {
         })
     }
 
-    /// The shard's replicas that are not on its home nodes.
+    /// The child that the shard prepares, and the spares that copy it for that.
+    fn splitting(&self, shard: ShardId) -> Option<(ShardId, NodeSet)> {
+        let configuration = self.known.configuration(shard)?;
+        let spares = self.cluster.grid.nodes_of(shard, configuration.split_recruits());
+        Some((configuration.splitting.as_ref()?.child, spares))
+    }
+
     fn replacements(&self, shard: ShardId) -> NodeSet {
-        let holders = self.lineups[shard.index()].map_or(NodeSet::EMPTY, |it| it.roster - it.recruits);
-        holders - self.cluster.grid.home_nodes(shard)
+        self.lineups.get(&shard).map_or(NodeSet::EMPTY, |it| it.replacements(self.cluster.grid, shard))
     }
 
     /// A line for each shard that is not simply served by its home nodes, with a spare standing by.
     pub(super) fn notes_on_copies(&self) -> Vec<String> {
-        let shards = self.cluster.grid.first_shards().filter(|_| self.cluster.grid.spares > 0);
+        let shards = self.ids.iter().filter(|_| self.cluster.grid.spares > 0);
         shards.filter_map(|shard| self.note_on(shard)).collect()
     }
 
     fn note_on(&self, shard: ShardId) -> Option<String> {
         let (grid, lineup) =
-            (self.cluster.grid, self.lineups[shard.index()].filter(|it| !it.members.is_empty())?);
+            (self.cluster.grid, self.lineups.get(&shard).copied().filter(|it| !it.members.is_empty())?);
         let of = |processes: NodeSet, words: &str| {
             (!processes.is_empty()).then(|| words.replace("{}", &names(self.cluster, processes)))
         };
@@ -77,6 +88,12 @@ impl Overview<'_> {
             ((!(lost | overdue).is_empty() || is_crowded) && lineup.recruits.is_empty() && lacks_room)
                 .then(|| "no spare has the room to replace it".into()),
             of(self.replacements(shard), "{} has the place of a node that was lost"),
+            (lineup.roster.len() < grid.replicas.into()).then(|| {
+                "it has a place for one more replica; add a spare with `clockwork spares add`".into()
+            }),
+            self.splitting(shard).and_then(|(child, spares)| {
+                of(spares, &format!("{{}} copy it, to take half of it as shard {}", child.0))
+            }),
             of(self.cut_off_from_spares(shard), "{} does not hear every spare"),
             (standbys.is_empty() && self.serves(shard) && grid.replicas > 1)
                 .then(|| "no spare is left, so another failure stops it".into()),

@@ -21,18 +21,22 @@ impl Overview<'_> {
         [self.fullest(), self.busiest()].into_iter().flatten().collect::<Vec<_>>().join("\n")
     }
 
+    /// The shard whose accounts take most of their memory.
+    pub(super) fn fullest_shard(&self) -> Option<ShardId> {
+        self.highest_share(account_share).map(|(shard, _)| shard)
+    }
+
+    fn highest_share(&self, share: fn(&Status) -> Option<f64>) -> Option<(ShardId, f64)> {
+        highest(self.shards.iter().filter_map(|(&node, &shard)| Some((shard, share(self.status_of(node)?)?))))
+    }
+
     fn fullest(&self) -> Option<String> {
-        let fullest = |what: &str, share: fn(&Status) -> Option<f64>| {
-            let shares =
-                self.shards.iter().filter_map(|(&node, &shard)| Some((shard, share(self.status_of(node)?)?)));
-            highest(shares).map(|(shard, share)| format!("{what} {:.0}% (s{})", share * 100.0, shard.0))
+        let fullest = |what: &str, share| {
+            self.highest_share(share)
+                .map(|(shard, share)| format!("{what} {:.0}% (s{})", share * 100.0, shard.0))
         };
-        let parts = [
-            fullest("account memory", |status| {
-                status.ledger.as_ref().map(|it| it.account_bytes as f64 / it.budgets.account_memory as f64)
-            })?,
-            fullest("log", |status| Some(status.log_fullness))?,
-        ];
+        let parts =
+            [fullest("account memory", account_share)?, fullest("log", |status| Some(status.log_fullness))?];
         let memory = self.shortest_memory().map(|it| format!(" {it}")).unwrap_or_default();
         Some(format!("Fullest: {}.{memory}", parts.join(", ")))
     }
@@ -71,6 +75,10 @@ impl Overview<'_> {
         let answered = second.status.counters.applied.checked_sub(first.status.as_ref()?.counters.applied)?;
         Some(answered as f64 / second.uptime.checked_sub(first.uptime)?.as_secs_f64())
     }
+}
+
+fn account_share(status: &Status) -> Option<f64> {
+    status.ledger.as_ref().map(|it| it.account_bytes as f64 / it.budgets.account_memory as f64)
 }
 
 fn highest(figures: impl Iterator<Item = (ShardId, f64)>) -> Option<(ShardId, f64)> {

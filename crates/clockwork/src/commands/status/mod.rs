@@ -14,11 +14,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
 
-use arbiter::{ArbiterError, Report, VoterState, VoterStatus};
+use arbiter::{VoterState, VoterStatus};
 use config::Cluster;
 use protocol::{Holdup, Progress, State, Status, Unhealthy};
 use serde_json::{Value, json};
-use server::admin::{self, AdminError, Lineup, ProcessReport};
+use server::admin::{self, AdminError, Lineup, ProcessReport, Shards};
 use tls::{Credentials, Role};
 use types::{MemberId, NodeId, NodeSet, ShardId, ShardSet};
 
@@ -58,7 +58,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         say!("{}", overview.summary());
     } else {
         say!("{}\n\n{}", overview.heading(), overview.table(cluster.grid.processes()));
-        let extremes = (cluster.grid.shards > 1).then(|| overview.extremes()).filter(|it| !it.is_empty());
+        let extremes = (overview.ids.len() > 1).then(|| overview.extremes()).filter(|it| !it.is_empty());
         let notes = [overview.notes(), extremes.into_iter().collect()].concat();
         if !notes.is_empty() {
             say!("\n{}", notes.join("\n"));
@@ -69,7 +69,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 
 struct Overview<'a> {
     cluster: &'a Cluster,
-    arbiter: Result<Vec<Report>, ArbiterError>,
+    known: Shards,
+    /// Every shard that it has now.
+    ids: ShardSet,
     voters: Vec<VoterStatus>,
     edges: Vec<Edge<'a>>,
     archiving: Option<Archiving>,
@@ -79,7 +81,7 @@ struct Overview<'a> {
     /// The others that have a disk. A node that has been replaced is one of them.
     spares: Vec<(NodeId, Found)>,
     /// Each shard's newest epoch that anyone knows, as the arbiter may be down.
-    lineups: Vec<Option<Lineup>>,
+    lineups: BTreeMap<ShardId, Lineup>,
     /// The shard of each of `nodes`.
     shards: BTreeMap<NodeId, ShardId>,
 }
@@ -87,17 +89,17 @@ struct Overview<'a> {
 impl<'a> Overview<'a> {
     fn gather(cluster: &'a Cluster, operator: Credentials) -> Self {
         thread::scope(|scope| {
-            let arbiter =
-                scope.spawn(|| arbiter::connect(cluster, operator.clone()).report_all(cluster.grid));
+            let known =
+                scope.spawn(|| Shards::learn_from(cluster, &mut arbiter::connect(cluster, operator.clone())));
             let voters = scope.spawn(|| arbiter::connect(cluster, operator.clone()).survey());
             let edges: Vec<_> = cluster.edges.iter().map(|edge| scope.spawn(|| Edge::ask(edge))).collect();
             let archiving = scope.spawn(|| Archiving::look(cluster));
             let found = survey_patiently(cluster.grid.processes(), |process, timeout| {
                 admin::Line::with_timeout(cluster, process, timeout)?.process_status()
             });
-            let arbiter = arbiter.join().expect("asking the arbiter does not panic");
-            let lineups = newest_lineups(cluster, arbiter.as_deref().unwrap_or_default(), &found);
-            let shards = shards_of_replicas(cluster, &lineups, &found);
+            let known = known.join().expect("asking the arbiter does not panic");
+            let (ids, lineups) = (known.ids(), newest_lineups(&known, &found));
+            let shards = shards_of_replicas(cluster, ids, &lineups, &found);
             let (nodes, others): (Vec<_>, Vec<_>) =
                 found.into_iter().partition(|(it, _)| shards.contains_key(it));
             let (routers, spares) = others.into_iter().partition(|(process, _)| process.is_router());
@@ -105,7 +107,7 @@ impl<'a> Overview<'a> {
                 edges.into_iter().map(|it| it.join().expect("asking an edge does not panic")).collect();
             let voters = voters.join().expect("asking the voters does not panic");
             let archiving = archiving.join().expect("reading the archive does not panic");
-            Self { cluster, arbiter, voters, archiving, edges, nodes, routers, spares, lineups, shards }
+            Self { cluster, known, ids, voters, archiving, edges, nodes, routers, spares, lineups, shards }
         })
     }
 
@@ -124,7 +126,7 @@ impl<'a> Overview<'a> {
     }
 
     fn is_serving(&self) -> bool {
-        self.cluster.grid.first_shards().all(|shard| self.serves(shard)) && !self.lacks_router()
+        self.ids.iter().all(|shard| self.serves(shard)) && !self.lacks_router()
     }
 
     /// Whether a replica of the shard takes requests, with enough replicas to decide them, and none of those refuses payments.
@@ -147,7 +149,7 @@ impl<'a> Overview<'a> {
 
     /// The sum of the shards' epochs, which rises whenever any does. Without one of them it would seem to fall.
     fn epoch(&self) -> Option<u64> {
-        self.lineups.iter().map(|lineup| Some(lineup.as_ref()?.epoch.0)).sum()
+        self.ids.iter().map(|shard| Some(self.lineups.get(&shard)?.epoch.0)).sum()
     }
 
     /// The folder of the process's replica, which is below its `data_dir` if it has another's place.
@@ -178,10 +180,9 @@ impl<'a> Overview<'a> {
     }
 
     fn to_json(&self) -> Value {
-        let grid = self.cluster.grid;
         let [nodes, routers, spares] = [&self.nodes, &self.routers, &self.spares]
             .map(|processes| processes.iter().map(|it| self.process_to_json(it)).collect::<Vec<_>>());
-        let shards = grid.first_shards().map(|shard| self.shard_to_json(shard));
+        let shards = self.ids.iter().map(|shard| self.shard_to_json(shard));
         json!({
             "cluster": self.cluster.id.to_string(),
             "serving": self.is_serving(),
@@ -192,6 +193,7 @@ impl<'a> Overview<'a> {
             "arbiter_pid": self.voters.iter().find_map(|voter| voter.pid),
             "arbiter_state": self.arbiter_state(),
             "shards": shards.collect::<Vec<_>>(),
+            "fullest_shard": self.fullest_shard(),
             "nodes": nodes,
             "routers": routers,
             "spares": spares,
@@ -211,8 +213,8 @@ impl<'a> Overview<'a> {
             format!("{} of {}", serving.count(), processes.len())
         };
         let parts = [
-            (grid.shards > 1).then(|| {
-                format!("{} of {} shards", grid.first_shards_where(|it| self.serves(it)).len(), grid.shards)
+            (self.ids.len() > 1).then(|| {
+                format!("{} of {} shards", self.ids.filter(|it| self.serves(it)).len(), self.ids.len())
             }),
             (grid.routers > 0).then(|| format!("{} routers", share(&self.routers))),
             Some(format!("{} nodes", share(&self.nodes))),
@@ -224,8 +226,9 @@ impl<'a> Overview<'a> {
         ];
         let ready =
             self.spares.iter().filter(|(_, found)| found.as_ref().is_ok_and(|it| it.is_standing_by()));
-        let spares =
-            (grid.spares > 0).then(|| format!("; {} of {} spares standing by", ready.count(), grid.spares));
+        let in_children = (self.ids.len() - usize::from(grid.shards)) * usize::from(grid.replicas);
+        let unused = usize::from(grid.spares).saturating_sub(in_children);
+        let spares = (grid.spares > 0).then(|| format!("; {} of {unused} spares standing by", ready.count()));
         format!(
             "Cluster {}: {} serving{}",
             self.cluster.id,
@@ -273,13 +276,13 @@ impl<'a> Overview<'a> {
     }
 
     fn unserved(&self) -> ShardSet {
-        self.cluster.grid.first_shards_where(|shard| !self.serves(shard))
+        self.ids.filter(|shard| !self.serves(shard))
     }
 
     /// The accounts of the shards that answer.
     fn accounts(&self) -> String {
         let accounts_of = |node| Some(self.status_of(node)?.ledger.as_ref()?.accounts);
-        let shards = self.cluster.grid.first_shards();
+        let shards = self.ids.iter();
         let accounts = shards.filter_map(|it| self.replicas_of(it).iter().filter_map(accounts_of).max());
         format!("{} accounts.", count(accounts.sum()))
     }
@@ -295,7 +298,9 @@ impl<'a> Overview<'a> {
             .chain(&self.routers)
             .filter(|(process, _)| listed.contains(*process));
         let nodes = processes.map(|(node, report)| {
-            let name = self.cluster.grid.name(*node);
+            let child = self.shards.get(node).filter(|&&shard| self.cluster.grid.is_child(shard));
+            let name =
+                self.cluster.grid.name(*node) + &child.map(|it| format!(" (s{})", it.0)).unwrap_or_default();
             let (state, version) = (state(report).to_owned(), version(report).unwrap_or_default());
             let Ok(ProcessReport { pid, status: Some(status), .. }) = report else {
                 let pid = report.as_ref().map(|report| report.pid.to_string()).unwrap_or_default();
@@ -448,8 +453,8 @@ impl<'a> Overview<'a> {
 
     /// A node reports an arbiter that has no configuration just as it does one that it cannot reach.
     fn explain(&self, unhealthy: Unhealthy, shard: ShardId) -> String {
-        let report = self.arbiter.iter().flatten().nth(shard.0.into());
-        if unhealthy == Unhealthy::Arbiter && report.is_some_and(|it| it.configuration.is_none()) {
+        let report = self.ids.iter().zip(self.known.recorded.iter().flatten()).find(|&(it, _)| it == shard);
+        if unhealthy == Unhealthy::Arbiter && report.is_some_and(|(_, it)| it.configuration.is_none()) {
             return "it waits for the arbiter to serve again, or cannot reach it".into();
         }
         unhealthy.to_string()
@@ -469,14 +474,13 @@ impl<'a> Overview<'a> {
     }
 }
 
-fn newest_lineups(cluster: &Cluster, recorded: &[Report], found: &[(NodeId, Found)]) -> Vec<Option<Lineup>> {
+fn newest_lineups(shards: &Shards, found: &[(NodeId, Found)]) -> BTreeMap<ShardId, Lineup> {
     let reports = found.iter().filter_map(|(_, found)| found.as_ref().ok());
-    let known = reports.flat_map(ProcessReport::statuses).map(|it| (it.shard, Lineup::known_to(it)));
-    let recorded = recorded.iter().filter_map(|report| report.configuration.as_ref());
-    let mut newest = vec![None::<Lineup>; cluster.grid.shards.into()];
-    for (shard, lineup) in known.chain(recorded.map(|it| (it.shard, Lineup::recorded(it, cluster.grid)))) {
-        if newest[shard.index()].is_none_or(|other| other.epoch <= lineup.epoch) {
-            newest[shard.index()] = Some(lineup);
+    let told = reports.flat_map(ProcessReport::statuses).map(|it| (it.shard, Lineup::known_to(it)));
+    let mut newest = BTreeMap::<_, Lineup>::new();
+    for (shard, lineup) in told.chain(shards.ids().iter().filter_map(|it| Some((it, shards.lineup(it)?)))) {
+        if newest.get(&shard).is_none_or(|other| other.epoch <= lineup.epoch) {
+            newest.insert(shard, lineup);
         }
     }
     newest
@@ -485,12 +489,13 @@ fn newest_lineups(cluster: &Cluster, recorded: &[Report], found: &[(NodeId, Foun
 /// A process that answers says which replica it has. For the others, the shards' rosters do.
 fn shards_of_replicas(
     cluster: &Cluster,
-    lineups: &[Option<Lineup>],
+    ids: ShardSet,
+    lineups: &BTreeMap<ShardId, Lineup>,
     found: &[(NodeId, Found)],
 ) -> BTreeMap<NodeId, ShardId> {
     let mut shards = BTreeMap::new();
-    for (shard, lineup) in cluster.grid.first_shards().zip(lineups) {
-        let roster = lineup.map(|it| it.roster).filter(|roster| !roster.is_empty());
+    for shard in ids.iter() {
+        let roster = lineups.get(&shard).map(|it| it.roster).filter(|roster| !roster.is_empty());
         let roster = roster.unwrap_or_else(|| cluster.grid.home_nodes(shard)) & cluster.grid.with_disks();
         shards.extend(roster.iter().map(|node| (node, shard)));
     }

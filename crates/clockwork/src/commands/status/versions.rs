@@ -13,7 +13,7 @@ impl Overview<'_> {
     }
 
     pub(super) fn version_of(&self, shard: ShardId) -> Option<Version> {
-        Some(self.arbiter.as_ref().ok()?.get(shard.index())?.configuration.as_ref()?.version)
+        Some(self.known.configuration(shard)?.version)
     }
 
     pub(super) fn notes_on_versions(&self) -> Vec<String> {
@@ -25,10 +25,7 @@ impl Overview<'_> {
             .chain(self.voters.iter().filter_map(|it| it.release.as_deref()))
             .chain(self.edges.iter().filter_map(|it| it.release.as_deref()))
             .collect();
-        let behind = self
-            .cluster
-            .grid
-            .first_shards_where(|it| self.version_of(it).is_some_and(|it| it < version_in_use));
+        let behind = self.ids.filter(|it| self.version_of(it).is_some_and(|it| it < version_in_use));
         let note = match raising_to {
             Some(to) => format!(
                 "the version is being raised to {to}, so no older program can start; if that was interrupted, run `clockwork \

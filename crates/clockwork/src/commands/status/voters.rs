@@ -9,12 +9,15 @@ use super::Overview;
 impl Overview<'_> {
     /// Whether a quorum has shown every shard's configuration, so that any shard could fail over.
     pub(super) fn has_quorum(&self) -> bool {
-        self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.configuration.is_some()))
+        self.known
+            .recorded
+            .as_ref()
+            .is_ok_and(|reports| reports.iter().all(|report| report.configuration.is_some()))
     }
 
     pub(super) fn arbiter_state(&self) -> &'static str {
         let is_any = |state| self.voters.iter().any(|it| it.state == state);
-        match &self.arbiter {
+        match &self.known.recorded {
             Ok(_) if self.has_quorum() => "serving",
             Ok(_) => "no configuration",
             Err(_) if is_any(VoterState::Incompatible) => "incompatible",
@@ -41,7 +44,7 @@ impl Overview<'_> {
     }
 
     pub(super) fn notes_on_voters(&self) -> Vec<String> {
-        match &self.arbiter {
+        match &self.known.recorded {
             // It names each voter's trouble.
             Err(error) => return vec![
 format!("no shard can fail over: {error}"),

@@ -200,6 +200,7 @@ function showProcess(process) {
   const notes = [unhealthy && `Unhealthy: ${unhealthy.reason}`, scrape?.value("faults_injected") && "Faults injected"];
   if (scrape && unreachable(scrape).length) notes.push(`Cannot reach ${shardsNamed(unreachable(scrape))}`);
   place(process, card, TONES[state] !== "good" || notes.some(Boolean));
+  if (hasReplica(process) && !name.endsWith(`s${process.shard}`)) notes.push(`Shard ${process.shard}`);
   if (joining) notes.push(...showJoining(card, scrape, joining));
   else if (scrape) notes.push(...(isRouter(process) ? showRouter : isSpare(process) ? showSpare : showMember)(card, scrape, interval));
   else notes.push(`No answer from ${address}`, state === "out of reach" && "its peers hear it");
@@ -237,15 +238,21 @@ function addRow(title, template, processes) {
   }
 }
 
-function layOut(cluster, nodes, routers, spares) {
+function layOut(nodes, routers, spares) {
   const replicas = Map.groupBy(nodes, (node) => node.replica);
   const shards = nodes.length / replicas.size;
-  find("#cluster").textContent = `cluster ${cluster} · ${replicas.size} × ${shards} nodes`;
   document.body.classList.toggle("wide", Math.max(shards, routers.length) > MOST_LARGE_CARDS);
   document.body.classList.toggle("large", nodes.length + routers.length > MOST_CARDS);
   if (routers.length) addRow("Routers", "#router", routers);
   replicas.forEach((members, replica) => addRow(`Replica set ${replica}`, "#node", members));
   if (spares.length) addRow("Spares", "#node", spares);
+}
+
+/** The cluster file has only the first shards. Those that come from splits are known by their replicas' `epochs`. */
+function showShape({ cluster, nodes }, epochs) {
+  const replicas = new Set(nodes.map((node) => node.replica));
+  const shards = new Set([...nodes.map((node) => node.shard), ...epochs.keys()]);
+  find("#cluster").textContent = `cluster ${cluster} · ${replicas.size} × ${shards.size} nodes`;
 }
 
 function measure(nodes, epoch) {
@@ -263,7 +270,7 @@ const voters = grid.voters.map((it) => new Service(it, isNamed));
 const edges = grid.edges.map((it) => new Service(it, (scrape) => scrape.value("edge_ready") === 1));
 const [processes, epochs] = [[...nodes, ...spares, ...routers], new Map()];
 let moments = [];
-layOut(grid.cluster, nodes, routers, spares);
+layOut(nodes, routers, spares);
 
 for (;;) {
   // A frozen process holds up no round.
@@ -272,6 +279,7 @@ for (;;) {
 
   const scrapes = processes.map((process) => process.scrape).filter(Boolean);
   followEpochs(processes, epochs);
+  showShape(grid, epochs);
   const moment = measure(routers.length ? routers : processes, epochs.size ? sum([...epochs.values()]) : undefined);
   moments = [...moments.filter(({ at }) => performance.now() - at < SPAN_MILLIS), moment];
   processes.forEach((process) => (process.state = stateOf(process, scrapes)));

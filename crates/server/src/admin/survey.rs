@@ -4,8 +4,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use net::NetError;
-use server::admin::{AdminError, CALL_TIMEOUT};
 use types::{NodeId, NodeSet};
+
+use super::{AdminError, CALL_TIMEOUT};
 
 /// Each call takes a socket, and a process may usually have only 1,024 files open.
 const MOST_AT_ONCE: usize = 256;
