@@ -16,6 +16,10 @@ use crate::{
 pub struct Context {
     pub config: Config,
     member: MemberId,
+    /// See [`Self::shard`].
+    followed: ShardId,
+    /// Whether the cluster began with several shards, or this one has been part of a split.
+    pub has_other_shards: bool,
     /// See [`Self::replicas`].
     replicas: ReplicaSet,
     /// Every replica and witness that a process of the cluster file could be.
@@ -48,6 +52,8 @@ impl Context {
             calls_made: config.seed >> 2,
             config,
             member,
+            followed: member.shard,
+            has_other_shards: false,
             replicas: ReplicaSet::EMPTY,
             known: ReplicaSet::EMPTY,
             awake: Moment(0),
@@ -99,19 +105,35 @@ impl Context {
         self.config.grid
     }
 
+    /// The shard whose configurations it takes up, and whose nodes it talks with. For a recruit of a split that is the parent.
     pub fn shard(&self) -> ShardId {
+        self.followed
+    }
+
+    /// The shard whose folder it has, and for which routers know it.
+    pub fn own_shard(&self) -> ShardId {
         self.member.shard
+    }
+
+    pub fn follows_parent(&self) -> bool {
+        self.followed != self.member.shard
+    }
+
+    pub fn follow(&mut self, shard: ShardId) {
+        self.followed = shard;
     }
 
     /// Works out who is who, after a change of the cluster file or of the configuration.
     pub fn count_replicas(&mut self, configuration: Option<&Configuration>) {
         let (grid, candidates) = (self.grid(), self.grid().candidates(self.shard()));
         self.known = candidates | candidates.iter().map(ReplicaId::as_witness).collect();
-        let current = configuration.map(|it| it.roster(grid.replicas) | it.member_set().replicas());
+        let current = configuration
+            .map(|it| it.roster(grid.replicas) | it.member_set().replicas() | it.split_recruits());
+        self.has_other_shards = grid.shards > 1 || configuration.is_some_and(|it| !it.splits.is_empty());
         self.replicas = current.unwrap_or(grid.replica_ids()) & candidates;
     }
 
-    /// The shard's replicas: who has a place in it or is recruited for one, as far as this node's cluster file has them.
+    /// The shard's replicas: who has a place in it or is recruited for one or for a child, as far as this node's cluster file has them.
     pub fn replicas(&self) -> ReplicaSet {
         self.replicas
     }

@@ -5,6 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use types::{Digest, Epoch, ReplicaId, ReplicaSet, ShardId, Slot, WrongRelease};
 
+use crate::SplitOrder;
+
 /// Some of one shard's replicas and witnesses, for people to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Names {
@@ -111,6 +113,9 @@ pub enum Reason {
     /// Every member has learned of a newer version in use (Rule U3).
     #[error("an upgrade was finalized")]
     Upgrade,
+    /// An operator wants a split to begin or to end. Only a shard of version 15 gives this reason.
+    #[error(transparent)]
+    Split(SplitOrder),
 }
 
 impl Reason {
@@ -137,6 +142,7 @@ impl Reason {
                 | Self::GivenUp(_)
                 | Self::Upkeep
                 | Self::Upgrade
+                | Self::Split(_)
         )
     }
 }
@@ -336,9 +342,15 @@ pub enum Event {
     Released(Names),
     #[error("{recruit} copies the shard to take the place of {lost}")]
     Recruited { recruit: Names, lost: Names },
+    #[error("{recruits} copy the shard, to become shard {}", .child.0)]
+    Splitting { child: ShardId, recruits: Names },
+    #[error("shard {} has taken half of this shard's accounts", .child.0)]
+    Split { child: ShardId },
+    #[error("shard {} is not split off after all, and its recruits become spares again", .child.0)]
+    SplitGivenUp { child: ShardId },
     #[error("{0} stays away, and no spare has room to take its place")]
     NoRecruit(Names),
-    #[error("another replica has this one's place in epoch {epoch}; erasing its folder, to go on as a spare")]
+    #[error("this replica has no place in epoch {epoch}; erasing its folder, to go on as a spare")]
     Displaced { epoch: Epoch },
     #[error("the log is full, so it is no longer kept for {0}")]
     Unpinned(Names),

@@ -14,6 +14,7 @@
 //! | A witness | `node/standby`, `ordering/witness`, `membership/retirement`, [`keep`] |
 //! | A replica that is slow, or lost | `membership/slowness`, `membership/absence`, `membership/replacement` |
 //! | A node or a replica that leaves | `node/drain`, `node/replicas` |
+//! | A split | `membership/split`, `node/split` |
 //! | A backup | `recovery/backup_source` |
 //! | The feed | `feed` |
 //! | Time | [`clock`], `node/time` |
@@ -42,6 +43,7 @@ pub use io::{
     Action, BackupReadRequest, CallId, Config, LogRange, Now, PeerRequest, TransferReply, TransferRequest,
 };
 pub use membership::peers::Heard;
+pub use membership::split::{SplitOrder, SplitRefusal};
 pub use membership::{keep, lease, plan, recover, trim};
 pub use node::{FeedService, Node};
 pub use ordering::in_flight::{admission_limit, batch_cost, sequencer_limit};

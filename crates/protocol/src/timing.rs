@@ -115,6 +115,8 @@ pub struct Timing {
     pub arbiter_retry: Duration,
     /// A replica wants a successor for this long after it was last asked to (15 s).
     pub successor: Duration,
+    /// The replicas of a shard that comes from a split send a frame this often to each standby that they do not hear (500 ms).
+    pub greeting: Duration,
     /// An open replica reads the configuration this often (1 s), which renews its lease and shows it voters that are down.
     pub arbiter_watch: Duration,
     /// A resting standby writes down the last commit that it has heard of this often (1 s, and longer with over 50 shards).
@@ -211,6 +213,7 @@ impl Timing {
             rest_between_reads: millis(5_000),
             arbiter_retry: slot * 10,
             successor: millis(15_000),
+            greeting: rest * 5,
             arbiter_watch: millis(1_000),
             evidence: millis(1_000).max(millis(20) * settings.shards.into()),
             handover: slot * 10,

@@ -5,7 +5,7 @@
 //! place erases its folder and closes, and its process is a spare from then on.
 //!
 //! The replica's folder is the promise of Rule 19: it is made before anything is copied into it, and a process that finds
-//! one at its start is that shard's replica and no other's.
+//! one at its start is that shard's replica and no other's. A recruit of a split is the child's replica from its start.
 //!
 //! Failures count for each shard alone. So a member whose folder fails is dropped, and started afresh a little later, while
 //! the process goes on for the others. To its shard that is a crash and a restart.
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use protocol::{Action, CallId, Config, Node, Now, PeerRequest, TransferReply, TransferRequest};
 use types::planted::Bug;
-use types::{Digest, Epoch, Grid, MemberId, Moment, NodeId, ShardId};
+use types::{Digest, Epoch, Grid, MemberId, Moment, NodeId, ShardId, ShardSet};
 
 /// Marks the number of a call between two members of this process. The driver's own numbers never reach it.
 const LOCAL_CALL: u64 = 1 << 63;
@@ -65,9 +65,7 @@ pub(crate) struct Members {
 impl Members {
     pub(crate) fn new(config: Config, folders: &[MemberId], now: Now) -> Self {
         let (grid, me) = (config.grid, config.me);
-        let is_mine = |it: &&MemberId| {
-            it.shard.0 < grid.shards && grid.replica_id(me, it.shard) == Some(it.replica.as_replica())
-        };
+        let is_mine = |it: &&MemberId| grid.replica_id(me, it.shard) == Some(it.replica.as_replica());
         let (witnesses, replicas): (Vec<MemberId>, Vec<_>) =
             folders.iter().filter(is_mine).partition(|it| it.replica.is_witness());
         let replica = replicas.first().copied().or(grid.home_member(me));
@@ -94,7 +92,8 @@ impl Members {
     /// Starts a witness for each shard that the process stands by for, and for `more`, unless it has one.
     fn stand_by(&mut self, more: impl Iterator<Item = ShardId>) {
         let Config { grid, me, receive_buffer_bytes, .. } = self.config;
-        let shards = grid.shards_served_by(me, grid.first_shards()) | more.collect();
+        let shards = grid.shards_served_by(me, grid.first_shards())
+            | self.witnesses.keys().copied().chain(more).collect();
         for shard in shards.filter(|shard| !self.witnesses.contains_key(&shard)).iter() {
             let Some(replica) = grid.replica_id(me, shard).map(|it| it.as_witness()) else { continue };
             if self.failed.contains_key(&MemberId { shard, replica }) {
@@ -107,12 +106,22 @@ impl Members {
         }
     }
 
+    /// The same for those of these `children` that are new to it.
+    fn stand_by_for_children(&mut self, children: ShardSet) {
+        let new = children.iter().filter(|child| !self.witnesses.contains_key(child) && !self.is_draining);
+        let served = self.config.grid.shards_served_by(self.config.me, new);
+        if !served.is_empty() {
+            self.stand_by(served.iter());
+        }
+    }
+
     /// Starts the witness that a frame is for, if this process could be it and is not. Only its shard knows that a process
-    /// which has lost its disk was a member, and a cold start waits for its word (Rule 10).
+    /// which has lost its disk was a member, and a cold start waits for its word (Rule 10). And the shard may be a child
+    /// whose parent this process does not stand by for.
     pub(crate) fn recall_witness(&mut self, MemberId { shard, replica }: MemberId) {
         let Config { grid, me, .. } = self.config;
         let is_missing = replica.is_witness() && !self.witnesses.contains_key(&shard);
-        let is_mine = || shard.0 < grid.shards && grid.replica_id(me, shard) == Some(replica.as_replica());
+        let is_mine = || grid.replica_id(me, shard) == Some(replica.as_replica());
         if is_missing && is_mine() && !self.is_draining && !Bug::BlankNodeForgetsWitnesses.is_planted() {
             self.stand_by(std::iter::once(shard));
         }
@@ -197,6 +206,12 @@ impl Members {
         self.witness_mut(member.shard).filter(|node| node.member() == member)
     }
 
+    /// The same for the node that a frame or a call names. The parent knows a recruit of a split as one of its own joiners.
+    pub(crate) fn addressee(&mut self, to: MemberId) -> Option<&mut Node> {
+        let replica = self.replica.as_ref().filter(|replica| replica.speaks_as() == to);
+        self.get_mut(replica.map_or(to, |replica| replica.member()))
+    }
+
     fn witness_mut(&mut self, shard: ShardId) -> Option<&mut Node> {
         let witness = self.witnesses.get_mut(&shard)?;
         witness.due = Moment(0);
@@ -255,24 +270,37 @@ impl Members {
         let failed_replica = self.failed.keys().find(|member| !member.replica.is_witness()).copied();
         let promised = self.replica.as_ref().map(|replica| replica.member()).or(failed_replica);
         let (promised, mut recruited) = (promised.map(|member| member.shard), None);
+        let mut children = ShardSet::EMPTY;
         for (&shard, Witness { node, due }) in
             self.witnesses.iter_mut().filter(|(_, it)| it.due <= now.monotonic)
         {
             node.set_can_replace(self.config.has_room && promised.is_none_or(|promised| promised == shard));
-            node.set_has_place(promised == Some(shard));
+            let unborn = node.configuration().and_then(|it| Some(it.splitting.as_ref()?.child));
+            node.set_has_place(
+                promised.is_some_and(|promised| promised == shard || Some(promised) == unborn),
+            );
             *due = node.advance(now, &mut has_time);
             if !self.active.contains(&shard) {
                 self.active.push(shard);
             }
+            children = node
+                .configuration()
+                .iter()
+                .flat_map(|it| &it.splits)
+                .fold(children, |all, it| all.with(it.child));
             // The witness may be the last to learn that the replica has lost its place again.
-            let is_news = self.displaced_in.get(&shard).is_none_or(|&epoch| node.epoch() > epoch);
-            if node.is_recruited() && is_news && (!self.is_draining || node.is_kept_as_witness()) {
+            let is_news =
+                |shard: &ShardId| self.displaced_in.get(shard).is_none_or(|&epoch| node.epoch() > epoch);
+            if let Some(shard) = node.recruited_for().filter(is_news)
+                && (!self.is_draining || node.is_kept_as_witness())
+            {
                 // After the loss of its disk, one shard may wait for it as a member while another only recruits it.
                 let replica = node.id().as_replica();
                 let is_awaited = node.configuration().is_some_and(|it| it.members.contains_key(&replica));
                 recruited = recruited.max(Some((is_awaited, MemberId { shard, replica })));
             }
         }
+        self.stand_by_for_children(children);
         if let Some((_, member)) = recruited.filter(|_| promised.is_none() && self.config.has_room) {
             self.replica = Some(self.start(member, self.config.receive_buffer_bytes));
         }
@@ -282,7 +310,7 @@ impl Members {
 
     pub(crate) fn handle_call(&mut self, now: Now, from: NodeId, call: CallId, request: PeerRequest) {
         let member = MemberId { shard: request.shard, replica: request.to };
-        match self.get_mut(member) {
+        match self.addressee(member) {
             Some(node) => node.handle_call(now, from, call, request),
             None => {
                 // A witness that has a folder is started with the process, so this one has saved nothing.

@@ -181,7 +181,7 @@ impl Process {
             (Header::Frame(header), Some(members)) if !from.is_router() => {
                 let member = MemberId { shard: header.shard, replica: header.to };
                 members.recall_witness(member);
-                let node = members.get_mut(member);
+                let node = members.addressee(member);
                 node.map_or(Ok(()), |node| node.handle_frame(now, from, header, piece))
             }
             _ => Err(Malformed("a datagram is of a kind that its sender may not send here")),

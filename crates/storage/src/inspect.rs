@@ -127,7 +127,7 @@ pub fn ledger(path: &Path) -> Result<Result<Ledger, String>, StoreError> {
             &folder,
             (&Parts::default(), log.as_ref()),
             &terms,
-            published.configuration.hash_key,
+            &published.configuration,
             &published.checkpoint,
         )
         .map(|(ledger, _)| ledger)

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledger::{Ledger, LoadError, Loader, Memory};
-use types::{Configuration, Entry, Epoch, HashKey, Point, Settings, ShardId};
+use types::{Configuration, Entry, Epoch, Point, Settings, ShardId};
 
 use crate::error::ReadError;
 use crate::folder::Folder;
@@ -113,10 +113,11 @@ pub(crate) fn load<D: Disk>(
     folder: &Folder<D>,
     (parts, log): (&Parts, Option<&LogFile<D::File>>),
     terms: &LedgerTerms,
-    hash_key: HashKey,
+    configuration: &Configuration,
     checkpoint: &Checkpoint,
 ) -> Result<(Ledger, Resting), ReadError> {
-    let mut loader = Loader::new(terms.shard, &terms.settings, hash_key, &terms.memory, &checkpoint.image)?;
+    let (shard, hash_key) = (configuration.first_ancestor(), configuration.hash_key);
+    let mut loader = Loader::new(shard, &terms.settings, hash_key, &terms.memory, &checkpoint.image)?;
     parts.read_all(folder, log, &checkpoint.parts, |loaded| {
         let mut resting = Vec::new();
         for ((key, &id), part) in checkpoint.image.parts.iter().zip(&checkpoint.parts).zip(loaded) {

@@ -87,6 +87,11 @@ impl ReplicaId {
         Self(self.0 & !Self::WITNESS)
     }
 
+    /// Whether its process began as a spare. It then has this number in every shard.
+    pub fn is_spare(self) -> bool {
+        self.as_replica().0 >= Self::FIRST_SPARE
+    }
+
     /// Whether it is a replica on one of the shard's home nodes.
     pub fn is_home(self) -> bool {
         self.index() < Grid::MAX_REPLICAS

@@ -20,6 +20,10 @@ pub enum Bug {
     ReadOverlooksAccepted,
     /// Rule V6: most voters are enough to begin a chain.
     BeginWithMostVoters,
+    /// Rule 23: a split is decided although a recruit's disk is short of the cut.
+    SplitShortOfCut,
+    /// Rule 24: an accepted loss goes on from a log that ends before a split.
+    LossUndoesSplit,
     /// Rule 1: a replica takes a late sequencer's slot to be empty.
     SilenceIsEmpty,
     /// Rule 2: a sequencer frames commands in a slot that it has already closed.

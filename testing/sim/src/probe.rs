@@ -228,7 +228,7 @@ impl Probe {
             Reason::Slow(_) => Self::SealedForSlowness,
             Reason::Overdue(_) | Reason::GivenUp(_) => Self::SealedForLoss,
             Reason::Upgrade => Self::SealedForUpgrade,
-            Reason::Upkeep => Self::SealedForUpkeep,
+            Reason::Upkeep | Reason::Split(_) => Self::SealedForUpkeep,
         }
     }
 

@@ -112,6 +112,21 @@ impl ArbiterClient {
         self.ask(cx, ArbiterRequest::Swap(proposal));
     }
 
+    /// Ends the request in flight, whose reply calls for this further one. Returns false if that reply counts for nothing.
+    pub fn go_on_with(&mut self, cx: &mut Context, request: ArbiterRequest) -> bool {
+        (self.in_flight, self.replied_at) = (None, Some(cx.awake));
+        let counts = !std::mem::take(&mut self.discards_reply);
+        if counts {
+            self.ask(cx, request);
+        }
+        counts
+    }
+
+    /// Notes that the node's newest configuration has not been shown to be current.
+    pub fn doubt_configuration(&mut self) {
+        self.believed_at = None;
+    }
+
     pub(super) fn ask(&mut self, cx: &mut Context, request: ArbiterRequest) {
         let earlier = self.in_flight.replace((request.clone(), Stamp::of(cx.now)));
         assert!(earlier.is_none(), "one request at a time");

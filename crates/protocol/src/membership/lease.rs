@@ -49,6 +49,8 @@ pub fn loss(configuration: &Configuration, standing: impl Fn(ReplicaId) -> Optio
 
 /// Those of `folders` from which such a `loss` may go on, as the old members have stopped or will with their lease.
 pub fn usable(configuration: &Configuration, loss: Loss, folders: ReplicaSet) -> ReplicaSet {
+    // Those are the child's.
+    let folders = folders - configuration.split_recruits();
     if loss == Loss::MembersStopped || configuration.members.is_empty() || Bug::LossFromAnyFolder.is_planted()
     {
         return folders;
@@ -68,6 +70,6 @@ impl View<'_> {
         let old = self.configuration;
         let former = old.outside_replicas | old.member_set() | next.listed();
         let former = former.replicas().filter(|_| !next.is_whole());
-        (next.roster(self.sets_in_files()) | former) - next.member_set()
+        (next.roster(self.sets_in_files()) | former) - next.member_set() - self.missing_homes()
     }
 }

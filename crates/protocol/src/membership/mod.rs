@@ -16,4 +16,5 @@ mod replacement;
 pub(crate) mod retirement;
 mod risk;
 pub(crate) mod slowness;
+pub mod split;
 pub mod trim;

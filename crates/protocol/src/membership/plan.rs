@@ -22,7 +22,7 @@ use crate::membership::recover::Consent;
 use crate::membership::replacement::Replacement;
 use crate::membership::retirement::Retirement;
 use crate::transport::datagram::{Report, Standing};
-use crate::{Names, Reason, Stuck, Unhealthy};
+use crate::{Names, Reason, SplitOrder, Stuck, Unhealthy};
 
 /// What a proposer knows.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +43,8 @@ pub struct View<'a> {
     pub lost: ReplicaSet,
     /// The operator's leave for the shard to go on without its missing replicas.
     pub loss_accepted: Option<Consent>,
+    /// The operator's wish for a split, or for its end.
+    pub split_order: Option<SplitOrder>,
 }
 
 /// A configuration that is safe to propose, and whom it leaves out that might yet make it.
@@ -71,6 +73,10 @@ struct Anchors {
 
 /// Works out the next epoch.
 pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
+    plan_for_one_shard(view).map(|plan| view.decide_split(plan))
+}
+
+fn plan_for_one_shard(view: View<'_>) -> Result<Plan, Stuck> {
     let shard = view.configuration.shard;
     if view.heard.values().any(|heard| heard.report.has_diverged) {
         return Err(Stuck::Diverged { shard });
@@ -155,6 +161,7 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
     let is_due = !(dropped.replicas() | (dropped & view.lost)).is_empty()
         || (needs_space && lists.floor() != old.floor())
         || (&places.recruits, &places.replacements) != (&old.recruits, &old.replacements)
+        || view.splitting(members, &places.recruits) != old.splitting
         || view.with_min_copies_for(members.replicas()).settings != old.settings
         || !(old.outside_replicas - view.outside_replicas(old)).is_empty();
     let names = |nodes: ReplicaSet| {
@@ -168,7 +175,17 @@ impl<'a> View<'a> {
     /// The view of a proposer that holds nothing against anyone.
     pub fn calm(configuration: &'a Configuration, sets: u8, heard: &'a BTreeMap<ReplicaId, Heard>) -> Self {
         let (shunned, overdue, lost) = Default::default();
-        Self { configuration, sets, spans_sites: false, heard, shunned, overdue, lost, loss_accepted: None }
+        Self {
+            configuration,
+            sets,
+            spans_sites: false,
+            heard,
+            shunned,
+            overdue,
+            lost,
+            loss_accepted: None,
+            split_order: None,
+        }
     }
 
     /// A report counts only in the epoch in which it was made.
@@ -187,7 +204,7 @@ impl<'a> View<'a> {
             .expect("a candidate has said where its log ends")
     }
 
-    fn has(&self, node: ReplicaId, cut: Point) -> bool {
+    pub(super) fn has(&self, node: ReplicaId, cut: Point) -> bool {
         let is_excused = node.is_witness() && Bug::NameWitnessShortOfCut.is_planted();
         self.durable(node) == cut || self.durable(node).slot > cut.slot || is_excused
     }
@@ -407,6 +424,9 @@ impl<'a> View<'a> {
         let is_syncing =
             |it| self.report(it).is_some_and(|report| report.committed.slot > self.durable(it).slot);
         let survivors = survivors.filter(|it| !is_syncing(it) || Bug::ProposeLossWhileFetching.is_planted());
+        // Rule 24: another shard rests on the entries before a split.
+        let shared = self.configuration.splits.last().filter(|_| !Bug::LossUndoesSplit.is_planted());
+        let survivors = survivors.filter(|it| shared.is_none_or(|split| split.cut <= self.durable(it).slot));
         let is_allowed = |it| {
             self.loss_accepted.is_some_and(|consent| consent.allows(shard, epoch, self.durable(it).slot))
         };
@@ -558,6 +578,7 @@ impl<'a> View<'a> {
             fetched,
             bases,
             replacements,
+            splitting: self.splitting(members, &recruits).filter(|_| !is_loss),
             recruits,
             first_slot,
             ended,

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet};
+use types::{Configuration, Epoch, Moment, NodeSet, ReplicaId, ReplicaSet, ShardId};
 
 use crate::clock::WINDOW;
 use crate::context::Context;
@@ -34,7 +34,7 @@ use crate::membership::plan::{Plan, View, plan, upkeep};
 use crate::membership::recover::Consent;
 use crate::membership::slowness::{Patience, Slowness};
 use crate::transport::datagram::Standing;
-use crate::{Cause, Event, Reason, Stuck};
+use crate::{Cause, Event, Reason, SplitOrder, SplitRefusal, Stuck};
 
 #[derive(Clone, Copy, Debug, Default)]
 enum Phase {
@@ -84,7 +84,9 @@ pub struct Reconfiguration {
     /// The members that it blamed for that, and for the end of the epoch before too.
     repeat_offenders: ReplicaSet,
     loss_accepted: Option<Consent>,
-    /// Whether it has proposed an epoch since. That swap may take effect at any later time.
+    /// What an operator has asked of this member. It lasts for one epoch.
+    split_order: Option<SplitOrder>,
+    /// Whether it has proposed an epoch since the loss was accepted. That swap may take effect at any later time.
     has_proposed_loss: bool,
     /// Whether its log has entries that are not yet on its disk, and so not in its report.
     is_syncing: bool,
@@ -178,7 +180,8 @@ impl Reconfiguration {
     /// The last spare with room may go to another shard after a replica has been lost.
     fn warn_of_stranded(&mut self, cx: &mut Context, evidence: Evidence<'_>) {
         let has_room = evidence.peers.all_heard().any(|(_, it)| it.report.can_replace);
-        let stranded = self.absences.take_newly_stranded(evidence.configuration.member_set(), has_room);
+        let placed = evidence.configuration.member_set() | evidence.configuration.split_recruits();
+        let stranded = self.absences.take_newly_stranded(placed, has_room);
         if !stranded.is_empty() {
             cx.tell(Event::NoRecruit(cx.names(stranded)));
         }
@@ -205,6 +208,21 @@ impl Reconfiguration {
 
     pub fn accept_loss(&mut self, consent: Consent) {
         self.loss_accepted = Some(consent);
+    }
+
+    pub fn begin_split(
+        &mut self,
+        cx: &Context,
+        evidence: Evidence<'_>,
+        child: ShardId,
+        among: NodeSet,
+    ) -> Result<(), SplitRefusal> {
+        let order = self.view(cx, evidence, &evidence.all_heard(cx)).order_split(cx.grid(), child, among);
+        order.map(|order| self.take_order(order))
+    }
+
+    pub fn take_order(&mut self, order: SplitOrder) {
+        self.split_order = Some(order);
     }
 
     /// The arbiter has replied with the configuration that the replica already had, or else has failed.
@@ -268,9 +286,11 @@ impl Reconfiguration {
                 Some(Step::Read(cx.timing.stall))
             }
             Standing::Sealed { .. } if !cx.is_witness() => self.propose(cx, situation),
-            Standing::Joining { .. } if !has_member_peer => self.propose(cx, situation),
+            Standing::Joining { .. } if !has_member_peer && !cx.follows_parent() => {
+                self.propose(cx, situation)
+            }
             // It proposes nothing, but may be the only one left to tell the operator why nobody does.
-            Standing::Empty if !has_member_peer => {
+            Standing::Empty if !has_member_peer && !cx.follows_parent() => {
                 self.plan_next(cx, evidence);
                 Some(Step::Read(cx.timing.stall))
             }
@@ -300,6 +320,7 @@ impl Reconfiguration {
             .or(situation.has_handed_over.then(|| Reason::Drained(cx.name(cx.me()))))
             .or_else(|| self.sick_members(cx, evidence))
             .or_else(|| self.slow_member(cx, evidence))
+            .or(self.split_order.filter(|it| it.is_open_in(evidence.configuration)).map(Reason::Split))
             .or(self.upkeep.1);
         self.phase = match (reason, self.phase) {
             (Some(reason), Phase::Confirming { has_replied: true }) => {
@@ -355,6 +376,21 @@ impl Reconfiguration {
             !it.is_witness() || (is_short && adds_a_copy() && self.closes_gap(cx, evidence, it))
         };
         ready.filter(|joiner| !cx.is_witness() && is_wanted(joiner) && self.back_off.has_waited(cx, joiner))
+            | self.due_recruits(cx, evidence)
+    }
+
+    /// The recruits of a split are admitted into the child all together.
+    fn due_recruits(&self, cx: &Context, evidence: Evidence<'_>) -> ReplicaSet {
+        let Evidence { configuration, peers, .. } = evidence;
+        let is_due = |it| {
+            let standing = peers.report(it, configuration.epoch).map(|report| report.standing);
+            matches!(standing, Some(Standing::Joining { ready: true, .. }))
+                && self.back_off.has_waited(cx, it)
+        };
+        if configuration.splitting.is_none() || !configuration.split_recruits().iter().all(is_due) {
+            return ReplicaSet::EMPTY;
+        }
+        self.view(cx, evidence, &evidence.all_heard(cx)).recruits_for_decision()
     }
 
     /// No plan names a witness that leaves a gap open (Rule 18), so a seal for it would only bring the same members again.
@@ -464,7 +500,8 @@ impl Reconfiguration {
         evidence: Evidence<'a>,
         heard: &'a BTreeMap<ReplicaId, Heard>,
     ) -> View<'a> {
-        let (overdue, lost) = match self.cause.or_else(|| cause_heard(cx, evidence)).map(|it| it.reason) {
+        let reason = self.cause.or_else(|| cause_heard(cx, evidence)).map(|it| it.reason);
+        let (overdue, lost) = match reason {
             Some(Reason::Overdue(names)) => (names.replicas, ReplicaSet::EMPTY),
             Some(Reason::GivenUp(names)) => (ReplicaSet::EMPTY, names.replicas),
             _ => (ReplicaSet::EMPTY, ReplicaSet::EMPTY),
@@ -478,6 +515,7 @@ impl Reconfiguration {
             overdue: self.absences.overdue() | overdue,
             lost: self.absences.lost() | lost,
             loss_accepted: self.loss_accepted.filter(|_| !self.is_syncing),
+            split_order: if let Some(Reason::Split(order)) = reason { Some(order) } else { self.split_order },
         }
     }
 

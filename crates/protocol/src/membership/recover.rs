@@ -14,7 +14,7 @@ use types::planted::Bug;
 use types::{Configuration, Epoch, ReplicaId, ReplicaSet, ShardId, Slot};
 
 use crate::Stuck;
-use crate::membership::lease;
+use crate::membership::{lease, split};
 use crate::transport::datagram::Standing;
 
 /// What one node tells the operator, all as of one instant. See [`Node::testify`](crate::Node::testify).
@@ -114,6 +114,30 @@ pub fn rebuild_configuration(
         return Err(RebuildRefusal::Unheard { nodes: unheard, newest: newest.epoch });
     }
     Ok(newest)
+}
+
+/// Rule 24: the configuration with which to begin a parent's new chain, given the one that [`rebuild_configuration`] found.
+///
+/// The lost voters may have decided a split that only its recruits have heard of, and those may be serving. So while `parent`
+/// prepares one, they must testify too. They do so as replicas of the child, whichever shard they follow.
+///
+/// If the result still prepares the split, the child's chain begins with a [reservation](Configuration::reservation). If it has the
+/// child, it begins with the child's first configuration, unless a node has a later one.
+pub fn settle_split(
+    parent: &Configuration,
+    excused: ReplicaSet,
+    of_child: &Testimonies,
+) -> Result<Configuration, RebuildRefusal> {
+    let Some(splitting) = &parent.splitting else { return Ok(parent.clone()) };
+    let known = of_child.values().filter_map(|it| it.configuration.as_ref());
+    if let Some(child) = known.filter(|it| it.shard == splitting.child).min_by_key(|it| it.epoch) {
+        return split::deduce_decision(parent, child).ok_or(RebuildRefusal::Forked(parent.epoch.next()));
+    }
+    let vouches = |node| of_child.get(&node).is_some_and(|it| it.vouched_configuration().is_ok());
+    match parent.split_recruits().filter(|node| !vouches(node)) - excused {
+        ReplicaSet::EMPTY => Ok(parent.clone()),
+        nodes => Err(RebuildRefusal::Unheard { nodes, newest: parent.epoch }),
+    }
 }
 
 /// The operator's leave for one shard to go on without its missing replicas (Rule 10).

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{ReplicaId, ReplicaSet};
+use types::{Grid, ReplicaId, ReplicaSet};
 
 use crate::Unhealthy;
 use crate::membership::plan::View;
@@ -102,8 +102,14 @@ impl View<'_> {
         self.replacement(members).recruits.iter().any(is_new) && !Bug::NoRecruitWhileShort.is_planted()
     }
 
-    fn away(&self) -> ReplicaSet {
-        self.overdue | self.lost
+    pub(super) fn away(&self) -> ReplicaSet {
+        self.overdue | self.lost | self.missing_homes()
+    }
+
+    /// A shard that comes from a split has no home nodes. So the place of a replica set that is added later begins vacant.
+    pub(super) fn missing_homes(&self) -> ReplicaSet {
+        let is_child = self.configuration.origin().is_some();
+        (0..Grid::MAX_REPLICAS as u8).filter(|_| is_child).map(ReplicaId).collect()
     }
 
     fn holders(&self, sets: impl Iterator<Item = u8>) -> ReplicaSet {
@@ -145,7 +151,8 @@ impl View<'_> {
         let former = self.such_that(|it| has_log(it) && is_fit(it) && !it.is_draining).replicas();
         let is_free = |it: ReplicaId| {
             let replica = it.as_replica();
-            self.configuration.set_of(replica).is_none() && !taken.contains(replica)
+            self.configuration.set_of(replica).is_none()
+                && !(taken | self.configuration.split_recruits()).contains(replica)
         };
         let fit = (spares | (former & self.configuration.listed()))
             .filter(|it| is_free(it) && self.adds_a_copy(taken, it));

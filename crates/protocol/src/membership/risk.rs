@@ -23,6 +23,7 @@ impl Risk {
         if let Some(ended) = proposal.ended.last_mut().filter(|it| Some(it.epoch) == self.0) {
             ended.loss.get_or_insert(Loss::Risked);
         }
+        proposal.children.iter_mut().for_each(|child| self.record_in(child));
     }
 }
 

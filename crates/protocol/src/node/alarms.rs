@@ -55,7 +55,7 @@ impl Node {
         if !self.has_diverged && !Bug::IgnoreDigests.is_planted() {
             (self.has_diverged, self.takes_requests) = (true, false);
             self.sequencer.give_up();
-            self.cx.tell(Event::Diverged { shard: self.shard(), about });
+            self.cx.tell(Event::Diverged { shard: self.cx.shard(), about });
         }
     }
 }

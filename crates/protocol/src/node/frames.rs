@@ -22,10 +22,16 @@ impl Node {
         if header.cluster != self.cx.config.cluster {
             return Err(Malformed("a datagram is from another cluster"));
         }
-        let is_its_name = self.cx.grid().replica_id(from, self.shard()) == Some(header.from.as_replica());
+        if header.shard == self.shard() && self.cx.follows_parent() {
+            // Another recruit has learned that the child is born.
+            let gap = self.cx.timing.slot / 2;
+            self.arbiter_client.read(&mut self.cx, gap);
+            return Ok(());
+        }
+        let is_its_name = self.cx.grid().replica_id(from, self.cx.shard()) == Some(header.from.as_replica());
         if !is_its_name
             || header.from == self.cx.me()
-            || (header.shard, header.to) != (self.shard(), self.cx.me())
+            || (header.shard, header.to) != (self.cx.shard(), self.cx.me())
         {
             return Err(Malformed("a frame names the wrong sender or receiver"));
         }
@@ -127,13 +133,13 @@ impl Node {
     }
 
     fn datagram_bytes_for(&self, to: ReplicaId) -> usize {
-        self.datagram_bytes.get(&to.as_replica()).copied().unwrap_or(MIN_DATAGRAM_BYTES)
+        self.datagram_bytes.get(&self.cx.node(to)).copied().unwrap_or(MIN_DATAGRAM_BYTES)
     }
 
     fn next_header(&mut self, to: ReplicaId) -> FrameHeader {
         FrameHeader {
             cluster: self.cx.config.cluster,
-            shard: self.shard(),
+            shard: self.cx.shard(),
             from: self.cx.me(),
             to,
             incarnation: self.cx.incarnation,

@@ -18,6 +18,7 @@ impl Node {
     /// Takes the reply to an [`Action::Arbiter`](crate::Action::Arbiter).
     pub fn handle_arbiter(&mut self, now: Now, reply: ArbiterReply) {
         self.observe(now);
+        let Some(reply) = self.look_through_parent(now, reply) else { return };
         if let ArbiterReply::Current { configuration, .. } = &reply
             && let Err(why) = self.check_configuration(configuration)
         {
@@ -49,16 +50,17 @@ impl Node {
         }
     }
 
-    fn check_configuration(&self, configuration: &Configuration) -> Result<(), Fatal> {
+    pub(super) fn check_configuration(&self, configuration: &Configuration) -> Result<(), Fatal> {
         let config = &self.cx.config;
         // Only a member must know all the others. A replica set may have been added or removed while it was away.
         let is_named = configuration.names(self.cx.me(), self.cx.incarnation);
         let names_a_stranger = is_named && !(configuration.member_set() - self.cx.known()).is_empty();
+        let may_be_parents = self.cx.grid().is_child(self.shard()) && !self.cx.is_witness();
         let what = if configuration.cluster != config.cluster {
             format!("another cluster ID ({})", configuration.cluster)
         } else if !configuration.settings.agree_with(&config.settings) {
             format!("other settings ({:?})", configuration.settings)
-        } else if names_a_stranger || configuration.shard != self.shard() {
+        } else if names_a_stranger || (configuration.shard != self.shard() && !may_be_parents) {
             "other nodes".to_owned()
         } else if let Err(why) = Versions::CURRENT.expect(configuration.version) {
             return Err(Fatal::WrongRelease(why));
@@ -96,7 +98,7 @@ impl Node {
     }
 
     /// Takes up a configuration: as a member if it names this very incarnation, and otherwise as a joiner.
-    fn adopt(&mut self, now: Now, configuration: Configuration) {
+    pub(super) fn adopt(&mut self, now: Now, configuration: Configuration) {
         assert!(configuration.epoch >= self.epoch(), "a node never goes back to an earlier epoch (Rule 7)");
         let was_member = matches!(self.shard_state, ShardState::Loaded(_, Role::Open(_) | Role::Sealed));
         assert!(
@@ -110,6 +112,7 @@ impl Node {
         {
             return self.cx.stop(Fatal::OtherHashKey { epoch: configuration.epoch });
         }
+        self.follow_shard_of(&configuration);
         let is_named = configuration.names(self.cx.me(), self.cx.incarnation);
         if configuration.epoch > self.epoch() {
             self.note_new_epoch(&configuration);
@@ -298,14 +301,14 @@ impl Node {
 
     /// Takes the operator's leave for its shard to go on without its missing replicas, in place of any earlier one.
     pub fn accept_loss(&mut self, consent: Consent) {
-        if consent.shard == self.shard() && consent.epoch == self.epoch() {
+        if consent.shard == self.cx.shard() && consent.epoch == self.epoch() {
             self.reconfiguration.accept_loss(consent);
             self.cx.tell(Event::LossAccepted { shard: consent.shard });
         }
     }
 }
 
-/// Tells the operator which replicas' disks the shard has stopped counting on, and who is to take their places.
+/// Tells the operator which replicas' disks the shard has stopped counting on, who is to take their places, and how a split fares.
 fn tell_changes_of_lists(cx: &mut Context, old: &Configuration, new: &Configuration) {
     let released = (old.listed() - new.listed()).replicas();
     if !new.is_whole() && !released.is_empty() {
@@ -313,5 +316,15 @@ fn tell_changes_of_lists(cx: &mut Context, old: &Configuration, new: &Configurat
     }
     for (set, &recruit) in new.recruits.iter().filter(|&(set, it)| old.recruits.get(set) != Some(it)) {
         cx.tell(Event::Recruited { recruit: cx.name(recruit), lost: cx.name(new.holder_of(*set)) });
+    }
+    match (&old.splitting, &new.splitting) {
+        (before, Some(splitting)) if before.as_ref() != Some(splitting) => {
+            cx.tell(Event::Splitting { child: splitting.child, recruits: cx.names(new.split_recruits()) })
+        }
+        (Some(before), None) if new.child(before.child).is_some() => {
+            cx.tell(Event::Split { child: before.child })
+        }
+        (Some(before), None) => cx.tell(Event::SplitGivenUp { child: before.child }),
+        _ => {}
     }
 }

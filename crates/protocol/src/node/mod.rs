@@ -12,6 +12,7 @@ mod report;
 mod routers;
 mod senders;
 mod sites;
+mod split;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -101,7 +102,7 @@ pub struct Node {
     local_replies: VecDeque<(u64, Reply)>,
     peers: Peers,
     /// The largest UDP payload that reaches each peer's process, where that is known.
-    datagram_bytes: BTreeMap<ReplicaId, usize>,
+    datagram_bytes: BTreeMap<NodeId, usize>,
     awake_clock: AwakeClock,
     /// The slot clocks of some nodes of other shards.
     other_clocks: Vec<Vote>,
@@ -148,6 +149,8 @@ pub struct Node {
     drain: Option<(Drain, Moment)>,
     /// When an operator last asked it to find a successor.
     successor_asked_at: Option<Moment>,
+    /// When it last sent a frame to the standbys that it does not hear.
+    greeted_at: Option<Moment>,
     /// What its grid is to have. Fewer than now may have to wait.
     wanted_replicas: u8,
     /// Where a retired replica's log ends, and since when no source has reached back to there.
@@ -211,6 +214,7 @@ impl Node {
             last_admission: cx.awake,
             drain: None,
             successor_asked_at: None,
+            greeted_at: None,
             wanted_replicas: cx.grid().replicas,
             stranded: None,
             shortage: None,
@@ -225,7 +229,7 @@ impl Node {
 
     /// Its shard.
     pub fn shard(&self) -> ShardId {
-        self.cx.shard()
+        self.cx.own_shard()
     }
 
     /// Which of the shard's replicas or witnesses it is.
@@ -242,14 +246,12 @@ impl Node {
     pub fn set_datagram_bytes(&mut self, process: NodeId, bytes: usize) {
         assert!(bytes >= MIN_DATAGRAM_BYTES, "a heartbeat must fit a datagram");
         self.routers.set_datagram_bytes(process, bytes);
-        if let Some(peer) = self.cx.grid().replica_id(process, self.shard()) {
-            self.datagram_bytes.insert(peer, bytes);
-        }
+        self.datagram_bytes.insert(process, bytes);
     }
 
     /// Whether `process` is one of this shard's replicas.
     fn is_peer(&self, process: NodeId) -> bool {
-        self.cx.grid().replica_id(process, self.shard()).is_some_and(|it| self.cx.replicas().contains(it))
+        self.cx.grid().replica_id(process, self.cx.shard()).is_some_and(|it| self.cx.replicas().contains(it))
     }
 
     /// Takes the result of an [`Action::Disk`].
@@ -365,6 +367,7 @@ impl Node {
             self.manage_drain();
             self.manage_replicas();
             self.manage_leaving();
+            self.greet_standbys();
             self.resize_standby();
             self.judge_peers();
         }
@@ -459,7 +462,7 @@ impl Node {
             }
             return false;
         }
-        let sources = self.with_sound_paths(self.sources());
+        let sources = self.with_own_set_first(self.with_sound_paths(self.sources()));
         self.skip_ahead(sources.nodes);
         let Some(configuration) = &self.configuration else { return false };
         let allowed = self.last_allowed_slot(configuration);

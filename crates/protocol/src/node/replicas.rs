@@ -43,7 +43,7 @@ impl Node {
         let grid = Grid { replicas: self.wanted_replicas, ..self.cx.grid() };
         let can_forget = || {
             let members = self.configuration.as_ref().filter(|_| self.report.standing == Standing::Open);
-            let staying = grid.candidates(self.shard());
+            let staying = grid.candidates(self.cx.shard());
             members.is_some_and(|it| it.members.keys().all(|member| staying.contains(member.as_replica())))
         };
         if grid.replicas > self.cx.grid().replicas || (grid != self.cx.grid() && can_forget()) {

@@ -236,7 +236,7 @@ impl Node {
             members: cx.grid().nodes_of(cx.shard(), members),
             witnesses: processes(members.witnesses()),
             retired: processes(listed(Configuration::listed) - members),
-            roster: processes(cx.replicas()),
+            roster: processes(cx.replicas() - listed(Configuration::split_recruits)),
             recruits: processes(recruits),
             overdue: processes(self.reconfiguration.overdue().replicas()),
             min_copies: self.configuration.as_ref().map_or(cx.config.settings, |it| it.settings).min_copies,

@@ -25,7 +25,7 @@ impl Node {
 
     /// What it tells routers of its shard.
     pub fn view(&self) -> ShardView {
-        let configuration = self.configuration.as_ref();
+        let configuration = self.configuration.as_ref().filter(|_| !self.cx.follows_parent());
         ShardView {
             epoch: self.epoch(),
             members: configuration.map_or(ReplicaSet::EMPTY, |it| it.member_set().replicas()),
@@ -131,7 +131,7 @@ impl Node {
     }
 
     fn has_routers(&self) -> bool {
-        self.cx.grid().routers > 0 || self.cx.grid().shards > 1
+        self.cx.grid().routers > 0 || self.cx.has_other_shards
     }
 
     fn misses_member(&self) -> bool {

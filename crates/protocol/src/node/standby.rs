@@ -6,7 +6,7 @@
 
 use storage::Job;
 use types::planted::Bug;
-use types::{Configuration, Point, ReplicaSet};
+use types::{Configuration, Epoch, Point, ReplicaSet, ShardId};
 
 use super::{CatchUp, LocalCopy, Node, Rebuild, Role, ShardState};
 use crate::membership::{keep, retirement};
@@ -25,16 +25,20 @@ impl Node {
         self.has_place = has_place;
     }
 
-    /// Whether the arbiter's configuration gives this witness's process a place as a replica, or recruits it for one.
-    pub fn is_recruited(&self) -> bool {
-        self.arbiter_client.has_seen_configuration() && self.cx.replicas().contains(self.cx.me().as_replica())
+    /// The shard in which the arbiter's configuration gives this witness's process a place as a replica, or recruits it for one.
+    pub fn recruited_for(&self) -> Option<ShardId> {
+        let me = self.cx.me().as_replica();
+        let is_wanted = self.arbiter_client.has_seen_configuration() && self.cx.replicas().contains(me);
+        let configuration = self.configuration.as_ref().filter(|_| is_wanted)?;
+        let splitting =
+            configuration.splitting.as_ref().filter(|_| configuration.split_recruits().contains(me));
+        Some(splitting.map_or(configuration.shard, |it| it.child))
     }
 
     /// Whether this replica is recruited for a place that it has yet to get.
     pub fn is_recruit(&self) -> bool {
-        self.configuration
-            .as_ref()
-            .is_some_and(|it| it.recruits.values().any(|&recruit| recruit == self.cx.me()))
+        let is_listed = |it: &Configuration| it.recruits.values().any(|&recruit| recruit == self.cx.me());
+        self.configuration.as_ref().is_some_and(is_listed) || self.is_split_recruit()
     }
 
     /// Whether its shard counts on it, as a member or a retired one.
@@ -46,7 +50,7 @@ impl Node {
     pub fn has_lost_place(&self) -> bool {
         let me = self.cx.me();
         let current = self.configuration.as_ref().filter(|_| self.arbiter_client.has_seen_configuration());
-        !me.is_witness() && current.is_some_and(|it| it.set_of(me).is_none())
+        !me.is_witness() && current.is_some_and(|it| it.set_of(me).is_none()) && !self.is_split_recruit()
     }
 
     /// Whether it no longer counts on its disk either.
@@ -231,6 +235,17 @@ impl Node {
         }
     }
 
+    /// Gives up its state, as it has no place in `epoch`, unless it has yet to read its disk.
+    pub(super) fn begin_leaving(&mut self, epoch: Epoch) {
+        if let ShardState::Empty(_) | ShardState::Loaded(..) = self.shard_state {
+            self.cx.tell(Event::Displaced { epoch });
+            let old = std::mem::replace(&mut self.shard_state, ShardState::Leaving(Leaving::Waiting));
+            if let ShardState::Loaded(LocalCopy::Replica(replica), _) = old {
+                self.cx.act(Action::Discard(Box::new(replica.ledger)));
+            }
+        }
+    }
+
     /// Erases the folder of a replica that has lost its place, once the shard has all the replicas that it needs without
     /// it (Rule 18). No epoch can name it on an earlier offer, as it has read a later configuration.
     ///
@@ -245,13 +260,7 @@ impl Node {
         let may_erase = may_erase && self.has_handed_over_feed();
         let is_quiet = self.cx.jobs_in_flight == 0;
         match self.shard_state {
-            ShardState::Empty(_) | ShardState::Loaded(..) if may_erase => {
-                self.cx.tell(Event::Displaced { epoch: self.epoch() });
-                let old = std::mem::replace(&mut self.shard_state, ShardState::Leaving(Leaving::Waiting));
-                if let ShardState::Loaded(LocalCopy::Replica(replica), _) = old {
-                    self.cx.act(Action::Discard(Box::new(replica.ledger)));
-                }
-            }
+            ShardState::Empty(_) | ShardState::Loaded(..) if may_erase => self.begin_leaving(self.epoch()),
             ShardState::Leaving(Leaving::Waiting) if is_quiet => {
                 self.cx.run(Job::Erase);
                 self.shard_state = ShardState::Leaving(Leaving::Erasing);

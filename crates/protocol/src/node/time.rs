@@ -37,7 +37,7 @@ impl Node {
     }
 
     fn is_new_to_other_clocks(&self) -> bool {
-        self.cx.grid().shards > 1
+        self.cx.has_other_shards
             && !self.cx.is_witness()
             && !Bug::JoinBeforeClockIsSet.is_planted()
             && self.clock_set_at.is_none_or(|at| self.cx.since(at) < self.cx.timing.settle)
@@ -51,7 +51,7 @@ impl Node {
     /// Notes that the process has not run for `span`. One that is starved must still get to the end of its listening.
     pub(super) fn note_pause(&mut self, span: Duration) {
         let may_have_parted = span > time_to_part(self.cx.timing.skew_bound).max(self.cx.timing.crash);
-        let keeps_shared_time = self.cx.grid().shards > 1 && !self.cx.is_witness();
+        let keeps_shared_time = self.cx.has_other_shards && !self.cx.is_witness();
         if may_have_parted && keeps_shared_time && !self.is_resetting_clock() {
             self.woke_at = Some(self.cx.awake).filter(|_| !Bug::TrustClockAfterPause.is_planted());
         }
@@ -69,12 +69,12 @@ impl Node {
         } else {
             self.peers.slot_clock_of(replica, self.epoch())?
         };
-        Some(Vote { node: self.cx.node(replica), shard: self.shard(), reading, is_member })
+        Some(Vote { node: self.cx.node(replica), shard: self.cx.shard(), reading, is_member })
     }
 
     /// Takes the latest readings of other nodes' slot clocks, as the router in this process has heard them.
     pub fn set_other_clocks(&mut self, clocks: impl Iterator<Item = Vote>) {
-        let shard = self.shard();
+        let shard = self.cx.shard();
         self.other_clocks.clear();
         self.other_clocks.extend(clocks.filter(|vote| vote.shard != shard));
     }
@@ -174,8 +174,8 @@ impl Node {
         heard.sort_unstable_by_key(|vote| (!vote.is_member, vote.shard, self.cx.grid().rank_of(vote.node)));
         let count = heard.iter().filter(|vote| vote.is_member).count().clamp(1, PACERS);
         let mut pacers: Vec<_> = heard.iter().take(count).map(estimate).collect();
-        let include_other_shards = heard.iter().take(count).any(|vote| vote.shard != self.shard());
-        let include_own_shard = heard.iter().take(count).any(|vote| vote.shard == self.shard());
+        let include_other_shards = heard.iter().take(count).any(|vote| vote.shard != self.cx.shard());
+        let include_own_shard = heard.iter().take(count).any(|vote| vote.shard == self.cx.shard());
         let walls = self.walls(now);
         if heard.first().is_some_and(|first| !first.is_member && first.node == self.cx.config.me) {
             self.clock.catch_up(now.monotonic, walls);
@@ -195,7 +195,7 @@ impl Node {
                     own_shard: &own_shard,
                     include_other_shards,
                     include_own_shard,
-                    has_other_shards: self.cx.grid().shards > 1,
+                    has_other_shards: self.cx.has_other_shards,
                 },
                 walls,
             );

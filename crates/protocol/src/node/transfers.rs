@@ -15,8 +15,9 @@ impl Node {
     /// Takes a joiner's call. It gets exactly one [`Action::Reply`].
     pub fn handle_call(&mut self, now: Now, from: NodeId, call: CallId, request: PeerRequest) {
         self.observe(now);
-        let is_its_name = self.cx.grid().replica_id(from, self.shard()) == Some(request.from.as_replica());
-        let is_known = is_its_name && self.cx.known().contains(request.from);
+        let is_its_name = self.cx.grid().replica_id(from, self.cx.shard()) == Some(request.from.as_replica());
+        let is_known =
+            is_its_name && request.shard == self.cx.shard() && self.cx.known().contains(request.from);
         if let Some(job) = self.job_for_feed(call, &request.request).filter(|_| is_known) {
             return self.cx.run(job);
         }

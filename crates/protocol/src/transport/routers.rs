@@ -194,7 +194,7 @@ impl Routers {
             let router = self.all.get_mut(&name).expect("only known routers are due");
             if let Some(dial) = router.reset.take() {
                 let header = SessionHeader {
-                    shard: cx.shard(),
+                    shard: cx.own_shard(),
                     dial,
                     session: None,
                     number: 0,

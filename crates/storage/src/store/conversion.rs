@@ -118,7 +118,7 @@ impl<D: Disk> Conversion<D> {
         Record { checkpoint, configuration }: &Record,
     ) -> Result<Result<(), String>, StoreError> {
         let Store { folder, parts, terms, .. } = &self.0;
-        survive(recovery::load(folder, (parts, None), terms, configuration.hash_key, checkpoint).map(drop))
+        survive(recovery::load(folder, (parts, None), terms, configuration, checkpoint).map(drop))
     }
 
     /// Ends the preparation, once the feed is whole and every part is stored.

@@ -462,7 +462,7 @@ impl<D: Disk> Store<D> {
             &self.folder,
             (&self.parts, Some(&file)),
             &self.terms,
-            configuration.hash_key,
+            &configuration,
             &checkpoint,
         )?;
         if self.feed.is_some() {

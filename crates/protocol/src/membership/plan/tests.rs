@@ -71,6 +71,7 @@ impl Scene {
             overdue: ReplicaSet::EMPTY,
             lost: ReplicaSet::EMPTY,
             loss_accepted: self.loss_accepted,
+            split_order: None,
         })
     }
 

@@ -263,7 +263,8 @@ impl CatchUp {
                 cx.tell(Event::CaughtUp { from: cx.name(source), slot: end.slot });
             }
             // One that is not admitted soon has to wait out a back-off, and its calls only burden the source.
-            let is_kept_waiting = !cx.is_witness() && arrived - self.first_level_at > cx.timing.hung;
+            let is_kept_waiting =
+                !cx.is_witness() && !cx.follows_parent() && arrived - self.first_level_at > cx.timing.hung;
             self.next_call = arrived + if is_kept_waiting { cx.timing.slot * 5 } else { cx.timing.slot / 2 };
         }
         self.fetched = fetched;

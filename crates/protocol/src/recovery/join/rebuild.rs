@@ -363,6 +363,11 @@ impl Rebuild {
         }
     }
 
+    /// Takes nothing more from its source, not even what that has already sent.
+    pub fn leave_source(&mut self, cx: &Context) {
+        if self.is_replacing_folder() { self.source = None } else { self.start_over(cx) }
+    }
+
     fn start_over(&mut self, cx: &Context) {
         self.last_source = self.source.take().unwrap_or(self.last_source);
         self.next_call = cx.awake + cx.timing.slot * 10;
