@@ -1,4 +1,4 @@
-//! Measures one shard on one core: opening, payments, a snapshot under load, and loading it.
+//! Measures one shard on one core: opening, payments, a snapshot under load, and loading it. It may be split on the way.
 //!
 //! `cargo run --release -p clockwork-ledger --example ledger_speed -- --help`
 //!
@@ -19,8 +19,8 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::time::{ClockId, clock_gettime};
 use types::{
-    AccountId, Annotations, Currency, Entry, Epoch, HashKey, Instruction, Kind, Point, ReplicaId, Request,
-    RequestId, Settings, ShardId, UnixTime,
+    AccountId, Annotations, Buckets, Currency, Entry, Epoch, HashKey, Instruction, Kind, Outcome, Point,
+    ReplicaId, Request, RequestId, Scope, Settings, ShardId, Split, UnixTime,
 };
 
 const HASH_KEY: HashKey = HashKey::new(*b"not much secret.");
@@ -50,6 +50,9 @@ struct Options {
     /// With none, the ledger uses ordinary pages and takes its own faults.
     #[arg(long, default_value_t = 4)]
     warmers: usize,
+    /// Split it after the snapshot, and go on as the child.
+    #[arg(long)]
+    split: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -108,6 +111,7 @@ struct Run {
     /// Those of the last slot.
     commands: Vec<u8>,
     last: Point,
+    scope: Scope,
     random: Xoshiro256PlusPlus,
 }
 
@@ -131,15 +135,21 @@ impl Run {
         let (last, mut body) = (self.last, Vec::new());
         let millis = START_MILLIS + last.slot.0;
         Entry::push_frame(&mut body, ReplicaId(1), &self.commands);
+        Entry::push_scope(&mut body, &self.scope);
         let entry =
             Entry::new(last.digest, Epoch(1), last.slot.next(), UnixTime(millis * 1_000_000), body.into());
         self.last = entry.point;
-        let check = |_, results: &[u8]| assert!(results[0] <= 2, "outcome {}", results[0]);
+        let check = |_, results: &[u8]| {
+            assert!(results[0] <= 2 || results[0] == Outcome::MOVED.0, "outcome {}", results[0])
+        };
         calls.time(|| {
-            if self.ledger.speculative() == SPECULATIVE_ENTRIES {
-                self.ledger.keep();
+            if self.ledger.can_speculate(&entry) {
+                (SPECULATIVE_ENTRIES..=self.ledger.speculative()).for_each(|_| self.ledger.keep());
+                self.ledger.apply_speculatively(&entry, check);
+            } else {
+                (0..self.ledger.speculative()).for_each(|_| self.ledger.keep());
+                self.ledger.apply(&entry, check);
             }
-            self.ledger.apply_speculatively(&entry, check);
             self.ledger.take_trails(usize::MAX)
         });
     }
@@ -197,6 +207,19 @@ impl Run {
         calls.report("undoing", entries * self.options.in_slot, "command");
     }
 
+    fn split(&mut self) {
+        let (before, child, first_bucket) =
+            (resident(), ShardId(1), Buckets::ALL.middle().expect("they are many"));
+        let splits = vec![Split { parent: ShardId(0), child, first_bucket, cut: self.last.slot }];
+        self.scope = Scope { shard: child, buckets: Buckets { first: first_bucket, ..Buckets::ALL }, splits };
+        let (mut narrowing, mut steps) = (Calls::default(), Calls::default());
+        self.apply(&mut narrowing, model(Kind::READ, 0, &[]), [(0, 0)].into_iter());
+        narrowing.report("narrowing", 1, "entry");
+        while steps.time(|| self.ledger.tidy()) {}
+        println!("{} steps; resident before: {before}, after: {}", steps.0.len(), resident());
+        steps.report("tidying", self.accounts - self.ledger.stats().accounts, "foreign account");
+    }
+
     /// Takes a snapshot with sixteen polls in each slot.
     fn snapshot_under_load(&mut self) -> (Image, Vec<Part>) {
         let (mut applies, mut polls, mut parts) = (Calls::default(), Calls::default(), Vec::new());
@@ -218,9 +241,20 @@ impl Run {
         applies.report("Even meanwhile", payments, "payment");
         let of_accounts = parts.iter().filter(|part| matches!(part.key, PartKey::Accounts(_)));
         let bytes: usize = of_accounts.map(|part| part.bytes.len()).sum();
-        println!("{:.1} bytes on disk for each account", bytes as f64 / self.accounts as f64);
+        let all: usize = parts.iter().map(|part| part.bytes.len()).sum();
+        let each = bytes as f64 / self.ledger.stats().accounts as f64;
+        println!(
+            "{each:.1} bytes on disk for each account; {} MB of accounts, {} MB in all",
+            bytes / 1_000_000,
+            all / 1_000_000
+        );
         (image, parts)
     }
+}
+
+fn resident() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap_or("unknown").trim().into()
 }
 
 fn model(kind: Kind, amount: u64, payload: &[u8]) -> Request<'_> {
@@ -246,8 +280,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let (accounts, payments) = (options.millions * 1_000_000, options.slots * options.in_slot);
     let random = Xoshiro256PlusPlus::seed_from_u64(std::process::id().into());
-    let mut run =
-        Run { ledger, options, accounts, annotations, commands: Vec::new(), last: Point::default(), random };
+    let scope = Scope { shard: ShardId(0), buckets: Buckets::ALL, splits: Vec::new() };
+    let mut run = Run {
+        ledger,
+        options,
+        accounts,
+        annotations,
+        commands: Vec::new(),
+        last: Point::default(),
+        scope,
+        random,
+    };
     run.open();
     for traffic in [Traffic::Even, Traffic::Zipf, Traffic::Hot] {
         let mut calls = Calls::default();
@@ -262,6 +305,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     retries.report("retries", payments, "payment");
     run.undo();
 
+    if run.options.split {
+        run.snapshot_under_load();
+        run.split();
+        run.snapshot_under_load();
+        return Ok(());
+    }
     let (image, mut parts) = run.snapshot_under_load();
     drop(run);
     parts.sort_by_key(|part| part.key);

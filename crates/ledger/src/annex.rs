@@ -6,14 +6,18 @@
 use std::sync::Arc;
 
 use types::packed::{append, take, unpack};
-use types::{AccountId, Facts, Malformed, NO_CAP, Plain, Reader, RequestId, Statement};
+use types::{
+    AccountHash, AccountId, BucketId, Buckets, Facts, HashKey, Malformed, NO_CAP, Plain, Reader, RequestId,
+    Statement,
+};
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use crate::accounts::Account;
-use crate::pool::{Handle, Pool};
+use crate::pool::{Handle, Item, Pool};
 use crate::purchase::Purchase;
-use crate::region::fetch_batch;
+use crate::region::{WITH_FOREIGN_ROWS, fetch_batch};
+use crate::tally::Tally;
 use crate::trail::Balances;
 use crate::undo::{Map, UndoStep, Value};
 use crate::{Memory, OutOfMemory};
@@ -132,10 +136,18 @@ struct Annex {
     /// Those are a list, by ID. It has the pending refunds too.
     first_hold: Option<Handle>,
     open_holds: u8,
+    is_taken: bool,
 }
 
 impl Annex {
-    const EMPTY: Self = Self { controls: Controls::NONE, held: 0, first_hold: None, open_holds: 0 };
+    const EMPTY: Self =
+        Self { controls: Controls::NONE, held: 0, first_hold: None, open_holds: 0, is_taken: true };
+}
+
+impl Item for Annex {
+    fn is_vacant(&self) -> bool {
+        !self.is_taken
+    }
 }
 
 #[derive(Clone, Copy, FromZeros)]
@@ -144,6 +156,14 @@ struct ListedHold {
     id: u128,
     hold: Hold,
     next: Option<Handle>,
+    /// That of its account.
+    bucket: u16,
+}
+
+impl Item for ListedHold {
+    fn is_vacant(&self) -> bool {
+        self.hold.remaining == 0
+    }
 }
 
 /// When a hold expires, its account, and its ID.
@@ -151,10 +171,13 @@ type Expiring = (u64, AccountId, RequestId);
 
 /// The annexes of all accounts.
 pub struct Annexes {
+    hash_key: HashKey,
+    buckets: Buckets,
     annexes: Pool<Annex>,
     /// How many of them have controls.
-    controlled: Value<u64>,
+    controlled: Tally,
     holds: Pool<ListedHold>,
+    own_holds: Tally,
     expiries: Map<Expiring, ()>,
     /// Those of the holds that are being loaded. They come in no order, and sorting is faster than inserting each.
     loaded_expiries: Vec<Expiring>,
@@ -163,26 +186,36 @@ pub struct Annexes {
     /// Some holds' copies of their records, which give way to anything else that needs the memory.
     copies: Map<(AccountId, RequestId), Arc<[u8]>>,
     /// What those are charged.
-    copy_bytes: Value<u64>,
-    /// How many open holds each author has, if any.
+    copy_bytes: Tally,
+    /// How many open holds each author has, if any, in these buckets. After a split they may still be the parent's.
     authors: Map<Author, u64>,
+    buckets_of_authors: Value<Buckets>,
     most_holds: u64,
 }
 
 impl Annexes {
     /// For a budget that can be raised to `most_bytes`.
-    pub fn new(most_bytes: u64, most_accounts: u64, memory: &Memory) -> Result<Self, OutOfMemory> {
+    pub fn new(
+        most_bytes: u64,
+        most_accounts: u64,
+        hash_key: HashKey,
+        memory: &Memory,
+    ) -> Result<Self, OutOfMemory> {
         let most_holds = most_bytes / HOLDS_PART_OF_MEMORY / HOLD_BYTES;
         Ok(Self {
-            annexes: Pool::new(most_accounts, memory)?,
-            controlled: Value::new(0),
-            holds: Pool::new(with_reserve(most_holds), memory)?,
+            hash_key,
+            buckets: Buckets::ALL,
+            annexes: Pool::new(WITH_FOREIGN_ROWS * most_accounts, memory)?,
+            controlled: Tally::new(),
+            holds: Pool::new(WITH_FOREIGN_ROWS * with_reserve(most_holds), memory)?,
+            own_holds: Tally::new(),
             loaded_expiries: Vec::new(),
             soonest_expiry_millis: 0,
             expiries: Map::new(),
             copies: Map::new(),
-            copy_bytes: Value::new(0),
+            copy_bytes: Tally::new(),
             authors: Map::new(),
+            buckets_of_authors: Value::new(Buckets::ALL),
             most_holds: 0,
         })
     }
@@ -200,6 +233,10 @@ impl Annexes {
             copies,
             copy_bytes,
             authors,
+            buckets_of_authors,
+            own_holds,
+            hash_key: _,
+            buckets: _,
             loaded_expiries: _,
             soonest_expiry_millis,
             most_holds: _,
@@ -214,6 +251,8 @@ impl Annexes {
         copies.undo_step(undo_step);
         copy_bytes.undo_step(undo_step);
         authors.undo_step(undo_step);
+        buckets_of_authors.undo_step(undo_step);
+        own_holds.undo_step(undo_step);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -221,10 +260,14 @@ impl Annexes {
     }
 
     pub fn hold_count(&self) -> u64 {
-        self.holds.count() as u64
+        self.own_holds.own()
     }
 
-    /// An author may use the reserve while it has fewer holds than there are places left.
+    fn bucket_of(&self, account: &Account) -> BucketId {
+        AccountHash::of(&self.hash_key, account.number()).bucket()
+    }
+
+    /// An author may use the reserve while it has fewer holds than there are places left. See [`Self::count_own_authors`].
     pub fn has_space_for_hold(&self, author: Author) -> bool {
         self.has_space_for(HOLD_BYTES)
             || (author != Author::UNKNOWN && self.holds_of(author) < self.places_left())
@@ -232,7 +275,7 @@ impl Annexes {
 
     /// Within the part of the memory that is for holds and their copies.
     pub fn has_space_for(&self, bytes: u64) -> bool {
-        self.hold_count() * HOLD_BYTES + *self.copy_bytes + bytes <= self.most_holds * HOLD_BYTES
+        self.hold_count() * HOLD_BYTES + self.copy_bytes.own() + bytes <= self.most_holds * HOLD_BYTES
     }
 
     /// With the reserve.
@@ -244,15 +287,30 @@ impl Annexes {
         self.authors.get(&author).copied().unwrap_or(0)
     }
 
-    fn count_holds(&mut self, author: Author, change: i64) {
-        match self.holds_of(author).checked_add_signed(change).expect("a hold is closed once") {
-            0 => self.authors.remove(author),
-            count => self.authors.insert(author, count),
+    fn count_hold(&mut self, listed: &ListedHold, change: i32) {
+        self.own_holds.add(BucketId(listed.bucket), change);
+        if self.buckets_of_authors.contains(BucketId(listed.bucket)) {
+            count_for(&mut self.authors, listed.hold.author, change);
+        }
+    }
+
+    /// Takes the foreign holds out of their authors' counts, if the next hold would be decided by those. That takes a pass over
+    /// all holds, but only a shard that has refilled its halved memory for holds before it is tidy ever needs one.
+    pub fn count_own_authors(&mut self) {
+        let (counted, own) = (*self.buckets_of_authors, self.buckets);
+        if counted != own && self.holds.count() as u64 > self.hold_count() && !self.has_space_for(HOLD_BYTES)
+        {
+            for listed in self.holds.iter() {
+                if counted.contains(BucketId(listed.bucket)) && !own.contains(BucketId(listed.bucket)) {
+                    count_for(&mut self.authors, listed.hold.author, -1);
+                }
+            }
+            *self.buckets_of_authors = own;
         }
     }
 
     pub fn charged_bytes(&self) -> u64 {
-        self.hold_count() * HOLD_BYTES + *self.copy_bytes + *self.controlled * CONTROLS_BYTES
+        self.hold_count() * HOLD_BYTES + self.copy_bytes.own() + self.controlled.own() * CONTROLS_BYTES
     }
 
     #[inline(always)]
@@ -270,7 +328,7 @@ impl Annexes {
     #[inline]
     pub fn fetch<'a>(&self, accounts: impl Iterator<Item = &'a Account> + Clone, needs_holds: bool) {
         let needs_holds = needs_holds && self.hold_count() > 0;
-        if needs_holds || *self.controlled > 0 {
+        if needs_holds || self.controlled.own() > 0 {
             fetch_batch(accounts.clone(), |account| &self.annex(account).held);
         }
         if needs_holds {
@@ -303,7 +361,7 @@ impl Annexes {
     pub fn set_controls(&mut self, account: &mut Account, controls: Controls) {
         if !account.has_controls() {
             account.note_controls();
-            *self.controlled += 1;
+            self.controlled.add(self.bucket_of(account), 1);
         }
         self.edit(account).controls = controls;
     }
@@ -345,7 +403,7 @@ impl Annexes {
         annex.held = annex.held - before.map_or(0, |(_, before)| before.hold.held()) + hold.held();
         let link = match before {
             Some((handle, before)) if hold.remaining == 0 => {
-                self.count_holds(before.hold.author, -1);
+                self.count_hold(&before, -1);
                 annex.open_holds -= 1;
                 self.holds.remove(handle);
                 before.next
@@ -357,9 +415,10 @@ impl Annexes {
             }
             None => {
                 assert!(hold.remaining > 0, "a hold is closed once");
-                self.count_holds(hold.author, 1);
+                let listed = ListedHold { id, hold, next: link, bucket: self.bucket_of(account).0 };
+                self.count_hold(&listed, 1);
                 annex.open_holds += 1;
-                Some(self.holds.add(ListedHold { id, hold, next: link }))
+                Some(self.holds.add(listed))
             }
         };
         *previous.map_or(&mut annex.first_hold, |previous| &mut self.holds.edit(previous).next) = link;
@@ -409,7 +468,7 @@ impl Annexes {
     }
 
     fn insert_copy(&mut self, account: &Account, id: RequestId, bytes: &[u8]) {
-        *self.copy_bytes += COPY_BYTES + bytes.len() as u64;
+        self.copy_bytes.add(self.bucket_of(account), COPY_BYTES as i32 + bytes.len() as i32);
         self.copies.insert((account.number(), id), bytes.into());
     }
 
@@ -417,7 +476,7 @@ impl Annexes {
     pub fn drop_copy(&mut self, account: &mut Account, id: RequestId) -> u64 {
         let Some(bytes) = self.copies.get(&(account.number(), id)) else { return 0 };
         let freed = COPY_BYTES + bytes.len() as u64;
-        *self.copy_bytes -= freed;
+        self.copy_bytes.add(self.bucket_of(account), -(freed as i32));
         self.copies.remove((account.number(), id));
         freed
     }
@@ -517,6 +576,58 @@ impl Annexes {
     pub fn finish_loading(&mut self) {
         let expiries = std::mem::take(&mut self.loaded_expiries).into_iter();
         self.expiries = expiries.map(|expiry| (expiry, ())).collect();
+    }
+}
+
+/// The annexes' part in [tidying](crate::tidying).
+impl Annexes {
+    pub fn narrow(&mut self, buckets: Buckets) {
+        self.buckets = buckets;
+        for tally in [&mut self.controlled, &mut self.own_holds, &mut self.copy_bytes] {
+            tally.narrow(buckets);
+        }
+    }
+
+    /// For a foreign account, which is left in no fit state.
+    pub fn drop_annex(&mut self, account: &mut Account) {
+        while let Some(first) = self.annex(account).first_hold {
+            let ListedHold { id, hold, .. } = self.holds[first];
+            self.set_hold(account, RequestId(id), Hold { remaining: 0, ..hold });
+        }
+        account.annex.take().into_iter().for_each(|annex| self.annexes.remove(annex));
+    }
+
+    pub fn begin_packing(&mut self) {
+        self.annexes.begin_packing();
+        self.holds.begin_packing();
+    }
+
+    pub fn pack(&mut self, account: &mut Account) {
+        let Some(annex) = &mut account.annex else { return };
+        *annex = self.annexes.pack(*annex);
+        let mut last = self.annexes[*annex].first_hold.map(|first| self.holds.pack(first));
+        self.annexes.edit(*annex).first_hold = last;
+        while let Some(hold) = last {
+            last = self.holds[hold].next.map(|next| self.holds.pack(next));
+            self.holds.edit(hold).next = last;
+        }
+    }
+
+    pub fn finish_packing(&mut self) {
+        self.annexes.finish_packing();
+        self.holds.finish_packing();
+    }
+
+    pub fn give_back(&mut self) -> bool {
+        self.annexes.give_back() || self.holds.give_back()
+    }
+}
+
+fn count_for(authors: &mut Map<Author, u64>, author: Author, change: i32) {
+    let count = authors.get(&author).copied().unwrap_or(0);
+    match count.checked_add_signed(change.into()).expect("a hold is closed once") {
+        0 => authors.remove(author),
+        count => authors.insert(author, count),
     }
 }
 

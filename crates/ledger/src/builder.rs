@@ -211,7 +211,7 @@ impl Builder {
             sequencer: ReplicaId((position.place >> Position::INDEX_BITS) as u8),
             index: (position.place % (1 << Position::INDEX_BITS)) as u32,
         };
-        let first_shard = Some(position.shard()).filter(|&shard| shard != state.shard);
+        let first_shard = Some(position.shard()).filter(|&shard| shard != state.shard());
         let hold = if kind.base() == Kind::INCREASE_HOLD { hold } else { RequestId::default() };
         let detail =
             Detail { amount, day: Day(record.day), hold, to_arrears, from_hold, first_shard, event: None };

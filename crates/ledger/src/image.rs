@@ -1,7 +1,7 @@
 //! What a snapshot gives out.
 
 use serde::{Deserialize, Serialize};
-use types::{Budgets, Digest, Epoch, Lineage, Point};
+use types::{Budgets, Digest, Epoch, Lineage, Point, Scope};
 
 /// One step of a snapshot.
 #[derive(Debug)]
@@ -53,6 +53,9 @@ pub struct Image {
     pub(crate) totals: Totals,
     /// It follows from the log alone, so `applied` covers it and the digest need not.
     pub lineage: Box<Lineage>,
+    /// That of the last entry that had one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<Box<Scope>>,
 }
 
 impl Image {
@@ -67,6 +70,7 @@ impl Image {
             parts: Vec::new(),
             totals,
             lineage: Box::default(),
+            scope: None,
         }
     }
 }
@@ -108,9 +112,10 @@ pub fn budgets_part(budgets: Budgets) -> Part {
     Part { key: PartKey::Budgets, bytes }
 }
 
-/// The digest of a whole state, from that of everything but its `raised` budgets.
-pub fn digest_with(rest: Digest, raised: Option<Budgets>) -> Digest {
-    raised.map_or(rest, |budgets| rest.then(&budgets_part(budgets).bytes))
+/// The digest of a whole state, from that of everything but its `raised` budgets and its `scope`.
+pub fn digest_with(rest: Digest, raised: Option<Budgets>, scope: Option<&Scope>) -> Digest {
+    let digest = raised.map_or(rest, |budgets| rest.then(&budgets_part(budgets).bytes));
+    scope.map_or(digest, |scope| digest.then(&scope.to_bytes()))
 }
 
 /// A sum of hashes: a digest that does not depend on order, and that an item can be taken out of.

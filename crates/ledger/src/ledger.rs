@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{
-    AccountId, Budgets, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Request, Requests,
+    AccountId, Budgets, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Request, Requests, Scope,
     Settings, ShardId, Slot,
 };
 
@@ -39,7 +39,7 @@ pub struct Stats {
     pub account_bytes: u64,
     /// What it may take now.
     pub budgets: Budgets,
-    /// How many entries the idempotency table has.
+    /// How many entries the idempotency table has. Both halves of a split keep those from before it, until they are forgotten.
     pub idempotency_entries: u64,
     /// How much of `id_memory` is taken.
     pub id_bytes: u64,
@@ -102,6 +102,8 @@ pub struct Ledger {
 
 impl Ledger {
     /// An empty ledger. It reserves address space for its budgets, and takes memory only as it grows.
+    ///
+    /// `shard` is the one that began the log, which for a child is its first ancestor. It counts until an entry has a [`Scope`].
     pub fn new(
         shard: ShardId,
         settings: &Settings,
@@ -121,6 +123,7 @@ impl Ledger {
     ) -> Result<Self, OutOfMemory> {
         let mut state = State::new(shard, settings, hash_key, memory)?;
         state.upgraded_millis = image.totals.upgraded_millis;
+        image.scope.iter().for_each(|scope| state.narrow(Scope::clone(scope)));
         Ok(Self {
             state,
             applied: Reached {
@@ -174,7 +177,43 @@ impl Ledger {
         reached.is_some()
     }
 
-    /// As [`apply`](Self::apply), for an entry that may yet be cut off. Later it is either [kept](Self::keep) or undone.
+    /// Whether `entry` may be applied speculatively. A change of scope cannot be undone, and tidying waits while anything can be.
+    pub fn can_speculate(&self, entry: &Entry) -> bool {
+        self.new_scope_of(entry).is_none() && (self.is_tidy() || self.snapshot.is_some())
+    }
+
+    fn new_scope_of(&self, entry: &Entry) -> Option<Scope> {
+        entry.scope().filter(|scope| Some(scope) != self.scope())
+    }
+
+    /// That of the last entry that had one.
+    pub fn scope(&self) -> Option<&Scope> {
+        self.state.scope.as_ref()
+    }
+
+    /// The shard that ordered the last entry.
+    pub fn shard(&self) -> ShardId {
+        self.state.shard()
+    }
+
+    /// Whether it has given back the memory of all that splits have taken from it.
+    pub fn is_tidy(&self) -> bool {
+        self.state.tidying.is_none()
+    }
+
+    /// Does some tens of microseconds of that, as each committed entry does too. False if there is nothing that it can do now.
+    pub fn tidy(&mut self) -> bool {
+        let may_be_undone =
+            !self.speculative.is_empty() || self.unfinished.as_ref().is_some_and(|it| it.is_speculative);
+        let can_step = !self.is_tidy() && self.snapshot.is_none() && !may_be_undone;
+        if can_step {
+            self.state.tidy();
+        }
+        can_step
+    }
+
+    /// As [`apply`](Self::apply), for an entry that may yet be cut off, [if it can](Self::can_speculate). Later it is either
+    /// [kept](Self::keep) or undone.
     pub fn apply_speculatively(&mut self, entry: &Entry, results: impl FnMut(ReplicaId, &[u8])) {
         self.apply_speculatively_while(entry, || true, results);
     }
@@ -292,6 +331,12 @@ impl Ledger {
     ) -> Option<Progress> {
         let slot = entry.point.slot;
         assert!(slot > self.newest().point.slot, "entries are applied in order, and once");
+        if let Some(scope) = self.new_scope_of(entry) {
+            assert!(!is_speculative, "a change of scope cannot be undone");
+            self.state.narrow(scope);
+        } else if !is_speculative {
+            self.tidy();
+        }
         self.state.lineage = self.newest().lineage_with(entry);
         self.state.begin_entry(entry.time.millis());
         let results = Vec::with_capacity(Request::cost_within(entry.body.len()) * USUAL_RESULT_BYTES);
@@ -349,7 +394,7 @@ impl Ledger {
     fn finish_entry(&mut self, entry: &Entry, results: Vec<u8>) -> Reached {
         let (last, lineage) = (self.newest(), self.state.lineage);
         if let Some(notes) = self.state.notes.as_mut().map(std::mem::take) {
-            let (shard, after, entry) = (self.state.shard, last.point, entry.clone());
+            let (shard, after, entry) = (self.shard(), last.point, entry.clone());
             let branch_first = lineage.newest().expect("it has this entry").first;
             let trail =
                 Trail { shard, hash_key: self.state.hash_key, after, branch_first, entry, results, notes };
@@ -391,21 +436,27 @@ impl Ledger {
     }
 
     /// Whether it can get back to the state just after that entry, which it cannot from within the next committed one.
-    pub fn can_begin_snapshot(&self) -> bool {
+    fn is_between_entries(&self) -> bool {
         self.unfinished.as_ref().is_none_or(|progress| progress.is_speculative)
     }
 
-    /// Starts a snapshot at that entry, in parts of about `part_bytes`. None may be running, and the ledger
-    /// must [be able to](Self::can_begin_snapshot).
+    /// Whether a snapshot could begin now, and without delay.
+    pub fn can_begin_snapshot(&self) -> bool {
+        self.is_between_entries() && self.is_tidy()
+    }
+
+    /// Starts a snapshot at that entry, in parts of about `part_bytes`. None may be running, and no committed entry unfinished.
+    /// If the ledger is not [tidy](Self::is_tidy), this takes until it is.
     ///
     /// Whatever is applied speculatively is undone first, and may then be applied again.
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
         assert!(self.snapshot.is_none(), "one snapshot runs at a time");
-        assert!(self.can_begin_snapshot(), "a snapshot is of the state between two entries");
+        assert!(self.is_between_entries(), "a snapshot is of the state between two entries");
         let undone =
             self.speculative.drain(..).count() + usize::from(self.abandon_unfinished(self.applied().slot));
         (0..undone).for_each(|_| self.state.undo_step(UndoStep::Undo));
         self.drop_undone_trails();
+        while self.tidy() {}
         let State { accounts, profiles, idempotency_table, .. } = &mut self.state;
         for key in std::mem::take(&mut self.corrupt) {
             match key {
@@ -420,7 +471,8 @@ impl Ledger {
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot_budgets = self.state.raised_budgets();
         let (totals, lineage) = (self.totals(), Box::new(self.applied.lineage));
-        self.snapshot = Some(Image { applied, applied_epoch, totals, lineage, ..Image::empty() });
+        let scope = self.scope().cloned().map(Box::new);
+        self.snapshot = Some(Image { applied, applied_epoch, totals, lineage, scope, ..Image::empty() });
     }
 
     /// Does some tens of microseconds of the running snapshot's work.
@@ -449,7 +501,7 @@ impl Ledger {
             profiles: profiles.finish_snapshot(&mut image.parts),
             pages: pages.finish_snapshot(&mut image.parts),
         });
-        image.digest = digest_with(image.digest, self.snapshot_budgets);
+        image.digest = digest_with(image.digest, self.snapshot_budgets, image.scope.as_deref());
         SnapshotStep::Done(image)
     }
 
@@ -500,7 +552,7 @@ impl Ledger {
 
     /// That of the whole state, if its parts have these `sums`.
     pub(crate) fn digest_of(&self, sums: Sums) -> Digest {
-        digest_with(self.totals().digest(sums), self.state.raised_budgets())
+        digest_with(self.totals().digest(sums), self.state.raised_budgets(), self.scope())
     }
 
     /// Every account by number: its available balance, its limit, and a digest of all of it, holds and profile included.

@@ -7,6 +7,8 @@
 //! It can also apply entries ahead of their commit, and undo them without a trace. And it can stop within an entry
 //! and go on later, so that its caller keeps its deadlines however long the entry takes.
 //!
+//! Each entry says which buckets the shard has. After a split the ledger keeps its own half, and gives back the other's memory.
+//!
 //! A snapshot is exact at one slot although entries keep being applied. It comes out as [`Part`]s and an
 //! [`Image`] that lists them, from which a [`Loader`] builds the ledger again. A [`Resharder`] deals the accounts
 //! of some ledgers out to others, and a [`Builder`] makes one out of plain records.
@@ -31,6 +33,8 @@ mod region;
 mod resharder;
 mod rules;
 mod scan;
+mod tally;
+mod tidying;
 mod trail;
 mod undo;
 

@@ -30,6 +30,7 @@ pub struct Loader {
 
 impl Loader {
     /// Starts to load `image`, and has all the memory that it needs warmed, in the order of its use.
+    /// `shard` is as for [`Ledger::new`].
     pub fn new(
         shard: ShardId,
         settings: &Settings,
@@ -51,6 +52,9 @@ impl Loader {
         memory: &Memory,
         image: &Image,
     ) -> Result<Self, LoadError> {
+        if let Some(scope) = &image.scope {
+            scope.check()?;
+        }
         let mut loader = Self {
             ledger: Ledger::at(image, shard, settings, hash_key, memory)?,
             awaited: image.parts.clone().into_iter(),

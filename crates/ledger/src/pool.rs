@@ -1,4 +1,7 @@
 //! Items of one size that come and go, in huge pages and with undo.
+//!
+//! A pool shrinks by *packing*. A cursor then hands out the vacant places from the lowest up, and the owner of each item
+//! [moves](Pool::pack) it behind the cursor. In the end all that lies ahead of the cursor is vacant, and is cut off.
 
 use std::num::NonZeroU32;
 use std::ops::Index;
@@ -9,43 +12,67 @@ use crate::region::Region;
 use crate::undo::{Array, UndoStep, Value};
 use crate::{Memory, OutOfMemory};
 
+/// Packing is worth its time if one place in so many is vacant.
+const PACKED_FROM_ONE_IN: usize = 8;
+
 /// An item's place in its pool, from 1. It differs between replicas.
 pub type Handle = NonZeroU32;
 
-pub struct Pool<T: FromZeros + Clone> {
-    items: Array<Region<T>>,
-    /// A stack of the places that have been given back, and its height.
-    freed: Array<Vec<u32>>,
-    freed_count: Value<usize>,
+pub trait Item: FromZeros + Copy {
+    /// True of all zeros, and of no item that is added.
+    fn is_vacant(&self) -> bool;
 }
 
-impl<T: FromZeros + Clone> Pool<T> {
+pub struct Pool<T: Item> {
+    items: Array<Region<T>>,
+    /// A stack of the places that have been given back.
+    freed: Array<Vec<u32>>,
+    sizes: Value<Sizes>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sizes {
+    count: usize,
+    freed: usize,
+    /// While it is packing. No place from here on is among the freed.
+    cursor: Option<usize>,
+}
+
+impl<T: Item> Pool<T> {
     pub fn new(capacity: u64, memory: &Memory) -> Result<Self, OutOfMemory> {
         let items = Array::new(Region::new(capacity.min(u32::MAX.into()) as usize, memory)?);
-        Ok(Self { items, freed: Array::new(Vec::new()), freed_count: Value::new(0) })
+        Ok(Self { items, freed: Array::new(Vec::new()), sizes: Value::default() })
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { items, freed, freed_count } = self;
+        let Self { items, freed, sizes } = self;
         items.undo_step(undo_step);
         freed.undo_step(undo_step);
-        freed_count.undo_step(undo_step);
+        sizes.undo_step(undo_step);
     }
 
     #[inline]
     pub fn count(&self) -> usize {
-        self.items.len() - *self.freed_count
+        self.sizes.count
     }
 
     pub fn is_full(&self) -> bool {
         self.count() == self.items.capacity()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.iter().filter(|item| !item.is_vacant())
+    }
+
     pub fn add(&mut self, item: T) -> Handle {
-        let mut place = self.items.len();
-        if *self.freed_count > 0 {
-            *self.freed_count -= 1;
-            place = self.freed[*self.freed_count] as usize;
+        let (Sizes { count, freed, cursor }, mut place) = (&mut *self.sizes, self.items.len());
+        *count += 1;
+        if *freed > 0 {
+            *freed -= 1;
+            place = self.freed[*freed] as usize;
+        } else if let Some(cursor) = cursor {
+            place = *cursor + self.items[*cursor..].iter().take_while(|it| !it.is_vacant()).count();
+            *cursor = place + 1;
         }
         self.items.grow_to(place + 1);
         *self.items.edit(place) = item;
@@ -53,18 +80,57 @@ impl<T: FromZeros + Clone> Pool<T> {
     }
 
     pub fn remove(&mut self, handle: Handle) {
-        self.freed.grow_to(*self.freed_count + 1);
-        *self.freed.edit(*self.freed_count) = handle.get() - 1;
-        *self.freed_count += 1;
+        self.edit(handle).zero();
+        self.sizes.count -= 1;
+        if !self.is_ahead(handle) {
+            self.freed.grow_to(self.sizes.freed + 1);
+            *self.freed.edit(self.sizes.freed) = handle.get() - 1;
+            self.sizes.freed += 1;
+        }
     }
 
     #[inline(always)]
     pub fn edit(&mut self, handle: Handle) -> &mut T {
         self.items.edit(handle.get() as usize - 1)
     }
+
+    fn is_ahead(&self, handle: Handle) -> bool {
+        self.sizes.cursor.is_some_and(|cursor| handle.get() as usize > cursor)
+    }
+
+    /// This cannot be undone.
+    pub fn begin_packing(&mut self) {
+        if self.sizes.freed > self.items.len() / PACKED_FROM_ONE_IN {
+            (self.sizes.freed, self.sizes.cursor) = (0, Some(0));
+            self.freed = Array::new(Vec::new());
+        }
+    }
+
+    /// Returns where the item is now.
+    pub fn pack(&mut self, handle: Handle) -> Handle {
+        if !self.is_ahead(handle) {
+            return handle;
+        }
+        let item = self[handle];
+        self.remove(handle);
+        self.add(item)
+    }
+
+    /// Once every item has been packed. This cannot be undone.
+    pub fn finish_packing(&mut self) {
+        if let Some(cursor) = self.sizes.cursor.take() {
+            assert_eq!(cursor, self.sizes.count + self.sizes.freed, "no item is left ahead of the cursor");
+            self.items.truncate(cursor);
+        }
+    }
+
+    /// See [`Region::give_back`].
+    pub fn give_back(&mut self) -> bool {
+        self.items.give_back()
+    }
 }
 
-impl<T: FromZeros + Clone> Index<Handle> for Pool<T> {
+impl<T: Item> Index<Handle> for Pool<T> {
     type Output = T;
 
     #[inline(always)]

@@ -10,15 +10,16 @@
 use std::collections::BTreeMap;
 use std::num::Wrapping;
 
-use types::{AccountId, Budgets, Malformed, Request};
+use types::{AccountHash, AccountId, BucketId, Buckets, Budgets, HashKey, Malformed, Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::ACCOUNT_BYTES;
 use crate::image::{STEP_BYTES, Sum};
-use crate::region::Region;
+use crate::region::{Region, WITH_FOREIGN_ROWS};
 use crate::scan::Scan;
-use crate::undo::{Saved, Store, UndoStep};
+use crate::tally::Tally;
+use crate::undo::{Saved, Store, UndoStep, Value};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
 /// What a profile is charged of `account_memory`, besides its own bytes.
@@ -52,8 +53,11 @@ struct Home {
 }
 
 pub struct Profiles {
-    /// Zero until the first profile is written.
-    size: usize,
+    hash_key: HashKey,
+    buckets: Buckets,
+    own: Tally,
+    /// Zero until the first profile is written. Both halves of a split keep it, even one that gets no profile.
+    size: Value<usize>,
     labels: Region<Label>,
     bytes: Region<u8>,
     homes: BTreeMap<u32, Home>,
@@ -72,10 +76,13 @@ fn digest(account: u64, profile: &[u8]) -> Sum {
 }
 
 impl Profiles {
-    pub fn new(budget: u64, memory: &Memory) -> Result<Self, OutOfMemory> {
-        let most = budget * Budgets::MOST_GROWTH;
+    pub fn new(budget: u64, hash_key: HashKey, memory: &Memory) -> Result<Self, OutOfMemory> {
+        let most = budget * Budgets::MOST_GROWTH * WITH_FOREIGN_ROWS;
         Ok(Self {
-            size: 0,
+            hash_key,
+            buckets: Buckets::ALL,
+            own: Tally::new(),
+            size: Value::new(0),
             labels: Region::new((most / ACCOUNT_BYTES) as usize, memory)?,
             bytes: Region::new(most as usize, memory)?,
             homes: BTreeMap::new(),
@@ -93,44 +100,67 @@ impl Profiles {
             let account = AccountId(self.labels[row.0 as usize].account);
             match before {
                 Some(profile) => _ = self.store(Some(row), account, &profile),
-                None => self.remove_last(account),
+                // It is the last row. It is newer than the last snapshot's beginning, so it has no home.
+                None => _ = self.drop_row(row),
             }
         }
+        self.own.undo_step(undo_step);
+        self.size.undo_step(undo_step);
     }
 
-    /// The row is newer than the last snapshot's beginning, so it has no home.
-    fn remove_last(&mut self, account: AccountId) {
-        let row = self.labels.len() - 1;
-        self.sum -= digest(account.0, &self.bytes[self.span(row)]);
-        self.labels.set_length(row);
-        self.bytes.set_length(row * self.size);
-        if row == 0 {
-            self.size = 0;
-        }
+    /// Takes out a row that has no home, and moves the last one to its place. Returns the account of that one.
+    pub fn drop_row(&mut self, row: ProfileRow) -> Option<AccountId> {
+        let (row, last) = (row.0 as usize, self.labels.len() - 1);
+        let (span, last_span) = (self.span(row), self.span(last));
+        self.sum -= digest(self.labels[row].account, &self.bytes[span.clone()]);
+        self.labels[row] = self.labels[last];
+        self.bytes.copy_within(last_span.clone(), span.start);
+        self.labels.set_length(last);
+        self.bytes.set_length(last_span.start);
+        self.labels.get(row).map(|label| AccountId(label.account))
     }
 
+    /// How many of them are the shard's own.
     pub fn count(&self) -> u64 {
-        self.labels.len() as u64
+        self.own.own()
+    }
+
+    pub fn narrow(&mut self, buckets: Buckets) {
+        self.buckets = buckets;
+        self.own.narrow(buckets);
+    }
+
+    pub fn has_foreign_rows(&self) -> bool {
+        self.labels.len() as u64 > self.count()
+    }
+
+    /// See [`Region::give_back`].
+    pub fn give_back(&mut self) -> bool {
+        self.labels.give_back() || self.bytes.give_back()
+    }
+
+    fn bucket_of(&self, account: AccountId) -> BucketId {
+        AccountHash::of(&self.hash_key, account).bucket()
     }
 
     pub fn size(&self) -> usize {
-        self.size
+        *self.size
     }
 
     #[inline]
     pub fn charged_bytes(&self) -> u64 {
-        (size_of_val(&*self.labels) as u64).wrapping_add(self.bytes.len() as u64)
+        self.own.own().wrapping_mul(LABEL_BYTES.wrapping_add(*self.size as u64))
     }
 
     /// Whether `profile` has the right size, or is the first.
     pub fn accepts(&self, profile: &[u8]) -> bool {
-        self.size == 0 || self.size == profile.len()
+        *self.size == 0 || *self.size == profile.len()
     }
 
     /// An account that has no profile reads zeros.
     pub fn read(&self, row: Option<ProfileRow>) -> &[u8] {
         static ZEROS: [u8; Request::MAX_PROFILE_BYTES] = [0; _];
-        row.map_or(&ZEROS[..self.size], |row| &self.bytes[self.span(row.0 as usize)])
+        row.map_or(&ZEROS[..*self.size], |row| &self.bytes[self.span(row.0 as usize)])
     }
 
     /// Replaces the profile in `row`, or adds one, and returns where it is.
@@ -138,11 +168,14 @@ impl Profiles {
         let (new_row, span) =
             (ProfileRow(self.labels.len() as u32), row.map(|row| self.span(row.0 as usize)));
         self.overwritten.save(|| (row.unwrap_or(new_row), span.map(|span| self.bytes[span].to_vec())));
+        if row.is_none() {
+            *self.size = profile.len();
+            self.own.add(self.bucket_of(account), 1);
+        }
         self.store(row, account, profile)
     }
 
     fn store(&mut self, row: Option<ProfileRow>, account: AccountId, profile: &[u8]) -> ProfileRow {
-        self.size = profile.len();
         let label = Label { account: account.0, home: NO_HOME, stamp: self.scan.stamp };
         let row = row.map_or(self.labels.len(), |row| row.0 as usize);
         let span = self.span(row);
@@ -163,11 +196,11 @@ impl Profiles {
     }
 
     fn span(&self, row: usize) -> std::ops::Range<usize> {
-        row * self.size..(row + 1) * self.size
+        row * *self.size..(row + 1) * *self.size
     }
 
     fn record_bytes(&self) -> usize {
-        size_of::<u64>() + self.size
+        size_of::<u64>() + *self.size
     }
 
     /// Shows each profile to `visit`, and gives their memory back on the way.
@@ -182,9 +215,17 @@ impl Profiles {
         Ok(())
     }
 
-    /// The running digest.
+    /// The running digest. It takes a pass while there are foreign rows.
     pub fn sum(&self) -> Sum {
-        self.sum
+        let rows = self.labels.iter().enumerate().take_while(|_| self.has_foreign_rows());
+        let foreign =
+            rows.filter(|(_, label)| !self.buckets.contains(self.bucket_of(AccountId(label.account))));
+        self.sum - foreign.map(|(row, label)| digest(label.account, &self.bytes[self.span(row)])).sum::<Sum>()
+    }
+
+    /// After a split, any of them may have foreign records.
+    pub fn give_up_all_parts(&mut self) {
+        self.homes.clear();
     }
 
     /// Makes the snapshot that is about to begin do without a stored part.
@@ -290,10 +331,10 @@ impl Profiles {
 
     /// Prepares to load this many profiles of this size.
     pub fn expect(&mut self, profiles: usize, size: usize) -> Result<(), Malformed> {
-        if size > Request::MAX_PROFILE_BYTES || (size == 0) != (profiles == 0) {
+        if size > Request::MAX_PROFILE_BYTES || (size == 0 && profiles > 0) {
             return Err(Malformed("the checkpoint's profiles have an impossible size"));
         }
-        self.size = size;
+        *self.size = size;
         self.labels.expect(profiles);
         self.bytes.expect(profiles.saturating_mul(size));
         Ok(())
@@ -301,7 +342,7 @@ impl Profiles {
 
     /// Says which part is loaded next.
     pub fn begin_loading_part(&mut self, part: u32) -> Result<(), Malformed> {
-        if self.size == 0 || part <= self.last_part {
+        if *self.size == 0 || part <= self.last_part {
             return Err(Malformed("a part of profiles is out of place"));
         }
         self.last_part = part;

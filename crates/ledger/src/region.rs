@@ -19,6 +19,9 @@ use crate::{Memory, OutOfMemory};
 /// How many commands, or loaded records, have their memory fetched together.
 pub const BATCH: usize = 128;
 
+/// Foreign rows are charged to no budget, and may be there until the shard has filled its own. So there is address space for both.
+pub const WITH_FOREIGN_ROWS: u64 = 2;
+
 const HUGE_PAGE: usize = 2 << 20;
 /// A region is warmed ahead by half its size, within these limits, so that a small ledger stays small.
 const LEAST_LEAD: usize = 2 * HUGE_PAGE;
@@ -60,6 +63,8 @@ pub struct Region<T> {
     length: usize,
     /// The warmer has been asked for every byte before this.
     asked: usize,
+    /// It has had items up to this byte, before it became shorter.
+    reached: usize,
     items: PhantomData<T>,
 }
 
@@ -83,8 +88,15 @@ impl<T: FromZeros> Region<T> {
         }
         let mapping = Arc::new(Mapping(raw));
         memory.offer_to_warm(&mapping, (0..length * size_of::<T>()).step_by(HUGE_PAGE));
-        let mut region =
-            Self { mapping, memory: memory.clone(), capacity, length: 0, asked: 0, items: PhantomData };
+        let mut region = Self {
+            mapping,
+            memory: memory.clone(),
+            capacity,
+            length: 0,
+            asked: 0,
+            reached: 0,
+            items: PhantomData,
+        };
         region.expect(0);
         Ok(region)
     }
@@ -96,11 +108,17 @@ impl<T: FromZeros> Region<T> {
     /// Has memory warmed for `length` items and some more.
     #[inline]
     pub fn expect(&mut self, length: usize) {
-        let bytes = length.min(self.capacity) * size_of::<T>();
-        let wanted = self.mapping.0.len().min(bytes + (bytes / 2).clamp(LEAST_LEAD, MOST_LEAD));
+        let wanted = self.bytes_with_lead(length);
         while self.asked < wanted && self.memory.ask_to_warm(&self.mapping, self.asked) {
             self.asked += HUGE_PAGE;
         }
+    }
+
+    #[inline]
+    fn bytes_with_lead(&self, length: usize) -> usize {
+        let bytes = length.min(self.capacity) * size_of::<T>();
+        let lead = if self.memory.is_warmed() { (bytes / 2).clamp(LEAST_LEAD, MOST_LEAD) } else { 0 };
+        self.mapping.0.len().min(bytes + lead)
     }
 
     /// Makes it at least `length` items long.
@@ -115,10 +133,27 @@ impl<T: FromZeros> Region<T> {
 
     /// Gives back the memory of most items before `place`. Any of them may be zeros afterwards.
     pub fn discard_before(&mut self, place: usize) {
-        let bytes = place.min(self.length) * size_of::<T>() / HUGE_PAGE * HUGE_PAGE;
+        self.discard(0, place.min(self.length) * size_of::<T>() / HUGE_PAGE * HUGE_PAGE);
+    }
+
+    /// Gives back one huge page that it would not have, had it never been longer. False if there was none.
+    pub fn give_back(&mut self) -> bool {
+        let end = self.reached.max(self.asked).min(self.mapping.0.len());
+        let start = end.saturating_sub(1) / HUGE_PAGE * HUGE_PAGE;
+        let is_spare = start < end && start >= self.bytes_with_lead(self.length);
+        if is_spare {
+            self.discard(start, end - start);
+            (self.reached, self.asked) = (start, self.asked.min(start));
+        }
+        is_spare
+    }
+
+    fn discard(&mut self, start: usize, bytes: usize) {
         // SAFETY: the range is inside the mapping, `&mut self` rules out any reference into it, and zeros are
         // a valid `T`. If the kernel refuses, the memory is only given back later.
-        _ = unsafe { self.mapping.0.unchecked_advise_range(memmap2::UncheckedAdvice::DontNeed, 0, bytes) };
+        _ = unsafe {
+            self.mapping.0.unchecked_advise_range(memmap2::UncheckedAdvice::DontNeed, start, bytes)
+        };
     }
 
     #[inline]
@@ -134,7 +169,9 @@ impl<T: FromZeros + Clone> Store for Region<T> {
 
     #[inline]
     fn set_length(&mut self, length: usize) {
-        self.length = self.length.min(length);
+        if length < self.length {
+            (self.reached, self.length) = (self.reached.max(self.length * size_of::<T>()), length);
+        }
         self.grow_to(length);
     }
 }
@@ -171,4 +208,22 @@ pub fn fetch_batch<'a, T, F: Copy + 'a>(
         (*place, count) = (Some(field), count + 1);
     }
     fields[..count].iter().flatten().for_each(|&&field| _ = std::hint::black_box(field));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A page that the system has taken back reads as zeros.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_shortened_region_gives_back_the_pages_past_its_items() {
+        let mut region = Region::<u8>::new(8 * HUGE_PAGE, &Memory::default()).unwrap();
+        region.grow_to(5 * HUGE_PAGE + 7);
+        region.fill(1);
+        region.set_length(2 * HUGE_PAGE + 1);
+        while region.give_back() {}
+        region.grow_to(6 * HUGE_PAGE);
+        assert!(region.iter().step_by(HUGE_PAGE).eq(&[1, 1, 1, 0, 0, 0]));
+    }
 }

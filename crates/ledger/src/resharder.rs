@@ -10,7 +10,8 @@
 //! can be built on separate machines and still have one digest.
 
 use types::{
-    AccountId, ClusterId, Currency, Epoch, HashKey, Origin, Point, Reader, Settings, ShardId, Slot, UnixTime,
+    AccountHash, AccountId, ClusterId, Currency, Epoch, HashKey, Origin, Point, Reader, Settings, ShardId,
+    Slot, UnixTime,
 };
 
 use crate::accounts::Account;
@@ -73,8 +74,11 @@ impl Resharder {
     pub fn take_from(&mut self, old: Ledger, wanted: impl Fn(AccountId) -> bool) -> Result<(), Misfit> {
         self.settled = self.settled.max(old.lineage().newest().unwrap_or_default().first.slot);
         let (new, old) = (&mut self.ledger.state, old.state);
+        let (buckets, old_key) = (old.accounts.buckets(), old.hash_key);
+        let wanted =
+            |account| wanted(account) && buckets.contains(AccountHash::of(&old_key, account).bucket());
         new.upgraded_millis = new.upgraded_millis.max(old.upgraded_millis);
-        new.accounts.expect_from(&old.accounts, &wanted);
+        new.accounts.expect_from(&old.accounts, wanted);
         let mut annex = Vec::new();
         for account in old.accounts.iter().filter(|account| wanted(account.number())) {
             annex.clear();
@@ -94,7 +98,8 @@ impl Resharder {
             .stored_responses()
             .filter(|stored_response| wanted(stored_response.account))
         {
-            let stored_response = moved(stored_response, old.shard, new.shard);
+            let stored_response =
+                moved(stored_response, old.shard_at(stored_response.framed.slot), new.shard());
             new.idempotency_table
                 .adopt(&new.hash_key, &stored_response, self.time.millis())
                 .or(Err(Misfit::IdempotencyTable))?;

@@ -10,6 +10,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, DerefMut, RangeBounds};
 
+use zerocopy::FromZeros;
+
+use crate::region::Region;
+
 /// How many emptied records keep their memory for the next entries.
 const SPARE_RECORDS: usize = 4;
 
@@ -172,7 +176,7 @@ impl<T: Clone + Default> Store for Vec<T> {
     }
 }
 
-/// An array that only grows, and saves each cell that changes.
+/// An array that saves each cell that changes.
 pub struct Array<S: Store> {
     store: S,
     length: Value<usize>,
@@ -217,6 +221,19 @@ impl<S: Store> Array<S> {
         places.into_iter().zip(cells).rev().for_each(|(place, cell)| self.store[place] = cell);
         self.length.undo_step(undo_step);
         self.store.set_length(*self.length);
+    }
+}
+
+impl<T: FromZeros + Clone> Array<Region<T>> {
+    pub fn truncate(&mut self, length: usize) {
+        assert!(self.places.newest.is_none(), "what is cut off cannot be put back");
+        *self.length = length.min(*self.length);
+        self.store.set_length(*self.length);
+    }
+
+    /// See [`Region::give_back`].
+    pub fn give_back(&mut self) -> bool {
+        self.store.give_back()
     }
 }
 

@@ -92,6 +92,8 @@ named_codes! {
     FORBIDDEN = 69, "forbidden";
     /// A late request cannot be settled until the archive has come further. Try again.
     ARCHIVE_BEHIND = 70, "archive_behind";
+    /// The account is another shard's. Only routers see this, and they send the request on.
+    MOVED = 71, "moved";
     /// The sender's card key is not the cluster's, or is out of date. No ledger says this.
     WRONG_CARD_KEY = 90, "wrong_card_key";
     /// A file of the archive is missing or damaged, so a retry will not help until it is repaired. No ledger says this.

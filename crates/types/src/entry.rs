@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Epoch, Reader, ReplicaId, Slot, UnixTime};
+use crate::{Epoch, Reader, ReplicaId, Scope, Slot, UnixTime};
 
 /// A fingerprint by which replicas compare what they have. It guards against faults, not against forgery.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,13 +82,16 @@ pub struct Entry {
     pub time: UnixTime,
     /// The rules that decide its commands.
     pub rules: RulesVersion,
-    /// For each sequencer that had commands, lowest first: `sequencer u8 | length u32 | commands`.
+    /// For each sequencer that had commands, lowest first: `sequencer u8 | length u32 | commands`. Under rules 8 the entry's
+    /// [`Scope`] follows in the same form, with 255 for the sequencer.
     pub body: Bytes,
 }
 
 impl Entry {
     /// What a body needs for each sequencer besides its commands.
     pub const FRAME_OVERHEAD: usize = 5;
+    /// It is a witness's number, and so no sequencer's.
+    const SCOPE_MARK: ReplicaId = ReplicaId(u8::MAX);
 
     /// The entry that follows a log whose digest is `previous`, under the newest rules.
     pub fn new(previous: Digest, epoch: Epoch, slot: Slot, time: UnixTime, body: Bytes) -> Self {
@@ -131,8 +134,22 @@ impl Entry {
         body.extend_from_slice(commands);
     }
 
+    /// Ends a body that is being built.
+    pub fn push_scope(body: &mut Vec<u8>, scope: &Scope) {
+        Self::push_frame(body, Self::SCOPE_MARK, &scope.to_bytes());
+    }
+
+    /// Whose it is, unless its rules do not say.
+    pub fn scope(&self) -> Option<Scope> {
+        Scope::decode(self.pieces().find(|(mark, _)| *mark == Self::SCOPE_MARK)?.1).ok()
+    }
+
     /// Each sequencer's encoded commands, in order.
     pub fn frames(&self) -> impl Iterator<Item = (ReplicaId, &[u8])> {
+        self.pieces().take_while(|(mark, _)| *mark != Self::SCOPE_MARK)
+    }
+
+    fn pieces(&self) -> impl Iterator<Item = (ReplicaId, &[u8])> {
         let mut reader = Reader::new(&self.body);
         std::iter::from_fn(move || Some((ReplicaId(reader.u8().ok()?), reader.sized().ok()?)))
     }

@@ -36,6 +36,11 @@ impl AccountHash {
         Self(hash.rotate_right(Self::BUCKET_BITS))
     }
 
+    /// The lowest hash in `bucket`, if there is such a bucket.
+    pub fn first_in(bucket: BucketId) -> Option<Self> {
+        Buckets::ALL.contains(bucket).then(|| Self::from_keyed(bucket.0.into()))
+    }
+
     /// The bucket that has the account.
     #[inline]
     pub fn bucket(self) -> BucketId {

@@ -123,7 +123,7 @@ pub fn log(slots: &[Slot]) -> impl Iterator<Item = Entry> {
         *time = *time + Duration::from_millis(slot.millis_later.into());
         let (mut commands, mut body) = (Vec::new(), Vec::new());
         slot.commands.iter().for_each(|command| command.encode(time.millis(), hold, &mut commands));
-        Entry::push_frame(&mut body, ReplicaId(slot.sequencer), &commands);
+        Entry::push_frame(&mut body, ReplicaId(slot.sequencer).as_replica(), &commands);
         let entry =
             Entry::new(end.digest, Epoch(1), end.slot.next(), *time, edited(&body, &slot.edits).into());
         *end = entry.point;

@@ -114,10 +114,53 @@ impl Directory {
             (self.lowest, self.highest) = (self.lowest.min(cut.0), self.highest.max(cut.0));
             self.set_up_signposts();
         } else {
-            self.point_to(lower as usize);
-            (self.place_of(bound.first).0..=self.place_of(cut.0).0).for_each(|place| self.set_pivot(place));
+            self.mend_signposts(lower as usize);
         }
         true
+    }
+
+    /// The segment's lowest hash, and that of the next one.
+    pub fn hashes_of(&self, segment: usize) -> (AccountHash, Option<AccountHash>) {
+        (AccountHash(self.bounds[segment].first), segment.checked_sub(1).map(|cut| self.cuts[cut]))
+    }
+
+    /// Gives a segment's hashes to the one above it, and its number to the last one.
+    pub fn remove(&mut self, segment: usize) {
+        let (above, last) = (self.segment_of(self.cuts[segment - 1]), self.cuts.len());
+        self.bounds[above] = self.bounds[segment];
+        self.mend_signposts(above);
+        if segment != last {
+            let above_last = self.segment_of(self.cuts[last - 1]);
+            self.bounds[above_last].below = segment as u32;
+        }
+        self.bounds.swap_remove(segment);
+        self.cuts.swap_remove(segment - 1);
+        if segment != last {
+            self.mend_signposts(segment);
+        }
+    }
+
+    /// Spreads the signposts over the cuts that are left.
+    pub fn fit(&mut self) {
+        match (self.cuts.iter().min(), self.cuts.iter().max()) {
+            (Some(lowest), Some(highest)) => {
+                (self.lowest, self.highest) = (lowest.0, highest.0);
+                self.set_up_signposts();
+            }
+            _ => *self = Self::new(),
+        }
+    }
+
+    fn mend_signposts(&mut self, segment: usize) {
+        self.point_to(segment);
+        let own = self.places_of(segment);
+        (own.start..self.signposts.len().min(own.end + 1)).for_each(|place| self.set_pivot(place));
+    }
+
+    /// The signposts whose highest hash is in `segment`.
+    fn places_of(&self, segment: usize) -> std::ops::Range<usize> {
+        let (first, end) = self.hashes_of(segment);
+        self.place_of(first.0).0..end.map_or(self.signposts.len(), |end| self.place_of(end.0).0)
     }
 
     fn set_up_signposts(&mut self) {
@@ -130,7 +173,7 @@ impl Directory {
     }
 
     fn point_to(&mut self, segment: usize) {
-        let own = self.place_of(self.bounds[segment].first).0..self.place_of(self.cuts[segment - 1].0).0;
+        let own = self.places_of(segment);
         self.signposts[own].iter_mut().for_each(|signpost| signpost.upper = segment as u32);
     }
 
@@ -154,12 +197,18 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_hash_is_in_the_segment_that_ends_next_however_uneven_the_cuts(points: Vec<(i64, u8)>) {
+        fn a_hash_is_in_the_segment_that_ends_next_however_uneven_the_cuts(points: Vec<(i64, u8)>, removed: Vec<u8>) {
             let points = Vec::from_iter(points.iter().map(|(point, shift)| (point >> (shift % 64)) as u64));
             let mut directory = Directory::new();
             for &point in &points {
                 let is_new = point != 0 && !directory.cuts().contains(&AccountHash(point));
                 prop_assert_eq!(directory.cut(AccountHash(point)), is_new);
+            }
+            for pick in removed.into_iter().map(usize::from).take(directory.cuts().len()) {
+                directory.remove(1 + pick % directory.cuts().len());
+                if pick % 32 == 0 {
+                    directory.fit();
+                }
             }
             for hash in points.iter().flat_map(|&point| [point.wrapping_sub(1), point, !point]) {
                 let next = directory.cuts().iter().zip(1..).filter(|(cut, _)| cut.0 > hash).min();

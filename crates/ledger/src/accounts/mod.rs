@@ -4,10 +4,11 @@
 
 mod account;
 mod directory;
+mod foreign;
 mod snapshot;
 mod table;
 
-use types::{AccountHash, AccountId, Budgets, HashKey, HashUse};
+use types::{AccountHash, AccountId, Buckets, Budgets, HashKey, HashUse};
 
 pub use account::{Account, Status};
 use snapshot::Snapshot;
@@ -16,6 +17,7 @@ use table::Table;
 
 use crate::annex::Annexes;
 use crate::region::BATCH;
+use crate::tally::Tally;
 use crate::undo::{Saved, UndoStep};
 use crate::{Memory, OutOfMemory};
 
@@ -68,9 +70,12 @@ impl Lookups {
 pub struct Accounts {
     hash_key: HashKey,
     table: Table,
+    buckets: Buckets,
+    /// Whether the table still has rows of other buckets.
+    has_foreign_rows: bool,
     /// How many rows there are, how many of them are cards, and how many there may ever be.
-    count: u64,
-    cards: u64,
+    rows: Tally,
+    cards: Tally,
     most: u64,
     annexes: Annexes,
     /// Each row as it was before it changed.
@@ -99,10 +104,12 @@ impl Accounts {
         Ok(Self {
             hash_key,
             table: Table::new((budget / ACCOUNT_BYTES) as usize, most as usize, memory)?,
-            count: 0,
-            cards: 0,
+            buckets: Buckets::ALL,
+            has_foreign_rows: false,
+            rows: Tally::new(),
+            cards: Tally::new(),
             most,
-            annexes: Annexes::new(budget * Budgets::MOST_GROWTH, most, memory)?,
+            annexes: Annexes::new(budget * Budgets::MOST_GROWTH, most, hash_key, memory)?,
             edited: Saved::default(),
             opened: Saved::default(),
             lately_opened: [0; _],
@@ -114,16 +121,14 @@ impl Accounts {
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
         self.annexes.undo_step(undo_step);
+        self.rows.undo_step(undo_step);
+        self.cards.undo_step(undo_step);
         let (edited, opened) = (self.edited.undo_step(undo_step), self.opened.undo_step(undo_step));
         self.take_back(&edited, Account::number, |accounts, _, row, before| {
             let is_skipped = std::mem::replace(&mut accounts.table[row], *before).is_skipped();
             accounts.table[row].set_skipped(is_skipped);
         });
-        self.take_back(&opened, Clone::clone, |accounts, hash, row, _| {
-            accounts.count -= 1;
-            accounts.cards -= u64::from(accounts.table[row].is_card());
-            accounts.table.remove(hash, row);
-        });
+        self.take_back(&opened, Clone::clone, |accounts, hash, row, _| accounts.table.remove(hash, row));
     }
 
     /// Shows `undo` each of the `changes`, newest first, with its account's hash and row.
@@ -147,16 +152,16 @@ impl Accounts {
     /// How many rows there are, cards included.
     #[inline]
     pub fn count(&self) -> u64 {
-        self.count
+        self.rows.own()
     }
 
     pub fn card_count(&self) -> u64 {
-        self.cards
+        self.cards.own()
     }
 
-    /// In an order that differs between replicas.
+    /// The shard's own, in an order that differs between replicas.
     pub fn iter(&self) -> impl Iterator<Item = &Account> {
-        self.table.iter()
+        self.table.iter().filter(|account| !self.has_foreign_rows || self.is_own(self.key(account.number())))
     }
 
     #[inline]
@@ -236,13 +241,15 @@ impl Accounts {
     /// Adds an account that does not exist yet. `None` if no budget that the ledger can be given has space for it.
     #[inline]
     pub fn open(&mut self, key: AccountKey, mut account: Account) -> Option<Row> {
-        if self.count == self.most {
+        if self.count() == self.most {
             return None;
         }
         let (word, bit) = bit_of(key.hash);
         self.lately_opened[word] |= bit;
-        self.count += 1;
-        self.cards += u64::from(account.is_card());
+        self.rows.add(key.hash.bucket(), 1);
+        if account.is_card() {
+            self.cards.add(key.hash.bucket(), 1);
+        }
         self.opened.save(|| key.number);
         account.set_skipped(true);
         self.place(key.hash, &account).or_else(|| {

@@ -213,6 +213,9 @@ impl Accounts {
     fn load_batch(&mut self, batch: &mut Vec<Account>, lookups: &mut Lookups) -> Result<(), Malformed> {
         self.look_up(lookups, batch.len());
         for (index, account) in batch.drain(..).enumerate() {
+            if !self.is_own(lookups.key(index)) {
+                return Err(Malformed("the checkpoint has an account of another shard"));
+            }
             let row = self.open(lookups.key(index), account);
             row.ok_or(Malformed("the checkpoint's accounts do not fit in account_memory"))?;
         }

@@ -22,6 +22,7 @@ use zerocopy::FromZeros;
 use super::Account;
 use super::directory::Directory;
 use crate::region::{BATCH, Region};
+use crate::undo::Store;
 use crate::{Memory, OutOfMemory};
 
 pub const GROUP_ROWS: usize = 3;
@@ -296,17 +297,48 @@ impl Table {
 
     /// Empties the segment of `cut`, and divides it just before that hash. The caller inserts its accounts again.
     pub fn cut(&mut self, cut: AccountHash) {
-        let (old, new, is_empty) = (self.groups_around(cut), self.groups.len().., self.is_empty_around(cut));
+        let (new, is_empty) = (self.groups.len().., self.is_empty_around(cut));
         if self.directory.cut(cut) {
             self.segments.push(Segment::default());
             self.groups.grow_to(self.segments.len() << self.group_bits);
         }
         if !is_empty {
-            self.segments[old.start >> self.group_bits] = Segment::default();
-            self.groups[old].zero();
+            self.empty_around(cut);
             // It is zeros already, but this brings it into the cache faster than its accounts would.
             self.groups[new].zero();
         }
+    }
+
+    /// The lowest hash of the segment that has `hash`, and that of the next one.
+    pub fn hashes_around(&self, hash: AccountHash) -> (AccountHash, Option<AccountHash>) {
+        self.directory.hashes_of(self.directory.segment_of(hash))
+    }
+
+    pub fn empty_around(&mut self, hash: AccountHash) {
+        let groups = self.groups_around(hash);
+        self.segments[groups.start >> self.group_bits] = Segment::default();
+        self.groups[groups].zero();
+    }
+
+    /// Takes out the segment of `hash` with its rows, and moves the last one to its place. It must not have the highest hashes.
+    pub fn drop_segment(&mut self, hash: AccountHash) {
+        let segment = self.directory.segment_of(hash);
+        self.directory.remove(segment);
+        self.segments.swap_remove(segment);
+        let length = self.segments.len() << self.group_bits;
+        self.groups.copy_within(length.., segment << self.group_bits);
+        self.groups[length..].zero();
+        self.groups.set_length(length);
+    }
+
+    /// See [`Directory::fit`].
+    pub fn fit_directory(&mut self) {
+        self.directory.fit();
+    }
+
+    /// See [`Region::give_back`].
+    pub fn give_back(&mut self) -> bool {
+        self.groups.give_back()
     }
 }
 

@@ -43,7 +43,7 @@ impl State {
             Some(decline) => Ok((decline, Fact::of(event))),
             None => live.take_event(id, &record, event),
         })?;
-        purchase.add(answer.as_answer(id, self.shard));
+        purchase.add(self.as_answer(&answer, id));
         row.into_iter().for_each(|row| self.live(row, valid.now_millis).keep_copy(id, &purchase));
         Ok(answer)
     }
@@ -81,7 +81,7 @@ impl State {
         let remembered = self.idempotency_table.chain(&self.hash_key, &valid.command.key).entries;
         let first = remembered.into_iter().find(|stored| stored.event() == Some(event));
         if let Some(first) = first.or_else(|| self.marked(valid, &event)) {
-            return Ok(first.as_answer(id, self.shard));
+            return Ok(self.as_answer(&first, id));
         }
         self.check_share(valid)?;
         let is_its_end = event.is_full_reversal() && event.step == Step::A01;
@@ -102,7 +102,7 @@ impl State {
         let marks =
             self.idempotency_table.latest_stand_ins(&self.hash_key, &valid.command.key, valid.now_millis);
         let mark = marks.into_iter().find(|mark| mark.event() == Some(*event))?;
-        Some(mark.as_answer(valid.command.request.id, self.shard))
+        Some(self.as_answer(&mark, valid.command.request.id))
     }
 
     /// Has `decide` move the event's money, once there is space to remember it. Its error is a refusal, and must change nothing.

@@ -1,7 +1,7 @@
 //! What each command does, and what it is answered.
 //!
-//! The checks come in a fixed order: is it valid, is its ID too old, has it been answered before, is there
-//! space to remember it. Only then is it decided, and whatever is decided is remembered, declines too.
+//! The checks come in a fixed order: is it valid, is its account this shard's, is its ID too old, has it been answered before,
+//! is there space to remember it. Only then is it decided, and whatever is decided is remembered, declines too.
 //!
 //! Whatever moves money is decided by a [`LiveAccount`]. The main job, an authorization with a new ID, has a
 //! [short way](short_way) there.
@@ -15,7 +15,7 @@ mod short_way;
 use types::{
     AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, Event, ExceptionKey,
     HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId, Resolution,
-    Settings, ShardId, Unwrapped,
+    Scope, Settings, ShardId, Slot, Unwrapped,
 };
 
 use self::beside_events::Beside;
@@ -25,6 +25,7 @@ use crate::earlier::Earlier;
 use crate::idempotency::{Detail, Framed, IdempotencyTable, Recalled, RequestKey, StoredResponse};
 use crate::live_account::{Decided, LiveAccount};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
+use crate::tidying::Tidying;
 use crate::trail::{Balances, Notes};
 use crate::undo::{UndoStep, Value};
 use crate::{Memory, OutOfMemory, hashing};
@@ -118,7 +119,12 @@ struct Valid<'a> {
 
 /// Everything that commands read and change.
 pub struct State {
-    pub shard: ShardId,
+    /// The shard that began the log.
+    first_shard: ShardId,
+    /// That of the last entry that had one. It changes only with a committed entry.
+    pub scope: Option<Scope>,
+    /// This is no part of the state.
+    pub tidying: Option<Tidying>,
     pub hash_key: HashKey,
     /// Those of the settings, and those that are in force.
     first_budgets: Budgets,
@@ -148,12 +154,14 @@ impl State {
             return Err(OutOfMemory { bytes: first_budgets.total() });
         }
         let mut state = Self {
-            shard,
+            first_shard: shard,
+            scope: None,
+            tidying: None,
             hash_key,
             first_budgets,
             budgets: Value::new(first_budgets),
             accounts: Accounts::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
-            profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
+            profiles: Profiles::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
             idempotency_table: IdempotencyTable::new(settings, memory)?,
             notes: None,
             upgraded_millis: 0,
@@ -194,7 +202,9 @@ impl State {
             accounts,
             profiles,
             idempotency_table,
-            shard: _,
+            first_shard: _,
+            scope: _,
+            tidying: _,
             hash_key: _,
             budgets,
             first_budgets: _,
@@ -232,8 +242,23 @@ impl State {
     }
 
     #[inline]
+    pub fn shard(&self) -> ShardId {
+        self.scope.as_ref().map_or(self.first_shard, |scope| scope.shard)
+    }
+
+    /// The shard that ordered the entry in `slot`: this one, or an ancestor.
+    pub fn shard_at(&self, slot: Slot) -> ShardId {
+        self.scope.as_ref().map_or(self.first_shard, |scope| scope.shard_at(slot))
+    }
+
+    /// See [`StoredResponse::as_answer`].
+    fn as_answer(&self, stored: &StoredResponse, id: RequestId) -> StoredResponse {
+        stored.as_answer(id, self.shard_at(stored.framed.slot))
+    }
+
+    #[inline]
     fn position(&self, framed: Framed) -> Position {
-        Position::new(framed.slot, self.shard, framed.sequencer, framed.index)
+        Position::new(framed.slot, self.shard(), framed.sequencer, framed.index)
     }
 
     /// The account as it is now.
@@ -276,7 +301,13 @@ impl State {
         while self.accounts.annexes().hold_count() > enough
             && let Some(account) = self.accounts.annexes().first_expired(now_millis)
         {
-            self.live(self.row_of_holder(account), now_millis);
+            let row = self.row_of_holder(account);
+            if self.is_own(account) {
+                self.live(row, now_millis);
+            } else {
+                let (account, annexes) = self.accounts.edit(row);
+                annexes.drop_annex(account);
+            }
         }
     }
 
@@ -294,16 +325,23 @@ impl State {
     fn make_room_for_hold(&mut self, now_millis: u64) {
         self.sweep(1, now_millis);
         self.make_room(HOLD_BYTES, HOLD_BYTES);
+        self.accounts.annexes_mut().count_own_authors();
     }
 
-    fn row_of_holder(&self, account: AccountId) -> Row {
-        self.accounts.find(self.accounts.key(account)).expect("a hold has an account")
+    /// Of an account that has a row.
+    fn is_own(&self, account: AccountId) -> bool {
+        !self.accounts.has_foreign_rows() || self.accounts.is_own(self.accounts.key(account))
+    }
+
+    pub fn row_of_holder(&self, account: AccountId) -> Row {
+        self.accounts.find(self.accounts.key(account)).expect("a hold or a profile has an account")
     }
 
     /// Appends the command's answer to `results`.
     #[inline(always)]
     pub fn execute(&mut self, command: Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
         if command.request.is_plain_authorization()
+            && self.accounts.is_own(command.account)
             && let Some(decided) = self.decide_shortly(&command, &Annotations::default(), framed, now_millis)
         {
             return encode_first_answer(decided, results);
@@ -318,6 +356,11 @@ impl State {
     #[inline(never)]
     fn execute_any(&mut self, command: &Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
         let position = self.position(framed);
+        // Budgets are the shard's, whatever account their command names.
+        if !self.accounts.is_own(command.account) && command.request.kind != Kind::RAISE_BUDGETS {
+            let refusal = if command.request.is_valid() { Outcome::MOVED } else { Outcome::INVALID };
+            return Answer::undecided(refusal).encode_result(position, results);
+        }
         match self.decide_any_shortly(command, framed, now_millis) {
             Some(decided) => encode_first_answer(decided, results),
             None => self.execute_in_full(command, framed, now_millis).encode_result(position, results),
@@ -360,8 +403,8 @@ impl State {
             }
             _ => self.payload.extend(amount.to_le_bytes()),
         }
-        let position =
-            Position::new(framed.slot, first_shard.unwrap_or(self.shard), framed.sequencer, framed.index);
+        let shard = first_shard.unwrap_or_else(|| self.shard_at(framed.slot));
+        let position = Position::new(framed.slot, shard, framed.sequencer, framed.index);
         Answer { outcome, position, balance, payload: &self.payload }
     }
 

@@ -32,7 +32,7 @@ impl State {
         for mark in table.stand_ins_since(&self.hash_key, &key, since, valid.now_millis)? {
             match mark.fact() {
                 _ if Bug::IgnoreMarks.is_planted() => {}
-                Some(_) => purchase.add(mark.as_answer(id, self.shard)),
+                Some(_) => purchase.add(self.as_answer(&mark, id)),
                 None if mark.decided_millis() >= since => return Err(Outcome::ARCHIVE_BEHIND),
                 None => {}
             }
@@ -48,7 +48,7 @@ impl State {
         for stored in table.chain(&self.hash_key, key).entries {
             let detail = stored.detail.unwrap_or_default();
             if stored.fact().is_some() {
-                purchase.add(stored.as_answer(key.id, self.shard));
+                purchase.add(self.as_answer(&stored, key.id));
             } else if stored.kind == StoredResponse::NOTE {
                 notes += 1;
                 self.add_noted(&mut purchase.facts, key, detail.hold)?;

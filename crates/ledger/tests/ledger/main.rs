@@ -16,6 +16,8 @@ mod resharding;
 mod residues;
 mod sizes;
 mod snapshots;
+mod splits;
+mod splits_compared;
 mod stopping;
 mod support;
 mod undoing;

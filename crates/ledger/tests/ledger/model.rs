@@ -579,11 +579,18 @@ impl World {
         Ask::instruct(account, id, instruction)
     }
 
-    fn apply(&mut self, wait_millis: u64, drafts: Vec<Draft>, sequencers: usize, is_speculative: bool) {
+    fn apply(
+        &mut self,
+        wait_millis: u64,
+        drafts: Vec<Draft>,
+        sequencers: usize,
+        is_speculative: bool,
+    ) -> Vec<Ask> {
         self.steady.now_millis += wait_millis;
         self.troubled.now_millis += wait_millis;
         let asks: Vec<Ask> = drafts.into_iter().filter_map(|draft| self.complete(draft)).collect();
         self.apply_asks(&asks, sequencers, is_speculative);
+        asks
     }
 
     /// Half of these go to the last few requests that were settled so, and thus repeat or overtake each other.
@@ -743,7 +750,7 @@ impl World {
     fn take(&mut self, step: Step) {
         match step {
             Step::Apply { wait_millis, drafts, sequencers, is_speculative } => {
-                self.apply(wait_millis, drafts, sequencers, is_speculative)
+                self.apply(wait_millis, drafts, sequencers, is_speculative);
             }
             Step::Keep => self.keep(1),
             Step::Late { earlier, leaving, lag_millis } => self.settle_late(earlier, leaving, lag_millis),
@@ -763,6 +770,19 @@ impl World {
             }
         }
     }
+}
+
+/// Requests of every kind but events, many of which name earlier ones, for one entry after another. Each has its time.
+pub fn traffic() -> impl Strategy<Value = Vec<(u64, Vec<Ask>)>> {
+    let entry = (prop_oneof![60 => 0..15u64, 1 => 0..1_000u64], prop::collection::vec(draft(), 0..12));
+    prop::collection::vec(entry, 1..120).prop_map(|entries| {
+        let mut world = World::new(Settings { retry_window_millis: WINDOW_MILLIS, ..Settings::default() });
+        let complete = |(wait_millis, drafts): (u64, Vec<Draft>)| {
+            let asks = world.apply(wait_millis, drafts, 1, false);
+            (world.steady.now_millis, asks)
+        };
+        entries.into_iter().map(complete).collect()
+    })
 }
 
 proptest! {

@@ -12,7 +12,12 @@ use crate::support::{Ask, HASH_KEY, START_MILLIS, Shard, tiny};
 const CUT: Slot = Slot(1_000_000);
 
 /// Shard `id` with the `wanted` accounts of the `old` ones, as its node would load it from its first checkpoint.
-fn reshard(id: u16, settings: Settings, old: &mut [Shard], wanted: fn(u64) -> bool) -> Result<Shard, Misfit> {
+pub fn reshard(
+    id: u16,
+    settings: Settings,
+    old: &mut [Shard],
+    wanted: fn(u64) -> bool,
+) -> Result<Shard, Misfit> {
     let now_millis = old.iter().map(|old| old.now_millis).max().unwrap();
     let (start, time) = (Point { slot: CUT, ..Point::default() }, UnixTime(now_millis * 1_000_000));
     let mut resharder =
@@ -33,7 +38,7 @@ fn id(unique: u128) -> RequestId {
 }
 
 /// One of everything that an account can have or remember.
-fn life_of(account: u64) -> Vec<Ask> {
+pub fn life_of(account: u64) -> Vec<Ask> {
     let hold = Instruction::PlaceHold { amount: 100, lifetime_millis: 5_000, up_to: false };
     vec![
         Ask::open(account, id(1), 1_000, -50, &[account as u8; 24]),

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use clockwork_ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
 use types::feed::{Block, Change};
 use types::{
-    AccountId, Annotations, Currency, Entry, Epoch, HashKey, Instruction, Kind, Late, Outcome, Point,
-    Position, ReplicaId, Request, RequestId, Requests, Results, Settings, ShardId, UnixTime,
+    AccountHash, AccountId, Annotations, Buckets, Currency, Entry, Epoch, HashKey, Instruction, Kind, Late,
+    Outcome, Point, Position, ReplicaId, Request, RequestId, Requests, Results, Scope, Settings, ShardId,
+    Split, UnixTime,
 };
 
 pub const SHARD: ShardId = ShardId(3);
@@ -89,11 +90,13 @@ pub struct Shard {
     pub settings: Settings,
     pub now_millis: u64,
     pub epoch: Epoch,
+    /// What its next entries end with.
+    pub scope: Option<Scope>,
     /// The last finished snapshot, and exactly the parts that it lists.
     pub image: Image,
     pub parts: BTreeMap<PartKey, Vec<u8>>,
     /// The parts of the running snapshot.
-    emitted: BTreeMap<PartKey, Vec<u8>>,
+    pub emitted: BTreeMap<PartKey, Vec<u8>>,
     ids_made: u128,
 }
 
@@ -105,11 +108,34 @@ impl Shard {
             settings,
             now_millis: START_MILLIS,
             epoch: Epoch(1),
+            scope: None,
             image: Image::empty(),
             parts: BTreeMap::new(),
             emitted: BTreeMap::new(),
             ids_made: 0,
         }
+    }
+
+    pub fn buckets(&self) -> Buckets {
+        self.scope.as_ref().map_or(Buckets::ALL, |scope| scope.buckets)
+    }
+
+    pub fn has(&self, account: u64) -> bool {
+        self.buckets().contains(AccountHash::of(&HASH_KEY, AccountId(account)).bucket())
+    }
+
+    /// Cuts the log here, and goes on as the `child` or else as its parent.
+    pub fn split(&mut self, child: ShardId, is_child: bool) {
+        let (mut buckets, mut splits) =
+            (self.buckets(), self.scope.take().map_or(Vec::new(), |it| it.splits));
+        let first_bucket = buckets.middle().unwrap();
+        splits.push(Split { parent: self.id, child, first_bucket, cut: self.ledger.applied().slot });
+        if is_child {
+            (self.id, buckets.first) = (child, first_bucket);
+        } else {
+            buckets.end = first_bucket;
+        }
+        (self.scope, self.epoch) = (Some(Scope { shard: self.id, buckets, splits }), Epoch(self.epoch.0 + 1));
     }
 
     pub fn new_id(&mut self) -> RequestId {
@@ -134,6 +160,7 @@ impl Shard {
             asks.iter().for_each(|ask| ask.request().encode(&mut commands));
             Entry::push_frame(&mut body, ReplicaId(sequencer as u8), &commands);
         }
+        self.scope.iter().for_each(|scope| Entry::push_scope(&mut body, scope));
         Entry::new(
             last.digest,
             self.epoch,
@@ -234,7 +261,8 @@ impl Shard {
 
     /// A ledger built from the last finished snapshot.
     pub fn load(&self) -> Result<Ledger, LoadError> {
-        let mut loader = Loader::new(self.id, &self.settings, HASH_KEY, &Memory::default(), &self.image)?;
+        let first = self.scope.as_ref().map_or(self.id, |_| SHARD);
+        let mut loader = Loader::new(first, &self.settings, HASH_KEY, &Memory::default(), &self.image)?;
         self.image.parts.iter().try_for_each(|key| loader.add(*key, &self.parts[key]))?;
         loader.finish()
     }

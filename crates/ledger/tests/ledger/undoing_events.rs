@@ -9,9 +9,13 @@ use crate::purchases::event_of;
 use crate::support::{Ask, Shard, tiny};
 
 /// Which recent ID it takes, what it is, its step, its class and its amount.
-type Draft = (usize, u8, u8, usize, u64);
+pub type Draft = (usize, u8, u8, usize, u64);
 
-fn complete((earlier, what, step, class, amount): Draft, ids: &mut Vec<RequestId>, fresh: RequestId) -> Ask {
+pub fn complete(
+    (earlier, what, step, class, amount): Draft,
+    ids: &mut Vec<RequestId>,
+    fresh: RequestId,
+) -> Ask {
     let id = ids.iter().rev().nth(earlier).copied().filter(|_| earlier > 0).unwrap_or(fresh);
     ids.push(if what < 14 { id } else { fresh });
     let event = Event::new(Step::from_code(step).unwrap(), EventClass::ALL[class], amount.cast_signed());
@@ -32,7 +36,7 @@ fn complete((earlier, what, step, class, amount): Draft, ids: &mut Vec<RequestId
     }
 }
 
-fn draft() -> impl Strategy<Value = Draft> {
+pub fn draft() -> impl Strategy<Value = Draft> {
     (
         prop_oneof![0..4usize, 0..60usize],
         0..17u8,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use types::planted::Bug;
-use types::{Entry, ReplicaId, ReplicaSet, Slot};
+use types::{Entry, ReplicaId, ReplicaSet, Scope, Slot};
 
 use crate::Disagreement;
 
@@ -19,12 +19,17 @@ struct Intake {
 pub struct Merge {
     /// Lowest sequencer first.
     intakes: Vec<Intake>,
+    /// What every body of the epoch ends with.
+    ending: Vec<u8>,
 }
 
 impl Merge {
     /// For an epoch in which every slot up to `closed` counts as closed and empty.
-    pub fn new(sequencers: ReplicaSet, closed: Slot) -> Self {
+    pub fn new(sequencers: ReplicaSet, closed: Slot, scope: Option<Scope>) -> Self {
+        let mut ending = Vec::new();
+        scope.iter().for_each(|scope| Entry::push_scope(&mut ending, scope));
         Self {
+            ending,
             intakes: sequencers
                 .iter()
                 .map(|sequencer| Intake { sequencer, closed, frames: VecDeque::new() })
@@ -71,7 +76,10 @@ impl Merge {
         let fronts = self.intakes.iter().filter_map(|intake| intake.frames.front());
         let slot = fronts.clone().map(|(slot, _)| *slot).min()?;
         let bytes = fronts.filter(|frame| frame.0 == slot).map(|frame| Entry::FRAME_OVERHEAD + frame.1.len());
-        self.intakes.iter().all(|intake| intake.closed >= slot).then(|| (slot, bytes.sum()))
+        self.intakes
+            .iter()
+            .all(|intake| intake.closed >= slot)
+            .then(|| (slot, bytes.sum::<usize>() + self.ending.len()))
     }
 
     /// The body of the entry that `next` returned.
@@ -83,6 +91,7 @@ impl Merge {
                 Entry::push_frame(&mut body, intake.sequencer, &commands);
             }
         }
+        body.extend_from_slice(&self.ending);
         assert_eq!(body.len(), bytes, "an entry has the size for which the log made space");
         body.into()
     }
@@ -96,7 +105,7 @@ mod tests {
 
     #[test]
     fn a_silent_sequencer_holds_the_slot_open() {
-        let mut merge = Merge::new(SEQUENCERS.into_iter().collect(), Slot(0));
+        let mut merge = Merge::new(SEQUENCERS.into_iter().collect(), Slot(0), None);
         merge.handle_commands(SEQUENCERS[1], Slot(5), b"b".to_vec()).unwrap();
         merge.handle_closed(SEQUENCERS[1], Slot(900));
         merge.handle_closed(SEQUENCERS[0], Slot(4));
@@ -109,7 +118,7 @@ mod tests {
 
     #[test]
     fn a_closed_slot_cannot_be_reopened() {
-        let mut merge = Merge::new(SEQUENCERS.into_iter().collect(), Slot(0));
+        let mut merge = Merge::new(SEQUENCERS.into_iter().collect(), Slot(0), None);
         merge.handle_closed(SEQUENCERS[0], Slot(5));
         assert!(merge.handle_commands(SEQUENCERS[0], Slot(5), b"late".to_vec()).is_err());
     }

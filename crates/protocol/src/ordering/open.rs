@@ -15,7 +15,7 @@
 use std::collections::VecDeque;
 
 use types::planted::Bug;
-use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot, TopSenders};
+use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Scope, Slot, TopSenders};
 
 use crate::Disagreement;
 use crate::context::Context;
@@ -78,11 +78,12 @@ impl OpenEpoch {
             members: member_set.iter().map(member).collect(),
             closed,
             has_closed_any: false,
-            merge: Merge::new(member_set.replicas(), closed),
+            merge: Merge::new(member_set.replicas(), closed, Scope::of(configuration)),
             unconfirmed: VecDeque::new(),
             last_confirmed: None,
             pending_results: PendingResults::default(),
-            wanted: Slot(0),
+            // A ledger learns of a split only from an entry.
+            wanted: configuration.splits.last().map_or(Slot(0), |split| split.cut.next()),
             next_empty_entry: cx.awake,
         }
     }

@@ -5,10 +5,12 @@
 //! A member with time to spare also applies the first entries of the tail *speculatively*. The ledger keeps each
 //! when it is committed, and undoes those that a cut drops. Until then they count as applied for nothing else.
 
+use std::time::Duration;
+
 use ledger::Ledger;
 use storage::{Allowance, Done, LogPosition, Recovered};
 use types::planted::Bug;
-use types::{Configuration, Entry, ReplicaId, Slot};
+use types::{Configuration, Entry, Moment, ReplicaId, Slot};
 
 use crate::context::Context;
 use crate::feed::Feed;
@@ -26,6 +28,8 @@ const APPLY_BYTES: usize = 96 * 1024;
 const SPECULATIVE_ENTRIES: usize = 128;
 /// A replica that keeps up has no more committed entries than this to apply.
 const BACKLOG_ENTRIES: usize = 4;
+/// After a split, the ledger takes one step of tidying in this time. That leaves most of the core to other threads.
+const TIDYING_STEP: Duration = Duration::from_micros(250);
 /// A log that is fuller than this asks the sequencers to slow down.
 pub const THROTTLE_FROM: f64 = 0.7;
 /// The most times that a replica asks the sequencers to halve their frames.
@@ -36,6 +40,7 @@ pub struct Replica {
     pub log: ShardLog,
     pub checkpoints: Checkpoints,
     pub feed: Option<Feed>,
+    next_tidying: Moment,
 }
 
 impl Replica {
@@ -48,6 +53,7 @@ impl Replica {
             checkpoints: Checkpoints::new(checkpoint, replay_from, born_in, resting),
             feed: Feed::new(cx, &ledger, remake),
             ledger,
+            next_tidying: cx.awake,
         }
     }
 
@@ -134,15 +140,42 @@ impl Replica {
         let bytes: usize = self.log.tail().iter().take(speculative + 1).map(|entry| entry.body.len()).sum();
         let is_within_bounds =
             speculative < SPECULATIVE_ENTRIES && bytes as u64 <= cx.config.tuning.speculation_bytes;
-        let Some(entry) = self.log.tail().get(speculative).filter(|_| is_within_bounds) else { return false };
+        let Some(entry) = self
+            .log
+            .tail()
+            .get(speculative)
+            .filter(|entry| is_within_bounds && self.ledger.can_speculate(entry))
+        else {
+            return false;
+        };
         self.ledger.apply_speculatively_while(entry, has_time, |sequencer, answers| {
             results(entry, sequencer, answers)
         });
         true
     }
 
-    /// Takes one step of the checkpoint under way. Returns whether another could follow at once.
+    /// Has the ledger give back some of the memory that a split has freed, and in the end replaces the checkpoint from before the split.
+    fn tidy(&mut self, cx: &Context) -> bool {
+        let splits_in = |scope: Option<&types::Scope>| scope.map_or(0, |it| it.splits.len());
+        if splits_in(self.checkpoints.published().image.scope.as_deref()) == splits_in(self.ledger.scope()) {
+            return false;
+        }
+        let has_stepped = self.next_tidying <= cx.awake && self.ledger.tidy();
+        if has_stepped {
+            // An idle replica is woken seldom, and makes up for that.
+            self.next_tidying =
+                self.next_tidying + cx.since(self.next_tidying).saturating_sub(cx.timing.rest) + TIDYING_STEP;
+        } else if self.ledger.can_begin_snapshot() {
+            self.checkpoints.begin(cx, &mut self.ledger, &self.log.file);
+        }
+        has_stepped
+    }
+
+    /// Takes one step towards the next checkpoint. Returns whether another could follow at once.
     pub fn step_checkpoint(&mut self, cx: &mut Context, configuration: &Configuration) -> bool {
+        if self.tidy(cx) {
+            return true;
+        }
         let fed = self.feed.as_ref().map_or(Slot::NEVER, Feed::written);
         self.checkpoints.work(cx, (&mut self.ledger, &self.log.file), configuration, fed)
     }

@@ -1,0 +1,72 @@
+//! Whose an entry is, and which accounts its commands may touch.
+//!
+//! A child's log begins as its parent's, so one log has entries of several shards. Every entry under rules 8 therefore ends with its
+//! scope. No entry is special, so it does not matter where a replay begins, or how many epochs and splits pass without an entry.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BucketId, Buckets, Configuration, Malformed, Reader, RulesVersion, ShardId, Slot, Split};
+
+/// A shard as of one entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// The shard that ordered the entry.
+    pub shard: ShardId,
+    /// The buckets that it had then. A command for any other is refused as `moved`.
+    pub buckets: Buckets,
+    /// Every split in the history of its log, oldest first.
+    pub splits: Vec<Split>,
+}
+
+impl Scope {
+    /// That of the entries of this epoch, if its rules have one.
+    pub fn of(configuration: &Configuration) -> Option<Self> {
+        (configuration.version.rules() >= RulesVersion::SPLITS).then(|| Self {
+            shard: configuration.shard,
+            buckets: configuration.buckets(),
+            splits: configuration.splits.clone(),
+        })
+    }
+
+    /// The shard that ordered this log's entry in `slot`.
+    #[inline]
+    pub fn shard_at(&self, slot: Slot) -> ShardId {
+        self.splits.iter().find(|split| slot <= split.cut).map_or(self.shard, |split| split.parent)
+    }
+
+    /// `shard u16 | first bucket u16 | end u16`, and for each split `parent u16 | child u16 | first bucket u16 | cut u64`.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes =
+            [self.shard.0, self.buckets.first.0, self.buckets.end.0].map(u16::to_le_bytes).concat();
+        for Split { parent, child, first_bucket, cut } in &self.splits {
+            bytes.extend([parent.0, child.0, first_bucket.0].map(u16::to_le_bytes).as_flattened());
+            bytes.extend(cut.0.to_le_bytes());
+        }
+        bytes
+    }
+
+    /// Reads those bytes.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(bytes);
+        let shard = ShardId(reader.u16()?);
+        let buckets = Buckets { first: BucketId(reader.u16()?), end: BucketId(reader.u16()?) };
+        let mut splits = Vec::new();
+        while !reader.is_empty() {
+            let (parent, child) = (ShardId(reader.u16()?), ShardId(reader.u16()?));
+            splits.push(Split {
+                parent,
+                child,
+                first_bucket: BucketId(reader.u16()?),
+                cut: Slot(reader.u64()?),
+            });
+        }
+        let scope = Self { shard, buckets, splits };
+        scope.check().map(|()| scope)
+    }
+
+    /// Fails unless a shard can have its buckets.
+    pub fn check(&self) -> Result<(), Malformed> {
+        let is_possible = !self.buckets.is_empty() && self.buckets.end <= Buckets::ALL.end;
+        if is_possible { Ok(()) } else { Err(Malformed("no shard can have this range of buckets")) }
+    }
+}
