@@ -1,10 +1,24 @@
 //! Following a cluster file while running: where its processes are, and how many there are.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use types::{EntryPoints, Grid, NodeSet};
 
 use crate::{Address, Cluster, ConfigError, Mistake, invalid, read};
+
+/// A file system's times may be this coarse, so a file can change within it and keep its stamp.
+const COARSEST_TIMES: Duration = Duration::from_secs(3);
+
+/// What changes whenever a file is written or replaced.
+type Stamp = ([u64; 3], [i64; 2]);
+
+/// Opening the file makes a network file system ask its server.
+fn stamp_of(path: &Path) -> Option<Stamp> {
+    let it = std::fs::File::open(path).ok()?.metadata().ok()?;
+    Some(([it.dev(), it.ino(), it.len()], [it.ctime(), it.ctime_nsec()]))
+}
 
 /// A cluster whose grid, voters, addresses and `min_copies` are as its file last gave them. The rest stays as it was read first.
 #[derive(Debug)]
@@ -12,36 +26,53 @@ pub struct Follower {
     cluster: Cluster,
     /// The file's text at the last look, or `None` if it could not be read.
     text: Option<String>,
+    /// The file's stamp, and since when. That time is gone once the text is known to belong to the stamp.
+    stamp: Option<(Stamp, Option<Instant>)>,
 }
 
 impl Follower {
     /// Reads the file again. One that cannot be used changes nothing, and gets one line in the log.
     pub fn look(&mut self) -> &Cluster {
-        if let Err(error) = self.take_up_changes() {
-            tracing::warn!("going on with the addresses that were read before: {error}");
-        }
+        self.look_for_change();
         &self.cluster
     }
 
-    fn take_up_changes(&mut self) -> Result<(), ConfigError> {
-        let Some(path) = &self.cluster.file else { return Ok(()) };
+    /// The same, but it returns the cluster only if the file's text is new.
+    pub fn look_for_change(&mut self) -> Option<&Cluster> {
+        let has_changed = self.take_up_changes().unwrap_or_else(|error| {
+            tracing::warn!("going on with the addresses that were read before: {error}");
+            false
+        });
+        has_changed.then_some(&self.cluster)
+    }
+
+    fn take_up_changes(&mut self) -> Result<bool, ConfigError> {
+        let Some(path) = &self.cluster.file else { return Ok(false) };
+        // The file grows with the cluster, so it is not read while it cannot have changed.
+        self.stamp = match (stamp_of(path), self.stamp.filter(|_| self.text.is_some())) {
+            (Some(new), Some((old, None))) if new == old => return Ok(false),
+            (Some(new), Some((old, since))) if new == old => {
+                Some((new, since.filter(|it| it.elapsed() < COARSEST_TIMES)))
+            }
+            (new, _) => new.map(|new| (new, Some(Instant::now()))),
+        };
         let text = read(path);
         if text.as_ref().ok() == self.text.as_ref() {
-            return Ok(());
+            return Ok(false);
         }
         self.text = text.as_ref().ok().cloned();
         let Cluster { grid, settings, nodes, routers, spares, voters, edges, .. } =
             self.cluster.successor(&text?, path)?;
         self.cluster =
             Cluster { grid, settings, nodes, routers, spares, voters, edges, ..self.cluster.clone() };
-        Ok(())
+        Ok(true)
     }
 }
 
 impl Cluster {
     /// Begins to follow its file.
     pub fn follow(&self) -> Follower {
-        Follower { cluster: self.clone(), text: Some(String::new()) }
+        Follower { cluster: self.clone(), text: Some(String::new()), stamp: None }
     }
 
     /// What its file says now, if that is still one of this cluster.

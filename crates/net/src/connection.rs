@@ -2,7 +2,8 @@
 
 use std::io::Read;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,8 +15,6 @@ use crate::{Mismatch, NetError, Terms, TimedStream, versions};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 64 << 10;
-/// How often an idle connection looks whether its caller is still trusted.
-const CHECK_STANDING_EVERY: Duration = Duration::from_millis(250);
 /// What a reader's connection keeps of its buffer between replies.
 const KEPT_BYTES: usize = 256 << 10;
 
@@ -79,11 +78,17 @@ impl Connection {
         self.outgoing.shrink_to(KEPT_BYTES);
     }
 
-    /// Waits for as long as it takes a request to begin, and then gives it one timeout to arrive.
+    /// Whether a request has begun that the socket no longer shows.
+    pub(crate) fn has_unread(&self) -> bool {
+        !self.arrived.is_empty()
+    }
+
+    pub(crate) fn socket(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
+    }
+
+    /// Gives a request that has begun one timeout to arrive.
     pub(crate) fn receive_request<M: DeserializeOwned>(&mut self) -> Result<M, NetError> {
-        while self.arrived.is_empty() && !self.stream.wait(CHECK_STANDING_EVERY)? {
-            self.session.check_standing()?;
-        }
         self.stream.deadline = Instant::now() + self.terms.timeout;
         // An upgrade may have been finalized since the greetings. The caller learns that when it connects again.
         Mismatch::check(self.greeting().speaks, versions::in_use())?;

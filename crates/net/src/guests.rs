@@ -1,4 +1,4 @@
-//! The connections that one service has taken, each counted for as long as its thread runs.
+//! The connections that one service has taken, each counted until its last call has ended.
 //!
 //! At a role's limit the newcomer is let in, and the oldest connection of the holder who has most is hung up on. That
 //! is most likely a stream of some process's former self, and a caller that is hung up on just dials again. A thread
@@ -49,7 +49,7 @@ impl Guests {
         all.insert(arrival, Guest { holder: holder.clone(), socket: Some(socket), is_reading: false });
         let surplus = self.surplus(&all, holder.role());
         if let Some(socket) = surplus.and_then(|arrival| all.get_mut(&arrival)?.socket.take()) {
-            // This wakes the connection's thread, which ends. It fails only if the stream is already shut.
+            // This wakes a thread, which ends the connection. It fails only if the stream is already shut.
             _ = socket.shutdown(Shutdown::Both);
             self.changed.notify_all();
         }

@@ -20,6 +20,7 @@ mod server;
 mod timed_stream;
 pub mod udp;
 pub mod versions;
+mod waiting_room;
 mod wakeup;
 
 use std::time::Duration;

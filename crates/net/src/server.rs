@@ -1,10 +1,12 @@
-//! Answering calls, with a thread for each stream and a bound on the streams.
+//! Answering calls, with a thread for each call under way and a bound on the streams.
 //!
 //! Only a caller whose certificate has the right role is served. Each role has limits of its own, so no backup can
 //! push a node out.
 
+use std::cell::LazyCell;
 use std::io;
 use std::net::{IpAddr, TcpListener, TcpStream};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -14,6 +16,7 @@ use serde::de::DeserializeOwned;
 use tls::{Credentials, Role, Session};
 
 use crate::guests::Guests;
+use crate::waiting_room::{Caller, WaitingRoom};
 use crate::{
     Connection, HandshakeQueue, HandshakeQueueLimits, NetError, Service, Terms, TimedStream,
     descriptor_limit, greeting, versions,
@@ -28,6 +31,7 @@ const MOST_WAITING_EDGES: usize = 16;
 /// A port that is ready to be served.
 pub struct Server {
     handshake_queue: HandshakeQueue,
+    waiting_room: Arc<WaitingRoom<Conversation>>,
     terms: Terms,
     max_connections: usize,
     /// Further services on the port.
@@ -48,7 +52,8 @@ impl Server {
             credentials,
             HandshakeQueueLimits { places, timeout: HANDSHAKE_TIMEOUT },
         )?;
-        Ok(Self { handshake_queue, terms, max_connections, others: Vec::new() })
+        let waiting_room = WaitingRoom::new(terms.service.to_string())?;
+        Ok(Self { handshake_queue, waiting_room, terms, max_connections, others: Vec::new() })
     }
 
     /// Adds a service, for callers whose role the first one is not for.
@@ -70,7 +75,7 @@ impl Server {
     ) -> ! {
         let pools = [vec![ServicePool::new(self.terms, self.max_connections, handler)], self.others].concat();
         let (service, mut arrivals) = (self.terms.service, 0);
-        let edges = (service == Service::Transfer).then(|| hear_edges(self.terms));
+        let edges = (service == Service::Transfer).then(|| LazyCell::new(|| hear_edges(self.terms)));
         loop {
             self.handshake_queue.round(|socket, mut session| {
                 let mut socket = TcpStream::from(socket);
@@ -91,7 +96,8 @@ impl Server {
                     return;
                 };
                 arrivals += 1;
-                if let Err(error) = pool.welcome(arrivals, socket, session) {
+                if let Err(error) = pool.welcome(Arc::clone(&self.waiting_room), arrivals, (socket, session))
+                {
                     tracing::warn!("the {} service could not take a connection: {error}", pool.terms.service);
                 }
             });
@@ -117,13 +123,13 @@ fn hear_edges(terms: Terms) -> mpsc::SyncSender<(TcpStream, Session)> {
     edges
 }
 
-/// Answers the calls on one stream, until either end hangs up. The number is that of its arrival among the guests.
-type Conversation = Box<dyn Fn(Connection, IpAddr, &Guests, u64) -> Result<(), NetError> + Send + Sync>;
+/// Answers one call, and returns whether the stream goes on. The number is that of its arrival among the guests.
+type Answer = Box<dyn Fn(&mut Connection, IpAddr, &Guests, u64) -> Result<bool, NetError> + Send + Sync>;
 
 /// One service, and those who are using it.
 struct ServicePool {
     terms: Terms,
-    conversation: Conversation,
+    answer: Answer,
     guests: Guests,
 }
 
@@ -133,46 +139,105 @@ impl ServicePool {
         max_connections: usize,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let conversation = Box::new(move |mut connection: Connection, host, guests: &Guests, arrival| {
+        let answer = Box::new(move |connection: &mut Connection, host, guests: &Guests, arrival| {
             let role = connection.session().peer().identity().role();
             let is_reader = matches!(role, Role::Backup | Role::Settlement);
-            loop {
-                let request = connection.receive_request()?;
-                if is_reader && !guests.begin_read(arrival) {
-                    return Ok(());
-                }
-                let Some(reply) = handler(connection.session(), request) else { return Ok(()) };
-                connection.send(&reply)?;
-                if is_reader {
-                    let speaks = connection.greeting().speaks;
-                    versions::note_reader(connection.session().peer().identity().name(), host, speaks);
-                    connection.release_memory();
-                    guests.end_read(arrival);
-                }
+            let request = connection.receive_request()?;
+            if is_reader && !guests.begin_read(arrival) {
+                return Ok(false);
             }
+            let Some(reply) = handler(connection.session(), request) else { return Ok(false) };
+            connection.send(&reply)?;
+            if is_reader {
+                let speaks = connection.greeting().speaks;
+                versions::note_reader(connection.session().peer().identity().name(), host, speaks);
+                connection.release_memory();
+                guests.end_read(arrival);
+            }
+            Ok(true)
         });
-        Arc::new(Self { terms, conversation, guests: Guests::new(max_connections) })
+        Arc::new(Self { terms, answer, guests: Guests::new(max_connections) })
     }
 
-    fn welcome(self: &Arc<Self>, arrival: u64, socket: TcpStream, session: Session) -> io::Result<()> {
-        let holder = session.peer().identity();
+    fn welcome(
+        self: &Arc<Self>,
+        room: Arc<WaitingRoom<Conversation>>,
+        arrival: u64,
+        (socket, session): (TcpStream, Session),
+    ) -> io::Result<()> {
+        let (holder, terms) = (session.peer().identity(), self.terms);
         if !self.guests.enter(arrival, holder, socket.try_clone()?) {
-            tracing::debug!("{holder} has too many calls under way at the {} service", self.terms.service);
+            tracing::debug!("{holder} has too many calls under way at the {} service", terms.service);
             return Ok(());
         }
-        let pool = Arc::clone(self);
-        let started = thread::Builder::new().name(self.terms.service.to_string()).spawn(move || {
-            if let Err(error) = pool.converse(arrival, socket, session) {
-                tracing::debug!("a connection to the {} service ended: {error}", pool.terms.service);
+        let visit = Visit { pool: Arc::clone(self), arrival };
+        let greet = move || {
+            let host = socket.peer_addr()?.ip();
+            let stream = TimedStream::new(socket, Instant::now() + terms.timeout)?;
+            Ok((host, Box::new(Connection::greet(stream, session, terms)?)))
+        };
+        let begin = move || {
+            let (host, connection) = visit.unless_failed(greet())?;
+            let conversation = Conversation { connection, host, visit };
+            let has_called = conversation.connection.has_unread();
+            room.seat(if has_called { conversation.attend()? } else { conversation });
+            Some(())
+        };
+        thread::Builder::new().name(terms.service.to_string()).spawn(begin).map(drop)
+    }
+}
+
+/// A place among a service's guests, until this is dropped.
+struct Visit {
+    pool: Arc<ServicePool>,
+    arrival: u64,
+}
+
+impl Visit {
+    fn unless_failed<T>(&self, outcome: Result<T, NetError>) -> Option<T> {
+        let service = self.pool.terms.service;
+        outcome
+            .inspect_err(|error| tracing::debug!("a connection to the {service} service ended: {error}"))
+            .ok()
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        self.pool.guests.leave(self.arrival);
+    }
+}
+
+/// A stream that has been greeted.
+struct Conversation {
+    connection: Box<Connection>,
+    host: IpAddr,
+    visit: Visit,
+}
+
+impl AsFd for Conversation {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.connection.socket()
+    }
+}
+
+impl Caller for Conversation {
+    fn attend(mut self) -> Option<Self> {
+        let Visit { pool, arrival } = &self.visit;
+        while self.visit.unless_failed((pool.answer)(
+            &mut self.connection,
+            self.host,
+            &pool.guests,
+            *arrival,
+        ))? {
+            if !self.connection.has_unread() {
+                return Some(self);
             }
-            pool.guests.leave(arrival);
-        });
-        started.map(drop).inspect_err(|_| self.guests.leave(arrival))
+        }
+        None
     }
 
-    fn converse(&self, arrival: u64, socket: TcpStream, session: Session) -> Result<(), NetError> {
-        let host = socket.peer_addr()?.ip();
-        let stream = TimedStream::new(socket, Instant::now() + self.terms.timeout)?;
-        (self.conversation)(Connection::greet(stream, session, self.terms)?, host, &self.guests, arrival)
+    fn is_trusted(&mut self) -> bool {
+        self.visit.unless_failed(self.connection.session().check_standing().map_err(Into::into)).is_some()
     }
 }

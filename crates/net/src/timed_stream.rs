@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
 use socket2::{SockRef, TcpKeepalive};
@@ -31,14 +32,11 @@ impl TimedStream {
         SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
         Ok(Self { socket, deadline })
     }
+}
 
-    /// Waits up to `timeout`, whatever the deadline, and returns whether there is something to read.
-    pub(crate) fn wait(&self, timeout: Duration) -> io::Result<bool> {
-        self.socket.set_read_timeout(Some(timeout))?;
-        match uninterrupted(|| self.socket.peek(&mut [0])) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
-            outcome => outcome.map(|_| true),
-        }
+impl AsFd for TimedStream {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 

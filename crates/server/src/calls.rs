@@ -1,17 +1,17 @@
 //! The threads that make and take the protocol's calls: to the arbiter, and between the members of a shard.
 //!
-//! Each other process has callers of its own, so a source that is frozen holds up only the calls to itself. A
-//! caller keeps one stream, with one call in flight on it.
-//!
-//! Every request of a shard may be waiting for a standby's first call. So one caller, the *first*, connects in advance, and gets
-//! every call that finds it free. The others are started when it is busy.
+//! Each other process has a queue of its own, so a source that is frozen holds up only the calls to itself. A stream has one call
+//! in flight, and is kept for the next. Every request of a shard may be waiting for a standby's first call, so the first stream is
+//! connected in advance.
 
 use std::net::TcpListener;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use arbiter::ArbiterError;
 use config::Cluster;
-use crossbeam_channel::{Receiver, Select};
+use crossbeam_channel::Receiver;
 use net::host::Priority;
 use net::{Link, Server, Service, Terms};
 use protocol::{BackupReadRequest, CallId, PeerRequest, TransferReply};
@@ -23,6 +23,7 @@ use crate::directory::{Directory, TransferPort};
 use crate::inbox::{Inbox, Input};
 use crate::keys::Keys;
 use crate::members::Life;
+use crate::pool::{Pool, WorkQueue};
 use crate::versions::Gate;
 use crate::{NodeError, threads};
 
@@ -31,11 +32,12 @@ const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How often a first caller dials a process that it has yet to reach.
+/// How often the first stream to a process is dialled, until that is reached.
 const REDIAL: Duration = Duration::from_millis(500);
 
 /// Streams to one source beyond those for parts: for its log, and for calls that the protocol has given up.
-const FURTHER_STREAMS: usize = 2;
+const FURTHER_STREAMS: usize = 3;
+const WAITING_CALLS_PER_SOURCE: usize = 64;
 
 /// Other nodes choose their own number of streams, and all may want keys at once, so this is generous.
 const MAX_CONNECTIONS: usize = 256;
@@ -77,34 +79,49 @@ impl Outgoing {
     }
 }
 
-/// Which of the callers of one other process.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Callers {
-    First,
-    Others,
-}
-
-/// Starts the threads that make the `calls` to one other process.
-pub(crate) fn start_callers(
+/// The queue for the calls to one other process. It does not block.
+pub(crate) fn open_queue(
     cluster: &Cluster,
-    (source, callers): (NodeId, Callers),
-    calls: &Receiver<Outgoing>,
+    source: NodeId,
+    pool: &Pool,
     directory: &Directory,
     credentials: &Credentials,
     inbox: &Inbox,
-) -> Result<(), NodeError> {
-    let is_first = callers == Callers::First;
-    for _ in 0..if is_first { 1 } else { usize::from(cluster.tuning.copy_streams) + FURTHER_STREAMS } {
-        let address = TransferPort(directory.clone(), source);
-        let mut link = Link::new(address, cluster.identity_of(source), PEER_TERMS, credentials.clone())
-            .at_distance(cluster.added_round_trip_to_process(source));
-        let (calls, inbox) = (calls.clone(), inbox.clone());
-        threads::spawn("transfer-call", Priority::Normal, move || {
-            while is_first && link.connect().is_err() && !wait_to_redial(&calls) {}
-            call_source(source, link, &calls, &inbox)
-        })?;
+) -> WorkQueue<Outgoing> {
+    let (identity, distance) = (cluster.identity_of(source), cluster.added_round_trip_to_process(source));
+    let (directory, credentials, inbox) = (directory.clone(), credentials.clone(), inbox.clone());
+    let new_link = move || {
+        Link::new(TransferPort(directory.clone(), source), identity.clone(), PEER_TERMS, credentials.clone())
+            .at_distance(distance)
+    };
+    let idle = Arc::new(IdleLinks::default());
+    let (mut first, kept) = (new_link(), Arc::clone(&idle));
+    pool.run(move || {
+        while first.connect().is_err() && kept.lock().is_empty() {
+            thread::sleep(REDIAL);
+        }
+        kept.lock().push(first);
+    });
+    let (queue, calls) = WorkQueue::new(WAITING_CALLS_PER_SOURCE);
+    calls.staff(pool, usize::from(cluster.tuning.copy_streams) + FURTHER_STREAMS, move |outgoing| {
+        let Outgoing { life, call, request, asked } = outgoing;
+        let mut link = idle.lock().pop().unwrap_or_else(&new_link);
+        // A source that thaws should get the calls that matter now, not those that piled up meanwhile.
+        let reply = (asked.elapsed() < CALL_TIMEOUT).then(|| call_source(source, &mut link, request));
+        idle.lock().push(link);
+        inbox.post(Input::Reply { life, source, call, reply: reply.flatten() });
+    });
+    queue
+}
+
+/// The streams to one process that have no call in flight.
+#[derive(Default)]
+struct IdleLinks(Mutex<Vec<Link<TransferPort>>>);
+
+impl IdleLinks {
+    fn lock(&self) -> MutexGuard<'_, Vec<Link<TransferPort>>> {
+        self.0.lock().expect("a panic stops the process")
     }
-    Ok(())
 }
 
 pub(crate) fn start_arbiter_caller(
@@ -141,26 +158,11 @@ pub(crate) fn start_arbiter_caller(
     })
 }
 
-/// Returns early, with true, if the process has no more use for this caller.
-fn wait_to_redial(calls: &Receiver<Outgoing>) -> bool {
-    let mut select = Select::new();
-    select.recv(calls);
-    select.ready_timeout(REDIAL).is_ok()
-}
-
-fn call_source(source: NodeId, mut link: Link<TransferPort>, calls: &Receiver<Outgoing>, inbox: &Inbox) {
-    for Outgoing { life, call, request, asked } in calls {
-        // A source that thaws should get the calls that matter now, not those that piled up meanwhile.
-        let is_fresh = asked.elapsed() < CALL_TIMEOUT;
-        let reply = match is_fresh.then(|| link.call(&PeerCall::Transfer(request))) {
-            Some(Ok(PeerReply::Transfer(reply))) => Some(reply),
-            Some(Err(error)) => {
-                tracing::debug!("a call to node {} failed: {error}", source.0);
-                None
-            }
-            Some(Ok(PeerReply::Done)) | None => None,
-        };
-        inbox.post(Input::Reply { life, source, call, reply });
+fn call_source(source: NodeId, link: &mut Link<TransferPort>, request: PeerRequest) -> Option<TransferReply> {
+    let reply = link.call(&PeerCall::Transfer(request));
+    match reply.inspect_err(|error| tracing::debug!("a call to node {} failed: {error}", source.0)).ok()? {
+        PeerReply::Transfer(reply) => Some(reply),
+        PeerReply::Done => None,
     }
 }
 

@@ -94,7 +94,8 @@ pub(crate) fn follow(cluster: &Cluster, directory: Directory, inbox: Inbox) -> R
     threads::spawn("cluster-file", Priority::Normal, move || {
         loop {
             thread::sleep(LOOK_EVERY);
-            let (cluster, before) = (follower.look(), directory.grid());
+            let Some(cluster) = follower.look_for_change() else { continue };
+            let before = directory.grid();
             directory.update(cluster);
             if cluster.grid != before {
                 inbox.post(Input::Grid(cluster.grid));

@@ -1,14 +1,13 @@
 //! The threads that run one member's disk jobs.
 //!
-//! Appends have threads to themselves, because every answer waits for one. All other jobs share a pool that
-//! gives way to it. The threads end, and so let go of the folder, when the core thread drops their queues.
+//! A replica's appends have threads to themselves, because every answer waits for one. The witnesses' appends share a pool, and
+//! all other jobs share one that gives way to both. The folder is let go when the core thread drops its queues and those are empty.
 
-use std::sync::{Arc, OnceLock, mpsc};
-use std::thread;
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use config::Cluster;
-use crossbeam_channel::{Receiver, Sender, bounded};
 use ledger::{Ledger, Memory, Warmer};
 use net::host::Priority;
 use storage::{Activity, Device, Done, FileDisk, Identity, Job, Log, Queue, Store, StoreError};
@@ -16,6 +15,7 @@ use types::{MemberId, NodeId};
 
 use crate::inbox::{Inbox, Input};
 use crate::members::Life;
+use crate::pool::{Pool, Unstaffed, WorkQueue};
 use crate::{NodeError, threads};
 
 /// They mostly wait for the disk. There are enough that a joiner's read of the log need not queue behind a
@@ -39,13 +39,42 @@ enum DiskTask {
     DiscardCopy,
 }
 
+enum Lane {
+    /// A thread that waits on the other kind of channel first spins and yields, and these wait once a slot.
+    OfReplica(mpsc::SyncSender<DiskTask>),
+    OfWitness(WorkQueue<DiskTask>),
+}
+
+enum UnopenedLane {
+    OfReplica(mpsc::Receiver<DiskTask>),
+    OfWitness(Unstaffed<DiskTask>),
+}
+
+impl Lane {
+    fn new(member: MemberId) -> (Self, UnopenedLane) {
+        if member.replica.is_witness() {
+            let (queue, tasks) = WorkQueue::new(1);
+            return (Self::OfWitness(queue), UnopenedLane::OfWitness(tasks));
+        }
+        let (queue, tasks) = mpsc::sync_channel(1);
+        (Self::OfReplica(queue), UnopenedLane::OfReplica(tasks))
+    }
+
+    fn push(&self, task: DiskTask) {
+        let has_room = match self {
+            Self::OfReplica(queue) => !matches!(queue.try_send(task), Err(mpsc::TrySendError::Full(_))),
+            Self::OfWitness(queue) => queue.push(task),
+        };
+        assert!(has_room, "a lane has one batch at a time");
+    }
+}
+
 /// The core thread's end. It takes jobs at once, and they wait until the folder is open.
 pub(crate) struct DiskQueues {
     activity: Arc<OnceLock<Activity>>,
     store: SharedStore,
-    /// A thread that waits on the other kind of channel first spins and yields, and these wait once a slot.
-    log: Vec<mpsc::SyncSender<DiskTask>>,
-    bulk: Sender<DiskTask>,
+    log: Vec<Lane>,
+    bulk: WorkQueue<DiskTask>,
 }
 
 /// The other end, until it has its threads.
@@ -53,14 +82,14 @@ pub(crate) struct UnopenedDisk {
     pub(crate) life: Life,
     activity: Arc<OnceLock<Activity>>,
     store: SharedStore,
-    log: Vec<mpsc::Receiver<DiskTask>>,
-    bulk: Receiver<DiskTask>,
+    log: Vec<UnopenedLane>,
+    bulk: Unstaffed<DiskTask>,
 }
 
 impl DiskQueues {
     pub(crate) fn new(life: Life) -> (Self, UnopenedDisk) {
-        let (log, log_tasks) = (0..Log::LANES).map(|_| mpsc::sync_channel(1)).unzip();
-        let (bulk, bulk_tasks) = bounded(QUEUE_CAPACITY);
+        let (log, log_tasks) = (0..Log::LANES).map(|_| Lane::new(life.member)).unzip();
+        let (bulk, bulk_tasks) = WorkQueue::new(QUEUE_CAPACITY);
         let (store, activity) = (SharedStore::default(), Arc::default());
         (
             Self { activity: Arc::clone(&activity), store: store.clone(), log, bulk },
@@ -70,10 +99,7 @@ impl DiskQueues {
 
     pub(crate) fn run(&self, job: Job) {
         match job.queue() {
-            Queue::Log(lane) => {
-                let sent = self.log[lane].try_send(DiskTask::Run(job));
-                assert!(!matches!(sent, Err(mpsc::TrySendError::Full(_))), "a lane has one batch at a time");
-            }
+            Queue::Log(lane) => self.log[lane].push(DiskTask::Run(job)),
             Queue::Bulk => self.push(DiskTask::Run(job)),
         }
     }
@@ -99,10 +125,7 @@ impl DiskQueues {
 
     /// If the folder could not be opened, nobody takes the task, and the error that ends the member is on its way.
     fn push(&self, task: DiskTask) {
-        assert!(
-            !self.bulk.try_send(task).is_err_and(|error| error.is_full()),
-            "the jobs in flight are bounded"
-        );
+        assert!(self.bulk.push(task), "the jobs in flight are bounded");
     }
 }
 
@@ -114,6 +137,9 @@ pub(crate) struct Folders {
     pub(crate) device: Device,
     pub(crate) memory: Memory,
     pub(crate) warmer: Warmer,
+    pub(crate) bulk_threads: Pool,
+    /// Started for the first witness.
+    pub(crate) log_threads: Arc<Mutex<Option<Pool>>>,
 }
 
 impl Folders {
@@ -128,20 +154,25 @@ impl Folders {
             }
         };
         store.get_or_init(|| opened);
-        let worker = || (store.clone(), self.warmer.clone(), inbox.clone());
-        for tasks in log {
-            let (store, warmer, inbox) = worker();
-            threads::spawn("disk-log", Priority::Urgent, move || {
-                work(life, store.wait(), &warmer, tasks, &inbox)
-            })?;
+        let (warmer, inbox) = (self.warmer.clone(), inbox.clone());
+        let worker = move |task| work(life, store.wait(), &warmer, task, &inbox);
+        for (lane, worker) in log.into_iter().zip(iter::repeat(worker.clone())) {
+            match lane {
+                UnopenedLane::OfReplica(tasks) => {
+                    threads::spawn("disk-log", Priority::Urgent, move || tasks.into_iter().for_each(worker))?
+                }
+                UnopenedLane::OfWitness(tasks) => tasks.staff(&self.log_threads()?, 1, worker),
+            }
         }
         let size = if life.member.replica.is_witness() { BULK_THREADS_OF_A_WITNESS } else { BULK_THREADS };
-        (0..size).try_for_each(|_| {
-            let ((store, warmer, inbox), tasks) = (worker(), bulk.clone());
-            threads::spawn("disk-bulk", Priority::Background, move || {
-                work(life, store.wait(), &warmer, tasks, &inbox)
-            })
-        })
+        bulk.staff(&self.bulk_threads, size, worker);
+        Ok(())
+    }
+
+    fn log_threads(&self) -> Result<Pool, NodeError> {
+        let mut started = self.log_threads.lock().expect("a panic stops the process");
+        let pool = started.take().map_or_else(|| Pool::start("disk-log", Priority::Urgent), Ok)?;
+        Ok(started.insert(pool).clone())
     }
 
     fn open(&self, member: MemberId, activity: &OnceLock<Activity>) -> Result<Store<FileDisk>, StoreError> {
@@ -154,33 +185,25 @@ impl Folders {
     }
 }
 
-fn work(
-    life: Life,
-    store: &Store<FileDisk>,
-    warmer: &Warmer,
-    disk_tasks: impl IntoIterator<Item = DiskTask>,
-    inbox: &Inbox,
-) {
-    for disk_task in disk_tasks {
-        match disk_task {
-            DiskTask::Run(job) => {
-                let started = Instant::now();
-                let result = store.run(job);
-                // The first touch of memory delays every thread of a virtual machine, so a replica gets its ledger, and
-                // can begin to serve, only once that is over.
-                if matches!(result, Ok(Done::Recovered(_))) && !life.member.replica.is_witness() {
-                    warmer.finish_start();
-                }
-                inbox.post(match result {
-                    Ok(done) => Input::Disk(life, done, started.elapsed()),
-                    Err(error) => Input::MemberFailed(life, error.into()),
-                });
+fn work(life: Life, store: &Store<FileDisk>, warmer: &Warmer, disk_task: DiskTask, inbox: &Inbox) {
+    match disk_task {
+        DiskTask::Run(job) => {
+            let started = Instant::now();
+            let result = store.run(job);
+            // The first touch of memory delays every thread of a virtual machine, so a replica gets its ledger, and
+            // can begin to serve, only once that is over.
+            if matches!(result, Ok(Done::Recovered(_))) && !life.member.replica.is_witness() {
+                warmer.finish_start();
             }
-            DiskTask::Discard(ledger) => drop(ledger),
-            DiskTask::DiscardCopy => {
-                if let Err(error) = store.discard_copy() {
-                    tracing::error!("cannot remove the copy that did not fit: {error}");
-                }
+            inbox.post(match result {
+                Ok(done) => Input::Disk(life, done, started.elapsed()),
+                Err(error) => Input::MemberFailed(life, error.into()),
+            });
+        }
+        DiskTask::Discard(ledger) => drop(ledger),
+        DiskTask::DiscardCopy => {
+            if let Err(error) = store.discard_copy() {
+                tracing::error!("cannot remove the copy that did not fit: {error}");
             }
         }
     }

@@ -123,7 +123,7 @@ impl Driver {
         is_terminated: impl Fn() -> bool,
     ) -> Result<AfterDrain, NodeError> {
         self.iteration()?;
-        routers.iter().for_each(|router| self.outside.keys.request(router, Need::NoGoodKey));
+        routers.iter().for_each(|router| self.outside.keys.request(router, Need::Restart));
         while !self.process.has_drained() {
             if is_terminated() {
                 self.drain(AfterDrain::Exit);

@@ -34,6 +34,7 @@ mod machine;
 mod members;
 mod monitor;
 mod open_calls;
+mod pool;
 mod ports;
 mod start;
 mod threads;

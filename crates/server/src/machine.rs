@@ -9,12 +9,18 @@ use crate::NodeError;
 pub(crate) struct Machine {
     cores: usize,
     memory: u64,
+    /// How many of the cluster's processes run on it.
+    processes: usize,
 }
 
 impl Machine {
     pub(crate) fn inspect() -> Self {
         let cores = net::host::usable_cores();
-        Self { cores, memory: net::host::usable_memory() }
+        Self { cores, memory: net::host::usable_memory(), processes: 1 }
+    }
+
+    pub(crate) fn shared_by(self, processes: usize) -> Self {
+        Self { processes, ..self }
     }
 
     /// A node that could outgrow the machine would be killed in the middle of a busy day. Better to say so now.
@@ -28,9 +34,14 @@ impl Machine {
 
     /// Whether so many of the cluster's processes share it that their urgent threads alone may fill its cores. Handshakes, on
     /// which failovers and the operator's commands depend, would then hardly ever run.
-    pub(crate) fn is_crowded(self, processes: usize) -> bool {
+    pub(crate) fn is_crowded(self) -> bool {
         const MOST_FOR_A_CORE: usize = 8;
-        processes > self.cores * MOST_FOR_A_CORE
+        self.processes > self.cores * MOST_FOR_A_CORE
+    }
+
+    /// How many processes share each core, if it is crowded.
+    pub(crate) fn crowd(self) -> Option<u32> {
+        self.is_crowded().then_some((self.processes / self.cores) as u32)
     }
 
     /// The most that a router may put to work. Half the cores are left for the core thread, the disk and the kernel's work
@@ -48,7 +59,7 @@ impl Machine {
 
     /// One thread touches about 0.5 GB of new memory each second, which is slower than a copy arrives.
     pub(crate) fn warmer_threads(self) -> usize {
-        (self.cores / 4).clamp(1, 4)
+        if self.is_crowded() { 0 } else { (self.cores / 4).clamp(1, 4) }
     }
 }
 

@@ -1,11 +1,11 @@
 //! The disks and the calls of a process's members: its replica and its witnesses.
 //!
 //! Members come and go while the process runs. A spare may be recruited as a replica, and a node that has been replaced
-//! becomes a witness. So a folder is opened, and the threads that call a peer are started, when the protocol first has work
-//! for them. The core thread only makes the queue. Another thread starts the threads, because that takes time, and because
-//! they would inherit the core thread's priority and cores.
+//! becomes a witness. So a folder is opened, and a peer is dialled, when the protocol first has work for them. The core thread only
+//! makes the queue, and a [pool](crate::pool) does the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use net::host::Priority;
@@ -13,17 +13,17 @@ use protocol::{CallId, PeerRequest};
 use tls::Credentials;
 use types::{ArbiterRequest, Grid, MemberId, NodeId};
 
-use crate::calls::{self, Callers, Outgoing};
+use crate::NodeError;
+use crate::calls::{self, Outgoing};
 use crate::directory::Directory;
 use crate::disk::{DiskQueues, Folders, SharedStore, UnopenedDisk};
 use crate::inbox::{Inbox, Input};
-use crate::{NodeError, threads};
+use crate::pool::{Pool, WorkQueue};
 
 /// A replica and a witness of every shard, and as many former lives whose work is still queued.
 const MOST_LIVES: usize = 4 * Grid::MAX_SHARDS;
 /// Each has a connection to the arbiter. When a zone fails, all of a spare's witnesses ask at once.
 const MOST_ARBITER_CALLERS: usize = 4;
-const WAITING_CALLS_PER_SOURCE: usize = 64;
 
 /// A member, from its first action until it is closed. What comes back for an earlier life is not for the present one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,22 +37,17 @@ struct Open {
     disk: Option<DiskQueues>,
 }
 
-enum Start {
-    Disk(MemberId, UnopenedDisk),
-    ArbiterCaller,
-    Callers((NodeId, Callers), Receiver<Outgoing>),
-}
-
 /// The core thread's end. Nothing here blocks, and each result comes back through the inbox.
 pub(crate) struct Members {
     open: BTreeMap<MemberId, Open>,
     ever_opened: u64,
     arbiter: Sender<(Life, ArbiterRequest)>,
     arbiter_callers: usize,
-    sources: BTreeMap<(NodeId, Callers), Sender<Outgoing>>,
-    /// The grid that the process started with, and its own place in that.
-    place: (Grid, NodeId),
-    starts: Sender<Start>,
+    sources: BTreeMap<NodeId, WorkQueue<Outgoing>>,
+    /// Those whose folders have been opened in some life.
+    with_folders: BTreeSet<MemberId>,
+    pool: Pool,
+    means: Arc<Means>,
 }
 
 impl Members {
@@ -62,18 +57,11 @@ impl Members {
         credentials: Credentials,
         inbox: Inbox,
     ) -> Result<Self, NodeError> {
-        let ((arbiter, arbiter_requests), (starts, wanted)) =
-            (bounded(MOST_LIVES), bounded(MOST_LIVES + 2 * NodeId::LIMIT));
-        let place = (folders.cluster.grid, folders.me);
-        let mut starter =
-            Starter { folders, directory, credentials, inbox, arbiter_requests, opened: BTreeSet::new() };
-        threads::spawn("starter", Priority::Normal, move || {
-            if let Err(error) = wanted.iter().try_for_each(|start| starter.start(start)) {
-                starter.inbox.post(Input::Failed(error));
-            }
-        })?;
-        let (open, sources) = Default::default();
-        Ok(Self { open, ever_opened: 0, arbiter, arbiter_callers: 0, sources, place, starts })
+        let (arbiter, arbiter_requests) = bounded(MOST_LIVES);
+        let means = Arc::new(Means { folders, directory, credentials, inbox, arbiter_requests });
+        let pool = Pool::start("transfer-call", Priority::Normal)?;
+        let (open, sources, with_folders) = Default::default();
+        Ok(Self { open, ever_opened: 0, arbiter, arbiter_callers: 0, sources, with_folders, pool, means })
     }
 
     /// The present life of `member`, which begins now if it has none.
@@ -86,11 +74,12 @@ impl Members {
         self.open.insert(member, Open { life, disk: None });
         if self.arbiter_callers < self.open.len().min(MOST_ARBITER_CALLERS) {
             self.arbiter_callers += 1;
-            request(&self.starts, Start::ArbiterCaller);
+            let means = Arc::clone(&self.means);
+            self.pool.run(move || means.start_arbiter_caller());
         }
-        let (grid, me) = self.place;
+        let (grid, me) = (self.means.folders.cluster.grid, self.means.folders.me);
         for source in grid.home_nodes(member.shard).without(me).iter() {
-            self.queue_for(source, Callers::First);
+            self.queue_for(source);
         }
         life
     }
@@ -109,7 +98,8 @@ impl Members {
         let open = self.open.get_mut(&member).expect("its life has begun");
         open.disk.get_or_insert_with(|| {
             let (queues, unopened) = DiskQueues::new(life);
-            request(&self.starts, Start::Disk(member, unopened));
+            let (means, was_open) = (Arc::clone(&self.means), !self.with_folders.insert(member));
+            self.pool.run(move || means.open_disk(unopened, was_open));
             queues
         })
     }
@@ -136,65 +126,40 @@ impl Members {
 
     /// False if too many calls to that source are waiting already.
     pub(crate) fn call(&mut self, life: Life, call: CallId, source: NodeId, asked: PeerRequest) -> bool {
-        let for_first = self.queue_for(source, Callers::First).try_send(Outgoing::new(life, call, asked));
-        for_first
-            .err()
-            .is_none_or(|busy| self.queue_for(source, Callers::Others).try_send(busy.into_inner()).is_ok())
+        self.queue_for(source).push(Outgoing::new(life, call, asked))
     }
 
-    /// The first caller's queue has no room, so it takes a call only while that thread waits for one.
-    fn queue_for(&mut self, source: NodeId, callers: Callers) -> &Sender<Outgoing> {
-        self.sources.entry((source, callers)).or_insert_with(|| {
-            let (queue, calls) =
-                bounded(if callers == Callers::First { 0 } else { WAITING_CALLS_PER_SOURCE });
-            request(&self.starts, Start::Callers((source, callers), calls));
-            queue
-        })
+    fn queue_for(&mut self, source: NodeId) -> &WorkQueue<Outgoing> {
+        let Means { folders, directory, credentials, inbox, .. } = &*self.means;
+        let open = || calls::open_queue(&folders.cluster, source, &self.pool, directory, credentials, inbox);
+        self.sources.entry(source).or_insert_with(open)
     }
 }
 
-/// If the starter has failed, nobody takes the request, and the error that ends the process is on its way.
-fn request(starts: &Sender<Start>, start: Start) {
-    assert!(!starts.try_send(start).is_err_and(|error| error.is_full()), "members and sources are bounded");
-}
-
-struct Starter {
+/// What the members' threads are started with.
+struct Means {
     folders: Folders,
     directory: Directory,
     credentials: Credentials,
     inbox: Inbox,
     arbiter_requests: Receiver<(Life, ArbiterRequest)>,
-    opened: BTreeSet<MemberId>,
 }
 
-impl Starter {
-    fn start(&mut self, start: Start) -> Result<(), NodeError> {
-        let Self { folders, directory, credentials, inbox, .. } = self;
-        match start {
-            Start::Disk(member, disk) => {
-                let (folders, inbox, was_open) =
-                    (folders.clone(), inbox.clone(), !self.opened.insert(member));
-                // Opening a folder syncs it, and a disk that hangs must not hold up the callers.
-                threads::spawn("disk-open", Priority::Normal, move || {
-                    let life = disk.life;
-                    if let Err(error) = folders.start(disk, was_open, &inbox) {
-                        inbox.post(Input::MemberFailed(life, error));
-                    }
-                })
-            }
-            Start::ArbiterCaller => {
-                let requests = self.arbiter_requests.clone();
-                calls::start_arbiter_caller(
-                    &folders.cluster,
-                    folders.me,
-                    requests,
-                    credentials.clone(),
-                    inbox.clone(),
-                )
-            }
-            Start::Callers(source, queue) => {
-                calls::start_callers(&folders.cluster, source, &queue, directory, credentials, inbox)
-            }
+impl Means {
+    fn open_disk(&self, disk: UnopenedDisk, was_open: bool) {
+        let life = disk.life;
+        if let Err(error) = self.folders.start(disk, was_open, &self.inbox) {
+            self.inbox.post(Input::MemberFailed(life, error));
+        }
+    }
+
+    fn start_arbiter_caller(&self) {
+        let Self { folders: Folders { cluster, me, .. }, credentials, inbox, .. } = self;
+        let requests = self.arbiter_requests.clone();
+        if let Err(error) =
+            calls::start_arbiter_caller(cluster, *me, requests, credentials.clone(), inbox.clone())
+        {
+            inbox.post(Input::Failed(error));
         }
     }
 }

@@ -23,6 +23,7 @@ use crate::inbox::Inbox;
 use crate::keys::Keys;
 use crate::machine::Machine;
 use crate::members::Members;
+use crate::pool::Pool;
 use crate::ports::Ports;
 use crate::{NodeError, admin, monitor, threads, versions};
 
@@ -50,7 +51,8 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     }
     let node = cluster.node(me);
     let hosts = cluster.grid.processes().iter().map(|process| cluster.node(process).frames.host());
-    if machine.is_crowded(hosts.filter(|&host| host == node.frames.host()).count()) {
+    let machine = machine.shared_by(hosts.filter(|&host| host == node.frames.host()).count());
+    if machine.is_crowded() {
         Priority::give_up_urgency();
     }
     let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
@@ -69,7 +71,7 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     let datagrams = Datagrams::new(ports.frames, cluster.frame_key_bytes).map_err(NodeError::Resources)?;
     let config = protocol_config(cluster, me, has_room, &datagrams)?;
     let directory = Directory::new(cluster);
-    let keys = Keys::start(me, directory.clone(), credentials.clone(), inbox.clone())?;
+    let keys = Keys::start(me, machine, directory.clone(), credentials.clone(), inbox.clone())?;
     calls::serve(ports.transfer, directory.clone(), me, credentials.clone(), keys.clone(), inbox.clone())?;
     admin::service::serve(ports.admin, cluster, credentials.clone(), disk_faults.clone(), inbox.clone())?;
     let report_reader =
@@ -161,11 +163,23 @@ fn disk_needed(cluster: &Cluster, me: NodeId, existing: &[MemberId]) -> u64 {
 /// Memory is touched only once there is a ledger, so a spare takes none until it is recruited.
 fn folders(cluster: &Cluster, me: NodeId, machine: Machine) -> Result<Folders, NodeError> {
     let (memory, warmer) = if cluster.touch_id_memory { Memory::warmed_at_start() } else { Memory::warmed() };
+    // Huge pages take 35 MiB for the smallest ledger, which is more than all the rest of a process.
+    let memory = if machine.is_crowded() { Memory::default() } else { memory };
     for _ in 0..machine.warmer_threads() {
         let warmer = warmer.clone();
         threads::spawn("warmer", Priority::Normal, move || warmer.run())?;
     }
-    Ok(Folders { cluster: Arc::new(cluster.clone()), me, device: Device::default(), memory, warmer })
+    let (cluster, bulk_threads) =
+        (Arc::new(cluster.clone()), Pool::start("disk-bulk", Priority::Background)?);
+    Ok(Folders {
+        cluster,
+        me,
+        device: Device::default(),
+        memory,
+        warmer,
+        bulk_threads,
+        log_threads: Arc::default(),
+    })
 }
 
 fn protocol_config(

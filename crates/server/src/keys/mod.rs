@@ -34,6 +34,7 @@ use crate::addresses::Route;
 use crate::calls::{PEER_TERMS, PeerCall, PeerReply};
 use crate::directory::Directory;
 use crate::inbox::{Inbox, Input};
+use crate::machine::Machine;
 use crate::{NodeError, threads};
 
 /// A peer that takes longer is frozen or cut off, and a fresh try will find it sooner when it is back.
@@ -68,6 +69,7 @@ impl Keys {
     /// Starts the one thread that stays. An exchange gets a thread while it lasts, so that a frozen peer holds up no other.
     pub(crate) fn start(
         me: NodeId,
+        machine: Machine,
         directory: Directory,
         credentials: Credentials,
         inbox: Inbox,
@@ -75,7 +77,8 @@ impl Keys {
         let (notes, noted) = bounded(2 * NodeId::LIMIT);
         let cluster = directory.cluster();
         let keys = Self { directory, credentials, inbox, mtu: cluster.mtu, notes };
-        let (own, queue) = (keys.clone(), ExchangeQueue::new(me, cluster.grid, Instant::now()));
+        let (own, queue) =
+            (keys.clone(), ExchangeQueue::new(me, cluster.grid, machine.crowd(), Instant::now()));
         threads::spawn("frame-keys", Priority::Normal, move || own.run(queue, &noted))?;
         Ok(keys)
     }

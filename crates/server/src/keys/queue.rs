@@ -1,7 +1,11 @@
 //! Which exchanges of keys run when, so that their threads and their work are bounded in a cluster of any size.
 //!
-//! A replica of the process's own shard is called at once. Other first tries go a few at a time. Tries that will probably fail,
-//! because the peer is silent or the last one failed, come last and slowly. So a dead zone cannot hold up the live peers.
+//! A replica of the process's own shard is called at once. Other first tries go a few at a time, and then the calls that tell routers
+//! of a restart. Tries that will probably fail, because the peer is silent or the last one failed, go slowly. So a dead zone
+//! cannot hold up the live peers.
+//!
+//! Where many processes share a core, a replica set that restarts would fill the machine with handshakes. There each process
+//! spends only its share of the time on them. A handshake takes longer on a busy machine, so they then give way further.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -21,10 +25,16 @@ const WORK_TAKES: Duration = Duration::from_millis(50);
 /// So many may be at work or waiting. Retries get half of that.
 const MOST_RUNNING: usize = 64;
 const BETWEEN_RETRIES: Duration = Duration::from_millis(10);
+/// That time is taken once more for each so many peers that wait for a retry. One that comes back calls by itself.
+const RETRIES_AT_FULL_PACE: usize = 32;
+/// On a crowded machine, so many may be at work or waiting.
+const MOST_RUNNING_IN_A_CROWD: usize = 4;
+/// There a process may be this far ahead of its share, which is enough for the few peers that it needs most.
+const BURST: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Peer {
-    is_queued: bool,
+    queued_for: Option<Need>,
     /// When the keys were made, and under which certificate of this process.
     keys: Option<(Instant, Serial)>,
     last_failure: Option<Failure>,
@@ -37,7 +47,12 @@ pub(super) struct ExchangeQueue {
     peers: BTreeMap<NodeId, Peer>,
     own_shard: VecDeque<NodeId>,
     first_tries: VecDeque<NodeId>,
+    restarts: VecDeque<NodeId>,
     retries: VecDeque<NodeId>,
+    /// How many processes share each core, if that is many.
+    crowd: Option<u32>,
+    /// When the exchanges so far will be within its share of the time.
+    paid_at: Instant,
     /// Each with its start.
     running: BTreeMap<NodeId, Instant>,
     next_retry: Instant,
@@ -47,14 +62,17 @@ pub(super) struct ExchangeQueue {
 }
 
 impl ExchangeQueue {
-    pub(super) fn new(me: NodeId, grid: Grid, now: Instant) -> Self {
+    pub(super) fn new(me: NodeId, grid: Grid, crowd: Option<u32>, now: Instant) -> Self {
         Self {
             me,
             grid,
             peers: BTreeMap::new(),
             own_shard: VecDeque::new(),
             first_tries: VecDeque::new(),
+            restarts: VecDeque::new(),
             retries: VecDeque::new(),
+            crowd,
+            paid_at: now,
             running: BTreeMap::new(),
             next_retry: now,
             next_renewals: now,
@@ -64,12 +82,18 @@ impl ExchangeQueue {
 
     pub(super) fn add(&mut self, id: NodeId, need: Need) {
         let peer = self.peers.entry(id).or_default();
-        if self.running.contains_key(&id) || std::mem::replace(&mut peer.is_queued, true) {
+        if self.running.contains_key(&id) || peer.queued_for.is_some_and(|it| it != Need::Restart) {
             return;
+        }
+        if peer.queued_for.replace(need).is_some() {
+            self.restarts.retain(|&queued| queued != id);
         }
         let shard_of = |process: NodeId| self.grid.home_member(process).map(|home| home.shard);
         if shard_of(id).is_some() && shard_of(id) == shard_of(self.me) {
             self.own_shard.push_back(id);
+        } else if need == Need::Restart {
+            // Processes that start together must not all call the same router first.
+            self.restarts.insert(rand::random_range(0..=self.restarts.len()), id);
         } else if need == Need::NoGoodKey && peer.last_failure.is_none() {
             self.first_tries.push_back(id);
         } else {
@@ -96,15 +120,17 @@ impl ExchangeQueue {
         let peer = self.peers.entry(id).or_default();
         peer.keys.get_or_insert_with(|| (now, serial.clone())).0 = now;
         peer.last_failure = None;
-        if std::mem::take(&mut peer.is_queued) {
-            for queue in [&mut self.own_shard, &mut self.first_tries, &mut self.retries] {
+        if peer.queued_for.take().is_some() {
+            for queue in [&mut self.own_shard, &mut self.first_tries, &mut self.restarts, &mut self.retries] {
                 queue.retain(|&queued| queued != id);
             }
         }
     }
 
     pub(super) fn handle_end(&mut self, now: Instant, id: NodeId, outcome: Result<Serial, Failure>) {
-        self.running.remove(&id);
+        if let Some((start, crowd)) = self.running.remove(&id).zip(self.crowd) {
+            self.paid_at = self.paid_at.max(now) + (now - start).min(WORK_TAKES) * crowd;
+        }
         let peer = self.peers.entry(id).or_default();
         if let Err(Failure::Other(complaint)) = &outcome
             && !matches!(&peer.last_failure, Some(Failure::Other(last)) if last == complaint)
@@ -112,7 +138,13 @@ impl ExchangeQueue {
             tracing::warn!("{complaint}");
         }
         match outcome {
-            Ok(serial) => (peer.keys, peer.last_failure) = (Some((now, serial)), None),
+            Ok(serial) => {
+                // The others that have failed may be back too.
+                if peer.last_failure.take().is_some() {
+                    self.next_retry = now;
+                }
+                peer.keys = Some((now, serial));
+            }
             Err(failure) => peer.last_failure = Some(failure),
         }
     }
@@ -121,28 +153,37 @@ impl ExchangeQueue {
     pub(super) fn start_next(&mut self, now: Instant) -> Option<NodeId> {
         self.looked_at = now;
         let id = self.own_shard.pop_front().or_else(|| self.next_of_another_shard(now))?;
-        self.peers.entry(id).or_default().is_queued = false;
+        self.peers.entry(id).or_default().queued_for = None;
         self.running.insert(id, now);
         Some(id)
     }
 
     fn next_of_another_shard(&mut self, now: Instant) -> Option<NodeId> {
         let working = self.running.values().filter(|&&start| now - start < WORK_TAKES).count();
-        if working >= MOST_WORKING || self.running.len() >= MOST_RUNNING {
+        let (most_working, most_running) =
+            if self.crowd.is_some() { (1, MOST_RUNNING_IN_A_CROWD) } else { (MOST_WORKING, MOST_RUNNING) };
+        if working >= most_working || self.running.len() >= most_running || self.paid_at > now + BURST {
             return None;
         }
         self.first_tries.pop_front().or_else(|| {
-            let may_retry = now >= self.next_retry && self.running.len() < MOST_RUNNING / 2;
-            let id = self.retries.pop_front_if(|_| may_retry)?;
-            self.next_retry = now + BETWEEN_RETRIES;
+            let may_retry = now >= self.next_retry && self.running.len() < most_running / 2;
+            let Some(id) = self.retries.pop_front_if(|_| may_retry) else { return self.restarts.pop_front() };
+            let slower_by = (1 + self.retries.len() / RETRIES_AT_FULL_PACE) as u32;
+            self.next_retry = now + BETWEEN_RETRIES * slower_by.max(self.crowd.unwrap_or(1));
             Some(id)
         })
     }
 
     /// When to look again, if nothing happens sooner.
     pub(super) fn deadline(&self) -> Instant {
-        let is_empty = self.first_tries.is_empty() && self.retries.is_empty();
-        if is_empty { self.next_renewals } else { self.looked_at + BETWEEN_RETRIES }
+        let is_empty = self.first_tries.is_empty() && self.restarts.is_empty();
+        let due = match (is_empty, self.retries.is_empty()) {
+            (true, true) => return self.next_renewals,
+            (true, false) => self.next_retry,
+            (false, _) => self.looked_at,
+        };
+        let unpaid = self.paid_at - (self.looked_at + BURST);
+        due.max(self.looked_at + unpaid.max(BETWEEN_RETRIES))
     }
 }
 
@@ -159,7 +200,7 @@ mod tests {
     /// A queue whose calls to 120 nodes never end, one second after it was asked for them.
     fn blocked(need: Need) -> (ExchangeQueue, Instant) {
         let mut now = Instant::now();
-        let mut queue = ExchangeQueue::new(ME, GRID, now);
+        let mut queue = ExchangeQueue::new(ME, GRID, None, now);
         (1..=120).for_each(|node| queue.add(NodeId(node), need));
         for _ in 0..100 {
             assert!(iter::from_fn(|| queue.start_next(now)).count() <= MOST_WORKING);
@@ -174,6 +215,31 @@ mod tests {
         assert_eq!(queue.running.len(), MOST_RUNNING / 2);
         queue.add(NodeId(200), Need::NoGoodKey);
         assert_eq!(queue.start_next(now), Some(NodeId(200)));
+    }
+
+    /// How many exchanges of 2 ms it makes in ten seconds, if 400 peers always have this `need`.
+    fn exchanges(crowd: Option<u32>, need: Need) -> usize {
+        let start = Instant::now();
+        let (mut queue, mut now, mut count) = (ExchangeQueue::new(ME, GRID, crowd, start), start, 0);
+        while now < start + Duration::from_secs(10) {
+            (0..400).for_each(|router| queue.add(NodeId::router(router), need));
+            let peer = queue.start_next(now);
+            now = peer.map_or(queue.deadline(), |_| now + Duration::from_millis(2));
+            peer.into_iter().for_each(|peer| queue.handle_end(now, peer, Err(Failure::PeerIsDown)));
+            count += usize::from(peer.is_some());
+        }
+        count
+    }
+
+    #[test]
+    fn on_a_crowded_machine_a_process_takes_only_its_share_of_a_core() {
+        assert_eq!(exchanges(None, Need::Restart), 5_000);
+        assert!((100..=125).contains(&exchanges(Some(50), Need::Restart)));
+    }
+
+    #[test]
+    fn a_dead_zone_costs_few_handshakes() {
+        assert!((50..100).contains(&exchanges(None, Need::Silence)));
     }
 
     #[test]

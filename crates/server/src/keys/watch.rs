@@ -20,6 +20,8 @@ pub(crate) enum Need {
     NoGoodKey,
     /// The peer does not reply.
     Silence,
+    /// The peer may still have the keys of this process's former self.
+    Restart,
 }
 
 #[derive(Default)]
