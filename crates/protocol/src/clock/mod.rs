@@ -13,6 +13,7 @@
 mod peer_clock;
 mod slot_clock;
 mod steady_time;
+mod tree;
 mod wall_clocks;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ use std::time::Duration;
 pub(crate) use peer_clock::{PeerClock, WINDOW};
 pub(crate) use slot_clock::{Pacers, SlotClock, time_to_part};
 pub(crate) use steady_time::{MAX_LEAP, SteadyTime};
+pub use tree::{pacer_shards, pacer_shards_of_router};
 use types::{Moment, NodeId, ShardId, UnixTime};
 pub(crate) use wall_clocks::WallClocks;
 
@@ -28,8 +30,8 @@ pub const MAX_LEAD: Duration = Duration::from_secs(5);
 /// Clocks that are this close agree about the time of day.
 pub const TOLERANCE: Duration = Duration::from_millis(250);
 
-/// Every process steers by the slot clocks of this many nodes, its *pacers*: the first that it hears, in an order that all share. So
-/// all shards keep one time, at a cost that does not grow with the cluster, and no few machines decide it.
+/// Every process steers by the slot clocks of this many nodes, its *pacers*: the first that it hears in its [`pacer_shards`]. So
+/// no few machines decide the time.
 pub const PACERS: usize = 7;
 /// It looks for them among this many nodes. While a cluster starts no node is a member, and without a limit every process
 /// would ask every other.

@@ -18,6 +18,9 @@ use crate::{Event, Now};
 /// Well over what the replies to an honest router can take, for each unit of the cost that it may have unanswered.
 const REPLY_BYTES_FOR_A_COST: usize = 4 * Request::HEAD_BYTES;
 
+/// A replica that wonders whether it is heard needs only one reply, so it asks no more routers than this in a slot.
+const MOST_ASKED: usize = 8;
+
 struct Router {
     session: Option<Session>,
     heard_at: Moment,
@@ -56,6 +59,8 @@ pub struct Routers {
     /// Those whose sessions may have work at the next tick.
     active: BTreeSet<NodeId>,
     sessions_opened: u64,
+    /// The last one that was asked whether it hears this replica.
+    last_asked: NodeId,
     /// When a router outside the shard last showed that it hears this replica.
     reached_at: Option<Moment>,
     /// When one last showed that its longest datagrams arrive.
@@ -164,7 +169,9 @@ impl Routers {
 
     /// Makes the heartbeats of a tick due, and one for every router if the replica `has_news`.
     pub fn prompt(&mut self, wait: Wait, is_tick: bool, has_news: bool) {
-        if has_news || wait != Wait::Idle {
+        let asked = if is_tick && wait != Wait::Idle { self.next_to_ask() } else { Vec::new() };
+        self.active.extend(&asked);
+        if has_news {
             self.active.extend(self.all.keys());
         }
         self.active.retain(|&router| {
@@ -172,7 +179,7 @@ impl Routers {
                 return false;
             };
             if is_tick {
-                session.tick(wait);
+                session.tick(if asked.contains(&router) { wait } else { Wait::Idle });
             }
             if has_news {
                 session.hurry();
@@ -182,6 +189,15 @@ impl Routers {
             }
             !session.is_quiet()
         });
+    }
+
+    fn next_to_ask(&mut self) -> Vec<NodeId> {
+        let in_turn =
+            self.all.range(NodeId(self.last_asked.0 + 1)..).chain(self.all.range(..=self.last_asked));
+        let connected = in_turn.filter(|(_, it)| it.session.is_some()).map(|(&name, _)| name);
+        let asked: Vec<_> = connected.take(MOST_ASKED).collect();
+        self.last_asked = asked.last().copied().unwrap_or_default();
+        asked
     }
 
     pub fn may_have_output(&self) -> bool {

@@ -35,6 +35,10 @@ const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// A single pause can span only one of a router's round trips, as it asks again only when it runs.
 const ROUND_TRIPS_TO_TRUST: u32 = 8;
 
+/// A paced router keeps the receipt for a reply for this many rests, in case its next batch can carry it. A replica asks for the
+/// receipt after twice as many.
+const RESTS_FOR_A_RECEIPT: u32 = 5;
+
 /// Why a session is given up whose heartbeats arrive while its messages do not. It is no fault of either end.
 pub const LONG_DATAGRAMS_LOST: Malformed =
     Malformed("a session's long datagrams keep being lost; lower `mtu`");
@@ -182,6 +186,10 @@ pub struct Session {
     /// How many more ticks pass before one can make an ordinary heartbeat due, and how many that is after a heartbeat.
     rest: u32,
     longest_rest: u32,
+    /// The same for a heartbeat that would only say that a piece has arrived.
+    receipt_due_in: Option<u32>,
+    receipt_delay: u32,
+    ticks_since_heartbeat: u32,
 }
 
 impl Session {
@@ -206,13 +214,25 @@ impl Session {
             window,
             rest: 0,
             longest_rest: 0,
+            receipt_due_in: None,
+            receipt_delay: 0,
+            ticks_since_heartbeat: 0,
         }
     }
 
     /// The same end, but after each heartbeat it waits this many slots before it sends one for its own sake.
+    ///
+    /// It also keeps a receipt back, so that a reply or the next batch can carry it. A batch then costs one datagram each way. No loss
+    /// goes unnoticed for that, as a router goes on asking until it has its answers.
     #[must_use]
     pub fn paced(self, slots: u32) -> Self {
-        Self { longest_rest: slots - 1, ..self }
+        Self { longest_rest: slots - 1, receipt_delay: slots - 1, ..self }
+    }
+
+    /// The same for a router's end, whose receipts nobody waits for.
+    #[must_use]
+    pub fn paced_for_router(self, slots: u32) -> Self {
+        Self { receipt_delay: RESTS_FOR_A_RECEIPT * (slots - 1), ..self.paced(slots) }
     }
 
     /// The try that led to it.
@@ -262,7 +282,12 @@ impl Session {
         if let Some(heartbeat) = newest {
             (self.newest_heartbeat, self.newest_receipt) = (header.number, heartbeat.link.as_of());
 
-            self.owed = self.owed.max(heartbeat.wait);
+            let is_plain = (heartbeat.wait, heartbeat.padding) == (Wait::Asking, Padding::None);
+            if is_plain && !piece.is_empty() && self.receipt_delay > 0 {
+                self.receipt_due_in.get_or_insert(self.receipt_delay);
+            } else {
+                self.owed = self.owed.max(heartbeat.wait);
+            }
             self.owes_padding = heartbeat.padding == Padding::Wanted;
             self.handle_clocks(now, &heartbeat.clocks);
             self.link.handle_state(now.monotonic, header.number, &heartbeat.link)?;
@@ -293,6 +318,13 @@ impl Session {
     /// Once a slot. A heartbeat falls due if this end waits and has not said so since the last call, or if it owes one
     /// and none has left since then.
     pub fn tick(&mut self, wait: Wait) {
+        self.ticks_since_heartbeat = self.ticks_since_heartbeat.saturating_add(1);
+        if self.receipt_due_in == Some(0) {
+            self.owed = self.owed.max(Wait::Asking);
+        }
+        self.receipt_due_in = self.receipt_due_in.and_then(|ticks| ticks.checked_sub(1));
+        let lacks_receipt =
+            self.ticks_since_heartbeat > 2 * RESTS_FOR_A_RECEIPT * self.longest_rest && !self.is_settled();
         if self.rest > 0 && wait.max(self.owed) < Wait::Insistent {
             self.rest -= 1;
             return;
@@ -300,7 +332,7 @@ impl Session {
         let (asked, owed) = (self.asked.take(), std::mem::take(&mut self.owed));
         if wait.max(owed) == Wait::Insistent {
             self.heartbeats_due = self.loss_bound + 1;
-        } else if asked.map_or(wait.max(owed) > Wait::Idle || !self.is_settled(), |asked| wait > asked) {
+        } else if asked.map_or(wait.max(owed) > Wait::Idle || lacks_receipt, |asked| wait > asked) {
             self.hurry();
         } else {
             self.owed = owed;
@@ -324,7 +356,8 @@ impl Session {
 
     /// Whether [`tick`](Self::tick) has nothing to do until a datagram arrives, or this end has something to send or to ask.
     pub fn is_quiet(&self) -> bool {
-        self.asked.is_none() && self.owed == Wait::Idle && self.is_settled() && !self.has_output()
+        let owes_nothing = self.owed == Wait::Idle && self.receipt_due_in.is_none();
+        self.asked.is_none() && owes_nothing && self.is_settled() && !self.has_output()
     }
 
     /// Whether [`write`](Self::write) has a datagram to give.
@@ -371,6 +404,7 @@ impl Session {
         };
         let wait = if self.is_settled() { wait } else { wait.max(Wait::Asking) };
         (self.asked, self.rest) = (Some(wait), self.longest_rest);
+        (self.receipt_due_in, self.ticks_since_heartbeat) = (None, 0);
         if self.owed == Wait::Asking {
             self.owed = Wait::Idle;
         }

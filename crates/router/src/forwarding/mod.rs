@@ -17,22 +17,26 @@ mod target;
 mod turns;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use protocol::clock::{CANDIDATES, PACERS, Vote, median_time};
+use protocol::clock::{CANDIDATES, PACERS, Vote, median_time, pacer_shards, pacer_shards_of_router};
 use protocol::transport::session::{DialId, SessionHeader};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
 use serde::{Deserialize, Serialize};
 use types::{
     Class, Digest, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Requests, Schedule, Settings,
-    ShardId, ShardMap, Ticket, TopSenders, Tuning, UnixTime,
+    ShardId, ShardMap, ShardSet, Ticket, TopSenders, Tuning, UnixTime,
 };
 
 use self::route::Route;
 use self::turns::Turns;
 use crate::id_share::Crowd;
 use crate::{Bundle, Parcel, Verdict};
+
+/// A router asks about so many of the replicas that do not serve in a slot, however many there are.
+const QUESTIONS_IN_A_SLOT: u32 = 2;
+/// If more replicas than this are late together, the cause is no chance loss but a lost zone or an overload. Insisting would add to it.
+const MOST_TO_INSIST_ON: usize = 32;
 
 /// What a router is told once, at its start.
 #[derive(Clone, Debug)]
@@ -117,6 +121,10 @@ struct Context {
     /// The shards whose routes are active, in the order of their turns.
     active: Vec<ShardId>,
     turns: Turns,
+    /// How many replicas were late or did not serve at the last tick.
+    open_questions: u32,
+    /// How many of them it has yet to give up.
+    newly_late: usize,
     /// The largest UDP payload that reaches each process, where that is known.
     datagram_bytes: BTreeMap<NodeId, usize>,
     new_crowds: BTreeMap<ShardId, Option<Crowd>>,
@@ -129,6 +137,19 @@ struct Context {
 impl Context {
     fn since(&self, earlier: Moment) -> Duration {
         self.awake - earlier
+    }
+
+    /// How long it takes to ask each replica that is late or does not serve.
+    fn round_of_questions(&self) -> Duration {
+        self.timing.slot * (self.open_questions / QUESTIONS_IN_A_SLOT)
+    }
+
+    fn ping_again(&self) -> Duration {
+        self.timing.ping_again.max(self.round_of_questions())
+    }
+
+    fn may_insist(&self) -> bool {
+        self.newly_late <= MOST_TO_INSIST_ON
     }
 
     fn next_dial(&mut self) -> DialId {
@@ -155,6 +176,14 @@ pub struct Forwarder {
     /// Replicas tell it, as it holds a secret that is in no file of the router's.
     shard_map: Option<ShardMap>,
     routes: Vec<Route>,
+    /// The shard of the replica that this process has, or last had.
+    own_shard: ShardId,
+    /// Where it looks for the clocks that it follows.
+    pacer_shards: Vec<ShardId>,
+    /// The routes that have had news. Between ticks no other is visited.
+    stirred: ShardSet,
+    /// Those that have been visited since they were last asked for datagrams.
+    may_send: ShardSet,
     /// Where among the active routes the search for the next datagram goes on.
     next_to_poll: usize,
     /// The route that is checked next, and when.
@@ -182,7 +211,9 @@ impl Forwarder {
             route_limit: sequencer_limit(settings, tuning),
             is_setting_clock: false,
             active: Vec::new(),
-            turns: Turns::new(settings.shards, tuning.shards_per_slot, timing.slots_in_a_round),
+            turns: Turns::new(settings.shards, tuning.shards_per_slot),
+            open_questions: 0,
+            newly_late: 0,
             datagram_bytes: BTreeMap::new(),
             new_crowds: BTreeMap::new(),
             dials: 0,
@@ -192,15 +223,12 @@ impl Forwarder {
             config,
         };
         let ForwarderConfig { grid, me, .. } = cx.config;
-        let mut routes: Vec<_> = grid.first_shards().map(|shard| Route::new(&mut cx, shard)).collect();
-        for route in &mut routes {
-            if grid.is_entry_point(me) || grid.home_member(me).is_some_and(|home| home.shard == route.shard())
-            {
-                route.activate(&mut cx);
-            }
-        }
-        Self {
-            routes,
+        let mut forwarder = Self {
+            routes: grid.first_shards().map(|shard| Route::new(&mut cx, shard)).collect(),
+            own_shard: grid.home_member(me).map(|home| home.shard).unwrap_or_default(),
+            pacer_shards: Vec::new(),
+            stirred: ShardSet::EMPTY,
+            may_send: ShardSet::EMPTY,
             clock: AwakeClock::new(now.monotonic),
             schedule: Schedule::new(timing.slot, 0),
             shard_map: None,
@@ -212,6 +240,22 @@ impl Forwarder {
             oldest_id_millis: 0,
             ledger_millis: 0,
             cx,
+        };
+        forwarder.find_pacer_shards();
+        forwarder.open_first_routes();
+        forwarder
+    }
+
+    /// Handshakes follow this order, so an entry point begins with its pacers, and then each with another pool.
+    fn open_first_routes(&mut self) {
+        let ForwarderConfig { grid, me, .. } = self.cx.config;
+        let first = me.0 % grid.shards.div_ceil(Grid::POOL_SHARDS) * Grid::POOL_SHARDS;
+        let all = grid.first_shards().cycle().skip(first.into()).take(grid.shards.into());
+        if grid.is_entry_point(me) {
+            self.choose_clock_sources();
+            all.for_each(|shard| self.routes[shard.index()].activate(&mut self.cx));
+        } else if me.is_node() {
+            self.routes[self.own_shard.index()].activate(&mut self.cx);
         }
     }
 
@@ -222,6 +266,7 @@ impl Forwarder {
             route.update_targets(&mut self.cx);
             route.check(&mut self.cx);
         }
+        self.find_pacer_shards();
     }
 
     /// Changes the size of the largest datagram for a node, whose network path has been found or has changed.
@@ -284,6 +329,7 @@ impl Forwarder {
         let sender = self.routes.get_mut(shard.index()).zip(grid.replica_id(from, shard));
         let (route, replica) =
             sender.ok_or(Malformed("a datagram names a shard that its sender cannot serve"))?;
+        self.stirred = self.stirred.with(shard);
         let verdict = route.handle_datagram(&mut self.cx, now, replica, datagram);
         self.shard_map =
             self.shard_map.take().or_else(|| route.shard_map().filter(|map| map.shards() == grid.shards));
@@ -309,11 +355,17 @@ impl Forwarder {
             }
         }
         let mut active = std::mem::take(&mut self.cx.active);
-        active.retain(|shard| {
-            let route = &mut self.routes[shard.index()];
-            route.advance(&mut self.cx, is_tick);
-            !(is_tick && route.try_to_rest(&self.cx))
-        });
+        for shard in active.iter().filter(|&&shard| is_tick || self.stirred.contains(shard)) {
+            self.routes[shard.index()].advance(&mut self.cx, is_tick);
+        }
+        if is_tick {
+            active.retain(|shard| !self.routes[shard.index()].try_to_rest(&self.cx));
+            let questions = active.iter().map(|shard| self.routes[shard.index()].open_questions(&self.cx));
+            self.cx.open_questions = questions.sum::<usize>() as u32;
+            self.cx.newly_late = active.iter().map(|it| self.routes[it.index()].newly_late(&self.cx)).sum();
+            self.stirred = active.iter().copied().collect();
+        }
+        self.may_send = self.may_send | std::mem::take(&mut self.stirred);
         self.cx.turns.end_tick(&mut active);
         self.cx.active = active;
         if self.is_starting {
@@ -333,16 +385,22 @@ impl Forwarder {
         self.cx.active.iter().map(|shard| &self.routes[shard.index()])
     }
 
-    /// The routes to the nodes whose clocks may have a vote.
-    fn candidate_routes(&self) -> Range<usize> {
-        0..self.routes.len().min(CANDIDATES)
+    fn find_pacer_shards(&mut self) {
+        let ForwarderConfig { grid, me, .. } = self.cx.config;
+        let shards = match me.router_number() {
+            Some(number) => pacer_shards_of_router(grid, number),
+            None => pacer_shards(grid, self.own_shard),
+        };
+        for former in std::mem::replace(&mut self.pacer_shards, shards) {
+            self.routes[former.index()].choose_clock_sources(&mut self.cx, &mut 0, &mut 0);
+        }
     }
 
-    /// Goes through the first nodes, in the [order](Grid::rank_of) that all processes share, until enough have a vote.
+    /// Goes through the nodes of its pacers' shards, in the [order](Grid::rank_of) that all processes share, until enough have a vote.
     fn choose_clock_sources(&mut self) {
-        let (routes, mut candidates, mut pacers) = (self.candidate_routes(), CANDIDATES, PACERS);
-        for route in &mut self.routes[routes] {
-            route.choose_clock_sources(&mut self.cx, &mut candidates, &mut pacers);
+        let (mut candidates, mut pacers) = (CANDIDATES, PACERS);
+        for shard in &self.pacer_shards {
+            self.routes[shard.index()].choose_clock_sources(&mut self.cx, &mut candidates, &mut pacers);
         }
     }
 
@@ -404,6 +462,10 @@ impl Forwarder {
             route.handle_reply(&mut self.cx, me, attempt, reply);
         }
         route.handle_local_view(&mut self.cx, me, view);
+        self.stirred = self.stirred.with(replica.shard());
+        if std::mem::replace(&mut self.own_shard, replica.shard()) != replica.shard() {
+            self.find_pacer_shards();
+        }
         let closed = replica.configuration().zip(replica.last_closed_slot());
         self.note_ledger_time(closed.map(|(configuration, slot)| configuration.schedule().time_of(slot)));
         self.cx.is_setting_clock = replica.is_setting_clock();
@@ -413,8 +475,7 @@ impl Forwarder {
     /// The slot clocks of the first few members that it hears, in the [order](Grid::rank_of) that all processes share. If
     /// it hears no member, that of the first node.
     pub fn slot_clocks(&self) -> impl Iterator<Item = Vote> {
-        let heard =
-            || self.routes[self.candidate_routes()].iter().flat_map(|route| route.slot_clocks(&self.cx));
+        let heard = || self.pacer_shards.iter().flat_map(|it| self.routes[it.index()].slot_clocks(&self.cx));
         let mut members = heard().filter(|vote| vote.is_member).take(PACERS).peekable();
         let first = if members.peek().is_none() { heard().next() } else { None };
         members.chain(first)
@@ -422,12 +483,15 @@ impl Forwarder {
 
     /// Replaces `out` with the next datagram to send, and says where to.
     pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
-        while let Some(shard) = self.cx.active.get(self.next_to_poll) {
-            if let Some(to) = self.routes[shard.index()].poll_datagram(&self.cx, now, out) {
+        while let Some(&shard) = self.cx.active.get(self.next_to_poll) {
+            if self.may_send.contains(shard)
+                && let Some(to) = self.routes[shard.index()].poll_datagram(&self.cx, now, out)
+            {
                 return Some(to);
             }
             self.next_to_poll += 1;
         }
+        self.may_send = ShardSet::EMPTY;
         None
     }
 
@@ -469,7 +533,8 @@ impl Forwarder {
         let unreachable = self.active_routes().filter(|route| route.is_unreachable(&self.cx));
         let mut unreachable_shards: Vec<_> = unreachable.map(Route::shard).collect();
         unreachable_shards.sort_unstable();
-        let unheard = self.routes.iter().map(|route| route.unheard_members(&self.cx));
+        let unheard =
+            self.routes.iter().filter(|it| !it.is_closed()).map(|route| route.unheard_members(&self.cx));
         let unheard_replicas = unheard.fold(NodeSet::EMPTY, |all, some| all | some);
         ForwarderStatus { unreachable_shards, unheard_replicas, counters: self.cx.counters }
     }
@@ -477,11 +542,13 @@ impl Forwarder {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use protocol::Reply;
     use protocol::transport::MIN_DATAGRAM_BYTES;
     use protocol::transport::datagram::Header;
     use protocol::transport::session::{Padding, Session, SessionId, ShardView, Side, Wait};
-    use types::{AccountId, Epoch, Kind, ReplicaId, ReplicaSet, RequestId, ShardSet};
+    use types::{AccountId, Epoch, Kind, ReplicaId, ReplicaSet, RequestId};
 
     use super::*;
 
@@ -520,9 +587,11 @@ mod tests {
     }
 
     #[test]
-    fn a_node_behind_routers_dials_only_the_first_clocks_until_it_has_a_request() {
+    fn a_node_behind_routers_dials_only_its_pacers_until_it_has_a_request() {
         let mut node = forwarder(NodeId(100));
-        let own_and_first = |count| GRID.first_shards_where(|shard| shard.0 < count || shard.0 == 100);
+        let pacers = pacer_shards(GRID, ShardId(100));
+        let own_and_first =
+            |count| ShardSet::from_iter(pacers.iter().copied().take(count)).with(ShardId(100));
         assert_eq!(dialled(&mut node, 0..50), own_and_first(4));
         assert_eq!(dialled(&mut node, 50..3_000), own_and_first(11));
         let read = Request {

@@ -123,8 +123,11 @@ impl Route {
         let is_lost = grid.spares > 0 && self.is_unavailable(cx);
         let others = if is_lost { grid.search_order(self.shard) } else { Vec::new() };
         let next = others.get(count % others.len().max(1)).and_then(|&it| grid.replica_id(it, self.shard));
-        self.probe =
-            (next, if is_lost { count + 1 } else { grid.replicas.into() }, cx.awake + cx.timing.ping);
+        self.probe = (
+            next,
+            if is_lost { count + 1 } else { grid.replicas.into() },
+            cx.awake + cx.timing.ping.max(cx.round_of_questions()),
+        );
         if current.or(next).is_some() || self.targets.len() > grid.replicas.into() {
             self.update_targets(cx);
         }
@@ -149,6 +152,17 @@ impl Route {
     /// Whether it is in use, and has no serving replica just now.
     pub fn is_unreachable(&self, cx: &Context) -> bool {
         self.activity == Activity::Active && self.choice(cx).is_none()
+    }
+
+    /// How many of its replicas the router has to keep asking.
+    pub fn open_questions(&self, cx: &Context) -> usize {
+        let is_unserved = cx.since(self.served_at) > cx.timing.insist;
+        self.targets.iter().filter(|target| is_unserved || target.is_late(cx)).count()
+    }
+
+    /// How many of them served when they were last heard, and are late but not yet given up.
+    pub fn newly_late(&self, cx: &Context) -> usize {
+        self.targets.iter().filter(|target| target.is_late(cx) && target.is_serving(cx)).count()
     }
 
     /// The members that have long failed to reply, or that its cluster file lacks. A node's own replica speaks for its peers.
@@ -447,7 +461,7 @@ impl Route {
                 timing.ping_for_clock
             } else if choice.is_none() && !Bug::WaitForNews.is_planted() {
                 // A replica tells of a change only once, and that datagram may be lost.
-                timing.ping_again
+                cx.ping_again()
             } else if is_pacer || is_check_due {
                 timing.ping
             } else {

@@ -71,7 +71,12 @@ impl Target {
         self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.no_reply)
     }
 
-    /// Whether that has gone on for so long that no passing pause explains it.
+    /// Whether a reply is overdue, however little.
+    pub fn is_late(&self, cx: &Context) -> bool {
+        self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.insist)
+    }
+
+    /// Whether a silence has gone on for so long that no passing pause explains it.
     pub fn is_long_silent(&self, cx: &Context) -> bool {
         self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.hung.max(cx.timing.no_reply))
     }
@@ -195,7 +200,7 @@ impl Target {
         let asks = !self.unanswered.is_empty()
             || match self.asked {
                 // Ordinary losses must not make a replica look silent, so until it does it is asked in every slot.
-                Some((_, last)) => !is_silent || cx.since(last) >= cx.timing.ping_again,
+                Some((_, last)) => !is_silent || cx.since(last) >= cx.ping_again(),
                 None => cx.since(self.heard_at) >= ping_every,
             };
         if asks {
@@ -206,7 +211,7 @@ impl Target {
         let patience =
             if session.id().is_some() { latest.min(cx.timing.insist + round_trip) } else { latest };
         let is_overdue = self.asked.is_some_and(|(first, _)| cx.since(first) > patience);
-        self.wait = if is_overdue && !is_silent && !Bug::NeverInsist.is_planted() {
+        self.wait = if is_overdue && !is_silent && cx.may_insist() && !Bug::NeverInsist.is_planted() {
             Wait::Insistent
         } else {
             Wait::Asking
@@ -246,5 +251,5 @@ pub enum SessionEnd {
 fn dial(cx: &mut Context, shard: ShardId) -> Session {
     let window = session_window(cx.config.receive_buffer_bytes, cx.config.grid.shards.into());
     Session::new(shard, cx.next_dial(), None, window, cx.config.tuning.loss_bound)
-        .paced(cx.timing.slots_in_a_round)
+        .paced_for_router(cx.timing.slots_in_a_round)
 }

@@ -6,6 +6,9 @@
 
 use types::ShardId;
 
+/// No request waits for more slots than this for its turn.
+const LONGEST_ROUND: u32 = 16;
+
 pub struct Turns {
     in_a_slot: u32,
     taken: u32,
@@ -15,8 +18,8 @@ pub struct Turns {
 
 impl Turns {
     /// It gives more than `shards_per_slot` turns in a slot if a round would otherwise take too long.
-    pub fn new(shards: u16, shards_per_slot: u16, slots_in_a_round: u32) -> Self {
-        let in_a_slot = u32::from(shards).div_ceil(slots_in_a_round).max(shards_per_slot.into());
+    pub fn new(shards: u16, shards_per_slot: u16) -> Self {
+        let in_a_slot = u32::from(shards).div_ceil(LONGEST_ROUND).max(shards_per_slot.into());
         Self { in_a_slot, taken: 0, first_denied: None }
     }
 
@@ -45,7 +48,7 @@ mod tests {
 
     /// The shards that get a turn in each of four ticks, if those below `busy` always want one.
     fn served(busy: u16) -> [Vec<u16>; 4] {
-        let (mut turns, mut order) = (Turns::new(7, 2, 3), Vec::from_iter((0..7).map(ShardId)));
+        let (mut turns, mut order) = (Turns::new(7, 3), Vec::from_iter((0..7).map(ShardId)));
         [(); 4].map(|()| {
             let served = order.iter().filter(|it| it.0 < busy && turns.take(**it)).map(|it| it.0).collect();
             turns.end_tick(&mut order);
