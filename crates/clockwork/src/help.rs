@@ -46,7 +46,7 @@ const GROUPS: &[(&str, &[&str])] = &[
     ("For operators: after a disaster", &["inspect", "restore", "recover"]),
     (
         "For testers (not in a production build)",
-        &["load", "merge", "check", "fault", "chaos", "bench", "bench-edge"],
+        &["load", "merge", "check", "fault", "chaos", "bench", "bench-edge", "bench-scale"],
     ),
 ];
 

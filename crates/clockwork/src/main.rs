@@ -24,7 +24,7 @@ use commands::{
     import, init, inspect, lookup, migrate, node, recover, request, resolve, restore, status,
 };
 #[cfg(feature = "rigs")]
-use commands::{bench, bench_edge, demo, fault};
+use commands::{bench, bench_edge, bench_scale, demo, fault};
 use hangup::Hangup;
 use server::admin::survey;
 
@@ -97,6 +97,9 @@ enum Command {
     /// Measure one edge in front of a cluster of its own, and check the answers
     #[cfg(feature = "rigs")]
     BenchEdge(bench_edge::Args),
+    /// Run 1,000 processes of its own under load and faults, and check the answers
+    #[cfg(feature = "rigs")]
+    BenchScale(bench_scale::Args),
     /// Take an online backup, or verify one
     Backup(backup::Args),
     /// Make a new cluster out of a backup
@@ -188,6 +191,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Bench(args) => bench::run(&args),
         #[cfg(feature = "rigs")]
         Command::BenchEdge(args) => bench_edge::run(&args),
+        #[cfg(feature = "rigs")]
+        Command::BenchScale(args) => bench_scale::run(&args),
         Command::Backup(args) => backup::run(&args),
         Command::Restore(args) => restore::run(&args),
         Command::Migrate(args) => migrate::run(&args),

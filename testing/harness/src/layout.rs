@@ -75,7 +75,7 @@ impl Layout {
     }
 
     /// Every process wakes several times in a slot, even when idle. So a large grid on few `cores` gets longer slots.
-    fn with_slot_for(self, cores: usize) -> Self {
+    pub(crate) fn with_slot_for(self, cores: usize) -> Self {
         const MOST_WITH_THE_USUAL_SLOT: usize = 32;
         const MICROS_FOR_A_PROCESS: usize = 2_000;
         let processes = self.grid.processes().len();

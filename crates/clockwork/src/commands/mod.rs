@@ -7,6 +7,8 @@ pub mod backup;
 pub mod bench;
 #[cfg(feature = "rigs")]
 pub mod bench_edge;
+#[cfg(feature = "rigs")]
+pub mod bench_scale;
 pub mod certificate;
 pub mod change;
 pub mod clear;

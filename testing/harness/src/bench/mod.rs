@@ -14,6 +14,7 @@ mod measurement;
 mod overload;
 mod report;
 mod sample;
+pub mod scale;
 mod scenario;
 mod setup;
 mod units;
