@@ -10,6 +10,7 @@
 //!                '--frame--> log
 //! ```
 
+mod apart;
 mod gateways;
 mod ledger;
 mod log;
@@ -18,13 +19,16 @@ mod schedule;
 mod wire;
 mod worker;
 
+use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::path::PathBuf;
 use std::sync::{Barrier, OnceLock};
+use std::time::Duration;
 use std::{io, thread};
 
 use clap::{Parser, value_parser};
 
+use crate::apart::Apart;
 use crate::gateways::Gateways;
 use crate::log::Log;
 use crate::report::Report;
@@ -63,9 +67,15 @@ struct Args {
     /// Repeat an earlier run's traffic
     #[arg(long, default_value_t = rand::random(), hide_default_value = true)]
     seed: u32,
+    #[command(flatten)]
+    apart: Option<Apart>,
 }
 
 impl Args {
+    fn runs(&self, part: usize) -> bool {
+        self.apart.as_ref().is_none_or(|it| usize::from(it.part) == part)
+    }
+
     fn ledgers(&self) -> usize {
         self.ledger_threads.map_or(self.threads, |it| it.min(self.threads)).into()
     }
@@ -76,30 +86,42 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn socket() -> io::Result<UdpSocket> {
-    Ok(net::udp::bind_steered(([127, 0, 0, 1], 0).into(), 1)?.remove(0))
+fn socket(args: &Args, port: u16) -> io::Result<UdpSocket> {
+    let address = if args.apart.is_some() { ([0; 4], port) } else { ([127, 0, 0, 1], 0) };
+    Ok(net::udp::bind_steered(address.into(), 1)?.remove(0))
 }
 
 fn run(args: &Args) -> anyhow::Result<Report> {
     let threads = usize::from(args.threads);
-    let sockets = (0..2 * threads).map(|_| Ok(Sockets { gateways: socket()?, twin: socket()? }));
-    let sockets: Vec<_> = sockets.collect::<io::Result<_>>()?;
-    let doors: Vec<_> = sockets.iter().map(|it| it.gateways.local_addr()).collect::<io::Result<_>>()?;
-    let twins: Vec<_> = sockets.iter().map(|it| it.twin.local_addr()).collect::<io::Result<_>>()?;
+    let (mut sockets, mut doors, mut twins) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for number in 0..2 * threads {
+        let (replica, [door, twin]) = (number / threads, [2 * number, 2 * number + 1].map(Apart::port));
+        if let Some(apart) = args.apart.as_ref().filter(|_| !args.runs(replica)) {
+            doors.push(apart.address(replica, door)?);
+            twins.push(apart.address(replica, twin)?);
+        } else {
+            let own = Sockets { gateways: socket(args, door)?, twin: socket(args, twin)? };
+            doors.push(own.gateways.local_addr()?);
+            twins.push(own.twin.local_addr()?);
+            sockets.insert(number, own);
+        }
+    }
     let folder = args.dir.clone().unwrap_or_else(std::env::temp_dir);
-    let logs = [Log::create(&folder)?, Log::create(&folder)?];
-    let loads = (0..args.load_threads).map(|index| Ok(Gateways::new(args, index, socket()?, &doors)));
+    let logs = (0..2).filter(|&it| args.runs(it)).map(|replica| Ok((replica, Log::create(&folder)?)));
+    let logs: Vec<_> = logs.collect::<io::Result<_>>()?;
+    let loads = (0..args.load_threads).filter(|_| args.runs(Apart::GATEWAYS));
+    let loads = loads.map(|index| Ok(Gateways::new(args, index, socket(args, 0)?, &doors)));
     let loads: Vec<_> = loads.collect::<io::Result<_>>()?;
 
     // The clock starts once every worker has opened its accounts.
-    let (opened, schedule) = (&Barrier::new(2 * threads + 1), &OnceLock::<Schedule>::new());
+    let (opened, schedule) = (&Barrier::new(sockets.len() + 1), &OnceLock::<Schedule>::new());
     thread::scope(|scope| {
         let mut servers = Vec::new();
-        for (replica, log) in logs.into_iter().enumerate() {
+        for (replica, log) in logs {
             let (colleagues, inboxes, frames) = Colleagues::new(threads);
             for (index, inbox) in inboxes.into_iter().enumerate() {
                 let (number, colleagues) = (replica * threads + index, colleagues.clone());
-                let (sockets, twin) = (&sockets[number], twins[(number + threads) % (2 * threads)]);
+                let (sockets, twin) = (&sockets[&number], twins[(number + threads) % (2 * threads)]);
                 servers.push(scope.spawn(move || {
                     net::host::Priority::Urgent.adopt();
                     let worker = Worker::new(args, number, sockets, twin, colleagues, inbox);
@@ -111,10 +133,17 @@ fn run(args: &Args) -> anyhow::Result<Report> {
         }
         let loads = Vec::from_iter(loads.into_iter().map(|it| scope.spawn(move || it.run(schedule.wait()))));
         opened.wait();
+        if let Some(Err(error)) = args.apart.as_ref().map(Apart::meet) {
+            schedule.get_or_init(|| Schedule::new(args.seconds)).end();
+            anyhow::bail!("cannot meet the other parts: {error}");
+        }
         let stolen_before = load::stolen_seconds();
         schedule.get_or_init(|| Schedule::new(args.seconds));
 
         let loads = loads.into_iter().map(|it| it.join().expect("a gateway does not panic")).collect();
+        if !args.runs(Apart::GATEWAYS) {
+            thread::sleep(Duration::from_secs(args.seconds) + Apart::OUTLASTS_LOAD_BY);
+        }
         schedule.wait().end();
         let servers = servers.into_iter().map(|it| it.join().expect("the replicas agree"));
         Ok(Report::new(
