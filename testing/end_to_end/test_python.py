@@ -54,6 +54,30 @@ def test_a_retry_gets_an_equal_decision_and_a_decline_is_false(client, card):
     assert gist(client.authorize_up_to(card, new_id(), 20_000)) == ("ok", 0, 10_005)
 
 
+def test_each_payment_of_a_batch_has_its_own_result_and_a_mistake_sends_none(cluster, client, card):
+    used = new_id()
+    client.credit(card, used, 5)
+    payments = [(card, new_id(), 450), (card, new_id(), 20_000), (card, used, 7), (card + 2**50, new_id(), 1)]
+    for wrong in [(card, new_id(), 0)], [(card, new_id(), 1) for _ in range(997)]:
+        with pytest.raises(ValueError, match="nothing was sent"):
+            client.authorize_many(payments + wrong)
+    assert client.balance(card).balance == 10_005
+    results = client.authorize_many(payments)
+    assert list(map(bool, results)) == [it.ok for it in results] == [True, False, False, False]
+    assert (results[0].balance, results[2].error.outcome) == (9_555, Outcome.ID_CONFLICT)
+    assert results[3].outcome is Outcome.UNKNOWN_ACCOUNT
+
+    async def again():
+        async with await AsyncClient.connect(endpoints_of(cluster), Options(timeout=TIMEOUT)) as other:
+            cancelled = asyncio.create_task(other.authorize_many((card, new_id(), 1) for _ in range(1_000)))
+            await asyncio.sleep(0)
+            cancelled.cancel()
+            return await other.authorize_many(payments[:2]), await other.authorize_many([])
+
+    assert asyncio.run(again()) == (results[:2], [])
+    assert client.balance(card).balance == 8_555
+
+
 def test_an_id_is_an_idempotency_key(client, card, curl):
     payment = new_id()
     decision = client.authorize(card, payment, 450)

@@ -25,6 +25,12 @@ impl Pending {
 
 #[pymethods]
 impl Pending {
+    /// The reply, if it has come.
+    fn take(&self) -> Option<Reply> {
+        let Poll::Ready(reply) = poll(&self.0, Waker::noop()) else { return None };
+        Some(reply.into())
+    }
+
     /// Lets other threads run until the reply comes, or a signal's handler raises.
     fn wait(&self, python: Python<'_>) -> PyResult<Reply> {
         let waker = Waker::from(Arc::new(Unpark(thread::current())));

@@ -10,6 +10,7 @@ methods for asyncio.
 
 from ._archive import Archive, Coverage, History, Page, Transaction
 from ._asyncio import AsyncClient
+from ._batches import Undecided
 from ._blocking import Client
 from ._cards import CardKey
 from ._connect import Endpoints, Options
@@ -40,6 +41,7 @@ __all__ = [
     "Refused",
     "Statement",
     "Transaction",
+    "Undecided",
     "Unknown",
     "new_id",
 ]

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import itertools
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from typing import TYPE_CHECKING, Any, Self
 
+from ._batches import Payment, Undecided, calls_of, result_of
 from ._connect import Endpoints, Options, start_gateway
 from ._native import Gateway, Mailbox, Pending
 from ._replies import Decision, decision_of
@@ -31,6 +32,19 @@ class AsyncClient(Requests[Coroutine[Any, Any, Decision]]):
         """Waits up to ten seconds for a node that serves, or raises `ConnectError`. Later it reconnects by itself."""
         return cls(await asyncio.wrap_future(start_gateway(endpoints, options)), options.timeout)
 
+    async def authorize_many(self, payments: Iterable[Payment]) -> list[Decision | Undecided]:
+        """Sends up to 1,000 of `(account, id, amount)` at once. Each is decided by itself, and has its own result."""
+        self._check_loop()
+        calls = calls_of(payments)
+        sent = iter(list(map(self._send, calls)))
+        try:
+            replies = [pending.take() or await self._waiters.expect(pending) for pending in sent]
+        finally:
+            # `close` waits for those of a cancelled batch too.
+            for pending in sent:
+                self._waiters.expect(pending)
+        return list(map(result_of, calls, replies))
+
     async def close(self) -> None:
         """Takes no more requests, and waits until those in flight have ended, cancelled ones too."""
         self._gateway.close()
@@ -46,9 +60,12 @@ class AsyncClient(Requests[Coroutine[Any, Any, Decision]]):
         else:
             await self.close()
 
-    async def _ask(self, call: Call) -> Decision:
+    def _check_loop(self) -> None:
         if asyncio.get_running_loop() is not self._waiters.loop:
             raise RuntimeError("an AsyncClient belongs to the event loop that connected it; connect in each loop")
+
+    async def _ask(self, call: Call) -> Decision:
+        self._check_loop()
         return decision_of(call, await self._waiters.expect(self._send(call)))
 
     async def _ask_all(self, calls: Sequence[Call], combine: Callable[[Sequence[Decision]], Decision]) -> Decision:
@@ -78,7 +95,7 @@ class _Waiters:
         return future
 
     async def drain(self) -> None:
-        if self._futures:
+        while self._futures:
             self._draining.append(drained := self.loop.create_future())
             await drained
 

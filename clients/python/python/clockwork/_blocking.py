@@ -1,8 +1,9 @@
 """The client for threads."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Self
 
+from ._batches import Payment, Undecided, calls_of, result_of
 from ._connect import Endpoints, Options, start_gateway
 from ._replies import Decision, decision_of
 from ._requests import Call, Requests
@@ -18,6 +19,12 @@ class Client(Requests[Decision]):
     def connect(cls, endpoints: Endpoints, options: Options = Options()) -> Self:
         """Waits up to ten seconds for a node that serves, or raises `ConnectError`. Later it reconnects by itself."""
         return cls(start_gateway(endpoints, options).result(), options.timeout)
+
+    def authorize_many(self, payments: Iterable[Payment]) -> list[Decision | Undecided]:
+        """Sends up to 1,000 of `(account, id, amount)` at once. Each is decided by itself, and has its own result."""
+        calls = calls_of(payments)
+        sent = list(map(self._send, calls))
+        return [result_of(call, pending.wait()) for call, pending in zip(calls, sent)]
 
     def close(self) -> None:
         """Takes no more requests. Those in flight still get their replies."""

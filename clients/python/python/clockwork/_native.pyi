@@ -82,6 +82,7 @@ class Gateway:
 
 @final
 class Pending:
+    def take(self) -> _Reply | None: ...
     def wait(self) -> _Reply: ...
 
 @final
