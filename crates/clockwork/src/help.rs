@@ -38,6 +38,8 @@ const GROUPS: &[(&str, &[&str])] = &[
             "move",
             "replica",
             "routers",
+            "spares",
+            "shard",
             "voter",
             "raise-memory",
             "backup",

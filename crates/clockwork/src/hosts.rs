@@ -47,13 +47,32 @@ pub fn addresses_on<'a>(
 
 /// The first of the usual ports on `host` that `cluster` leaves free for one more process.
 pub fn first_free_port(cluster: &Cluster, host: &str) -> u16 {
+    free_ports(cluster, host, FIRST_PORT).next().unwrap_or(FIRST_PORT)
+}
+
+/// As [`addresses_on`], but it passes over the ports that `cluster` uses.
+pub fn free_addresses_on(
+    cluster: &Cluster,
+    hosts: &[String],
+    first_port: u16,
+) -> anyhow::Result<Vec<[Address; NodeConfig::PORTS]>> {
+    let mut addresses = Vec::new();
+    for (index, host) in hosts.iter().enumerate() {
+        let earlier = hosts[..index].iter().filter(|&it| it == host).count();
+        let port = free_ports(cluster, host, first_port).nth(earlier).unwrap_or(u16::MAX);
+        addresses.extend(addresses_on([&**host], port)?);
+    }
+    Ok(addresses)
+}
+
+fn free_ports(cluster: &Cluster, host: &str, first_port: u16) -> impl Iterator<Item = u16> {
     let of_voters = cluster.voters.iter().flat_map(VoterConfig::addresses);
     let taken = cluster.processes().flat_map(NodeConfig::addresses).chain(of_voters);
     let taken = taken.map(|(_, address)| address).chain(cluster.edges.iter().map(|edge| &edge.metrics));
     let taken: Vec<_> = taken.filter(|it| it.host().eq_ignore_ascii_case(host)).map(Address::port).collect();
     let is_free =
-        |&first: &u16| !taken.iter().any(|port| port.wrapping_sub(first) < NodeConfig::PORTS as u16);
-    (FIRST_PORT..=u16::MAX).step_by(PORT_STEP).find(is_free).unwrap_or(FIRST_PORT)
+        move |&first: &u16| !taken.iter().any(|port| port.wrapping_sub(first) < NodeConfig::PORTS as u16);
+    (first_port..=u16::MAX).step_by(PORT_STEP).filter(is_free)
 }
 
 /// Which of a process's `addresses` a voter takes, so that metrics are at the same offset for all.

@@ -58,7 +58,8 @@ impl Harm {
         matches!(self, Self::LosesAnswers(_))
     }
 
-    fn remedy(self) -> &'static str {
+    /// What to change.
+    pub fn remedy(self) -> &'static str {
         match self {
             Self::LosesAnswers(_) => "put its replicas in two sites or more",
             Self::TooFewCopies(_) => "give it a spare in another site for each of its replicas in that one",
@@ -187,6 +188,12 @@ impl Cluster {
     /// The sites that `shard` cannot do without, while these are its `replicas` and every process runs.
     pub fn risks_with_replicas(&self, shard: ShardId, replicas: NodeSet) -> Vec<SiteRisk> {
         let standbys = self.grid.home_nodes(shard) | self.grid.spares_of(shard);
+        self.risks_to_shard(ShardLayout { shard, members: replicas, holders: replicas, replicas, standbys })
+    }
+
+    /// The same for a child of `parent`, which has only the spares.
+    pub fn risks_with_child(&self, parent: ShardId, replicas: NodeSet) -> Vec<SiteRisk> {
+        let (shard, standbys) = (parent, self.grid.spares_of(parent));
         self.risks_to_shard(ShardLayout { shard, members: replicas, holders: replicas, replicas, standbys })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The voters of record k choose record k+1 by single-decree Paxos. Plain Paxos trusts every disk. Here a record also names
 //! the life of each voter, so a proposer can tell who has restarted since, and then asks for more voters. `docs/voters.md`
-//! has the rules, V1 to V6.
+//! has the rules, V1 to V7.
 //!
 //! Nothing here does I/O. A [`Voter`] answers requests, a [`Proposer`] makes one read or swap out of them, and a [`Steward`]
 //! beside each voter keeps the records' lists of voters up to date.

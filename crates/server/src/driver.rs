@@ -346,6 +346,14 @@ impl Driver {
                 self.process.replica_mut().into_iter().for_each(Node::find_successor);
                 responder.respond(());
             }
+            Order::Split(child, spares, responder) => {
+                let replica = self.process.replica_mut().ok_or(protocol::SplitRefusal::NotServing);
+                responder.respond(replica.and_then(|it| it.split(child, *spares)));
+            }
+            Order::CancelSplit(responder) => {
+                self.process.replica_mut().into_iter().for_each(Node::cancel_split);
+                responder.respond(());
+            }
             Order::GiveUp(lost, epoch, responder) => {
                 let is_here = self.replica_of(lost.shard).is_some();
                 responder.respond(is_here && self.replica().give_up(lost.replica, epoch));

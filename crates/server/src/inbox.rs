@@ -76,6 +76,9 @@ pub(crate) enum Order {
     Drain(AfterDrain, Responder<Option<DrainBlocker>>),
     AcceptLoss(Consent, Responder<()>),
     FindSuccessor(Responder<()>),
+    /// The child's number, and the spares that it should get.
+    Split(ShardId, Box<types::NodeSet>, Responder<Result<(), protocol::SplitRefusal>>),
+    CancelSplit(Responder<()>),
     /// It is answered with whether a replica of that shard has taken it.
     GiveUp(MemberId, Epoch, Responder<bool>),
 }

@@ -142,8 +142,8 @@ fn has_room(cluster: &Cluster, me: NodeId, machine: Machine, existing: &[MemberI
 
 /// The free disk that a spare needs for the logs of the witnesses that have no folder yet, and for what any witness may save.
 fn disk_for_witnesses(cluster: &Cluster, me: NodeId, existing: &[MemberId]) -> u64 {
-    let (tuning, served) =
-        (&cluster.tuning, cluster.grid.shards_served_by(me, cluster.grid.first_shards()).len() as u64);
+    let known = cluster.grid.first_shards().chain(existing.iter().map(|member| member.shard));
+    let (tuning, served) = (&cluster.tuning, cluster.grid.shards_served_by(me, known).len() as u64);
     let present = existing.iter().filter(|member| member.replica.is_witness()).count() as u64;
     let saved = config::disk_for_saved_entries(tuning.witness_bytes, tuning.feed_bytes > 0);
     served.saturating_sub(present) * tuning.witness_bytes + served * saved

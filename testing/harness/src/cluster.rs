@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use config::{Cluster, Draft, Override, VoterConfig};
+use config::{Cluster, Draft, NodeConfig, Override, VoterConfig};
 use rustix::process::{Pid, Signal, kill_process};
 use tls::{Authority, Role};
 use types::NodeId;
@@ -127,6 +127,12 @@ impl LocalCluster {
     pub fn reread(&mut self) -> Result<(), LocalError> {
         self.cluster = Cluster::load(&self.file())?;
         Ok(())
+    }
+
+    /// Takes up just the next spare of that file, and does not start it.
+    pub fn add_spare(&mut self, spare: NodeConfig) {
+        self.cluster.grid.spares += 1;
+        self.cluster.spares.push(spare);
     }
 
     /// Its voters, running or not.

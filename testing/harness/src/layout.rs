@@ -44,10 +44,12 @@ impl Layout {
     ) -> Result<Self, LocalError> {
         let disk = net::host::free_disk(folder).map_err(|error| LocalError::File(folder.into(), error))?;
         let leaves = |key| overrides.is_some_and(|all| !all.iter().any(|it| it.sets(key)));
+        let may_double = load.is_some_and(|it| it.may_copy) && usize::from(grid.spares) >= grid.size();
+        let growth = 1 + u64::from(may_double);
         let sizes = Sizes::of(
             grid,
-            memory,
-            disk,
+            memory / growth,
+            disk / growth,
             load.filter(|_| leaves("id_memory") && leaves("retry_window_millis")),
         );
         let layout =
@@ -108,8 +110,8 @@ impl Layout {
 
     /// Spreads it over `site0`, `site1` and `site2`, if a `round_trip` between those is given. The voters must have been chosen.
     ///
-    /// Replica sets and voters go round the sites, and routers go with the replica sets that they prefer. Spares go to the site
-    /// that has no replica, or else round them too.
+    /// Replica sets and voters go round the sites, and routers go with the replica sets that they prefer. Spares go round them
+    /// too, from the last.
     #[must_use]
     pub fn with_sites(self, round_trip: Option<Duration>) -> Self {
         const SITES: u16 = 3;
@@ -117,7 +119,6 @@ impl Layout {
         let grid = self.grid;
         let site_of = |process: NodeId| match process.spare_number() {
             None => grid.home_of(process).0.into(),
-            Some(_) if u16::from(grid.replicas) < SITES => SITES - 1,
             Some(number) => SITES - 1 + number,
         };
         let processes = grid.processes().iter().map(|it| (grid.name(it), site_of(it)));

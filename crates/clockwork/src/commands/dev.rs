@@ -78,8 +78,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     local.start_all()?;
     describe(&local, is_new);
 
-    let mut has_served = false;
+    let (mut has_served, mut follower) = (false, local.cluster().follow());
     loop {
+        start_added_spares(&mut local, follower.look())?;
         let ended = local.reap();
         // Ctrl-C reaches the children too, and their ends need no report then.
         if stop.is_asked() {
@@ -161,13 +162,24 @@ impl Args {
             self.replicas.is_none_or(|asked| asked == replicas)
                 && self.shards.is_none_or(|asked| asked == shards)
                 && self.routers.is_none_or(|asked| asked == routers)
-                && self.spares.is_none_or(|asked| asked == spares),
+                && self.spares.is_none_or(|asked| asked <= spares),
             "the cluster in {} has --replicas {replicas} --shards {shards} --routers {routers} --spares {spares}; \
              use a new folder for another grid",
             self.dir.display()
         );
         Ok(local)
     }
+}
+
+/// Starts the spares that `clockwork spares add` has put in the `latest` file, once it has issued their certificates.
+fn start_added_spares(local: &mut LocalCluster, latest: &Cluster) -> anyhow::Result<()> {
+    let added = latest.grid.spare_ids() - local.cluster().grid.spare_ids();
+    for spare in added.iter().take_while(|&it| latest.credentials_of(&latest.identity_of(it)).is_ok()) {
+        local.add_spare(latest.node(spare).clone());
+        local.start(spare)?;
+        say!("Started {}, whose log is {}", local.name(spare), local.log_file(spare).display());
+    }
+    Ok(())
 }
 
 fn describe(local: &LocalCluster, is_new: bool) {

@@ -179,6 +179,7 @@ mod tests {
             assert!(grid.router_ids().iter().all(|router| links_of(grid, router) == of_a_router), "{grid:?}");
         }
         let grid = Grid { replicas: 2, shards: 128, routers: 8, spares: 8 };
-        assert!(grid.spare_ids().iter().all(|spare| links_of(grid, spare) == 8));
+        let links: Vec<_> = grid.spare_ids().iter().map(|spare| links_of(grid, spare)).collect();
+        assert_eq!(links, [10, 11, 12, 12, 12, 12, 11, 10]);
     }
 }

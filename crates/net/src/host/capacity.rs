@@ -14,8 +14,20 @@ pub fn usable_cores() -> usize {
 
 /// The bytes of memory that this process may use: the machine's, or its control group's if that is less.
 pub fn usable_memory() -> u64 {
+    host_memory().min(control_group_memory().unwrap_or(u64::MAX))
+}
+
+/// The bytes of memory that all containers of this host share.
+pub fn host_memory() -> u64 {
     let host = rustix::system::sysinfo();
-    (host.totalram * u64::from(host.mem_unit)).min(control_group_memory().unwrap_or(u64::MAX))
+    host.totalram * u64::from(host.mem_unit)
+}
+
+/// How many of them the kernel could hand out now, or all if it does not say.
+pub fn free_memory() -> u64 {
+    let Ok(mut system) = System::new() else { return host_memory() };
+    system.refresh_memory();
+    system.available_memory()
 }
 
 /// The bytes of memory that this process has, or zero if the kernel does not say.

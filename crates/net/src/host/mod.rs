@@ -11,7 +11,9 @@ mod sockets;
 mod time_slice;
 
 pub use allocator::{keep_freed_memory, touch_heap, use_huge_pages_for_heap};
-pub use capacity::{free_disk, raise_descriptor_limit, resident_memory, usable_cores, usable_memory};
+pub use capacity::{
+    free_disk, free_memory, host_memory, raise_descriptor_limit, resident_memory, usable_cores, usable_memory,
+};
 pub use interrupts::avoid_disk_interrupts;
 pub use priority::Priority;
 pub use scheduling::Scheduling;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use storage::DiskFault;
 use tls::{Role, TrustError};
 use types::fault_injection::Faults;
-use types::{Budgets, Configuration, Epoch, MemberId, NodeId, ShardId, Version, Versions};
+use types::{Budgets, Configuration, Epoch, MemberId, NodeId, NodeSet, ShardId, Version, Versions};
 
 pub use self::lineup::Lineup;
 pub use self::shards::Shards;
@@ -179,6 +179,17 @@ pub struct Room {
     pub taken: Budgets,
 }
 
+/// What a process's host could give to one more replica.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Space {
+    /// All the memory that it has.
+    pub host_memory: u64,
+    /// What nobody uses of that.
+    pub free_memory: u64,
+    /// On the file system of the process's data folder.
+    pub free_disk: u64,
+}
+
 /// What a process runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
@@ -251,6 +262,9 @@ enum Request {
     FindSuccessor,
     GiveUp(MemberId, Epoch),
     Release,
+    Space,
+    Split(ShardId, #[serde(with = "types::node_list")] NodeSet),
+    CancelSplit,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -264,6 +278,7 @@ enum Reply {
     Raised(ShardId),
     IsLeaving(bool),
     Release(Release),
+    Space(Space),
 }
 
 /// What the node is doing.
@@ -358,6 +373,24 @@ pub fn raise_budgets(cluster: &Cluster, process: NodeId, budgets: Budgets) -> Re
         Reply::Raised(shard) => Some(shard),
         _ => None,
     })
+}
+
+/// What the host of a node or a spare has left. It needs [`Version::SPLITS`], as do the next two.
+pub fn space(cluster: &Cluster, process: NodeId) -> Result<Space, AdminError> {
+    Line::to(cluster, process)?.call(&Request::Space, |reply| match reply {
+        Reply::Space(space) => Some(space),
+        _ => None,
+    })
+}
+
+/// Has a member split its shard onto `spares`, as `child`, whose number must be reserved. Repeat this until the configuration shows it.
+pub fn split(cluster: &Cluster, member: NodeId, child: ShardId, spares: NodeSet) -> Result<(), AdminError> {
+    order(cluster, member, &Request::Split(child, spares))
+}
+
+/// Has a member give up the split that its shard prepares. Repeat this likewise.
+pub fn cancel_split(cluster: &Cluster, member: NodeId) -> Result<(), AdminError> {
+    order(cluster, member, &Request::CancelSplit)
 }
 
 fn order(cluster: &Cluster, node: NodeId, request: &Request) -> Result<(), AdminError> {

@@ -13,7 +13,9 @@ use storage::DiskFaults;
 use tls::{Credentials, Identity};
 use types::{Budgets, Versions};
 
-use super::{AfterDrain, CALL_TIMEOUT, LEAVING_FOR, ProcessReport, Release, Reply, Request, Room, TERMS};
+use super::{
+    AfterDrain, CALL_TIMEOUT, LEAVING_FOR, ProcessReport, Release, Reply, Request, Room, Space, TERMS,
+};
 use crate::inbox::{Inbox, Input, Order, Responder};
 use crate::{NodeError, feed, threads};
 
@@ -77,6 +79,20 @@ impl AdminService {
                 older_readers: net::versions::older_readers(),
             })),
             Request::FindSuccessor => self.ask(Order::FindSuccessor).map(|()| Reply::Done),
+            Request::Space => Some(Reply::Space(Space {
+                host_memory: net::host::host_memory(),
+                free_memory: net::host::free_memory(),
+                free_disk: self.free_disk()?,
+            })),
+            Request::Split(child, spares) => {
+                tracing::info!("{operator} asks for a split, whose child is to be shard {}", child.0);
+                let outcome = self.ask(|done| Order::Split(child, Box::new(spares), done))?;
+                Some(outcome.map_or_else(|why| Reply::Refused(why.to_string()), |()| Reply::Done))
+            }
+            Request::CancelSplit => {
+                tracing::info!("{operator} cancels any split that is being prepared");
+                self.ask(Order::CancelSplit).map(|()| Reply::Done)
+            }
             Request::GiveUp(lost, epoch) => {
                 if !self.ask(|done| Order::GiveUp(lost, epoch, done))? {
                     return Some(Reply::Refused(format!("it has no replica in epoch {epoch} of that shard")));
@@ -137,12 +153,16 @@ impl AdminService {
 
     fn room(&self, report: &ProcessReport) -> Option<Room> {
         let ledger = report.status.as_ref()?.ledger.clone().unwrap_or_default();
-        let folder = &self.cluster.node(self.me.as_node(self.cluster.grid)?).data_dir;
         Some(Room {
             memory: net::host::usable_memory(),
-            free_disk: rustix::fs::statvfs(folder).map_or(0, |disk| disk.f_bavail * disk.f_frsize),
+            free_disk: self.free_disk()?,
             taken: Budgets { account_memory: ledger.account_bytes, id_memory: ledger.id_bytes },
         })
+    }
+
+    fn free_disk(&self) -> Option<u64> {
+        let folder = &self.cluster.node(self.me.as_node(self.cluster.grid)?).data_dir;
+        Some(net::host::free_disk(folder).unwrap_or(0))
     }
 
     /// A running node ignores a mistake in its files. One that starts cannot.

@@ -68,7 +68,9 @@ impl Report {
         let figures = |times| run.span(run.instants(&times)).figures;
         let warm = setup.steps[0].measured.start;
         let measure = |Step { rate, mut measured }| {
-            if let Finding::Returned { measured_until, .. } = finding {
+            if let Finding::Returned { measured_until, .. } | Finding::Doubled { measured_until, .. } =
+                finding
+            {
                 measured.end =
                     Duration::max(measured.end, TICK * measured_until.div_duration_f64(TICK) as u32);
             }

@@ -54,6 +54,8 @@ pub(crate) enum Scenario {
     Wipe,
     /// SIGKILL and an empty disk, for good. Spares replace the replica set, and at the end they alone must know every balance
     Replace,
+    /// `shard split --all`, which doubles the shards
+    Split,
     /// --rate, then --overload-rate, then --rate again
     Overload,
     /// No load, once the accounts are open and have been used
@@ -64,11 +66,15 @@ pub(crate) enum Scenario {
 
 impl Scenario {
     pub fn takes_a_replica(self) -> bool {
-        !matches!(self, Self::Steady | Self::Loss | Self::Overload | Self::Idle)
+        !matches!(self, Self::Steady | Self::Loss | Self::Split | Self::Overload | Self::Idle)
     }
 
     pub fn overtime(self) -> Duration {
-        if matches!(self, Self::Restart | Self::Wipe | Self::Replace) { OVERTIME } else { Duration::ZERO }
+        if matches!(self, Self::Restart | Self::Wipe | Self::Replace | Self::Split) {
+            OVERTIME
+        } else {
+            Duration::ZERO
+        }
     }
 }
 
@@ -108,6 +114,14 @@ pub(crate) enum Finding {
         #[serde(skip)]
         measured_until: Duration,
     },
+    Doubled {
+        split_s: f64,
+        beforehand: Figures,
+        meanwhile: Figures,
+        afterwards: Figures,
+        #[serde(skip)]
+        measured_until: Duration,
+    },
     Overloaded(Overload),
     Idle {
         cores_per_node: f64,
@@ -126,6 +140,7 @@ pub(crate) fn play(measurement: &mut Measurement<'_>, history: &History) -> Resu
         Scenario::Pause => pause(measurement),
         Scenario::Loss => lose_datagrams(measurement),
         Scenario::Restart | Scenario::Wipe | Scenario::Replace => kill_and_bring_back(measurement),
+        Scenario::Split => double(measurement),
         Scenario::Overload => {
             let run = measurement.finish()?;
             let overload = Overload::of(measurement.setup, &run, history.read()?.records());
@@ -270,6 +285,29 @@ fn wait_for_replacements(measurement: &mut Measurement<'_>) -> Result<(Instant, 
     Ok((recruited, comeback))
 }
 
+fn double(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    let (start, began) = (measurement.instant_at(0.0), Instant::now());
+    let mut command = measurement.harness.begin_split("--all")?;
+    measurement.wait(|harness| {
+        ensure!(harness.is_loading(), "the load has ended before the split");
+        harness.has_split(&mut command)
+    })?;
+    let ended = Instant::now();
+    let end = measurement.instant_at(1.0).max(ended + BACK_FOR);
+    measurement.sleep_until(end + AFTER)?;
+    measurement.harness.ask_load_to_stop();
+    let run = measurement.finish()?;
+    let finding = Finding::Doubled {
+        split_s: (ended - began).as_secs_f64(),
+        beforehand: run.span(start..began).figures,
+        meanwhile: around(&run, began..ended),
+        afterwards: run.span(ended + AFTER..end).figures,
+        measured_until: end - run.origin,
+    };
+    Ok((run, finding))
+}
+
 fn idle(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
     let load = measurement.finish_load()?;
     let from = Instant::now() + Duration::from_secs(measurement.setup.warm_seconds.into());
@@ -359,6 +397,15 @@ impl fmt::Display for Finding {
                     write!(f, "p99 {} while it copied, ", Latency(figures.p99_ms))?;
                 }
                 write!(f, "p99 {} until it was ready\n{comeback}", Latency(while_away.p99_ms))
+            }
+            Self::Doubled { split_s, beforehand, meanwhile, afterwards, .. } => {
+                write!(f, "split     in {}", Seconds(*split_s))?;
+                for (when, figures) in
+                    [("before", beforehand), ("meanwhile", meanwhile), ("afterwards", afterwards)]
+                {
+                    write!(f, "; {when} p99 {}, longest {}", Latency(figures.p99_ms), Longest(figures))?;
+                }
+                writeln!(f)
             }
             Self::Overloaded(overload) => overload.fmt(f),
             Self::Idle { cores_per_node, .. } => writeln!(f, "idle      {cores_per_node:.3} cores a node"),

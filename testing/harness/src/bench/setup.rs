@@ -72,7 +72,14 @@ impl Setup {
     pub fn choose(args: &Args, machine: Machine) -> anyhow::Result<Self> {
         let Args { scenario, replicas, profile_bytes, hot_share, seconds, warm_seconds, threads, .. } = *args;
         let shards = args.shards.unwrap_or(Layout::shards_for(machine.cores));
-        let needed = if scenario == Scenario::Replace { shards } else { 0 };
+        let needed = match scenario {
+            Scenario::Replace => shards,
+            // Each child's replicas are the others' witnesses.
+            Scenario::Split => {
+                shards.saturating_mul(replicas.into()).max((2 * u16::from(replicas)).saturating_sub(1))
+            }
+            _ => 0,
+        };
         let spares = args.spares.unwrap_or(needed.max(replicas.saturating_sub(1).into()));
         ensure!(spares >= needed, "`{scenario}` needs --spares {needed} or more");
         let grid = config::grid(replicas, shards, args.routers.into(), spares.into())?;
@@ -174,7 +181,7 @@ impl Setup {
             rate,
             accounts: self.accounts,
             hot_share: self.hot_share,
-            may_copy: self.scenario.takes_a_replica(),
+            may_copy: self.scenario.takes_a_replica() || self.scenario == Scenario::Split,
         }
     }
 

@@ -111,7 +111,7 @@ impl Harness {
             .with_disks()
             .iter()
             .flat_map(|it| self.cluster().possible_members(it).map(move |member| (it, member)));
-        let mut replicas = vec![0; grid.shards.into()];
+        let mut replicas: BTreeMap<_, _> = grid.first_shards().map(|shard| (shard, 0)).collect();
         for (node, member) in members {
             let (name, folder, mut points) =
                 (self.local.name(node), self.cluster().folder_of(node, member), Vec::new());
@@ -123,7 +123,7 @@ impl Harness {
                 points.extend((standing == Standing::Committed).then_some(entry.point));
             })?;
             ensure!(report.damage.is_empty(), "the disk of {name} is damaged: {:?}", report.damage);
-            replicas[member.shard.index()] += u8::from(!member.replica.is_witness());
+            *replicas.entry(member.shard).or_default() += u8::from(!member.replica.is_witness());
             for point in points {
                 let digest = *digests.entry((member.shard, point.slot)).or_insert(point.digest);
                 ensure!(
@@ -134,7 +134,7 @@ impl Harness {
             }
         }
         ensure!(
-            replicas.iter().all(|&found| found >= grid.replicas),
+            replicas.values().all(|&found| found >= grid.replicas),
             "the shards have only {replicas:?} replicas' folders"
         );
         Ok(())

@@ -19,6 +19,8 @@ use super::detour::Detour;
 use super::waits::TIMEOUT;
 
 const SENTINELS_PER_SHARD: usize = 2;
+/// No scenario splits the same accounts more often.
+const MOST_HALVINGS: usize = 3;
 /// How long the scenario's gateway tries a request before it looks at the processes again.
 const ATTEMPT: Duration = Duration::from_millis(500);
 /// A shard that must not serve is watched at least this long, so that a slow host does not pass for a refusal.
@@ -246,8 +248,19 @@ impl Harness {
 
     pub(super) fn sentinels(&self) -> Vec<AccountId> {
         const FIRST: u64 = 0x7717_0000_0000_0000;
-        let in_shard = |shard| self.shard_map().accounts_of(shard, FIRST).take(SENTINELS_PER_SHARD);
-        self.cluster().grid.first_shards().flat_map(in_shard).collect()
+        let (grid, map) = (self.cluster().grid, self.shard_map());
+        // Splits only ever halve a shard, so each part that the spares could make gets sentinels of its own.
+        let parts = 1 << usize::from(grid.spares / u16::from(grid.replicas)).min(MOST_HALVINGS);
+        let in_part = |(shard, part)| {
+            let (map, buckets) = (&map, map.buckets_of(shard).expect("it is a first shard"));
+            let part_of =
+                move |it| usize::from(map.bucket_for(it).0 - buckets.first.0) * parts / buckets.len();
+            map.accounts_of(shard, FIRST).filter(move |&it| part_of(it) == part).take(SENTINELS_PER_SHARD)
+        };
+        grid.first_shards()
+            .flat_map(|shard| (0..parts).map(move |part| (shard, part)))
+            .flat_map(in_part)
+            .collect()
     }
 
     pub(super) fn shard_map(&self) -> ShardMap {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use protocol::{Stage, State, Status};
 use server::admin::{Lineup, NodeReport, ProcessReport};
-use types::{Configuration, Epoch, NodeId, NodeSet, ShardId};
+use types::{Configuration, Epoch, NodeId, NodeSet, ShardId, ShardSet};
 
 use super::Harness;
 
@@ -221,9 +221,10 @@ impl Harness {
 
     /// The members in the arbiter's configurations, if they can all be read.
     pub fn members(&self) -> Option<NodeSet> {
-        let grid = self.cluster().grid;
-        let members_of = |shard| Some(grid.nodes_of(shard, self.configuration_of(shard)?.member_set()));
-        grid.first_shards().try_fold(NodeSet::EMPTY, |members, shard| Some(members | members_of(shard)?))
+        let (grid, reports) = (self.cluster().grid, self.arbiter()?.report_all().ok()?);
+        reports.into_iter().try_fold(NodeSet::EMPTY, |members, report| {
+            Some(members | Lineup::recorded(&report.configuration?, grid).members)
+        })
     }
 
     /// The arbiter's configuration of the first shard, if it can be read.
@@ -233,8 +234,11 @@ impl Harness {
 
     /// The same for any shard.
     pub fn configuration_of(&self, shard: ShardId) -> Option<Configuration> {
-        let operator = self.cluster().credentials_for(tls::Role::Operator).ok()?;
-        arbiter::connect(self.cluster(), operator).report(shard).ok()?.configuration
+        self.arbiter()?.report(shard).ok()?.configuration
+    }
+
+    fn arbiter(&self) -> Option<arbiter::Arbiter> {
+        Some(arbiter::connect(self.cluster(), self.cluster().credentials_for(tls::Role::Operator).ok()?))
     }
 
     /// Whether the arbiter's configuration can be read, and does not name the node.
@@ -244,15 +248,15 @@ impl Harness {
 
     /// With no load, the replicas of each shard must come to rest at one slot, with one digest.
     pub fn wait_until_replicas_agree(&mut self) -> Result<()> {
-        let grid = self.cluster().grid;
         self.wait("the replicas of each shard have applied the same slots", |harness| {
             let Some(statuses) = harness.statuses_if_all_serve() else { return Ok(false) };
-            let mut digests = BTreeMap::new();
+            let (shards, mut digests) =
+                (statuses.iter().map(|it| it.shard).collect::<ShardSet>(), BTreeMap::new());
             for Status { shard, applied, .. } in statuses {
                 let digest = *digests.entry((shard, applied.slot)).or_insert(applied.digest);
                 ensure!(digest == applied.digest, "replicas differ at slot {}", applied.slot);
             }
-            Ok(digests.len() == usize::from(grid.shards))
+            Ok(digests.len() == shards.len())
         })
     }
 
@@ -289,7 +293,8 @@ impl Harness {
                 && own()
                     .all(|(_, it)| it.state == State::Serving && it.members == all && Some(it.epoch) == epoch)
         };
-        grid.first_shards().all(is_whole).then(|| statuses.into_iter().map(|(_, status)| status).collect())
+        let shards: ShardSet = grid.first_shards().chain(statuses.iter().map(|(_, it)| it.shard)).collect();
+        shards.iter().all(is_whole).then(|| statuses.into_iter().map(|(_, status)| status).collect())
     }
 
     fn describe_nodes(&self) -> String {

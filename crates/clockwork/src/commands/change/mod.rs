@@ -1,4 +1,5 @@
-//! Changing a cluster while it serves: `drain`, `restart`, `upgrade`, `wait`, `move`, `replica`, `routers`, `voter` and `raise-memory`.
+//! Changing a cluster while it serves: `drain`, `restart`, `upgrade`, `wait`, `move`, `replica`, `routers`, `spares`, `shard`,
+//! `voter` and `raise-memory`.
 
 mod drain;
 mod feed;
@@ -8,6 +9,8 @@ mod memory;
 mod output_mode;
 mod restart;
 mod routers;
+mod spares;
+mod split;
 mod successor;
 mod upgrade;
 mod voters;
@@ -33,6 +36,12 @@ pub enum Command {
     /// Add routers that run on their own, or remove the last ones
     #[command(subcommand)]
     Routers(routers::Command),
+    /// Add spares
+    #[command(subcommand)]
+    Spares(spares::Command),
+    /// Split a shard, or all of them, while they serve
+    #[command(subcommand)]
+    Shard(split::Command),
     /// Add, replace or remove a voter
     #[command(subcommand)]
     Voter(voters::Command),
@@ -49,6 +58,8 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
         Command::Move(args) => layout::move_node(args)?,
         Command::Replica(command) => layout::change_replicas(command)?,
         Command::Routers(command) => routers::run(command)?,
+        Command::Spares(command) => spares::run(command)?,
+        Command::Shard(command) => split::run(command)?,
         Command::Voter(command) => voters::run(command)?,
         Command::RaiseMemory(args) => memory::run(args)?,
     }

@@ -72,9 +72,11 @@ impl Timeout {
     }
 
     /// Repeats `look` until it finds nothing wrong. Waiting does not help with a node of another version.
-    pub fn until(self, mut look: impl FnMut() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    pub fn until<T>(self, mut look: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
         let started = Instant::now();
-        while let Err(obstacle) = look() {
+        loop {
+            let found = look();
+            let Err(obstacle) = found else { return found };
             if let Some(AdminError::OtherVersion { .. }) = obstacle.downcast_ref() {
                 return Err(obstacle);
             }
@@ -83,7 +85,6 @@ impl Timeout {
             }
             thread::sleep(BETWEEN_LOOKS);
         }
-        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use anyhow::{anyhow, bail};
 use arbiter::Arbiter;
 use archive::Notice;
 use config::Cluster;
-use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration};
+use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration, settle_split};
 use server::admin::{self, AdminError, Shards};
 use tls::Role;
 use types::{Configuration, NodeId, NodeSet, ReplicaSet, ShardId};
@@ -40,13 +40,33 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             "A quorum of the voters has the newest configuration of every shard, so there is nothing to rebuild."
         );
     }
+    rebuild(args, cluster, &mut arbiter, &known, &lost, excused)?;
+    // A parent's configuration may have a child that no replica has told of.
+    let (known_now, mut lost) = lost_shards(cluster, &mut arbiter);
+    lost.retain(|&shard| !known.ids().contains(shard));
+    rebuild(args, cluster, &mut arbiter, &known_now, &lost, excused)?;
+    Ok(arbiter.rebuild_reservations()?)
+}
+
+/// A parent comes before its children, whose numbers are higher.
+fn rebuild(
+    args: &Args,
+    cluster: &Cluster,
+    arbiter: &mut Arbiter,
+    known: &Shards,
+    lost: &[ShardId],
+    excused: NodeSet,
+) -> anyhow::Result<()> {
     // Only now that the voters are known to give out nothing new can no node come by a later configuration than it testifies to.
-    each_shard(&lost, |shard| {
-        let (newest, is_risk) = newest_at_nodes(cluster, shard, excused)?;
+    each_shard(lost, |shard| {
+        let parent = known.configuration(shard).and_then(|it| arbiter.last_shown(it.origin()?.parent));
+        let first = parent.as_ref().and_then(|it| it.child(shard));
+        let (newest, is_risk) = newest_at_nodes(cluster, shard, first, excused)?;
         // One voter is no quorum, but what it has was stored once.
         let shown =
             arbiter.last_shown(shard).filter(|it| it.epoch >= newest.epoch && !it.is_at_odds_with(&newest));
-        let newest = shown.unwrap_or(newest);
+        let (newest, is_split_risked) = with_split_settled(cluster, shown.unwrap_or(newest), excused)?;
+        let is_risk = is_risk || is_split_risked;
         let mut splits = known.configurations().filter_map(Configuration::origin);
         if let Some(split) = splits.find(|it| it.parent == shard && !newest.splits.contains(it)) {
             bail!(
@@ -63,8 +83,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         arbiter.rebuild(&[Configuration { is_rebuilt_at_risk, ..newest }])?;
         say!("The arbiter has the configuration of epoch {epoch} again, for shard {}.", shard.0);
         Ok(())
-    })?;
-    Ok(arbiter.rebuild_reservations()?)
+    })
 }
 
 /// Every shard, and those for which the voters have no quorum, no configuration, or an older one than some node had before they were asked.
@@ -83,12 +102,21 @@ fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> (Shards, Vec<ShardId
 }
 
 /// The newest configuration that the shard's processes have, and whether one that is `excused` may have seen a later one.
+/// A child has a `first` configuration, from its parent.
 fn newest_at_nodes(
     cluster: &Cluster,
     shard: ShardId,
+    first: Option<&Configuration>,
     excused: NodeSet,
 ) -> anyhow::Result<(Configuration, bool)> {
-    let (grid, (testimonies, silent)) = (cluster.grid, gather_testimonies(cluster, shard));
+    let (grid, (mut testimonies, silent)) = (cluster.grid, gather_testimonies(cluster, shard));
+    // A replica that still follows the parent has seen no later epoch of the child than the first.
+    for testimony in testimonies.values_mut() {
+        testimony.configuration = testimony
+            .configuration
+            .take()
+            .and_then(|it| if it.shard == shard { Some(it) } else { first.cloned() });
+    }
     // A spare that is not involved need not answer, but one that does may have seen the newest epoch.
     let sure = testimonies.iter().filter(|(_, it)| it.vouched_configuration().is_ok());
     let sure: ReplicaSet = sure.map(|(&member, _)| member).collect();
@@ -103,6 +131,20 @@ fn newest_at_nodes(
     let newest =
         rebuild_configuration(asked, excused, &testimonies).map_err(|why| explain(cluster, shard, why))?;
     Ok((newest.clone(), !(excused - sure).is_empty()))
+}
+
+/// Asks the recruits of a split that `parent` prepares whether it has happened. Also returns whether one that is `excused` may know
+/// better.
+fn with_split_settled(
+    cluster: &Cluster,
+    parent: Configuration,
+    excused: NodeSet,
+) -> anyhow::Result<(Configuration, bool)> {
+    let Some(splitting) = &parent.splitting else { return Ok((parent, false)) };
+    let (shard, (testimonies, _)) = (parent.shard, gather_testimonies(cluster, splitting.child));
+    let excused = parent.split_recruits().filter(|it| excused.contains(cluster.grid.node(it, shard)));
+    let settled = settle_split(&parent, excused, &testimonies).map_err(|why| explain(cluster, shard, why))?;
+    Ok((settled, settle_split(&parent, ReplicaSet::EMPTY, &testimonies).is_err()))
 }
 
 /// Says what each of those that were `asked` has seen, or why it cannot tell.

@@ -414,7 +414,7 @@ impl<'a> Overview<'a> {
             self.status_of(peer).is_some_and(|it| it.applied.slot == applied.slot && it.applied != applied)
         });
         let remarks = [
-            progress.map(|progress| self.describe(progress)),
+            progress.map(|progress| describe_progress(self.cluster, progress)),
             stuck.map(|stuck| format!("no epoch can begin: {stuck}")),
             drain.map(|stage| stage.to_string()),
             status.feed_is_short.then(|| "it has yet to fetch the older feed, so its shard is short of a copy; erase no disk".into()),
@@ -459,19 +459,20 @@ impl<'a> Overview<'a> {
         }
         unhealthy.to_string()
     }
+}
 
-    fn describe(&self, progress: Progress) -> String {
-        let Progress { stage, source, bytes_done, bytes_left, lag_slots, time_left } = progress;
-        let source = source.map(|node| format!(" from {}", self.cluster.grid.name(node))).unwrap_or_default();
-        let total = bytes_done.saturating_add(bytes_left);
-        let parts = [
-            Some(format!("{}{source}", stage.name())),
-            (total > 0).then(|| format!("{} of {}", size(bytes_done), size(total))),
-            (lag_slots > 0).then(|| format!("{} slots behind", count(lag_slots))),
-            time_left.map(|left| format!("about {:.0} s left", left.as_secs_f64().ceil())),
-        ];
-        parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
-    }
+/// Such as `copying from r0s0, 1 GiB of 4 GiB`.
+pub fn describe_progress(cluster: &Cluster, progress: Progress) -> String {
+    let Progress { stage, source, bytes_done, bytes_left, lag_slots, time_left } = progress;
+    let source = source.map(|node| format!(" from {}", cluster.grid.name(node))).unwrap_or_default();
+    let total = bytes_done.saturating_add(bytes_left);
+    let parts = [
+        Some(format!("{}{source}", stage.name())),
+        (total > 0).then(|| format!("{} of {}", size(bytes_done), size(total))),
+        (lag_slots > 0).then(|| format!("{} slots behind", count(lag_slots))),
+        time_left.map(|left| format!("about {:.0} s left", left.as_secs_f64().ceil())),
+    ];
+    parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
 }
 
 fn newest_lineups(shards: &Shards, found: &[(NodeId, Found)]) -> BTreeMap<ShardId, Lineup> {

@@ -1,0 +1,287 @@
+//! `clockwork shard split`.
+//!
+//! The shards carry a split out by themselves. This command chooses the spares, reserves the child's number, asks, and watches.
+//! The voters keep its order until it has seen both halves serve, so a second run goes on with the same split.
+
+mod plan;
+mod resources;
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use arbiter::{Arbiter, ArbiterError, Reservation};
+use config::Cluster;
+use serde_json::json;
+use server::admin::{self, Shards};
+use tls::Role;
+use types::{NodeSet, ShardId, ShardSet, Version};
+
+use self::plan::Plan;
+use self::resources::Resources;
+use super::output_mode::{OutputMode, name_list};
+use super::wait::Timeout;
+use crate::cluster_file::{ClusterFile, names};
+use crate::commands::status::describe_progress;
+use crate::survey::survey;
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+const BETWEEN_LINES: Duration = Duration::from_secs(2);
+/// How long a split may be unable to begin. That outlasts the restart of a process.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Each new beginning costs the parent two copies, so a split that keeps failing is left to a person.
+const MOST_SETBACKS: u32 = 10;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Move half of a shard's accounts onto spares, as a new shard, while it serves
+    Split(Args),
+}
+
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("which").required(true))]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// The shards to split
+    #[arg(long, value_name = "S,...", value_delimiter = ',', group = "which")]
+    shard: Vec<u16>,
+    /// Split every shard, which doubles the cluster
+    #[arg(long, group = "which")]
+    all: bool,
+    /// Give up the splits of a command that was interrupted, unless they have happened
+    #[arg(long, group = "which")]
+    cancel: bool,
+    #[command(flatten)]
+    timeout: Timeout,
+    #[command(flatten)]
+    output_mode: OutputMode,
+}
+
+struct Splitter<'a> {
+    args: &'a Args,
+    cluster: Cluster,
+    arbiter: Arbiter,
+}
+
+/// How far one split is.
+#[derive(PartialEq)]
+enum Stage {
+    /// It has not begun, or the parent has given it up.
+    Due,
+    /// The text says what it waits for.
+    UnderWay(String),
+    Done,
+}
+
+pub fn run(Command::Split(args): &Command) -> anyhow::Result<()> {
+    let cluster = args.cluster.load()?;
+    let arbiter = arbiter::connect(&cluster, cluster.credentials_for(Role::Operator)?);
+    let mut splitter = Splitter { args, cluster, arbiter };
+    if args.cancel { splitter.cancel() } else { splitter.split() }
+}
+
+impl Splitter<'_> {
+    fn split(&mut self) -> anyhow::Result<()> {
+        let (began, output_mode) = (Instant::now(), self.args.output_mode);
+        let (parents, earlier, shards) = self.check().context("nothing was changed")?;
+        for order in &earlier {
+            output_mode.say(format!(
+                "Going on with the split of shard {} that an earlier command began.",
+                order.parent.0
+            ));
+        }
+        let configurations: Vec<_> = shards.configurations().cloned().collect();
+        let advice = "run this command again to go on, or `clockwork shard split --cancel`";
+        let orders =
+            self.patiently(|it| Ok(it.arbiter.order_splits(parents, &configurations)?)).context(advice)?;
+        let shards = self.follow(&orders).with_context(|| format!("the split has not ended ({advice})"))?;
+        let children = orders.iter().map(|it| it.child).collect();
+        self.patiently(|it| Ok(it.arbiter.close_orders(children)?))
+            .context("both halves serve, but the voters have yet to note that; run this command again")?;
+
+        let describe = |order @ &Reservation { parent, child, .. }: &Reservation| {
+            let replicas = shards.replicas(child);
+            output_mode.say(format!(
+                "Shard {} has given half of its accounts to shard {}, on {}.",
+                parent.0,
+                child.0,
+                names(&self.cluster, replicas)
+            ));
+            json!({
+                "parent": parent,
+                "child": child,
+                "replicas": name_list(&self.cluster, replicas),
+                "slot": shards.configuration(child).and_then(|it| Some(it.origin()?.cut)),
+                "resumed": earlier.contains(order),
+            })
+        };
+        let (splits, count) = (Vec::from_iter(orders.iter().map(describe)), shards.ids().len());
+        let seconds = began.elapsed().as_secs_f64();
+        output_mode.say(format!("The cluster has {count} shards, after {seconds:.1} s."));
+        output_mode.report(&json!({ "shards": count, "splits": splits, "seconds": seconds }));
+        Ok(())
+    }
+
+    /// The shards to split, if they can be. Also the orders that some of them have already, and the shards as they were then.
+    fn check(&mut self) -> anyhow::Result<(ShardSet, Vec<Reservation>, Shards)> {
+        let shards = self.patiently(Self::shards)?;
+        let record =
+            self.patiently(|it| Ok(it.arbiter.cluster_record()?.ok_or(ArbiterError::NotBegun)?))?;
+        let version = record.versions.version_in_use;
+        ensure!(
+            version >= Version::SPLITS,
+            "the cluster still uses version {version}, which has no splits; run `clockwork upgrade --finalize` first"
+        );
+        let named = self.args.shard.iter().copied().map(ShardId);
+        if let Some(unknown) = named.clone().find(|&it| !shards.ids().contains(it)) {
+            bail!("there is no shard {}; `clockwork status` lists them", unknown.0);
+        }
+        let parents: ShardSet = if self.args.all {
+            shards.ids() - record.orders().map(|it| it.child).collect()
+        } else {
+            named.collect()
+        };
+        let earlier: Vec<_> = record.orders().filter(|it| parents.contains(it.parent)).collect();
+        // Only what waiting cannot cure is refused at once.
+        self.patiently(|it| {
+            let shards = it.shards()?;
+            let begun = earlier.iter().filter(|&&order| it.stage(&shards, order) != Stage::Due);
+            let due = parents - begun.map(|order| order.parent).collect();
+            let resources = Resources::survey(&it.cluster, &shards, due);
+            match Plan::make(&it.cluster, &resources.at_best()) {
+                Ok(_) => Plan::make(&it.cluster, &resources).map(|_| Ok(())),
+                Err(lasting) => Ok(Err(lasting)),
+            }
+        })??;
+        Ok((parents, earlier, shards))
+    }
+
+    /// Returns the shards once every order has been carried out. A split that its parent gives up is begun again.
+    fn follow(&mut self, orders: &[Reservation]) -> anyhow::Result<Shards> {
+        let (mut said, mut said_at) = (BTreeMap::new(), None::<Instant>);
+        let (mut moved_at, mut none_due_at) = (Instant::now(), Instant::now());
+        let (mut setbacks, mut were_due) = (0, orders.len());
+        loop {
+            let shards = self.patiently(Self::shards)?;
+            let stages: Vec<_> = orders.iter().map(|&it| (it, self.stage(&shards, it))).collect();
+            if stages.iter().all(|(_, stage)| *stage == Stage::Done) {
+                return Ok(shards);
+            }
+            let due: Vec<_> =
+                stages.iter().filter(|(_, stage)| *stage == Stage::Due).map(|it| it.0).collect();
+            setbacks += u32::from(due.len() > std::mem::replace(&mut were_due, due.len()));
+            ensure!(setbacks < MOST_SETBACKS, "it was given up {setbacks} times; see the spares' logs");
+            if due.is_empty() {
+                none_due_at = Instant::now();
+            } else if let asked = self.ask(&shards, &due)
+                && none_due_at.elapsed() > self.args.timeout.at_most(PATIENCE).duration()
+            {
+                asked?;
+                bail!("shard {} does not begin it; see `clockwork status`", due[0].parent.0);
+            }
+            let may_speak = said_at.is_none_or(|at| at.elapsed() >= BETWEEN_LINES);
+            for (Reservation { parent, child, .. }, stage) in stages.into_iter().filter(|_| may_speak) {
+                if let Stage::UnderWay(text) = stage
+                    && said.insert(parent, text.clone()).as_ref() != Some(&text)
+                {
+                    tracing::info!("splitting shard {} from shard {}: {text}", child.0, parent.0);
+                    (moved_at, said_at) = (Instant::now(), Some(Instant::now()));
+                }
+            }
+            let longest = self.args.timeout.duration();
+            ensure!(
+                moved_at.elapsed() < longest,
+                "it has made no progress for {longest:?}; see `clockwork status`"
+            );
+            thread::sleep(BETWEEN_LOOKS);
+        }
+    }
+
+    fn stage(&self, shards: &Shards, Reservation { parent, child, .. }: Reservation) -> Stage {
+        let (cluster, configuration) = (&self.cluster, shards.configuration(parent));
+        let is_decided = shards.ids().contains(child);
+        let awaited = match configuration {
+            _ if is_decided => {
+                [parent, child].map(|it| members_of(shards, it)).into_iter().flat_map(NodeSet::iter).collect()
+            }
+            Some(it) if it.splitting.is_some() => cluster.grid.nodes_of(parent, it.split_recruits()),
+            _ => return Stage::Due,
+        };
+        let look = |process| match admin::status(cluster, process) {
+            Ok(report) if report.is_serving => None,
+            Ok(admin::NodeReport { status, .. }) => {
+                Some(status.progress.map_or(status.state.name().into(), |it| describe_progress(cluster, it)))
+            }
+            Err(_) => Some("yet to answer".to_owned()),
+        };
+        let behind = survey(awaited & cluster.grid.with_disks(), look).into_iter();
+        let behind: Vec<_> = behind
+            .filter_map(|(it, state)| Some(format!("{} is {}", cluster.grid.name(it), state?)))
+            .collect();
+        if is_decided && behind.is_empty() { Stage::Done } else { Stage::UnderWay(behind.join("; ")) }
+    }
+
+    /// Has one member of each parent begin its split.
+    fn ask(&self, shards: &Shards, orders: &[Reservation]) -> anyhow::Result<()> {
+        let (cluster, parents) = (&self.cluster, orders.iter().map(|it| it.parent).collect());
+        let plan = Plan::make(cluster, &Resources::survey(cluster, shards, parents))?;
+        let ask = |&Reservation { parent, child, .. }: &Reservation| {
+            let member = members_of(shards, parent).iter().find(|&it| cluster.grid.with_disks().contains(it));
+            let member = member.with_context(|| format!("shard {} has no member", parent.0))?;
+            anyhow::Ok(admin::split(cluster, member, child, plan.spares_for(parent))?)
+        };
+        orders.iter().try_for_each(ask)
+    }
+
+    fn cancel(&mut self) -> anyhow::Result<()> {
+        let record = self.arbiter.cluster_record()?.ok_or(ArbiterError::NotBegun)?;
+        let shards = self.patiently(|it| {
+            // A replica may have been asked for a split that is in no configuration yet.
+            let before = it.shards()?;
+            let members = record.orders().flat_map(|order| members_of(&before, order.parent).iter());
+            survey(members.collect::<NodeSet>() & it.cluster.grid.with_disks(), |member| {
+                admin::cancel_split(&it.cluster, member)
+            });
+            let shards = it.shards()?;
+            if let Some(parent) = shards.configurations().find(|it| it.splitting.is_some()) {
+                bail!("shard {} has yet to give up its split; see `clockwork status`", parent.shard.0);
+            }
+            Ok(shards)
+        })?;
+        self.arbiter.close_orders(record.orders().map(|it| it.child).collect())?;
+        let parents = |has_happened| {
+            let orders = record.orders().filter(|it| shards.ids().contains(it.child) == has_happened);
+            orders.map(|it| it.parent.0).collect::<Vec<_>>()
+        };
+        let (cancelled, finished, output_mode) = (parents(false), parents(true), self.args.output_mode);
+        cancelled.iter().for_each(|it| output_mode.say(format!("The split of shard {it} is cancelled.")));
+        finished.iter().for_each(|it| {
+            output_mode.say(format!("The split of shard {it} had happened already, and stays."))
+        });
+        output_mode.say(format!("The cluster has {} shards, and no split is under way.", shards.ids().len()));
+        output_mode
+            .report(&json!({ "shards": shards.ids().len(), "cancelled": cancelled, "finished": finished }));
+        Ok(())
+    }
+
+    /// Every shard, as a quorum of the voters has it.
+    fn shards(&mut self) -> anyhow::Result<Shards> {
+        let shards = Shards::learn_from(&self.cluster, &mut self.arbiter);
+        match shards.recorded {
+            Err(error) => Err(error.into()),
+            Ok(ref reports) if reports.iter().all(|it| it.configuration.is_some()) => Ok(shards),
+            Ok(_) => bail!("the voters have no record of some shard; see `clockwork status`"),
+        }
+    }
+
+    fn patiently<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        self.args.timeout.at_most(PATIENCE).until(|| attempt(self))
+    }
+}
+
+/// The replicas that are members of `shard`.
+fn members_of(shards: &Shards, shard: ShardId) -> NodeSet {
+    shards.lineup(shard).map_or(NodeSet::EMPTY, |it| it.replicas())
+}
