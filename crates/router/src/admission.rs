@@ -27,7 +27,7 @@ pub struct Intake<'a, Q> {
     period: Period,
     ledger_millis: u64,
     /// `None` unless the node serves.
-    shard_map: Option<&'a ShardMap>,
+    shard_map: Option<ShardMap>,
 }
 
 impl<'a, Q: CoreQueues> Intake<'a, Q> {
@@ -37,10 +37,10 @@ impl<'a, Q: CoreQueues> Intake<'a, Q> {
             shared,
             tally: Tally::default(),
             core,
+            shard_map: shared.is_serving().then(|| packer.follow_map(shared)).flatten(),
             packer,
             period: Period::at(now, &shared.config),
             ledger_millis: shared.ledger_millis.get(),
-            shard_map: shared.serving(),
         }
     }
 
@@ -103,6 +103,9 @@ impl Admission {
         responses: &mut ResponseBatch,
         intake: &mut Intake<'_, impl CoreQueues>,
     ) {
+        if self.in_flight.len() < intake.packer.lane_count() {
+            self.in_flight.resize(intake.packer.lane_count(), 0);
+        }
         intake.tally.messages += 1;
         intake.tally.requests += requests.len();
         let (group, mut admitted) = (responses.group(intake.now), 0);
@@ -146,7 +149,7 @@ impl Admission {
         caller: &str,
         intake: &mut Intake<'_, impl CoreQueues>,
     ) -> Result<(), Outcome> {
-        let checked = self.shard_for(&request, intake.shard_map);
+        let checked = self.shard_for(&request, intake.shard_map.as_ref());
         let shard = checked.inspect_err(|&outcome| intake.core.note_refusal(&request, outcome))?;
         if !request.takes_id_memory() {
             return self.pack(group, tag, shard, request, intake);

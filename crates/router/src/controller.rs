@@ -38,10 +38,9 @@ pub struct Controller {
 impl Controller {
     /// The node counts as not serving until [`advance`](Self::advance) says otherwise.
     pub fn new(shared: Arc<Shared>) -> Self {
-        let quota_controllers = shared.in_flight_limits.iter().map(|_| QuotaController::default()).collect();
         Self {
             pacer: Pacer::new(shared.config.send_windows),
-            quota_controllers,
+            quota_controllers: Vec::new(),
             reviewed: 0,
             next_review: Moment(0),
             crowded: VecDeque::new(),
@@ -87,7 +86,8 @@ impl Controller {
     pub fn advance(&mut self, now: Moment, serving: Option<ShardMap>) -> bool {
         if now >= self.next_review {
             self.next_review = now + BETWEEN_REVIEWS;
-            let shards = self.quota_controllers.len();
+            let shards = self.shared.shard_limit();
+            self.quota_controllers.resize_with(shards, QuotaController::default);
             for _ in 0..shards.min(SHARDS_IN_A_REVIEW) {
                 self.reviewed = (self.reviewed + 1) % shards;
                 self.quota_controllers[self.reviewed]

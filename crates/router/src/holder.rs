@@ -11,11 +11,13 @@ use smallvec::SmallVec;
 use types::{Moment, SenderKey, ShardId, TopSenders};
 
 use crate::RouterConfig;
+use crate::by_shard::ByShard;
 use crate::id_share::{Period, SentIds};
 
 /// How much of one holder's streams an I/O thread reads before it answers everybody. Whatever the bytes are, that
 /// takes a few milliseconds at most.
 const READ_BYTES_IN_AN_ITERATION: usize = 512 << 10;
+const INLINE_SHARDS: u16 = 8;
 
 /// The holders that have connections, or requests in flight.
 #[derive(Debug, Default)]
@@ -48,7 +50,7 @@ pub struct Holder {
 #[repr(align(64))]
 struct Part {
     /// The cost that the core has yet to answer, by shard. A few on the heap would share their cache line with another thread's.
-    in_flight: SmallVec<[AtomicU32; 8]>,
+    in_flight: ByShard<AtomicU32, SmallVec<[AtomicU32; INLINE_SHARDS as usize]>>,
     /// What has been read in the thread's iteration with the number `read_in`.
     read: AtomicUsize,
     read_in: AtomicU64,
@@ -68,7 +70,7 @@ impl Holders {
             .or_insert_with_key(|it| (Weak::new(), SentIds::new(SenderKey::of_holder(it), config).into()));
         known.upgrade().unwrap_or_else(|| {
             let part = |_| Part {
-                in_flight: config.grid.first_shards().map(|_| AtomicU32::new(0)).collect(),
+                in_flight: ByShard::new(config.grid.shards.max(INLINE_SHARDS)),
                 read: AtomicUsize::new(0),
                 read_in: AtomicU64::new(0),
             };
@@ -100,18 +102,22 @@ impl Holder {
 
     #[inline]
     pub fn in_flight(&self, shard: ShardId) -> usize {
-        self.parts.iter().map(|part| part.in_flight[shard.index()].load(Relaxed) as usize).sum()
+        self.parts
+            .iter()
+            .filter_map(|part| part.in_flight.get(shard))
+            .map(|it| it.load(Relaxed) as usize)
+            .sum()
     }
 
     #[inline]
     pub fn count_request(&self, io_thread: u8, shard: ShardId, cost: u32) {
-        let in_flight = &self.part(io_thread).in_flight[shard.index()];
+        let in_flight = self.part(io_thread).in_flight.entry(shard);
         in_flight.store(in_flight.load(Relaxed) + cost, Relaxed);
     }
 
     #[inline]
     pub fn count_answer(&self, io_thread: u8, shard: ShardId, cost: u32) {
-        let in_flight = &self.part(io_thread).in_flight[shard.index()];
+        let in_flight = self.part(io_thread).in_flight.entry(shard);
         in_flight.store(in_flight.load(Relaxed) - cost, Relaxed);
     }
 

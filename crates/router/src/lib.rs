@@ -21,6 +21,7 @@
 //! replica fails. A [`Process`] joins it to the node's own replica, if there is one.
 
 mod admission;
+mod by_shard;
 mod config;
 mod connection;
 mod connection_limits;

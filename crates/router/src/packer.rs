@@ -8,7 +8,7 @@ use std::mem;
 
 use slab::Slab;
 use types::gateway::Tag;
-use types::{Request, SenderKey, ShardId, Ticket};
+use types::{Request, SenderKey, ShardId, ShardMap, Ticket};
 
 use crate::in_flight_limit::Allowance;
 use crate::io::CoreQueues;
@@ -88,8 +88,10 @@ impl Lane {
 pub struct Packer {
     io_thread: u8,
     full_cost: usize,
-    /// By shard.
-    lanes: Box<[Lane]>,
+    /// This thread's copy.
+    shard_map: Option<ShardMap>,
+    /// By shard, for all that the map has.
+    lanes: Vec<Lane>,
     in_use: Vec<ShardId>,
     /// The in-flight limits bound them.
     manifests: Slab<Manifest>,
@@ -101,11 +103,26 @@ impl Packer {
         Self {
             io_thread,
             full_cost: (shared.config.in_flight_limit / FULL_PART).clamp(1, FULL_COST),
-            lanes: shared.config.grid.first_shards().map(|_| Lane::default()).collect(),
+            shard_map: None,
+            lanes: Vec::new(),
             in_use: Vec::new(),
             manifests: Slab::new(),
             spare_lists: Vec::new(),
         }
+    }
+
+    /// The newest shard map, for all of whose shards it then has lanes.
+    pub fn follow_map(&mut self, shared: &Shared) -> Option<ShardMap> {
+        if let Some(map) = shared.newer_map(self.shard_map.as_ref()) {
+            self.shard_map = Some(map);
+            self.lanes.resize_with(shared.shard_limit(), Lane::default);
+        }
+        self.shard_map.clone()
+    }
+
+    #[inline]
+    pub fn lane_count(&self) -> usize {
+        self.lanes.len()
     }
 
     /// The lane of `shard`, with space for one more request.

@@ -131,7 +131,12 @@ impl Verdict {
 
     fn next_answer<'a>(&self, results: &mut Results<'a>) -> Answer<'a> {
         let answer = results.take().unwrap_or(Answer::undecided(self.otherwise));
-        if self.doubt.voids(answer.outcome) { Answer::undecided(Outcome::UNKNOWN) } else { answer }
+        // A replica tells of a split before it says `moved`, so only a faulty one can get that this far.
+        if self.doubt.voids(answer.outcome) || answer.outcome == Outcome::MOVED {
+            Answer::undecided(Outcome::UNKNOWN)
+        } else {
+            answer
+        }
     }
 }
 

@@ -5,7 +5,10 @@
 use protocol::transport::datagram::Header;
 use protocol::{Action, CallId, Config, Node, Now, PeerRequest};
 use types::planted::Bug;
-use types::{Grid, Kind, Malformed, MemberId, Moment, NodeId, Request, RequestId, ShardId, ShardMap, Ticket};
+use types::{
+    AccountId, BucketId, Buckets, Grid, Kind, Malformed, MemberId, Moment, NodeId, Request, RequestId,
+    ShardId, ShardMap, Ticket,
+};
 
 use crate::members::{Aftermath, Members};
 use crate::{Controller, Forwarder, ForwarderConfig, Parcel, Verdict};
@@ -153,7 +156,12 @@ impl Process {
     pub fn handle_barrier(&mut self, ticket: Ticket) -> bool {
         let Some((map, shard)) = self.shard_map().zip(self.replica().map(Node::shard)) else { return false };
         // The account need not exist: `unknown_account` has a position too.
-        let account = map.accounts_of(shard, 0).next().expect("every shard has buckets");
+        let Some(first) = map.buckets_of(shard).map(|buckets| buckets.first) else { return false };
+        let never_moved = Buckets { first, end: BucketId(first.0 + Buckets::FEWEST as u16) };
+        let account = (0..)
+            .map(AccountId)
+            .find(|&it| never_moved.contains(map.bucket_for(it)))
+            .expect("every bucket has accounts");
         let read = Request { kind: Kind::READ, id: RequestId::default(), account, amount: 0, payload: &[] };
         self.handle_request(shard, ticket, read);
         true
@@ -222,7 +230,7 @@ impl Process {
 
     /// The replica here, if it serves the only shard, and so takes every request.
     fn sole_replica(&self) -> Option<&Node> {
-        self.replica().filter(|replica| self.config.grid.shards == 1 && replica.is_serving())
+        self.replica().filter(|replica| self.forwarder.has_one_shard() && replica.is_serving())
     }
 
     /// A request that is handed over after this moment waits for one more slot.

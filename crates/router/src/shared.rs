@@ -1,13 +1,13 @@
 //! What all parts of a router share. The fields are atomic, so that the parts may run on different threads.
 
-use std::sync::OnceLock;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use types::histogram::{Histogram, SharedHistogram};
-use types::{Moment, Outcome, ShardMap};
+use types::{Grid, Moment, Outcome, ShardMap};
 
 use crate::holder::Holders;
 use crate::id_share::Crowding;
@@ -157,9 +157,9 @@ impl Counters {
 pub struct Shared {
     pub(crate) config: RouterConfig,
     pub(crate) limits: ConnectionLimits,
-    /// By shard.
+    /// For every shard that there can be, so that a split adds nothing here.
     pub(crate) in_flight_limits: Vec<InFlightLimit>,
-    /// By shard.
+    /// Likewise.
     pub(crate) crowding: Vec<Crowding>,
     /// How many routers a gateway could use.
     pub(crate) routers: Counter,
@@ -177,7 +177,15 @@ pub struct Shared {
     period_micros: AtomicU64,
     is_serving: AtomicBool,
     /// Set before the node first serves.
-    shard_map: OnceLock<ShardMap>,
+    shard_map: Mutex<Option<ShardMap>>,
+    /// How many shards that has. It only grows, so this tells a thread whether its copy is old.
+    known_shards: AtomicU64,
+    /// No shard of it has a number as high as this.
+    shard_limit: AtomicU64,
+}
+
+fn shards_in(map: &ShardMap) -> u64 {
+    u64::from(map.shards()) + map.splits().len() as u64
 }
 
 impl Shared {
@@ -187,12 +195,10 @@ impl Shared {
         Self {
             config,
             limits,
-            in_flight_limits: config
-                .grid
-                .first_shards()
+            in_flight_limits: (0..Grid::MAX_SHARDS)
                 .map(|_| InFlightLimit::new(config.in_flight_limit))
                 .collect(),
-            crowding: config.grid.first_shards().map(|_| Crowding::default()).collect(),
+            crowding: (0..Grid::MAX_SHARDS).map(|_| Crowding::default()).collect(),
             routers: Counter::default(),
             ledger_millis: Counter::default(),
             counters: Counters::default(),
@@ -203,14 +209,19 @@ impl Shared {
             heartbeat: AtomicU64::new(0),
             period_micros: AtomicU64::new(0),
             is_serving: AtomicBool::new(false),
-            shard_map: OnceLock::new(),
+            shard_map: Mutex::new(None),
+            known_shards: AtomicU64::new(0),
+            shard_limit: AtomicU64::new(config.grid.shards.into()),
         }
     }
 
     /// The core's heartbeat. Returns whether `serving` has changed.
     pub(crate) fn beat(&self, now: Moment, period: Duration, serving: Option<ShardMap>) -> bool {
-        if let Some(map) = &serving {
-            self.shard_map.get_or_init(|| map.clone());
+        if let Some(map) = serving.as_ref().filter(|&map| shards_in(map) != self.known_shards.load(Relaxed)) {
+            let mut shared = self.shard_map.lock().expect("nothing panics while it holds the map");
+            self.shard_limit.store(map.shard_ids().iter().max().map_or(0, |it| u64::from(it.0) + 1), Relaxed);
+            *shared = Some(map.clone());
+            self.known_shards.store(shards_in(map), SeqCst);
         }
         self.heartbeat.store(now.0, Relaxed);
         self.period_micros.store(period.as_micros() as u64, Relaxed);
@@ -234,9 +245,15 @@ impl Shared {
         self.is_serving.load(SeqCst)
     }
 
-    /// The shard map by which the node serves, if it does.
-    pub(crate) fn serving(&self) -> Option<&ShardMap> {
-        self.is_serving().then(|| self.shard_map.get())?
+    /// The shard map, if it is newer than the one that is `known`.
+    pub(crate) fn newer_map(&self, known: Option<&ShardMap>) -> Option<ShardMap> {
+        let is_newer = self.known_shards.load(SeqCst) != known.map_or(0, shards_in);
+        is_newer.then(|| self.shard_map.lock().expect("nothing panics while it holds the map").clone())?
+    }
+
+    /// The number after the highest shard's.
+    pub(crate) fn shard_limit(&self) -> usize {
+        self.shard_limit.load(Relaxed) as usize
     }
 
     pub(crate) fn traffic(&self) -> Traffic {
@@ -268,8 +285,7 @@ impl Shared {
         let counters = &self.counters;
         RouterStats {
             connections: counters.connections.get(),
-            in_flight: self
-                .in_flight_limits
+            in_flight: self.in_flight_limits[..self.shard_limit()]
                 .iter()
                 .map(|in_flight_limit| in_flight_limit.taken() as u64)
                 .sum(),

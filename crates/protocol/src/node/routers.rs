@@ -9,6 +9,7 @@ use super::Node;
 use crate::Now;
 use crate::ordering::in_flight::sequencer_limit;
 use crate::ordering::sequencer::{Batch, Origin, Reply};
+use crate::transport::SplitNews;
 use crate::transport::datagram::Standing;
 use crate::transport::session::{Padding, SessionHeader, ShardView, Side, Wait};
 
@@ -42,6 +43,11 @@ impl Node {
             id_room: self.id_room,
             top_senders: self.senders.total.nonempty(),
         }
+    }
+
+    /// What it tells routers of splits. It is no older than any reply that it has given.
+    pub fn split_news(&self) -> Option<&SplitNews> {
+        self.routers.split_news()
     }
 
     /// It goes by the last slot that was closed, as an idle shard has no entries to tell it that its IDs grow old.
@@ -152,6 +158,9 @@ impl Node {
     /// Puts each of the sequencer's replies on the session that it is for, and tells all routers if the shard has changed.
     pub(super) fn serve_routers(&mut self, is_tick: bool) {
         self.routers.new_attempts.clear();
+        if let Some(configuration) = self.configuration.as_ref().filter(|_| !self.cx.follows_parent()) {
+            self.routers.tell_of_splits(configuration);
+        }
         while let Some((origin, attempt, reply)) = self.sequencer.poll_reply() {
             match origin {
                 Origin::Local => self.local_replies.push_back((attempt, reply)),

@@ -191,7 +191,7 @@ impl OpenEpoch {
                         *top_senders = senders;
                         Ok(())
                     }
-                    Message::Requests(..) | Message::Reply(..) => {
+                    Message::Requests(..) | Message::Reply(..) | Message::Splits(_) => {
                         Err(Disagreement::Protocol("a member sent what belongs in a router's session"))
                     }
                 });

@@ -6,8 +6,10 @@ pub(crate) mod link;
 pub(crate) mod paths;
 pub(crate) mod routers;
 pub mod session;
+mod split_news;
 
 pub use link::Message;
+pub use split_news::SplitNews;
 
 /// What the smallest `mtu` leaves for a datagram. The longest header fits in it.
 pub const MIN_DATAGRAM_BYTES: usize = 544;

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use types::planted::Bug;
-use types::{Digest, Kind, Malformed, Moment, NodeId, Request, Requests, TopSenders};
+use types::{Configuration, Digest, Kind, Malformed, Moment, NodeId, Request, Requests, TopSenders, tagged};
 
 use super::datagram::Header;
 use super::link::Message;
 use super::session::{DialId, Session, SessionHeader, SessionId, Side, Wait};
-use super::{MIN_DATAGRAM_BYTES, session_window};
+use super::{MIN_DATAGRAM_BYTES, SplitNews, session_window};
 use crate::context::Context;
 use crate::ordering::in_flight::{batch_cost, sequencer_limit};
 use crate::ordering::sequencer::{Batch, Origin, Reply, Sequencer};
@@ -61,6 +61,8 @@ pub struct Routers {
     sessions_opened: u64,
     /// The last one that was asked whether it hears this replica.
     last_asked: NodeId,
+    /// What each session has been told, or is told first.
+    split_news: Option<SplitNews>,
     /// When a router outside the shard last showed that it hears this replica.
     reached_at: Option<Moment>,
     /// When one last showed that its longest datagrams arrive.
@@ -101,7 +103,8 @@ impl Routers {
         if header.opens_session(router.session.as_ref().map(Session::dial)) {
             router.close_session(from, sequencer);
             self.sessions_opened += 1;
-            router.session = Some(open_session(cx, header, self.sessions_opened));
+            let session = router.session.insert(open_session(cx, header, self.sessions_opened));
+            self.split_news.iter().for_each(|news| session.send(Message::Splits(&tagged::encode(news))));
         }
         let Some(session) = router.session.as_mut().filter(|it| header.belongs_to(it.dial(), it.id())) else {
             router.reset = Some(header.dial);
@@ -143,6 +146,29 @@ impl Routers {
                 Err(malformed)
             }
         }
+    }
+
+    pub fn split_news(&self) -> Option<&SplitNews> {
+        self.split_news.as_ref()
+    }
+
+    /// Tells every router what `configuration` says of splits, unless they know. That may be that a split has been given up.
+    pub fn tell_of_splits(&mut self, configuration: &Configuration) {
+        let (told, epoch) = (self.split_news.as_ref(), configuration.epoch);
+        if told.is_some_and(|told| told.epoch == epoch) {
+            return;
+        }
+        let given_up = told.map(|_| SplitNews { epoch, ..SplitNews::default() });
+        let Some(news) = SplitNews::of(configuration).or(given_up) else { return };
+        if told.is_none_or(|told| (&told.splits, &told.children) != (&news.splits, &news.children)) {
+            let bytes = tagged::encode(&news);
+            for session in self.all.values_mut().filter_map(|router| router.session.as_mut()) {
+                session.send(Message::Splits(&bytes));
+            }
+            self.due.extend(self.all.keys());
+            self.active.extend(self.all.keys());
+        }
+        self.split_news = Some(news);
     }
 
     /// Sends a reply, unless the session that it is for has ended.

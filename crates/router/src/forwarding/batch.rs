@@ -1,5 +1,7 @@
 //! Parcels that travel to a replica together, and what may be reported of them in the end.
 
+use std::collections::BTreeMap;
+
 use protocol::Reply;
 use smallvec::SmallVec;
 use types::planted::Bug;
@@ -64,23 +66,60 @@ pub struct Pending {
 }
 
 impl Pending {
+    /// Each request, as a parcel of its own with its own bytes.
+    fn requests(&self) -> impl Iterator<Item = (Parcel, Request<'_>, &[u8])> {
+        let tickets = self.parcels.iter().flat_map(|it| (0..it.count).map(|index| it.ticket.after(index)));
+        let all = Parcel { count: self.batch.count, ..self.parcels[0] }.unpack(&self.batch.commands);
+        all.zip(tickets).map(|((one, request, bytes), ticket)| (Parcel { ticket, ..one }, request, bytes))
+    }
+
+    /// A batch for each key that some of its requests have.
+    pub fn sort_by<K: Ord>(&self, key_of: impl Fn(&Request<'_>) -> K) -> BTreeMap<K, Self> {
+        let mut parts = BTreeMap::<K, Filling>::new();
+        self.requests()
+            .for_each(|(one, request, bytes)| parts.entry(key_of(&request)).or_default().push(one, bytes));
+        let cut = |(key, mut part): (K, Filling)| {
+            Some((key, Self { may_have_landed: self.may_have_landed, ..part.cut()? }))
+        };
+        parts.into_iter().filter_map(cut).collect()
+    }
+
     /// The requests that are chosen and the others, as batches of their own, if it has both.
-    pub fn part(&self, mut is_chosen: impl FnMut(&Request<'_>) -> bool) -> Option<(Self, Self)> {
-        let ([mut chosen, mut others], mut read) = ([Filling::default(), Filling::default()], 0);
-        for parcel in &self.parcels {
-            for (one, request, bytes) in parcel.unpack(&self.batch.commands[read..]) {
-                if is_chosen(&request) { &mut chosen } else { &mut others }.push(one, bytes);
-                read += bytes.len();
+    pub fn part(&self, is_chosen: impl Fn(&Request<'_>) -> bool) -> Option<(Self, Self)> {
+        let mut parts = self.sort_by(is_chosen);
+        parts.remove(&true).zip(parts.remove(&false))
+    }
+
+    /// If the `reply` says that some requests have moved, gives the others their verdicts and returns those.
+    ///
+    /// `moved` is no refusal. If they had been framed in an earlier epoch too, they may have been committed before the split.
+    pub fn end_unless_moved(&self, reply: &Reply, verdicts: &mut Bundle<Verdict>) -> Option<Self> {
+        let (mut results, otherwise, doubt) = self.read(reply);
+        let mut ahead = results.clone();
+        let mut outcomes = std::iter::from_fn(|| ahead.take_plain().or_else(|| ahead.take().ok()));
+        outcomes.by_ref().take(self.batch.count as usize).find(|answer| answer.outcome == Outcome::MOVED)?;
+        let mut moved = Filling::default();
+        for (one @ Parcel { ticket, count, .. }, _, bytes) in self.requests() {
+            match results.split_off(count) {
+                (_, [outcome, ..]) if Outcome(*outcome) == Outcome::MOVED => moved.push(one, bytes),
+                (first, result) => verdicts.push(Verdict { ticket, count, first, otherwise, doubt }, result),
             }
         }
-        let part =
-            |filling: &mut Filling| Some(Self { may_have_landed: self.may_have_landed, ..filling.cut()? });
-        part(&mut chosen).zip(part(&mut others))
+        moved.cut().map(|moved| Self { may_have_landed: doubt != Doubt::None, ..moved })
     }
 
     /// Gives each parcel its verdict. A refusal stands only if no other attempt can have been applied (Rule 13).
     pub fn end(self, reply: &Reply, verdicts: &mut Bundle<Verdict>) {
-        let (mut results, otherwise, doubt) = match *reply {
+        let (mut results, otherwise, doubt) = self.read(reply);
+        for Parcel { ticket, count, .. } in self.parcels {
+            let (first, results) = results.split_off(count);
+            verdicts.push(Verdict { ticket, count, first, otherwise, doubt }, results);
+        }
+    }
+
+    /// The results, the answer to each request that has none, and what earlier attempts may have done.
+    fn read<'a>(&self, reply: &'a Reply) -> (Results<'a>, Outcome, Doubt) {
+        let (results, otherwise, doubt) = match *reply {
             Reply::Undecided(outcome) => (Results::new(Default::default(), &[]), outcome, Doubt::None),
             Reply::Applied { first, ref results, was_framed_before } => {
                 let doubt = if was_framed_before { Doubt::IfForgotten } else { Doubt::None };
@@ -88,11 +127,7 @@ impl Pending {
             }
         };
         let may_have_landed = self.may_have_landed && !Bug::RefuseAfterLostAttempt.is_planted();
-        let doubt = if may_have_landed { Doubt::MayHaveLanded } else { doubt };
-        for Parcel { ticket, count, .. } in self.parcels {
-            let (first, results) = results.split_off(count);
-            verdicts.push(Verdict { ticket, count, first, otherwise, doubt }, results);
-        }
+        (results, otherwise, if may_have_landed { Doubt::MayHaveLanded } else { doubt })
     }
 }
 

@@ -13,6 +13,7 @@
 
 mod batch;
 mod route;
+mod splits;
 mod target;
 mod turns;
 
@@ -20,14 +21,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::clock::{CANDIDATES, PACERS, Vote, median_time, pacer_shards, pacer_shards_of_router};
+use protocol::transport::SplitNews;
 use protocol::transport::session::{DialId, SessionHeader};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
 use serde::{Deserialize, Serialize};
 use types::{
-    Class, Digest, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Requests, Schedule, Settings,
-    ShardId, ShardMap, ShardSet, Ticket, TopSenders, Tuning, UnixTime,
+    Class, Digest, Epoch, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Requests, Schedule,
+    Settings, ShardId, ShardMap, ShardSet, Ticket, TopSenders, Tuning, UnixTime,
 };
 
+use self::batch::Pending;
 use self::route::Route;
 use self::turns::Turns;
 use crate::id_share::Crowd;
@@ -74,7 +77,7 @@ pub struct ForwarderCounters {
     pub refused: u64,
     /// Requests whose fate the router could not learn.
     pub unknown: u64,
-    /// Requests that it sent again, because a replica failed or refused them.
+    /// Requests that it sent again, because a replica failed or refused them, or a split had moved their accounts.
     pub resent: u64,
     /// Sessions with replicas that it gave up.
     pub sessions_lost: u64,
@@ -128,6 +131,12 @@ struct Context {
     /// The largest UDP payload that reaches each process, where that is known.
     datagram_bytes: BTreeMap<NodeId, usize>,
     new_crowds: BTreeMap<ShardId, Option<Crowd>>,
+    /// What has been heard of splits, and from which shard, until the forwarder has taken it up.
+    split_news: BTreeMap<ShardId, SplitNews>,
+    /// Likewise the requests that a route has handed back, as they may be another's.
+    strays: Vec<(ShardId, Pending)>,
+    /// Whether a split has ever been heard of. Until then no result can be `moved`.
+    knows_of_splits: bool,
     dials: u64,
     attempts: u64,
     counters: ForwarderCounters,
@@ -150,6 +159,13 @@ impl Context {
 
     fn may_insist(&self) -> bool {
         self.newly_late <= MOST_TO_INSIST_ON
+    }
+
+    fn note_splits(&mut self, from: ShardId, news: SplitNews) {
+        self.knows_of_splits = true;
+        if self.split_news.get(&from).is_none_or(|waiting| waiting.epoch <= news.epoch) {
+            self.split_news.insert(from, news);
+        }
     }
 
     fn next_dial(&mut self) -> DialId {
@@ -175,6 +191,7 @@ pub struct Forwarder {
     schedule: Schedule,
     /// Replicas tell it, as it holds a secret that is in no file of the router's.
     shard_map: Option<ShardMap>,
+    /// By shard. Beyond the first shards, some may be to shards that do not [exist](Route::exists).
     routes: Vec<Route>,
     /// The shard of the replica that this process has, or last had.
     own_shard: ShardId,
@@ -184,6 +201,9 @@ pub struct Forwarder {
     stirred: ShardSet,
     /// Those that have been visited since they were last asked for datagrams.
     may_send: ShardSet,
+    /// The epoch of each shard's newest news of splits, and the child that it was preparing then.
+    news_epochs: BTreeMap<ShardId, Epoch>,
+    unborn: BTreeMap<ShardId, ShardId>,
     /// Where among the active routes the search for the next datagram goes on.
     next_to_poll: usize,
     /// The route that is checked next, and when.
@@ -216,6 +236,9 @@ impl Forwarder {
             newly_late: 0,
             datagram_bytes: BTreeMap::new(),
             new_crowds: BTreeMap::new(),
+            split_news: BTreeMap::new(),
+            strays: Vec::new(),
+            knows_of_splits: false,
             dials: 0,
             attempts: 0,
             counters: ForwarderCounters::default(),
@@ -232,6 +255,8 @@ impl Forwarder {
             clock: AwakeClock::new(now.monotonic),
             schedule: Schedule::new(timing.slot, 0),
             shard_map: None,
+            news_epochs: BTreeMap::new(),
+            unborn: BTreeMap::new(),
             next_to_poll: 0,
             next_check: (0, cx.awake),
             round_trip: Duration::ZERO,
@@ -279,6 +304,10 @@ impl Forwarder {
         self.shard_map.clone()
     }
 
+    pub(crate) fn has_one_shard(&self) -> bool {
+        self.cx.config.grid.shards == 1 && self.shard_map.as_ref().is_none_or(|map| map.splits().is_empty())
+    }
+
     /// How much space the shards have for new IDs, where that has changed since the last call.
     pub(crate) fn take_crowds(&mut self) -> BTreeMap<ShardId, Option<Crowd>> {
         std::mem::take(&mut self.cx.new_crowds)
@@ -311,6 +340,7 @@ impl Forwarder {
 
     /// Takes one request, as a parcel by itself.
     pub fn handle_request(&mut self, shard: ShardId, ticket: Ticket, request: Request<'_>) {
+        self.make_route(shard);
         let mut command = Vec::new();
         request.encode(&mut command);
         self.handle_parcel(Parcel::of(shard, ticket, &request), &command);
@@ -326,13 +356,16 @@ impl Forwarder {
         self.observe(now);
         let grid = self.cx.config.grid;
         let shard = datagram.0.shard;
-        let sender = self.routes.get_mut(shard.index()).zip(grid.replica_id(from, shard));
-        let (route, replica) =
-            sender.ok_or(Malformed("a datagram names a shard that its sender cannot serve"))?;
+        let replica = grid
+            .replica_id(from, shard)
+            .ok_or(Malformed("a datagram names a shard that its sender cannot serve"))?;
+        // It may be for this process's former self.
+        let Some(route) = self.routes.get_mut(shard.index()) else { return Ok(()) };
         self.stirred = self.stirred.with(shard);
         let verdict = route.handle_datagram(&mut self.cx, now, replica, datagram);
         self.shard_map =
             self.shard_map.take().or_else(|| route.shard_map().filter(|map| map.shards() == grid.shards));
+        self.follow_splits();
         verdict
     }
 
@@ -450,6 +483,7 @@ impl Forwarder {
 
     /// Hands the replica in this process its shard's requests, which take no extra hop and wait for no tick.
     pub fn submit_to(&mut self, now: Now, replica: &mut Node) {
+        self.make_route(replica.shard());
         let (route, me) = (&mut self.routes[replica.shard().index()], replica.id());
         route.submit_locally(&mut self.cx, me, |batch| replica.submit(now, batch));
         replica.set_local_senders(route.senders_for_local());
@@ -458,6 +492,11 @@ impl Forwarder {
     /// Takes the replies and the view of the replica in this process.
     pub fn collect_from(&mut self, replica: &mut Node) {
         let (route, me, view) = (&mut self.routes[replica.shard().index()], replica.id(), replica.view());
+        let is_news =
+            |news: &&SplitNews| self.news_epochs.get(&replica.shard()).is_none_or(|&it| it < news.epoch);
+        if let Some(news) = replica.split_news().filter(is_news) {
+            self.cx.note_splits(replica.shard(), news.clone());
+        }
         while let Some((attempt, reply)) = replica.poll_reply() {
             route.handle_reply(&mut self.cx, me, attempt, reply);
         }
@@ -470,6 +509,7 @@ impl Forwarder {
         self.note_ledger_time(closed.map(|(configuration, slot)| configuration.schedule().time_of(slot)));
         self.cx.is_setting_clock = replica.is_setting_clock();
         self.shard_map = self.shard_map.take().or(view.shard_map.map(ShardMap::from));
+        self.follow_splits();
     }
 
     /// The slot clocks of the first few members that it hears, in the [order](Grid::rank_of) that all processes share. If
@@ -504,13 +544,13 @@ impl Forwarder {
     pub fn reaches_a_shard(&self) -> bool {
         let is_open =
             |route: &Route| !route.is_unavailable(&self.cx) && !route.is_behind_black_hole(&self.cx);
-        self.shard_map.is_some() && self.routes.iter().any(is_open)
+        self.shard_map.is_some() && self.routes.iter().filter(|it| it.exists()).any(is_open)
     }
 
     /// Whether every shard has left its site for being sick. No two sites can be left by all, so some routers always stay.
     pub fn is_in_sick_site(&self) -> bool {
         self.cx.config.tuning.min_sites.is_some()
-            && self.routes.iter().all(|route| route.has_left_own_site(&self.cx))
+            && self.routes.iter().all(|route| !route.exists() || route.has_left_own_site(&self.cx))
     }
 
     /// Whether it is an entry point that is still opening its routes. Gateways would be refused for the last of them.
@@ -548,7 +588,7 @@ mod tests {
     use protocol::transport::MIN_DATAGRAM_BYTES;
     use protocol::transport::datagram::Header;
     use protocol::transport::session::{Padding, Session, SessionId, ShardView, Side, Wait};
-    use types::{AccountId, Epoch, Kind, ReplicaId, ReplicaSet, RequestId};
+    use types::{AccountId, Kind, ReplicaId, ReplicaSet, RequestId};
 
     use super::*;
 

@@ -25,6 +25,7 @@ use crate::id_share::Crowd;
 
 pub struct Route {
     shard: ShardId,
+    exists: bool,
     /// The shard's replicas, and any process that is being probed or still owes answers, in the order of their numbers.
     targets: Vec<Target>,
     /// The newest epoch that any of them has named, and its members.
@@ -68,13 +69,14 @@ impl Route {
     pub fn new(cx: &mut Context, shard: ShardId) -> Self {
         let mut route = Self {
             shard,
+            exists: !cx.config.grid.is_child(shard),
             targets: Vec::new(),
             epoch: Epoch(0),
             members: ReplicaSet::EMPTY,
             replacements: Default::default(),
             crowd: None,
             own_senders: None,
-            probe: (None, cx.config.grid.replicas.into(), cx.awake),
+            probe: (None, cx.config.grid.homes(shard).len(), cx.awake),
             filling: Filling::default(),
             queue: VecDeque::new(),
             has_resends: false,
@@ -91,7 +93,7 @@ impl Route {
     /// Who has a place in the shard or is still a member without one, as far as this router's cluster file has them.
     fn holders(&self, cx: &Context) -> ReplicaSet {
         let (grid, (replaced, replacements)) = (cx.config.grid, self.replacements);
-        let homes = grid.replica_ids() - replaced;
+        let homes = grid.homes(self.shard) - replaced;
         let others = || (replacements | self.members) & grid.candidates(self.shard);
         if replacements.is_empty() { homes } else { homes | others() }
     }
@@ -120,12 +122,13 @@ impl Route {
         if cx.awake < due {
             return;
         }
-        let is_lost = grid.spares > 0 && self.is_unavailable(cx);
+        let is_lost =
+            grid.spares > 0 && self.exists && (self.is_unavailable(cx) || self.holders(cx).is_empty());
         let others = if is_lost { grid.search_order(self.shard) } else { Vec::new() };
         let next = others.get(count % others.len().max(1)).and_then(|&it| grid.replica_id(it, self.shard));
         self.probe = (
             next,
-            if is_lost { count + 1 } else { grid.replicas.into() },
+            if is_lost { count + 1 } else { grid.homes(self.shard).len() },
             cx.awake + cx.timing.ping.max(cx.round_of_questions()),
         );
         if current.or(next).is_some() || self.targets.len() > grid.replicas.into() {
@@ -151,12 +154,12 @@ impl Route {
 
     /// Whether it is in use, and has no serving replica just now.
     pub fn is_unreachable(&self, cx: &Context) -> bool {
-        self.activity == Activity::Active && self.choice(cx).is_none()
+        self.exists && self.activity == Activity::Active && self.choice(cx).is_none()
     }
 
     /// How many of its replicas the router has to keep asking.
     pub fn open_questions(&self, cx: &Context) -> usize {
-        let is_unserved = cx.since(self.served_at) > cx.timing.insist;
+        let is_unserved = self.exists && cx.since(self.served_at) > cx.timing.insist;
         self.targets.iter().filter(|target| is_unserved || target.is_late(cx)).count()
     }
 
@@ -206,7 +209,7 @@ impl Route {
     pub fn try_to_rest(&mut self, cx: &Context) -> bool {
         let is_needed = !self.clock_sources.is_empty() || self.targets.iter().any(Target::is_local);
         let is_quiet = self.is_idle() && !is_needed && self.targets.iter().all(Target::is_quiet);
-        if is_quiet && self.choice(cx).is_some() {
+        if is_quiet && (self.choice(cx).is_some() || !self.exists) {
             self.activity = Activity::Resting;
         }
         self.activity == Activity::Resting
@@ -265,6 +268,45 @@ impl Route {
             self.queue.extend(self.filling.cut());
             self.filling.take_from(&mut parcel, &mut commands, cx.batch_cost);
         }
+    }
+
+    /// Whether the router's map has the shard. Until then it gets no requests, and is not missed.
+    pub fn exists(&self) -> bool {
+        self.exists
+    }
+
+    pub fn begin_to_exist(&mut self, cx: &mut Context, dials: bool) {
+        (self.exists, self.served_at, self.probe.2) = (true, cx.awake, cx.awake);
+        if dials {
+            self.activate(cx);
+        }
+    }
+
+    /// Takes the parent's word on where a child begins, unless the child has spoken for itself.
+    pub fn expect_on(&mut self, cx: &mut Context, places: ReplicaSet, dials: bool) {
+        if self.epoch == Epoch(0) {
+            self.replacements.1 = places;
+            self.update_targets(cx);
+            if dials {
+                self.activate(cx);
+            }
+        }
+    }
+
+    /// After a split: gives up all that waits for an attempt, so that the half which has moved need not go through the parent's log.
+    pub fn hand_back_queue(&mut self, cx: &mut Context) {
+        for pending in self.queue.drain(..).chain(self.filling.cut()) {
+            self.cost -= pending.batch.cost;
+            cx.strays.push((self.shard, pending));
+        }
+    }
+
+    /// Takes requests that another route has accepted. They were within its limit, so this one refuses none.
+    pub fn take_over(&mut self, cx: &mut Context, pending: Pending) {
+        self.activate(cx);
+        self.cost += pending.batch.cost;
+        self.queue.push_back(pending);
+        self.has_resends = true;
     }
 
     fn is_usable(&self, cx: &Context, target: &Target) -> bool {
@@ -349,7 +391,9 @@ impl Route {
         }
         // A configuration that was rebuilt after a disaster may have taken the epochs back.
         let is_all_there_is = view.is_serving && self.is_unavailable(cx) && self.choice(cx).is_none();
-        if view.epoch > self.epoch || is_all_there_is {
+        // A recruit knows only its parent's epochs.
+        let is_unborn = cx.config.grid.is_child(self.shard) && view.replacements.1.is_empty();
+        if (view.epoch > self.epoch && !is_unborn) || is_all_there_is {
             (self.epoch, self.members, self.replacements) = (view.epoch, view.members, view.replacements);
             self.update_targets(cx);
         }
@@ -370,6 +414,14 @@ impl Route {
             {
                 self.resend(cx, reads);
                 self.end(cx, others, reply);
+            }
+            Reply::Applied { .. }
+                if cx.knows_of_splits
+                    && let Some(moved) = pending.end_unless_moved(&reply, &mut cx.verdicts) =>
+            {
+                self.cost -= pending.batch.cost;
+                cx.counters.resent += u64::from(moved.batch.count);
+                cx.strays.push((self.shard, moved));
             }
             reply => self.end(cx, pending, reply),
         }

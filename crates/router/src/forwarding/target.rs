@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use protocol::clock::Vote;
 use protocol::transport::session::{Session, SessionHeader, ShardView, Side, Wait};
-use protocol::transport::{MIN_DATAGRAM_BYTES, Message, session_window};
+use protocol::transport::{MIN_DATAGRAM_BYTES, Message, SplitNews, session_window};
 use protocol::{Now, Reply};
 use types::planted::Bug;
-use types::{Malformed, Moment, NodeId, ReplicaId, ShardId, TopSenders};
+use types::{Malformed, Moment, NodeId, ReplicaId, ShardId, TopSenders, tagged};
 
 use super::Context;
 use super::batch::Pending;
@@ -124,7 +124,7 @@ impl Target {
     /// Takes a datagram, and returns the replies in it. After an error the session must be given up.
     pub fn receive(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         now: Now,
         datagram @ (header, _): (&SessionHeader, &[u8]),
         replies: &mut Vec<(u64, Reply)>,
@@ -139,10 +139,13 @@ impl Target {
         }
         let receipt = session.newest_receipt();
         let heartbeat = session.receive(now, datagram, |message| {
-            let Message::Reply(attempt, reply) = message else {
-                return Err(Malformed("a replica sent a router something other than a reply"));
-            };
-            replies.push((attempt, reply.with_results(Bytes::copy_from_slice)));
+            match message {
+                Message::Reply(attempt, reply) => {
+                    replies.push((attempt, reply.with_results(Bytes::copy_from_slice)))
+                }
+                Message::Splits(news) => cx.note_splits(self.shard, tagged::decode::<SplitNews>(news)?),
+                _ => return Err(Malformed("a replica sent a router what belongs between members")),
+            }
             Ok(())
         });
         if let Some(view) = heartbeat.map_err(SessionEnd::Broken)?.and_then(|heartbeat| heartbeat.view) {

@@ -28,6 +28,7 @@ use types::{IdRoom, SenderKey, ShardId, TopSenders};
 use self::counts::{Counts, Sent};
 pub use self::counts::{Footprint, Period};
 use crate::RouterConfig;
+use crate::by_shard::ByShard;
 
 /// The reserve is this part of the memory.
 const RESERVE_PART: u64 = 32;
@@ -71,7 +72,7 @@ pub enum Share {
 pub struct SentIds {
     holder: SenderKey,
     /// By I/O thread, and then by shard.
-    counts: Box<[Box<[Sent]>]>,
+    counts: Box<[ByShard<Sent>]>,
     callers: Mutex<Callers>,
 }
 
@@ -99,7 +100,7 @@ impl SentIds {
     }
 
     pub fn new(holder: SenderKey, config: &RouterConfig) -> Self {
-        let by_shard = |_| config.grid.first_shards().map(|_| Sent::default()).collect();
+        let by_shard = |_| ByShard::new(config.grid.shards);
         Self { holder, counts: (0..config.threads).map(by_shard).collect(), callers: Mutex::default() }
     }
 
@@ -154,7 +155,7 @@ impl SentIds {
     #[inline(always)]
     pub fn count(&self, io_thread: u8, claim: Claim, share: Share) {
         if share != Share::Beyond {
-            self.counts[usize::from(io_thread)][claim.shard.index()].add(claim.period, claim.footprint);
+            self.counts[usize::from(io_thread)].entry(claim.shard).add(claim.period, claim.footprint);
             if !claim.caller.is_empty() {
                 self.count_for_caller(claim, share);
             }
@@ -174,11 +175,11 @@ impl SentIds {
     }
 
     pub fn is_empty(&self, now: Period) -> bool {
-        self.counts.iter().flatten().all(|counts| counts.is_empty(now))
+        self.counts.iter().flat_map(ByShard::iter).all(|counts| counts.is_empty(now))
     }
 
     fn to(&self, shard: ShardId, now: Period) -> u64 {
-        self.counts.iter().map(|by_shard| by_shard[shard.index()].kept(now)).sum()
+        self.counts.iter().filter_map(|by_shard| by_shard.get(shard)).map(|sent| sent.kept(now)).sum()
     }
 
     /// Whether the claim's sender has sent hardly more than it used to. Neither it nor its holder may have more than the `most` in a period.
@@ -189,7 +190,7 @@ impl SentIds {
             "" => self
                 .counts
                 .iter()
-                .map(|by_shard| of(Some(&by_shard[claim.shard.index()].by_period), ago))
+                .map(|by_shard| of(by_shard.get(claim.shard).map(|it| &it.by_period), ago))
                 .sum(),
             _ => of(each.get(&claim.key()).map(|it| &it.by_period), ago),
         };

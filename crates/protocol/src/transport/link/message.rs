@@ -20,6 +20,8 @@ pub enum Message<'a> {
     Requests(u64, u32, &'a [u8]),
     /// From a replica to a router: how that attempt ended.
     Reply(u64, Reply<&'a [u8]>),
+    /// From a replica or a standby to a router: its [`SplitNews`](crate::transport::SplitNews), tagged. Version 14 has no splits.
+    Splits(&'a [u8]),
 }
 
 const COMMANDS: u8 = 1;
@@ -29,6 +31,7 @@ const REQUESTS: u8 = 4;
 const APPLIED: u8 = 5;
 const UNDECIDED: u8 = 6;
 const TOP_SENDERS: u8 = 7;
+const SPLITS: u8 = 8;
 const HEADER_BYTES: usize = 13;
 
 impl<'a> Message<'a> {
@@ -46,6 +49,7 @@ impl<'a> Message<'a> {
             Self::Durable(point) => send(DURABLE, point.slot.0, &[&point.digest.0.to_le_bytes()]),
             Self::ResultsDigest(slot, digest) => send(RESULTS_DIGEST, slot.0, &[&digest.0.to_le_bytes()]),
             Self::TopSenders(senders) => send(TOP_SENDERS, 0, &[&senders.encode()]),
+            Self::Splits(news) => send(SPLITS, 0, &[news]),
             Self::Requests(attempt, refused, requests) => {
                 send(REQUESTS, attempt, &[&refused.to_le_bytes(), requests])
             }
@@ -72,6 +76,7 @@ impl<'a> Message<'a> {
             REQUESTS => Self::Requests(number, fields.u32()?, fields.rest()),
             APPLIED => Self::Reply(number, Self::decode_applied(fields)?),
             UNDECIDED => Self::Reply(number, Reply::Undecided(Outcome(fields.u8()?))),
+            SPLITS => Self::Splits(body),
             _ => return Err(Malformed("a link carries a message of an unknown kind")),
         };
         Ok(Some((message, HEADER_BYTES + body.len())))
