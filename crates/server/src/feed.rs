@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use net::{Server, Terms};
 use protocol::FeedService;
 use storage::{FileDisk, Store};
-use types::feed::{Call, Frontier, Reply, ShardCall};
-use types::{Answer, Class, Slot, Ticket};
+use types::feed::{Call, Children, Frontier, Reply, ShardCall};
+use types::{Answer, Class, Slot, Ticket, Version};
 
 use crate::inbox::{Inbox, Input, Responder};
 
@@ -23,12 +23,20 @@ pub(crate) fn add_to(server: Server, archiver: Option<String>, inbox: Inbox) -> 
         let found = inbox.ask(Terms::FEED.timeout, |responder| Input::Frontier(shard, call, responder))?;
         let Some((store, service)) = found else { return Some(Reply::NoReplica) };
         let Some(store) = store.get() else { return Some(Reply::NotServing) };
-        let frontier = match service {
-            FeedService::Member(frontier) => Some(frontier),
-            FeedService::NotNow => None,
-            FeedService::Displaced(frontier) => return Some(blocks_of_displaced(store, call, frontier)),
+        let (frontier, children) = match service {
+            FeedService::Member(_, it) | FeedService::Displaced(_, it) if may_be_overlooked(&it) => {
+                return Some(Reply::NotServing);
+            }
+            FeedService::Member(frontier, children) => (frontier, children),
+            FeedService::NotNow => {
+                return Some(if store.has_feed() { Reply::NotServing } else { Reply::Off });
+            }
+            FeedService::Never => return Some(Reply::NoReplica),
+            FeedService::Displaced(frontier, children) => {
+                return Some(blocks_of_displaced(store, call, frontier).naming(children));
+            }
         };
-        if is_confirmation && frontier.is_some() {
+        if is_confirmation {
             return Some(Reply::Archived(true));
         }
         if call == Call::Lineage && store.has_feed() {
@@ -39,15 +47,21 @@ pub(crate) fn add_to(server: Server, archiver: Option<String>, inbox: Inbox) -> 
             let ended = inbox.ask(Terms::FEED.timeout, |responder| Input::Ended(shard, responder))?;
             return Some(ended.map_or(Reply::NotServing, Reply::Ended));
         }
-        if call == Call::Barrier && frontier.is_some() && store.has_feed() {
+        if call == Call::Barrier && store.has_feed() {
             let slot = inbox.ask(Terms::FEED.timeout, |responder| Input::Barrier(shard, responder))?;
             return Some(slot.map_or(Reply::NotServing, Reply::Barrier));
         }
-        Some(store.answer_reader(call, frontier).unwrap_or_else(|error| {
+        let reply = store.answer_reader(call, Some(frontier)).unwrap_or_else(|error| {
             tracing::warn!("a reader of the feed cannot be served: {error}");
             Reply::NotServing
-        }))
+        });
+        Some(reply.naming(children))
     })
+}
+
+/// A reader that knows nothing of children is turned away by its version, but only once this process has heard which is in use.
+fn may_be_overlooked(children: &Children) -> bool {
+    !children.splits.is_empty() && net::versions::in_use() < Some(Version::SPLITS)
 }
 
 /// A replica that has lost its place gives the blocks that it has, and for all else sends the reader to the members.

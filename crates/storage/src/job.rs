@@ -138,6 +138,8 @@ pub enum Job {
     ScrubManifest,
     /// Add committed entries to the feed. The next `Publish` makes them durable.
     AppendFeed(Vec<Trail>),
+    /// Remove the feed up to this slot, at which the shard was split from its parent. It never overlaps `AppendFeed`.
+    BeginFeedAfter(Slot),
     /// Check the feed's newest file that has entries up to this slot for corruption. `RepairFeed` tells what it found.
     ScrubFeed(Slot),
     /// Replace the feed's damaged files, fill part of a gap, and say what the files then have.
@@ -318,7 +320,7 @@ pub enum Done {
     },
     /// Of `RemoveSaved`.
     SavedRemoved,
-    /// Of `AppendFeed`.
+    /// Of `AppendFeed` or `BeginFeedAfter`.
     FeedAppended,
     /// Of `RepairFeed`.
     FeedRepaired(FeedRepair),

@@ -55,7 +55,7 @@ pub fn read_forged(log: impl Iterator<Item = Entry>, is_log_honest: bool, edits:
 fn changes(blocks: Vec<u8>) -> Result<Vec<Change>, Malformed> {
     let from = FeedPosition::start_of(types::Slot(0));
     let (mut merge, mut changes) = (Merge::new(1, from), Vec::new());
-    let page = Page { blocks: blocks.into() };
+    let page = Page { blocks: blocks.into(), children: None };
     merge.handle(ShardId(0), Cursor::new(from).accept(page)?);
     while merge.poll_slot(&mut changes)? {}
     Ok(changes)

@@ -2,7 +2,8 @@
 //!
 //! A position is only a slot and a place, and a history that was given up may have used the same ones. A reader gets a slot only once
 //! every shard has shown an entry in it or after it. Two logs agree up to that entry if it is of the same [branch](types::Branch) in both. So
-//! those branches, one for each shard, name all that the reader has read.
+//! those branches, one for each shard, name all that the reader has read. A shard that was split off later has no part in that, so
+//! a split changes no bookmark.
 
 use std::fmt::{self, Display};
 use std::ops::RangeInclusive;
@@ -21,8 +22,8 @@ impl HistoryId {
     /// As many as a binary record has to spare.
     pub const BYTES: usize = 5;
 
-    pub(super) fn of(branches: &[Branch]) -> Self {
-        let words = branches.iter().flat_map(|branch| [branch.first.slot.0, branch.first.digest.0]);
+    pub(super) fn of<'a>(branches: impl IntoIterator<Item = &'a Branch>) -> Self {
+        let words = branches.into_iter().flat_map(|branch| [branch.first.slot.0, branch.first.digest.0]);
         let digest = Digest::default().then(&words.flat_map(u64::to_le_bytes).collect::<Vec<_>>());
         Self(*digest.0.to_le_bytes().first_chunk().expect("a digest is longer"))
     }
@@ -105,14 +106,29 @@ mod tests {
     #[test]
     fn two_histories_give_a_position_the_same_bookmark_only_before_any_shard_parts() {
         let bookmarks = |later_branch| {
-            let followed = Followed::new(2, &[]);
-            followed.extend(ShardId(0), &[branch(1, 1, 99)]);
-            followed.extend(ShardId(1), &[branch(1, 2, 10), later_branch]);
+            let followed = Followed::default();
+            followed.add(ShardId(0), Slot(0), Some(branch(1, 1, 99)));
+            followed.add(ShardId(1), Slot(0), Some(branch(1, 2, 10)));
+            followed.extend(ShardId(1), &[later_branch]);
             let mut bookmarks = Bookmarks::new(followed);
             [10, 11, 30].map(|slot| bookmarks.of(request(slot, 0, 0)))
         };
         let (one, other) = (bookmarks(branch(20, 3, 99)), bookmarks(branch(20, 4, 99)));
         assert_eq!([0, 1, 2].map(|index| one[index] == other[index]), [true, false, false]);
         assert_eq!(one.map(|it| it.to_string().parse()), one.map(Ok));
+    }
+
+    #[test]
+    fn a_child_has_a_part_only_in_the_bookmarks_after_its_cut() {
+        let bookmarks = |child: Option<Branch>| {
+            let followed = Followed::default();
+            followed.add(ShardId(0), Slot(0), None);
+            followed.extend(ShardId(0), &[branch(1, 1, 10), branch(20, 2, 99)]);
+            child.inspect(|_| _ = followed.add(ShardId(3), Slot(10), child));
+            let mut bookmarks = Bookmarks::new(followed);
+            [10, 11, 30].map(|slot| bookmarks.of(request(slot, 0, 0)))
+        };
+        let (without, with) = (bookmarks(None), bookmarks(Some(branch(20, 3, 99))));
+        assert_eq!([0, 1, 2].map(|index| without[index] == with[index]), [true, false, false]);
     }
 }

@@ -1,30 +1,42 @@
 //! Which [history](Lineage) a reader has read, and whether a shard still has it.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Instant;
 
-use types::feed::{Block, BlockHeader, Call, FeedPosition, Reply};
+use types::feed::{BlockHeader, Call, FeedPosition, Reply};
 use types::{Branch, Ended, Lineage, ShardId, Slot};
 
 use super::replicas::Replicas;
-use super::{BETWEEN_BARRIERS, Bookmark, FeedError, HistoryId, Sources, UNFITTING};
+use super::{BETWEEN_BARRIERS, Bookmark, Cursor, FeedError, HistoryId, Sources, UNFITTING};
 
 /// A reader fetches ahead of what it has returned, so it keeps many more branches than a lineage has.
 const MOST_BRANCHES: usize = 1 << 14;
 
 /// The branches that a reader has fetched, by shard. Its clones share them.
-#[derive(Clone, Debug)]
-pub(super) struct Followed(Arc<[Mutex<Vec<Branch>>]>);
+#[derive(Clone, Debug, Default)]
+pub(super) struct Followed(Arc<Mutex<BTreeMap<ShardId, Fetched>>>);
+
+#[derive(Debug)]
+struct Fetched {
+    /// The shard has no entry of its own up to this slot.
+    born_after: Slot,
+    branches: Vec<Branch>,
+}
 
 impl Followed {
-    pub(super) fn new(shards: u16, earlier: &[Lineage]) -> Self {
-        let of_shard = |shard| earlier.get(shard).into_iter().flat_map(Lineage::branches).collect();
-        Self((0..shards.into()).map(|shard: usize| Mutex::new(of_shard(shard))).collect())
+    /// Adds a shard, with the branch that an `earlier` reader had got to. Returns whether it is new.
+    pub(super) fn add(&self, shard: ShardId, born_after: Slot, earlier: Option<Branch>) -> bool {
+        let mut shards = self.0.lock().unwrap();
+        let is_new = !shards.contains_key(&shard);
+        shards.entry(shard).or_insert_with(|| Fetched { born_after, branches: Vec::from_iter(earlier) });
+        is_new
     }
 
     pub(super) fn extend(&self, shard: ShardId, fetched: &[Branch]) {
-        let mut branches = self.0[shard.index()].lock().unwrap();
+        let mut shards = self.0.lock().unwrap();
+        let branches = &mut shards.get_mut(&shard).expect("a shard is added first").branches;
         for &branch in fetched {
             branches.pop_if(|newest| newest.first == branch.first);
             branches.push(branch);
@@ -34,17 +46,16 @@ impl Followed {
     }
 
     pub(super) fn all_of(&self, shard: ShardId) -> Lineage {
-        self.0[shard.index()].lock().unwrap().iter().copied().collect()
+        self.0.lock().unwrap()[&shard].branches.iter().copied().collect()
     }
 
-    /// By shard, the branch of the first entry in `slot` or after it. The reader has passed that slot.
+    /// For each shard that existed in `slot`, the branch of its first entry in that slot or after it. The reader has passed the slot.
     pub(super) fn reaching(&self, slot: Slot) -> Vec<Branch> {
-        let of_shard = |branches: &Mutex<Vec<Branch>>| {
-            let branches = branches.lock().unwrap();
+        let of_shard = |Fetched { branches, .. }: &Fetched| {
             let index = branches.partition_point(|branch| branch.through < slot);
             *branches.get(index).expect("a slot comes out only when every shard has got as far")
         };
-        self.0.iter().map(of_shard).collect()
+        self.0.lock().unwrap().values().filter(|shard| shard.born_after < slot).map(of_shard).collect()
     }
 }
 
@@ -55,9 +66,9 @@ impl Sources {
         Replicas::new(self, shard).ask(Call::Lineage, open)
     }
 
-    /// Those of every shard.
+    /// Those of the shards that the cluster began with.
     pub fn lineages(&self) -> Result<Vec<Lineage>, FeedError> {
-        self.of_each_shard(|shard| self.lineage(shard))
+        Ok(self.of_each_shard_in(Slot(0), |shard| self.lineage(shard))?.into_values().collect())
     }
 
     /// How the shard's latest epochs ended, oldest first. Its first accepted loss is among them, however old.
@@ -68,20 +79,15 @@ impl Sources {
 
     /// The shard's first entry in `slot` or a later one. An idle shard commits one.
     pub fn entry_from(&self, shard: ShardId, slot: Slot) -> Result<BlockHeader, FeedError> {
-        self.block_from(shard, slot).map(|block| block.head)
-    }
-
-    fn block_from(&self, shard: ShardId, slot: Slot) -> Result<Block, FeedError> {
         let open = |reply| match reply {
-            Reply::Page(page) if page.blocks.is_empty() => Ok(None),
-            Reply::Page(mut page) => Block::take(&mut page.blocks).map(Some),
+            Reply::Page(page) => Cursor::new(FeedPosition::start_of(slot)).accept(page),
             _ => Err(UNFITTING),
         };
         let (mut replicas, began) = (Replicas::new(self, shard), Instant::now());
         let call = Call::Read { after: Slot(slot.0.saturating_sub(1)), needed: slot };
         loop {
-            if let Some(block) = replicas.ask(call, open)? {
-                return Ok(block);
+            if let Some(block) = replicas.ask(call, open)?.blocks.first() {
+                return Ok(block.head);
             }
             if began.elapsed() > self.patience.max(BETWEEN_BARRIERS) {
                 return Err(FeedError::ClocksApart { shard: shard.0, slot });
@@ -93,7 +99,7 @@ impl Sources {
     /// Refuses `last` as the position of a reader's last change, if the shard that it names has no entry there.
     fn expect_entry_at(&self, last: FeedPosition) -> Result<(), FeedError> {
         let shard = last.shard();
-        if !last.is_within_slot() || shard.0 >= self.grid.shards {
+        if !last.is_within_slot() || self.shards_in(last.slot).all(|it| it != shard) {
             return Ok(());
         }
         let head = match self.entry_from(shard, last.slot) {
@@ -118,8 +124,8 @@ impl Sources {
         if oldest.slot <= first_slot.slot.next() {
             return Ok(first_slot);
         }
-        let heads = self.of_each_shard(|shard| self.entry_from(shard, oldest.slot))?;
-        Ok(if heads.iter().all(|head| self.is_first_since_restore(head)) { oldest } else { first_slot })
+        let heads = self.of_each_shard_in(oldest.slot, |shard| self.entry_from(shard, oldest.slot))?;
+        Ok(if heads.values().all(|head| self.is_first_since_restore(head)) { oldest } else { first_slot })
     }
 
     fn is_first_since_restore(&self, head: &BlockHeader) -> bool {
@@ -130,10 +136,11 @@ impl Sources {
     pub(super) fn branches_at(
         &self,
         Bookmark { position, history }: Bookmark,
-    ) -> Result<Vec<Branch>, FeedError> {
+    ) -> Result<BTreeMap<ShardId, Branch>, FeedError> {
+        let slot = position.slot;
         let branches =
-            self.of_each_shard(|shard| self.entry_from(shard, position.slot).map(|it| it.branch()))?;
-        if HistoryId::of(&branches) == history {
+            self.of_each_shard_in(slot, |shard| self.entry_from(shard, slot).map(|it| it.branch()))?;
+        if HistoryId::of(branches.values()) == history {
             return Ok(branches);
         }
         // These can say what to undo.
@@ -159,7 +166,7 @@ impl Sources {
                 _ => Ok(()),
             }
         };
-        self.of_each_shard(check).map(drop)
+        self.of_each_shard_in(slot, check).map(drop)
     }
 
     /// The error for a reader that has `read` what the shard does not go on from.

@@ -30,6 +30,7 @@ mod merge;
 mod reader;
 mod replicas;
 mod shard;
+mod shards;
 
 use std::convert::Infallible;
 use std::fmt::{self, Display};
@@ -49,10 +50,9 @@ pub use self::reader::FeedReader;
 pub use self::replicas::Refusal;
 use self::replicas::Replicas;
 pub use self::shard::ShardReader;
+use self::shards::Splits;
 use crate::Error;
 
-/// How many shards are asked a question at once. It bounds the threads and connections of a cluster with hundreds.
-const SHARDS_AT_ONCE: usize = 32;
 /// The pause before a shard whose clock is behind another's is asked again how far it has got.
 const BETWEEN_BARRIERS: Duration = Duration::from_millis(100);
 
@@ -196,6 +196,7 @@ pub struct Sources {
     addresses: Vec<String>,
     /// Says what they are now.
     directory: Arc<Mutex<Directory>>,
+    splits: Splits,
     patience: Duration,
 }
 
@@ -227,7 +228,14 @@ impl Sources {
         let (grid, addresses) = directory();
         Error::check_address_count(grid, grid.with_disks().len(), addresses.len())?;
         let directory = Arc::new(Mutex::new(directory));
-        Ok(Self { credentials, grid, addresses, directory, patience: Duration::from_secs(60) })
+        Ok(Self {
+            credentials,
+            grid,
+            addresses,
+            directory,
+            splits: Splits::default(),
+            patience: Duration::from_secs(60),
+        })
     }
 
     /// The sources as they are now, if they have changed in a way that a cluster can.
@@ -251,14 +259,17 @@ impl Sources {
             Ok::<Vec<_>, Infallible>(reaches.into_iter().map(|(node, reach)| (shard, node, reach)).collect())
         };
         let Ok(reaches) = self.of_each_shard(of_shard);
-        reaches.into_iter().flatten().collect()
+        reaches.into_values().flatten().collect()
     }
 
     /// Lets every replica drop the changes up to `slot`. Returns whether each shard has taken that.
     pub fn confirm_archived(&self, slot: Slot) -> bool {
-        let Ok(taken) =
-            self.of_each_shard(|shard| Ok::<_, Infallible>(self.confirm_archived_of(shard, slot)));
-        !taken.contains(&false)
+        let Ok(taken) = self.of_each_shard(|shard| {
+            let asked = Replicas::new(self, shard).ask_each(Call::CHILDREN, Ok);
+            let has_children_named = asked.iter().any(|(_, reply)| reply.is_ok());
+            Ok::<_, Infallible>(has_children_named && self.confirm_archived_of(shard, slot))
+        });
+        taken.into_values().all(|is_taken| is_taken)
     }
 
     /// The same for one shard. A replica takes that only from the `archiver` of its cluster file, and passes it on to the others.
@@ -297,7 +308,11 @@ impl Sources {
             let all = replicas.ask_each(Call::Reach, open_reach).into_iter().flat_map(|(_, reach)| reach);
             Ok(all.map(|reach| reach.oldest).fold(first, Slot::min))
         };
-        self.latest(of_shard).map(FeedPosition::start_of)
+        let mut oldest = self.of_each_shard::<_, FeedError>(of_shard)?;
+        // A child that has all of its own lacks nothing.
+        let splits = self.splits();
+        oldest.retain(|&shard, slot| !splits.iter().any(|it| it.child == shard && *slot <= it.cut.next()));
+        Ok(FeedPosition::start_of(oldest.into_values().max().expect("a cluster has shards")))
     }
 
     /// A position after every change that was answered before this call, and before every request that is sent after it.
@@ -311,10 +326,10 @@ impl Sources {
     /// up to it, so no request that is sent afterward can land before it. Neither step relies on a clock.
     pub fn answered(&self) -> Result<Slot, FeedError> {
         let barriers = self.of_each_shard(|shard| self.barrier(shard))?;
-        let slot = *barriers.iter().max().expect("a cluster has shards");
+        let slot = *barriers.values().max().expect("a cluster has shards");
         self.of_each_shard(|shard| {
             let began = Instant::now();
-            while barriers[shard.index()] < slot && self.barrier(shard)? < slot {
+            while barriers.get(&shard) < Some(&slot) && self.barrier(shard)? < slot {
                 if began.elapsed() > self.patience.max(BETWEEN_BARRIERS) {
                     return Err(FeedError::ClocksApart { shard: shard.0, slot });
                 }
@@ -345,35 +360,12 @@ impl Sources {
         Ok(())
     }
 
-    /// The cluster's shards. No other may be asked about.
-    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        self.grid.first_shards()
-    }
-
     fn reach_of(&self, shard: ShardId) -> Result<Reach, FeedError> {
         Replicas::new(self, shard).ask(Call::Reach, open_reach)
     }
 
     fn latest(&self, of: impl Fn(ShardId) -> Result<Slot, FeedError> + Sync) -> Result<Slot, FeedError> {
-        Ok(self.of_each_shard(of)?.into_iter().max().expect("a cluster has shards"))
-    }
-
-    /// What `ask` gives for each shard, in order, or the first error.
-    fn of_each_shard<T: Send, E: Send>(
-        &self,
-        ask: impl Fn(ShardId) -> Result<T, E> + Sync,
-    ) -> Result<Vec<T>, E> {
-        let (shards, mut all) = (self.grid.first_shards().collect::<Vec<_>>(), Vec::new());
-        for group in shards.chunks(SHARDS_AT_ONCE) {
-            thread::scope(|scope| {
-                let threads: Vec<_> = group.iter().map(|shard| scope.spawn(|| ask(*shard))).collect();
-                for thread in threads {
-                    all.push(thread.join().expect("asking a shard does not panic")?);
-                }
-                Ok(())
-            })?;
-        }
-        Ok(all)
+        Ok(self.of_each_shard(of)?.into_values().max().expect("a cluster has shards"))
     }
 }
 

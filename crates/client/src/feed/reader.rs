@@ -1,13 +1,14 @@
 //! Following the feed: a thread for each shard fetches a little ahead, and the caller's thread merges.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Sender, bounded, select_biased};
+use crossbeam_channel::{Receiver, Sender, bounded, select_biased, unbounded};
 use types::feed::{Call, Change, FeedPosition, Reply};
-use types::{Lineage, Point, ShardId, Slot};
+use types::{Branch, Point, ShardId, Slot, Split};
 
 use super::replicas::Replicas;
 use super::{Bookmark, Bookmarks, Cursor, FeedError, FeedRange, Followed, Merge, Sources, UNFITTING};
@@ -26,8 +27,9 @@ const BATCH_CHANGES: usize = 8_192;
 #[derive(Debug)]
 pub struct FeedReader {
     merge: Merge,
-    /// By shard.
-    fetched: Vec<Receiver<FeedRange>>,
+    /// Those that are not yet among the next. A child's comes before any page that names it.
+    fetchers: Receiver<Started>,
+    fetched: BTreeMap<ShardId, Receiver<FeedRange>>,
     /// They come apart from the pages, because the merge may wait for an idle shard for ever and look at no other.
     failures: Receiver<FeedError>,
     followed: Followed,
@@ -35,11 +37,19 @@ pub struct FeedReader {
     has_failed: bool,
 }
 
-/// The slots from which the fetchers learn how far every shard must get (Rule 15).
-#[derive(Debug, Default)]
-struct Demand {
-    /// Every shard is asked for an entry in this slot or a later one. Each change that is fetched raises it.
+type Started = (ShardId, Receiver<FeedRange>);
+
+/// What one reader's fetchers have in common.
+struct Shared {
+    sources: Sources,
+    from: FeedPosition,
+    /// The branches in which an earlier reader stopped.
+    read: BTreeMap<ShardId, Branch>,
+    followed: Followed,
+    /// Every shard is asked for an entry in this slot or a later one (Rule 15). Each change that is fetched raises it.
     needed: AtomicU64,
+    started: Sender<Started>,
+    failed: Sender<FeedError>,
 }
 
 impl FeedReader {
@@ -49,51 +59,49 @@ impl FeedReader {
         if from != FeedPosition::start_of(from.slot) {
             return Err(FeedError::NoBookmark(from));
         }
-        Self::resume(sources, from, &[])
+        Self::resume(sources, from, BTreeMap::new())
     }
 
     /// One that goes on from a [bookmark](Self::bookmarks), which is refused unless every shard still has what was read up to it.
     pub fn start_at(sources: &Sources, from: Bookmark) -> Result<Self, FeedError> {
         sources.expect_reached(from.position)?;
-        let branches = sources.branches_at(from)?.into_iter();
-        let read: Vec<_> = branches.map(|branch| Lineage::from_iter([branch])).collect();
-        Self::resume(sources, from.position, &read)
+        Self::resume(sources, from.position, sources.branches_at(from)?)
     }
 
-    /// The same for one that takes over from an earlier reader. `read` is what that one had followed up to
-    /// the position before `from`. If any shard has another history by now, reading fails with [`FeedError::LostInRecovery`] or
+    /// The same for one that takes over from an earlier reader, which had `read` these branches up to the position before `from`.
+    /// If any shard has another history by now, reading fails with [`FeedError::LostInRecovery`] or
     /// [`FeedError::OtherHistory`] before it returns anything.
-    fn resume(sources: &Sources, from: FeedPosition, read: &[Lineage]) -> Result<Self, FeedError> {
+    fn resume(
+        sources: &Sources,
+        from: FeedPosition,
+        read: BTreeMap<ShardId, Branch>,
+    ) -> Result<Self, FeedError> {
         sources.expect_reached(from)?;
-        let (shards, demand) = (sources.grid.shards, Arc::<Demand>::default());
-        let ((failed, failures), mut fetched) = (bounded(shards.into()), Vec::new());
-        let followed = Followed::new(shards, read);
-        for shard in sources.grid.first_shards() {
-            let ((sender, receiver), failed) = (bounded(PAGES_AHEAD), failed.clone());
-            let expected = read.get(shard.index()).and_then(Lineage::newest).map(|branch| branch.first);
-            let mut fetcher = Fetcher {
-                replicas: Replicas::new(sources, shard),
-                sources: sources.clone(),
-                followed: followed.clone(),
-                pause: pause_after_a_short_page(shards),
-                demand: demand.clone(),
-                sender,
-            };
-            thread::Builder::new().name("feed".into()).spawn(move || {
-                if let Err(error) = fetcher.run(shard, from, expected) {
-                    _ = failed.send(error);
-                }
-            })?;
-            fetched.push(receiver);
-        }
-        Ok(Self {
-            merge: Merge::new(shards, from),
-            fetched,
+        // Each has at most one message for a shard.
+        let ((failed, failures), (started, fetchers)) = (unbounded(), unbounded());
+        let (followed, needed) = (Followed::default(), AtomicU64::default());
+        let reader = Self::new(Merge::new(sources.grid.shards, from), fetchers, failures, followed.clone());
+        let shared =
+            Arc::new(Shared { sources: sources.clone(), from, read, followed, needed, started, failed });
+        sources.first_shards().try_for_each(|shard| shared.follow(shard, None))?;
+        Ok(reader)
+    }
+
+    fn new(
+        merge: Merge,
+        fetchers: Receiver<Started>,
+        failures: Receiver<FeedError>,
+        followed: Followed,
+    ) -> Self {
+        Self {
+            merge,
+            fetchers,
+            fetched: BTreeMap::new(),
             failures,
             followed,
             batch: Vec::new(),
             has_failed: false,
-        })
+        }
     }
 
     /// The next changes, which end with a whole slot. There are none if none came within `wait`, which may be zero.
@@ -120,8 +128,9 @@ impl FeedReader {
             }
             // Once the time is up this takes only what has been fetched. An idle shard's pages are paced, so that ends.
             let shard = self.merge.awaited();
+            self.fetched.extend(self.fetchers.try_iter());
             select_biased! {
-                recv(self.fetched[shard.index()]) -> range => match range {
+                recv(self.fetched[&shard]) -> range => match range {
                     Ok(range) => self.merge.handle(shard, range),
                     Err(_) => return Err(self.failures.try_recv().unwrap_or(FeedError::Ended)),
                 },
@@ -142,41 +151,59 @@ impl FeedReader {
     }
 }
 
-pub(super) fn pause_after_a_short_page(shards: u16) -> Duration {
-    BETWEEN_SHORT_PAGES.max(Duration::from_secs(shards.into()) / MOST_SHORT_PAGES_PER_S)
+pub(super) fn pause_after_a_short_page(sources: &Sources) -> Duration {
+    let shards = u64::from(sources.grid.shards) + sources.splits.count() as u64;
+    BETWEEN_SHORT_PAGES.max(Duration::from_secs(shards) / MOST_SHORT_PAGES_PER_S)
+}
+
+impl Shared {
+    /// Starts the thread of `shard`, unless it has one. A child's is started by its parent's, and not by the merge: that may be waiting
+    /// for an idle shard, which nothing but the child's changes would wake.
+    fn follow(self: &Arc<Self>, shard: ShardId, origin: Option<Split>) -> Result<(), FeedError> {
+        let earlier = self.read.get(&shard).copied();
+        if !self.followed.add(shard, origin.map_or(Slot(0), |split| split.cut), earlier) {
+            return Ok(());
+        }
+        let (sender, receiver) = bounded(PAGES_AHEAD);
+        _ = self.started.send((shard, receiver));
+        let cursor = origin.map_or(Cursor::new(self.from), |split| Cursor::of_child(split, self.from));
+        let mut fetcher =
+            Fetcher { replicas: Replicas::new(&self.sources, shard), shared: self.clone(), sender };
+        thread::Builder::new().name("feed".into()).spawn(move || {
+            if let Err(error) = fetcher.run(shard, cursor, earlier.map(|branch| branch.first)) {
+                _ = fetcher.shared.failed.send(error);
+            }
+        })?;
+        Ok(())
+    }
 }
 
 /// One shard's thread.
 struct Fetcher {
     replicas: Replicas,
-    sources: Sources,
-    followed: Followed,
-    pause: Duration,
-    demand: Arc<Demand>,
+    shared: Arc<Shared>,
     sender: Sender<FeedRange>,
 }
 
 impl Fetcher {
-    /// Fetches until that fails or the reader is dropped. `expected` begins the branch in which an earlier reader stopped.
+    /// Fetches until that fails or the reader is dropped. `expected` begins the branch in which an earlier reader stopped. The first
+    /// entry from that one's last slot on vouches for all that it has.
     fn run(
         &mut self,
         shard: ShardId,
-        from: FeedPosition,
+        mut cursor: Cursor,
         mut expected: Option<Point>,
     ) -> Result<(), FeedError> {
-        // The first entry from the earlier reader's last slot on is the one that vouches for all that it has.
-        let is_slot_before = expected.is_some() && !from.is_within_slot();
-        let first = Slot(from.slot.0.saturating_sub(is_slot_before.into()));
-        let mut cursor = Cursor::new(FeedPosition::start_of(first));
+        let Shared { sources, from, followed, .. } = &*self.shared;
         loop {
-            let (needed, mut bytes) = (Slot(self.demand.needed.load(Ordering::Relaxed)), 0);
+            let (needed, mut bytes) = (Slot(self.shared.needed.load(Ordering::Relaxed)), 0);
             let range = self.replicas.ask(Call::Read { after: cursor.after(), needed }, |reply| {
                 let Reply::Page(page) = reply else { return Err(UNFITTING) };
                 bytes = page.blocks.len();
                 cursor.accept(page)
             });
             let range = range.map_err(|error| self.explain(shard, error))?;
-            if let Some(backup) = range.restore_around(from, self.sources.credentials.identity().cluster()) {
+            if let Some(backup) = range.restore_around(*from, sources.credentials.identity().cluster()) {
                 return Err(FeedError::LostInRestore(backup));
             }
             if range
@@ -184,14 +211,15 @@ impl Fetcher {
                 .first()
                 .is_some_and(|it| expected.take().is_some_and(|first| first != it.first))
             {
-                return Err(self.sources.explain_parting(shard, &self.followed.all_of(shard))?);
+                return Err(sources.explain_parting(shard, &followed.all_of(shard))?);
             }
-            self.followed.extend(shard, range.branches());
+            range.splits().iter().try_for_each(|&split| self.shared.follow(split.child, Some(split)))?;
+            followed.extend(shard, range.branches());
             if !self.hand_over(range) {
                 return Ok(());
             }
             if bytes < SHORT_PAGE_BYTES {
-                thread::sleep(self.pause);
+                thread::sleep(pause_after_a_short_page(sources));
             }
         }
     }
@@ -199,7 +227,7 @@ impl Fetcher {
     /// After an accepted loss no replica goes on from what was read, which looks as if none served.
     fn explain(&self, shard: ShardId, error: FeedError) -> FeedError {
         let (read, sources) =
-            (self.followed.all_of(shard), self.sources.clone().with_patience(Duration::ZERO));
+            (self.shared.followed.all_of(shard), self.shared.sources.clone().with_patience(Duration::ZERO));
         let Some(newest) = read.newest().filter(|_| matches!(error, FeedError::NoReplicaServes { .. }))
         else {
             return error;
@@ -217,7 +245,7 @@ impl Fetcher {
     /// Returns whether the reader is still there.
     fn hand_over(&self, range: FeedRange) -> bool {
         if let Some(slot) = range.last_change() {
-            self.demand.needed.fetch_max(slot.0, Ordering::Relaxed);
+            self.shared.needed.fetch_max(slot.0, Ordering::Relaxed);
             return self.sender.send(range).is_ok();
         }
         // Nothing is asked of the other shards for this, so the merge may never come for it. Waiting for that would
@@ -234,16 +262,10 @@ mod tests {
     /// A reader of two shards, and its fetchers' ends.
     fn reader() -> (FeedReader, [Sender<FeedRange>; 2], Sender<FeedError>) {
         let ([(first, a), (second, b)], (failed, failures)) = ([bounded(4), bounded(4)], bounded(1));
-        let (merge, fetched) = (Merge::new(2, START), vec![a, b]);
+        let (started, fetchers) = unbounded();
+        [(ShardId(0), a), (ShardId(1), b)].into_iter().for_each(|fetcher| started.send(fetcher).unwrap());
         (
-            FeedReader {
-                merge,
-                fetched,
-                failures,
-                followed: Followed::new(2, &[]),
-                batch: Vec::new(),
-                has_failed: false,
-            },
+            FeedReader::new(Merge::new(2, START), fetchers, failures, Followed::default()),
             [first, second],
             failed,
         )

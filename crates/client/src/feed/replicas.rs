@@ -12,6 +12,7 @@ use tls::Identity;
 use types::feed::{Block, Call, Page, Reply, ShardCall};
 use types::{Malformed, NodeId, ShardId, Slot};
 
+use super::shards::Splits;
 use super::{FeedError, Sources, UNFITTING};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
@@ -45,6 +46,7 @@ struct Source {
     process: NodeId,
     shard: ShardId,
     link: Link<String>,
+    splits: Splits,
 }
 
 pub(super) struct Replicas {
@@ -62,7 +64,7 @@ impl Replicas {
             let index =
                 process.spare_number().map_or(process.index(), |number| grid.size() + usize::from(number));
             let link = Link::new(addresses[index].clone(), identity, Terms::FEED, credentials.clone());
-            Source { process, shard, link }
+            Source { process, shard, link, splits: sources.splits.clone() }
         });
         Self { shard, replicas: replicas.collect(), sources: sources.clone() }
     }
@@ -173,6 +175,8 @@ impl Source {
     fn ask<T>(&mut self, call: Call, open: impl FnOnce(Reply) -> Result<T, Malformed>) -> Result<T, Refusal> {
         let reply = match self.call(call)? {
             Reply::Page(page) if Block::unfinished(&page.blocks).is_some() => self.finish_block(page)?,
+            // These speak for the shard's buckets only together with its children, of which another replica may not know yet.
+            reply @ (Reply::Barrier(_) | Reply::Reach(_)) => self.call(Call::CHILDREN).and(Ok(reply))?,
             reply => reply,
         };
         open(reply).map_err(Refusal::Malformed)
@@ -187,7 +191,7 @@ impl Source {
                 _ => return Err(Refusal::Malformed(UNFITTING)),
             }
         }
-        Ok(Reply::Page(Page { blocks: block.into() }))
+        Ok(Reply::Page(Page { blocks: block.into(), children: first.children }))
     }
 
     fn call(&mut self, call: Call) -> Result<Reply, Refusal> {
@@ -196,6 +200,10 @@ impl Source {
             Reply::NoReplica => Err(Refusal::NoReplica),
             Reply::Off => Err(Refusal::Off),
             Reply::Gone(oldest) => Err(Refusal::Gone(oldest)),
+            Reply::Page(page) => {
+                page.children.iter().for_each(|children| self.splits.learn(&children.splits));
+                Ok(Reply::Page(page))
+            }
             reply => Ok(reply),
         }
     }

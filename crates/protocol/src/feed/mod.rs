@@ -15,9 +15,9 @@ mod survey;
 
 use std::time::Duration;
 
-use ledger::Ledger;
+use ledger::{Ledger, Trail};
 use storage::{Job, Remake};
-use types::feed::Scrubbed;
+use types::feed::{Run, Scrubbed};
 use types::planted::Bug;
 use types::{Moment, Slot};
 
@@ -53,10 +53,10 @@ struct Scrub {
 }
 
 pub struct Feed {
-    /// The last entry that the files have.
-    written: Slot,
-    /// The last entry of the job in flight.
-    writing: Option<Slot>,
+    /// The files have no entry of the shard's parent up to its start, and their last entry is at its end.
+    written: Run,
+    /// The same once the job in flight is done.
+    writing: Option<Run>,
     next_write: Moment,
     scrub: Scrub,
     pub gaps: Gaps,
@@ -69,7 +69,7 @@ impl Feed {
     /// For a ledger that recovery has just left, if the node keeps a feed.
     pub fn new(cx: &Context, ledger: &Ledger, remake: Vec<Remake>) -> Option<Self> {
         (cx.config.tuning.feed_bytes > 0).then(|| Self {
-            written: ledger.applied().slot,
+            written: Run { after: Slot(0), through: ledger.applied().slot },
             writing: None,
             next_write: cx.awake,
             scrub: Scrub { next: Some(Slot::NEVER), is_first_round: true, pace: Pace::default() },
@@ -82,21 +82,35 @@ impl Feed {
 
     /// A checkpoint may not be published beyond this: only the log behind it could make the missing blocks again.
     pub fn written(&self) -> Slot {
-        self.written
+        self.written.through
+    }
+
+    /// Whether the files may still have the parent's changes, in a shard that was split from it at the slot `cut`.
+    pub fn has_inherited(&self, cut: Slot) -> bool {
+        self.written.after < cut
     }
 
     pub fn is_backed_up(ledger: &Ledger) -> bool {
         ledger.trail_bytes() > MOST_WAITING_BYTES
     }
 
-    /// Once a slot.
-    pub fn write(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+    /// Once a slot. The shard's own entries come after the slot `born_after`, and it has none until that is known.
+    pub fn write(&mut self, cx: &mut Context, ledger: &mut Ledger, born_after: Option<Slot>) {
+        let Some(born_after) = born_after else {
+            self.written.through =
+                ledger.take_trails(JOB_BYTES).last().map_or(self.written.through, Trail::slot);
+            return;
+        };
+        if self.writing.is_none() && self.has_inherited(born_after) {
+            self.writing = Some(Run { after: born_after, ..self.written });
+            cx.run(Job::BeginFeedAfter(born_after));
+        }
         if self.writing.is_some() || (cx.awake < self.next_write && ledger.trail_bytes() < JOB_BYTES) {
             return;
         }
         let trails = ledger.take_trails(JOB_BYTES);
         if let Some(last) = trails.last() {
-            self.writing = Some(last.slot());
+            self.writing = Some(Run { through: last.slot(), ..self.written });
             self.next_write = cx.awake + cx.timing.slot * SLOTS_BETWEEN_WRITES;
             cx.run(Job::AppendFeed(trails));
         }

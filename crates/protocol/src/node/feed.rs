@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use storage::Job;
-use types::feed::{Call, Frontier, Ranges};
+use types::feed::{Call, Children, Frontier, Ranges};
 use types::planted::Bug;
 use types::{Configuration, Ended, Entry, Epoch, Point, ReplicaId, ReplicaSet, Requests, Slot};
 
@@ -15,12 +15,14 @@ use crate::transport::datagram::{Report, Standing};
 use crate::{Action, CallId, TransferReply, TransferRequest, Unhealthy};
 
 /// What a replica may do for a reader of the feed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum FeedService {
     /// It answers every call.
-    Member(Frontier),
+    Member(Frontier, Children),
     /// It has lost its place, and gives only blocks that it has. Of anything newer it knows nothing.
-    Displaced(Frontier),
+    Displaced(Frontier, Children),
+    /// It follows the shard only to become a replica of its child.
+    Never,
     /// The reader must wait, or ask another.
     NotNow,
 }
@@ -31,7 +33,9 @@ impl Node {
         let mut is_awaited = false;
         if let Call::Read { after, needed } = call {
             self.want_entry(needed);
-            is_awaited = self.feed().is_some_and(|feed| feed.gaps.is_awaited(after));
+            is_awaited = self.feed().is_some_and(|feed| {
+                feed.gaps.is_awaited(after) || self.born_after().is_some_and(|cut| feed.has_inherited(cut))
+            });
         }
         if let Call::Archived(slot) = call
             && let Some(Replica { feed: Some(feed), ledger, .. }) = self.shard_state.replica_mut()
@@ -39,11 +43,21 @@ impl Node {
             // Nobody can have archived what is yet to be decided.
             feed.retention.confirm(slot.min(ledger.applied().slot));
         }
+        let Some(configuration) = &self.configuration else { return FeedService::NotNow };
+        let children = Children::of(configuration);
         match self.frontier() {
-            _ if self.is_displaced() => FeedService::Displaced(self.last_frontier()),
-            Some(frontier) if !is_awaited => FeedService::Member(frontier),
+            _ if configuration.shard != self.shard() => FeedService::Never,
+            _ if self.is_displaced() => FeedService::Displaced(self.last_frontier(), children),
+            Some(frontier) if !is_awaited => FeedService::Member(frontier, children),
             _ => FeedService::NotNow,
         }
+    }
+
+    /// The changes up to this slot are in the feeds of the shard's ancestors. `None` while it is a recruit that follows the parent.
+    fn born_after(&self) -> Option<Slot> {
+        let Some(configuration) = &self.configuration else { return Some(Slot(0)) };
+        (configuration.shard == self.shard())
+            .then(|| configuration.origin().map_or(Slot(0), |split| split.cut))
     }
 
     /// How the latest epochs ended, after the first older one that ended in a loss, if it may serve a reader.
@@ -96,11 +110,11 @@ impl Node {
 
     /// Once a slot: writes and scrubs the feed, and fills its gaps from other replicas.
     pub(super) fn maintain_feed(&mut self) {
-        let holders = self.feed().map(|_| self.holders());
+        let (holders, born_after) = (self.feed().map(|_| self.holders()), self.born_after());
         if let (Some(Replica { feed: Some(feed), ledger, .. }), Some(holders)) =
             (self.shard_state.replica_mut(), holders)
         {
-            feed.write(&mut self.cx, ledger);
+            feed.write(&mut self.cx, ledger, born_after);
             feed.scrub(&mut self.cx);
             feed.gaps.advance(&mut self.cx, holders);
             feed.retention.confirm(feed.gaps.archived());

@@ -8,6 +8,7 @@
 //! they may run ahead of the log, when a replica has extended them for a checkpoint that it then did not take.
 //! Only an accepted loss can make a block untrue, and [`history`] deals with that.
 
+mod birth;
 mod completing;
 mod history;
 mod reading;

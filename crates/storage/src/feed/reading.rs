@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use types::Slot;
-use types::feed::{Block, Call, Frontier, Page, Reach, Reply, Run};
+use types::feed::{Block, Call, Frontier, Reach, Reply, Run};
 
 use super::Feed;
 use super::segment::{Mark, Segment, read_window};
@@ -20,13 +20,13 @@ impl<D: Disk> Feed<D> {
         Ok(match call {
             Call::Reach => Reply::Reach(self.reach(folder, frontier)?),
             Call::Read { after, .. } => match self.read_vouched(folder, after)? {
-                Found::Page(blocks) => Reply::Page(Page { blocks }),
+                Found::Page(blocks) => Reply::Page(blocks.into()),
                 Found::Gap => Reply::Gone(self.whole_after(frontier).max(after).next()),
                 Found::Damage => Reply::NotServing,
             },
             Call::ReadOn { after, offset } => self
                 .read_piece(folder, after, offset)?
-                .map_or(Reply::NotServing, |blocks| Reply::Page(Page { blocks })),
+                .map_or(Reply::NotServing, |blocks| Reply::Page(blocks.into())),
             Call::Ranges => Reply::Ranges(self.ranges()),
             Call::Scrub(slot) => Reply::Scrubbed(self.scrub(folder, slot)?),
             // Only the log can answer this. The node asks the files when the log has not.

@@ -90,7 +90,7 @@ impl<D: Disk> Feed<D> {
         let (runs, is_damaged) = (segment_set.runs(), !segment_set.damage.is_empty());
         let archived = segment_set.archived;
         let dropped_through = oldest.max(segment_set.removed_through).min(self.last_to_drop(archived));
-        Ranges { runs, dropped_through, archived, is_damaged }
+        Ranges { runs, dropped_through: dropped_through.max(segment_set.born_after), archived, is_damaged }
     }
 
     /// The last entry of the newest segment that ends before `slot`.
@@ -164,13 +164,16 @@ impl<D: Disk> Feed<D> {
         self.make_space(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))
     }
 
-    /// Durably adds a closed segment.
+    /// Durably adds a closed segment, unless it is the parent's.
     pub(super) fn store(
         &self,
         folder: &Folder<D>,
         segment: Segment,
         blocks: &[u8],
     ) -> Result<(), StoreError> {
+        if segment.after < self.segment_set().born_after {
+            return Ok(());
+        }
         let temporary = format!("{SCRATCH}/{FEED}");
         folder.remove(&temporary)?;
         folder.create(&temporary, segment.bytes, Access::Buffered)?.write_whole(blocks)?;

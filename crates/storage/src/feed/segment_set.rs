@@ -29,6 +29,8 @@ pub(super) struct SegmentSet {
     pub salvaged: Vec<String>,
     /// The last entry of any segment that was removed to make space.
     pub removed_through: Slot,
+    /// The entries up to this slot are in the feed of the shard from which this one was split.
+    pub born_after: Slot,
     /// The blocks up to this slot are known to be the ledger's. Later ones may be of a history that was given up.
     pub vouched: Slot,
     /// The archiver has confirmed the entries up to this slot.

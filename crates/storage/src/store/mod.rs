@@ -217,6 +217,7 @@ impl<D: Disk> Store<D> {
             }
             Job::MendLog(scrub) => Done::LogMended { intact: survive(self.mend_log(&scrub))?.is_ok() },
             Job::AppendFeed(trails) => self.feed().append(folder, &trails).map(|()| Done::FeedAppended)?,
+            Job::BeginFeedAfter(cut) => self.feed().begin_after(folder, cut).map(|()| Done::FeedAppended)?,
             Job::RepairFeed { gap, blocks } => Done::FeedRepaired(self.feed().repair(folder, gap, blocks)?),
             Job::ScrubFeed(slot) => Done::FeedScrubbed(self.feed().scrub(folder, slot)?),
             Job::ReadFeed { reader, gap } => {
@@ -456,6 +457,7 @@ impl<D: Disk> Store<D> {
         let mut remake = Vec::new();
         if let Some(feed) = &self.feed {
             feed.begin(&self.folder, checkpoint.image.applied.slot, &configuration.ended)?;
+            configuration.origin().map_or(Ok(()), |split| feed.begin_after(&self.folder, split.cut))?;
             remake = feed.resume_remake(&self.folder, &self.terms, &checkpoint.parts)?;
         }
         let (mut ledger, resting) = recovery::load(

@@ -336,3 +336,36 @@ fn a_peer_repairs_a_feed_from_files_that_end_in_blocks_of_their_earlier_use() {
     repair_from(&rig, &peer).unwrap();
     assert_eq!(read_whole(&rig), read_whole(&peer));
 }
+
+#[test]
+fn a_child_keeps_all_of_its_own_feed_and_none_of_its_parents_through_a_power_cut_at_any_step() {
+    for seed in 0..120 {
+        let disk = MemoryDisk::new(seed);
+        let mut rig = start(
+            &disk,
+            Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) },
+        );
+        log_entries(&mut rig, 30);
+        feed_and_checkpoint(&mut rig).unwrap();
+        log_entries(&mut rig, 2);
+        let cut = rig.state.ledger.applied().slot;
+        log_entries(&mut rig, 2);
+        // The files end before the cut, or go on past it.
+        if seed % 2 == 0 {
+            feed_and_checkpoint(&mut rig).unwrap();
+        }
+        disk.fail_after(Some(seed / 2 % 30));
+        _ = rig.store.run(Job::BeginFeedAfter(cut));
+        drop(rig);
+        disk.crash();
+
+        let mut rig = start(&disk, Job::Recover);
+        rig.store.run(Job::BeginFeedAfter(cut)).unwrap();
+        log_entries(&mut rig, 2);
+        feed_and_checkpoint(&mut rig).unwrap();
+        assert_eq!((read_whole(&rig), reach(&rig).stranded_bytes), (cut.next(), 0), "seed {seed}");
+        assert_eq!(ask(&rig, Call::Read { after: Slot(0), needed: cut }), Reply::Gone(cut.next()));
+        let Reply::Ranges(ranges) = ask(&rig, Call::Ranges) else { panic!("it serves") };
+        assert_eq!(ranges.gaps().next(), None, "seed {seed}");
+    }
+}

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Ranges;
-use crate::{Ended, Lineage, ShardId, Slot, UnixTime};
+use crate::{Configuration, Ended, Epoch, Lineage, ShardId, Slot, Split, UnixTime};
 
 /// Where a serving replica stands. It may have been evicted and not know it, so this never says where the shard ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,11 +86,42 @@ pub enum Call {
     Ended,
 }
 
+impl Call {
+    /// The read that gets a page without blocks, for its [`Children`] alone.
+    pub const CHILDREN: Self = Self::Read { after: Slot::NEVER, needed: Slot(0) };
+}
+
+/// The shards that have been split from one, as far as a replica knows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Children {
+    /// The replica's epoch. An entry of a later one may follow a split that it has not heard of.
+    pub epoch: Epoch,
+    /// Oldest first.
+    pub splits: Vec<Split>,
+}
+
+impl Children {
+    /// Those of the configuration's own shard.
+    pub fn of(configuration: &Configuration) -> Self {
+        let own = configuration.splits.iter().filter(|split| split.parent == configuration.shard);
+        Self { epoch: configuration.epoch, splits: own.copied().collect() }
+    }
+}
+
 /// The next blocks of one shard. Only a block says how far the shard has got, so a page without any says nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     /// Whole blocks, in order, or [a piece](super::Block::PIECE_BYTES) of one. There may be none.
     pub blocks: Bytes,
+    /// Who has the buckets that the shard has given away. A release that cannot split does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub children: Option<Children>,
+}
+
+impl From<Bytes> for Page {
+    fn from(blocks: Bytes) -> Self {
+        Self { blocks, children: None }
+    }
 }
 
 /// A replica's answer.
@@ -120,4 +151,15 @@ pub enum Reply {
     Ranges(Ranges),
     /// To [`Call::Ended`], oldest first.
     Ended(Vec<Ended>),
+}
+
+impl Reply {
+    /// The same, but a page names these `children`.
+    #[must_use]
+    pub fn naming(self, children: Children) -> Self {
+        match self {
+            Self::Page(page) => Self::Page(Page { children: Some(children), ..page }),
+            other => other,
+        }
+    }
 }

@@ -7,7 +7,7 @@ mod detail;
 mod ranges;
 
 pub use block::{Block, BlockHeader, BlockWriter};
-pub use call::{Call, Frontier, Page, Reach, Reply, Scrubbed, ShardCall};
+pub use call::{Call, Children, Frontier, Page, Reach, Reply, Scrubbed, ShardCall};
 pub use change::{Change, FeedPosition};
 pub use detail::Detail;
 pub use ranges::{Ranges, Run};

@@ -18,7 +18,7 @@ pub struct Run {
 pub struct Ranges {
     /// Oldest first, with a gap between every two.
     pub runs: Vec<Run>,
-    /// `feed_bytes` leaves it no space for the entries up to this slot.
+    /// `feed_bytes` leaves it no space for the entries up to this slot, or they are its parent's.
     pub dropped_through: Slot,
     /// The archiver has confirmed the entries up to this slot.
     pub archived: Slot,

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use types::{Answer, LateStep, Outcome, Position, ProfileKey, ShardMap};
+use types::{Answer, LateStep, Outcome, Position, ProfileKey};
 
 use super::gateways::Purpose;
 use super::{HASH_KEY, World};
@@ -38,9 +38,7 @@ impl World {
         let Some((slot, end)) = archive.last().map(|change| (change.position.slot, change.time)) else {
             return Ok(());
         };
-        let shard = ShardMap::new(HASH_KEY, self.grid().shards).shard_for(ask.account);
-        let lineage = self.reader.lineages[shard.index()];
-        let Some(branch) = lineage.at(slot) else { return Ok(()) };
+        let Some(branch) = self.reader.branch_for(ask.account, slot) else { return Ok(()) };
         let mut found: Vec<_> = archive.iter().filter(|it| it.account == ask.account).cloned().collect();
         ProfileKey::of(&HASH_KEY, ask.account).reveal(&ask.request(), &mut found);
         match ask.wrapped(|request| LateStep::of(&request, &found, end, branch)) {
