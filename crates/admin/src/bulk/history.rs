@@ -2,10 +2,13 @@
 //!
 //! After `recover accept-loss`, a row that was posted may be gone. So may an account that was imported, and somebody else may have
 //! opened another with its number. So an answer or a bookmark speaks for a shard only while that has the branch which it names.
+//!
+//! A child has its parent's branches up to the cut. So the shard that has an account now vouches for its answers, whoever gave them.
 
 use std::collections::BTreeMap;
 
 use anyhow::{bail, ensure};
+use client::Decision;
 use types::{AccountId, Branch, Lineage, Position, ShardId, Slot};
 
 use super::Sender;
@@ -50,14 +53,18 @@ impl History {
         branches: &mut Branches,
         sender: &mut Sender,
     ) -> anyhow::Result<()> {
-        let probes: BTreeMap<_, _> =
-            answers.iter().map(|&(account, position)| (position.shard(), account)).collect();
-        let sent_millis = sender.client().new_id().millis();
-        let reads =
-            sender.settle(probes.values(), |_| 0, |client, _, &it| client.send(Lineage::request(it)))?;
-        for (shard, read) in probes.into_keys().zip(reads) {
-            sender.set_clock(sent_millis, read.decision.position.slot);
-            self.compare(shard, &Lineage::decode(&read.decision.payload)?, answers, branches)?;
+        let probes: BTreeMap<_, _> = answers.iter().map(|&answer| (answer.1.shard(), answer)).collect();
+        let mut reads = read_lineages(probes.values(), sender)?;
+        let mut owners = Vec::from_iter(answers.iter().map(|(_, position)| position.shard()));
+        if reads.iter().map(|read| read.position.shard()).ne(probes.into_keys()) {
+            reads = read_lineages(answers, sender)?;
+            owners = reads.iter().map(|read| read.position.shard()).collect();
+        }
+        reads.sort_by_key(|read| read.position);
+        for (shard, read) in BTreeMap::from_iter(reads.iter().map(|read| (read.position.shard(), read))) {
+            let own = answers.iter().zip(&owners).filter(|&(_, &owner)| owner == shard);
+            let slots = Vec::from_iter(own.map(|((_, position), _)| position.slot));
+            self.compare(shard, &Lineage::decode(&read.payload)?, &slots, branches)?;
         }
         Ok(())
     }
@@ -66,14 +73,14 @@ impl History {
         &mut self,
         shard: ShardId,
         lineage: &Lineage,
-        answers: &[(AccountId, Position)],
+        answered_in: &[Slot],
         branches: &mut Branches,
     ) -> anyhow::Result<()> {
         let has_branch = branches.get(&shard.0).is_some_and(|&branch| lineage.has(branch));
         let has_slot = |slot| lineage.branches().any(|it| (it.first.slot..=it.through).contains(&slot));
-        let has_answers = answers.iter().all(|(_, it)| it.shard() != shard || has_slot(it.slot));
+        let has_answers = answered_in.iter().copied().all(has_slot);
         let has_kept_all = has_answers && (has_branch || !self.0.contains_key(&shard));
-        let slots = answers.iter().filter(|(_, it)| it.shard() == shard).map(|(_, it)| it.slot);
+        let slots = answered_in.iter().copied();
         let mut seen = slots.chain(branches.get(&shard.0).map(|branch| branch.first.slot));
         if !has_kept_all && seen.any(|slot| has_forgotten(lineage, slot)) {
             bail!(Outrun(shard.0));
@@ -87,6 +94,17 @@ impl History {
         branches.extend(lineage.newest().map(|newest| (shard.0, newest)));
         Ok(())
     }
+}
+
+/// Asks for the lineage of each answer's account.
+fn read_lineages<'a>(
+    answers: impl IntoIterator<Item = &'a (AccountId, Position)>,
+    sender: &mut Sender,
+) -> anyhow::Result<Vec<Decision>> {
+    let sent_millis = sender.client().new_id().millis();
+    let reads = sender.settle(answers, |_| 0, |client, _, &(it, _)| client.send(Lineage::request(it)))?;
+    reads.iter().for_each(|read| sender.set_clock(sent_millis, read.decision.position.slot));
+    Ok(reads.into_iter().map(|read| read.decision).collect())
 }
 
 fn has_forgotten(lineage: &Lineage, slot: Slot) -> bool {

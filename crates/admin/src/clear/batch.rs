@@ -127,7 +127,8 @@ impl<'a> Poster<'a> {
         let began = self.probes.read(sender)?;
         let orders = Vec::from_iter(jobs.iter().map(|job| job.row().order(job.account())));
         let replies = deliver(sender, self.archive, &orders)?;
-        jobs.iter_mut().zip(replies).try_for_each(|(job, reply)| job.take(reply, &began))
+        jobs.iter_mut().zip(replies).try_for_each(|(job, reply)| job.take(reply, &began))?;
+        self.probes.notice(jobs.iter().filter_map(|job| Some(job.entry.answer?.position)), sender)
     }
 }
 
