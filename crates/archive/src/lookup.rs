@@ -194,7 +194,7 @@ impl Archive {
             };
         }
         let mut confirmed = 0;
-        for (track, shard) in manifest.tracks.iter().zip(sources.shards()) {
+        for (shard, track) in manifest.shards_and_tracks() {
             let Some((read, theirs)) = track.lineage.at(track.slot).zip(sources.lineage(shard).ok()) else {
                 continue;
             };
@@ -203,7 +203,7 @@ impl Archive {
             }
             confirmed += 1;
         }
-        Ok(confirmed == sources.shards().count())
+        Ok(confirmed == sources.first_shards().count() + manifest.splits.len())
     }
 
     fn manifest(&self) -> Result<Arc<Manifest>> {

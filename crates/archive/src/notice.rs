@@ -55,11 +55,21 @@ pub struct BackupHistory {
     pub cluster: ClusterId,
     /// Its slot.
     pub slot: Slot,
-    /// By shard. Backups of the earliest formats have none.
+    /// Those of the first shards, by number, and then those of the `children`. Backups of the earliest formats have none.
     pub lineages: Vec<Lineage>,
+    /// The shards that splits had made by then.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub children: Vec<ShardId>,
     /// It is known to have no change after this slot.
     #[serde(default)]
     pub unchanged_after: Option<Slot>,
+}
+
+impl BackupHistory {
+    pub(crate) fn lineage_of(&self, shard: ShardId) -> Option<&Lineage> {
+        let first = (0..self.lineages.len().checked_sub(self.children.len())? as u16).map(ShardId);
+        self.lineages.get(first.chain(self.children.iter().copied()).position(|it| it == shard)?)
+    }
 }
 
 /// The slot at which the archive at `place` ends, if it is that of `cluster` and has begun.

@@ -1,5 +1,7 @@
 //! What an operator is shown of an archive and its archivers.
 
+use std::collections::BTreeMap;
+
 use client::feed::Progress;
 use types::{ShardId, UnixTime};
 
@@ -10,8 +12,8 @@ use crate::{Archive, Coverage, Result, notice};
 pub struct Status {
     /// Those that have not been seen to stop.
     pub archivers: Vec<Archiver>,
-    /// By shard. The time is zero for one that has yet to begin.
-    pub shards: Vec<Coverage>,
+    /// The time is zero for a shard that has yet to begin.
+    pub shards: BTreeMap<ShardId, Coverage>,
     /// The changes from before this time have been removed.
     pub expired_before: Option<UnixTime>,
     /// The names of the notices that stop its readers.
@@ -43,10 +45,10 @@ impl Archive {
             seen: member.seen,
             shards: manifest.shards_of(rank).collect(),
         });
-        let shards = manifest.tracks.iter().map(|&track| {
+        let shards = manifest.shards_and_tracks().map(|(shard, &track)| {
             let starting =
                 Coverage { since: None, through: Progress { slot: track.slot, time: UnixTime(0) } };
-            manifest.coverage(&[track]).unwrap_or(starting)
+            (shard, manifest.coverage(&[track]).unwrap_or(starting))
         });
         Ok(Status {
             archivers: archivers.collect(),

@@ -83,7 +83,7 @@ impl View<'_> {
 
     /// The same for a shard that has said which lineage is `theirs`.
     pub fn confirm_shard(&self, shard: ShardId, theirs: &Lineage) -> Result<Confirmed> {
-        let track = *self.manifest.tracks.get(shard.index()).ok_or(ArchiveError::Unconfirmed(shard))?;
+        let track = *self.manifest.track(shard).ok_or(ArchiveError::Unconfirmed(shard))?;
         let branch = track.lineage.at(track.slot).filter(|&it| theirs.has(it));
         Ok(Confirmed {
             branch: branch.ok_or(ArchiveError::Unconfirmed(shard))?,

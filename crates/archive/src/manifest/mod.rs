@@ -4,6 +4,7 @@
 //! passes it through a [`Sieve`]. So lookups are right from that one commit on, and only the files that queries read need a repair.
 
 mod earlier;
+mod tracks;
 
 use std::collections::BTreeSet;
 
@@ -11,15 +12,18 @@ use bytes::Bytes;
 use client::feed::{Change, Progress};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
+use types::{ClusterId, Origin, ShardId, Slot, Split, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::earlier::{expect_mark, mark, read_earlier};
+pub use self::tracks::{Birth, Track};
 use crate::entry::{Entry, IMPOSSIBLE, Role, Span};
 use crate::error::damaged;
 use crate::{ArchiveError, Coverage, Result};
 
 const FORMAT: u32 = 5;
+/// An archive has it from its first child on, so that a release which would overlook children refuses it.
+const FORMAT_WITH_SPLITS: u32 = 6;
 /// The folder of the writers' own files. Spark and Hive skip names that begin with an underscore, and none of these ends in `.parquet`.
 pub const PRIVATE: &str = "_lookup";
 pub const MOST_BYTES: u64 = 8 << 20;
@@ -33,12 +37,14 @@ pub struct Manifest {
     pub writer: u64,
     #[serde(with = "hexadecimal")]
     pub cluster: ClusterId,
-    /// Rises whenever an archiver comes, goes or mends the track of another, and after an expiry. Work that began in one term is not committed in another.
+    /// Rises whenever an archiver comes, goes or mends the track of another, and after a split or an expiry. Work that began in one term is not committed in another.
     pub term: u64,
     /// Newest first.
     pub archivers: Vec<Member>,
-    /// By shard.
+    /// Those of the cluster's first shards, by number, and then one for each of the `splits`.
     pub tracks: Vec<Track>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub splits: Vec<Split>,
     /// The backups through which the cluster descends from the archive's first, oldest first.
     pub origins: Vec<Origin>,
     /// The slots in which some shard has had another history than the archive's.
@@ -98,21 +104,6 @@ pub struct Member {
     pub unreached: BTreeSet<ShardId>,
 }
 
-/// What the archive has of one shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Track {
-    /// It has the shard's changes up to this slot.
-    pub slot: Slot,
-    /// That slot's ledger time. It is zero after a gap, a loss or a restore, until the feed has told it.
-    pub time: UnixTime,
-    /// No change of the shard's accounts from this time on is missing. `None` after a gap, until the time of its end is known.
-    pub gapless_since: Option<UnixTime>,
-    /// Which history was read. It is empty after a gap or a restore, until the feed has told it.
-    pub lineage: Lineage,
-    /// Nobody could tell whether the shard still has the changes up to this slot, so no request is settled with them.
-    pub unconfirmed_through: Slot,
-}
-
 /// The changes that a cluster gave up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
@@ -152,13 +143,13 @@ impl Manifest {
 
     pub fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
         match format_of(name, bytes)? {
-            FORMAT => parse::<Self>(name, bytes)?.checked(name),
+            FORMAT | FORMAT_WITH_SPLITS => parse::<Self>(name, bytes)?.checked(name),
             other => Err(ArchiveError::OtherFormat(other)),
         }
     }
 
     fn checked(self, name: &str) -> Result<Self> {
-        let is_possible = self.tracks.iter().all(|track| track.slot < Slot::NEVER)
+        let is_possible = self.has_possible_tracks()
             && self.losses.iter().all(|(loss, _)| loss.kept < Slot::NEVER)
             && self.generation < u32::MAX / 2
             && self.number.max(self.term) < u64::MAX / 2
@@ -244,7 +235,7 @@ impl Manifest {
     /// cannot reach passes to the next that can.
     pub fn shards_of(&self, rank: usize) -> impl Iterator<Item = ShardId> {
         let count = self.archivers.len();
-        (0..self.tracks.len() as u16).map(ShardId).filter(move |shard| {
+        self.shards().filter(move |shard| {
             let in_turn = (0..count).map(|step| (shard.index() + step) % count);
             in_turn.min_by_key(|&it| self.archivers[it].unreached.contains(shard)) == Some(rank)
         })

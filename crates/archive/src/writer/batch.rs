@@ -10,7 +10,7 @@ use types::{Kind, SECONDS_IN_A_DAY, ShardId, Slot, UnixTime};
 use super::work::Work;
 use super::{Writer, joined};
 use crate::entry::{Entry, Role, Span};
-use crate::manifest::{List, Track};
+use crate::manifest::{Birth, List, Track};
 use crate::{ArchiveError, Result, index};
 
 /// Whole slots of one shard's feed.
@@ -21,13 +21,15 @@ pub(super) struct Step {
     pub tracks: [Track; 2],
     /// The slots in which the shard may have had another history, as far as this step has shown that.
     pub given_up: Vec<Span<Slot>>,
+    /// The children whose cuts it passes.
+    pub born: Vec<Birth>,
 }
 
 #[derive(Default)]
 pub(super) struct Batch {
     parts: Vec<Vec<Change>>,
     pub records: usize,
-    tracks: BTreeMap<ShardId, [Track; 2]>,
+    tracks: BTreeMap<ShardId, ([Track; 2], Vec<Birth>)>,
     given_up: Vec<Span<Slot>>,
 }
 
@@ -40,16 +42,18 @@ pub(super) struct Staged {
 }
 
 impl Batch {
-    pub fn add(&mut self, Step { shard, changes, tracks, given_up }: Step) {
-        self.tracks.entry(shard).or_insert(tracks)[1] = tracks[1];
+    pub fn add(&mut self, Step { shard, changes, tracks, given_up, born }: Step) {
+        let ([_, after], children) = self.tracks.entry(shard).or_insert((tracks, Vec::new()));
+        *after = tracks[1];
+        children.extend(born);
         self.given_up.extend(given_up);
         self.records += changes.len();
         self.parts.extend(Some(changes).filter(|it| !it.is_empty()));
     }
 
-    /// Whether lookups of some shard are refused until it is committed, as at the first start or after a loss.
+    /// Whether lookups of some shard are refused until it is committed, as at the first start, or after a loss or a split.
     pub fn is_awaited(&self) -> bool {
-        self.tracks.values().any(|[before, _]| before.time == UnixTime(0))
+        self.tracks.values().any(|([before, _], born)| before.time == UnixTime(0) || !born.is_empty())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -86,9 +90,8 @@ impl Work<'_> {
     /// Commits a batch, if each of its shards goes on exactly where the archive ends. This is why no change is archived twice.
     pub fn add(&self, Staged { batch, entries, exceptions }: Staged) -> Result<()> {
         self.commit(|manifest| {
-            for (shard, &[before, after]) in &batch.tracks {
-                let track = manifest.tracks.get_mut(shard.index()).filter(|track| **track == before);
-                *track.ok_or(ArchiveError::Overtaken)? = after;
+            for (&shard, (tracks, born)) in &batch.tracks {
+                manifest.move_track(shard, *tracks, born)?;
             }
             manifest.given_up.extend(&batch.given_up);
             entries.iter().for_each(|(list, entry)| manifest.list_mut(*list).push(entry.clone()));
@@ -111,13 +114,14 @@ impl Writer {
             })?;
         }
         let (mut batch, mut changes) = (Batch::default(), Some(changes));
-        for (&track, shard) in self.head().tracks.iter().zip((0..).map(ShardId)) {
+        for (shard, &track) in self.head().shards_and_tracks() {
             let tracks = [track, Track { slot: progress.slot, time: progress.time, ..track }];
             batch.add(Step {
                 shard,
                 changes: changes.take().unwrap_or_default(),
                 tracks,
                 given_up: Vec::new(),
+                born: Vec::new(),
             });
         }
         work.add(work.stage(batch)?)

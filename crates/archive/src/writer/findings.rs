@@ -1,5 +1,6 @@
 //! What one archiver has found out about each shard in one term.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use types::ShardId;
@@ -13,22 +14,22 @@ pub(super) enum Finding {
     Stuck,
 }
 
-pub(super) struct Findings(Mutex<Vec<Finding>>);
+pub(super) struct Findings(Mutex<BTreeMap<ShardId, Finding>>);
 
 impl Findings {
-    pub fn new(shards: usize) -> Self {
-        Self(Mutex::new(vec![Finding::Nothing; shards]))
+    pub fn new(shards: impl Iterator<Item = ShardId>) -> Self {
+        Self(Mutex::new(shards.map(|shard| (shard, Finding::Nothing)).collect()))
     }
 
     pub fn note(&self, shard: ShardId, finding: Finding) {
-        self.0.lock().unwrap()[shard.index()] = finding;
+        self.0.lock().unwrap().insert(shard, finding);
     }
 
     pub fn are_all(&self, finding: Finding) -> bool {
-        self.0.lock().unwrap().iter().all(|&it| it == finding)
+        self.0.lock().unwrap().values().all(|&it| it == finding)
     }
 
     pub fn is_any(&self, finding: Finding) -> bool {
-        self.0.lock().unwrap().contains(&finding)
+        self.0.lock().unwrap().values().any(|&it| it == finding)
     }
 }

@@ -16,7 +16,6 @@ use types::{ClusterId, ShardId, Slot};
 
 use super::batch::{Batch, Staged, Step};
 use super::findings::{Finding, Findings};
-use super::keeper::shards_of;
 use super::members::{Contact, Watch};
 use super::shard::ShardFollower;
 use super::work::Work;
@@ -80,15 +79,11 @@ pub fn follow(
     let notices = notice::posted_for(&writer.place, cluster)?;
     let end = options.until_now.then(|| sources.answered()).transpose()?;
     let (contact, ending) = (Arc::new(Contact::new()), Ending::default());
-    spawn({
-        let (contact, sources, has_ended) = (contact.clone(), sources.clone(), ending.0.clone());
-        move || contact.keep(&sources, &has_ended)
-    });
-    spawn({
+    for task in [Contact::keep, Contact::find_unreached] {
         let (contact, writer, sources, has_ended) =
             (contact.clone(), writer.clone(), sources.clone(), ending.0.clone());
-        move || contact.find_unreached(&writer, &sources, &has_ended)
-    });
+        spawn(move || task(&contact, &writer, &sources, &has_ended));
+    }
     let follower = Follower { writer, sources, options, is_stopped, end, contact };
     let followed = follower.follow(cluster).and_then(|()| follower.finish(&notices));
     if followed.is_err() {
@@ -144,12 +139,9 @@ impl<F: Fn() -> bool> Follower<'_, F> {
             }
             notice::spread(&writer.place, [])?;
             for name in notices {
-                let barriers: Vec<_> = shards_of(name, sources).map(|shard| (shard, end)).collect();
-                writer.clear_notice(name, &barriers, sources)?;
+                writer.clear_notice(name, |_| Ok(end), sources)?;
             }
-            for (track, shard) in
-                writer.head().tracks.iter().zip(sources.shards()).filter(|_| self.options.confirms)
-            {
+            for (shard, track) in writer.head().shards_and_tracks().filter(|_| self.options.confirms) {
                 confirm(sources, shard, track.slot);
             }
         }
@@ -167,8 +159,8 @@ impl<F: Fn() -> bool> Follower<'_, F> {
         let ((steps, stepped), (failures, failed)) = (bounded(QUEUED_STEPS), bounded(1));
         // The first failure counts, and is what the others follow from.
         let fail = move |error| _ = failures.try_send(error);
-        let findings = Arc::new(Findings::new(work.manifest.tracks.len()));
-        for shard in self.sources.shards() {
+        let findings = Arc::new(Findings::new(work.manifest.shards()));
+        for shard in work.manifest.shards() {
             let (writer, findings) = (self.writer.clone(), findings.clone());
             let follower =
                 ShardFollower::new(writer, &work.manifest, shard, self.sources, self.options, findings);
@@ -179,7 +171,7 @@ impl<F: Fn() -> bool> Follower<'_, F> {
                 spawn(move || follower.look_after(end, &is_over).map_err(fail));
             }
         }
-        for shard in self.sources.shards().filter(|_| self.options.confirms) {
+        for shard in work.manifest.shards().filter(|_| self.options.confirms) {
             let (writer, sources, is_over) = (self.writer.clone(), self.sources.clone(), ending.0.clone());
             let pause = if shards.contains(&shard) { BETWEEN_LOOKS } else { BETWEEN_CONFIRMS_FOR_OTHERS };
             spawn(move || keep_confirming(&writer, &sources, shard, pause, &is_over));
@@ -265,7 +257,7 @@ fn keep_confirming(
     loop {
         let (head, was_over) = (writer.head(), is_over.load(Ordering::Relaxed));
         // After a restore, the tracks are another cluster's.
-        let track = head.tracks.get(shard.index()).filter(|_| !was_over && writer.rank_in(&head).is_some());
+        let track = head.track(shard).filter(|_| !was_over && writer.rank_in(&head).is_some());
         let Some(slot) = track.map(|track| track.slot) else { return };
         if told.replace(slot).is_some_and(|told| told != slot) {
             let has_failed = !confirm(sources, shard, slot);

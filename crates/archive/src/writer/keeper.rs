@@ -1,6 +1,6 @@
 //! The upkeep that one archiver does for all: publishing, repairs, merges, notices, and removing what nothing lists.
 
-use std::collections::HashMap;
+use std::collections::hash_map::{Entry, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
@@ -100,7 +100,7 @@ impl Writer {
     /// A shard waits while a notice of its loss is posted. So one that has decided a barrier since has accepted that loss, or never will. Until
     /// the archive has passed that barrier, changes that were read before the loss may still be on their way into it.
     pub(super) fn watch_notices(&self, sources: &Sources, is_over: &AtomicBool) -> Result<()> {
-        let (mut barriers, mut posted) = (HashMap::<String, Vec<_>>::new(), None);
+        let (mut barriers, mut posted) = (HashMap::new(), None);
         while !is_over.load(Ordering::Relaxed) {
             // One may have been removed by hand, without its copies.
             let now = Some(notice::posted(&self.place)?);
@@ -108,12 +108,11 @@ impl Writer {
                 notice::spread(&self.place, [])?;
             }
             for name in notice::posted_for(&self.place, self.head().cluster)? {
-                if !barriers.contains_key(&name) {
-                    let of_shard = |shard| sources.barrier(shard).map(|slot| (shard, slot));
-                    let Ok(slots) = shards_of(&name, sources).map(of_shard).collect() else { continue };
-                    barriers.insert(name.clone(), slots);
-                }
-                match self.clear_notice(&name, &barriers[&name], sources) {
+                let barrier_of = |shard| match barriers.entry((name.clone(), shard)) {
+                    Entry::Occupied(known) => Ok(*known.get()),
+                    Entry::Vacant(unknown) => Ok(*unknown.insert(sources.barrier(shard)?)),
+                };
+                match self.clear_notice(&name, barrier_of, sources) {
                     // The shard's reader meets the same trouble, and tells of it.
                     Err(ArchiveError::Feed(_)) => {}
                     cleared => cleared?,
@@ -124,19 +123,22 @@ impl Writer {
         Ok(())
     }
 
-    /// Removes a notice, if the archive has passed the `barriers` that were decided after it was posted, and has nothing that their shards lack.
+    /// Removes a notice, if the archive has passed a barrier of each shard concerned that was decided after it was posted, and has nothing that those shards lack.
     pub(super) fn clear_notice(
         &self,
         name: &str,
-        barriers: &[(ShardId, Slot)],
+        mut barrier_of: impl FnMut(ShardId) -> Result<Slot>,
         sources: &Sources,
     ) -> Result<()> {
         let head = self.head();
-        for &(shard, barrier) in barriers {
-            let Some(track) = head.tracks.get(shard.index()).filter(|it| it.slot >= barrier) else {
-                return Ok(());
-            };
-            if !matches!(standing(track, shard, sources)?, Standing::Same) {
+        // A child that the archive lacks is in it by the time that its parent has passed a barrier.
+        let named = notice::loss_of(name).and_then(|loss| loss.shard).filter(|&it| head.track(it).is_some());
+        let concerned = head.shards_and_tracks().filter(|&(shard, _)| named.is_none_or(|it| it == shard));
+        let barriers = concerned.map(|(shard, track)| Ok((shard, track, barrier_of(shard)?)));
+        for (shard, track, barrier) in barriers.collect::<Result<Vec<_>>>()? {
+            let born_after = head.born_after(shard);
+            if track.slot < barrier || !matches!(standing(track, shard, born_after, sources)?, Standing::Same)
+            {
                 return Ok(());
             }
         }
@@ -146,11 +148,4 @@ impl Writer {
         }
         Ok(())
     }
-}
-
-/// Those that the notice with this name may concern.
-pub fn shards_of(name: &str, sources: &Sources) -> impl Iterator<Item = ShardId> + use<> {
-    let named = notice::loss_of(name).and_then(|loss| loss.shard);
-    let is_known = sources.shards().any(|shard| Some(shard) == named);
-    sources.shards().filter(move |&shard| !is_known || Some(shard) == named)
 }

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use std::{fs, process, thread};
+use std::{fs, iter, process, thread};
 
 use client::feed::Sources;
 use types::{ClusterId, ShardId, UnixTime, Versions};
@@ -165,8 +165,8 @@ impl Contact {
             let before = writer.head();
             thread::sleep(CUT_OFF);
             let after = writer.head();
-            for shard in sources.shards().take_while(|_| !has_ended.load(Ordering::Relaxed)) {
-                let stands_still = before.tracks.get(shard.index()) == after.tracks.get(shard.index());
+            for shard in after.shards().take_while(|_| !has_ended.load(Ordering::Relaxed)) {
+                let stands_still = before.track(shard) == after.track(shard);
                 if stands_still || self.unreached.lock().unwrap().contains(&shard) {
                     let answers = sources.lineage(shard).is_ok();
                     let mut unreached = self.unreached.lock().unwrap();
@@ -177,10 +177,10 @@ impl Contact {
     }
 
     /// Asks one shard for as long as it answers, and then the next, until the archiver `has_ended`.
-    pub fn keep(&self, sources: &Sources, has_ended: &AtomicBool) {
-        let (shards, sources) =
-            (Vec::from_iter(sources.shards()), sources.clone().with_patience(Duration::ZERO));
-        for &shard in shards.iter().cycle().take_while(|_| !has_ended.load(Ordering::Relaxed)) {
+    pub fn keep(&self, writer: &Writer, sources: &Sources, has_ended: &AtomicBool) {
+        let sources = sources.clone().with_patience(Duration::ZERO);
+        let rounds = iter::repeat_with(|| Vec::from_iter(writer.head().shards()));
+        for shard in rounds.flatten().take_while(|_| !has_ended.load(Ordering::Relaxed)) {
             while !has_ended.load(Ordering::Relaxed) && sources.lineage(shard).is_ok() {
                 *self.answered_at.lock().unwrap() = Instant::now();
                 thread::sleep(BETWEEN_FLUSHES);

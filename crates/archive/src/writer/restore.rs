@@ -4,7 +4,7 @@ use client::feed::Sources;
 use place::Place;
 use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
 
-use super::shard::{last_common_slot, starting_at};
+use super::shard::last_common_slot;
 use super::work::Work;
 use super::{Limits, Options, Writer};
 use crate::entry::Span;
@@ -27,12 +27,15 @@ impl Writer {
 }
 
 impl Work<'_> {
-    /// Sees to it that the archive has a track for each shard of `cluster`.
+    /// Sees to it that the archive has a track for each shard that `cluster` had where the archive ends.
     pub fn take_up(&self, cluster: ClusterId, sources: &Sources, options: Options) -> Result<()> {
-        let (before, shards) = (&self.manifest, sources.shards().count());
-        let mut after = Manifest::clone(before);
+        let (before, shards) = (&self.manifest, sources.first_shards().count());
+        let (mut after, mut born) = (Manifest::clone(before), Vec::new());
         if before.is_blank() {
-            (after.cluster, after.tracks) = (cluster, vec![starting_at(first_slot(sources, options)?)]);
+            let start = Track::starting_at(first_slot(sources, options)?);
+            (after.cluster, after.tracks, after.splits) = (cluster, vec![start], Vec::new());
+            let earlier = sources.splits().into_iter().filter(|split| split.cut < start.slot);
+            born.extend(earlier.map(|split| (split, start)));
         } else if before.cluster != cluster {
             let origin = origin_of(sources)?;
             let backup = notice::history_of(&self.writer.place, origin)?;
@@ -42,12 +45,12 @@ impl Work<'_> {
                 return Err(ArchiveError::UnknownLoss);
             }
             cross_restore(&mut after, cluster, origin, backup.as_ref())?;
-        } else if before.tracks.len() == shards {
+        } else if before.first_shards() == shards {
             return Ok(());
         }
         match after.tracks[..] {
             [track] if track.lineage.newest().is_none() => after.tracks = vec![track; shards],
-            _ => return Err(ArchiveError::OtherShards(after.tracks.len())),
+            _ => return Err(ArchiveError::OtherShards(after.first_shards())),
         }
         self.commit(|manifest| {
             if (manifest.cluster, &manifest.tracks) != (before.cluster, &before.tracks) {
@@ -58,6 +61,8 @@ impl Work<'_> {
             }
             let Manifest { tracks, origins, given_up, generation, losses, .. } = after.clone();
             (manifest.cluster, manifest.tracks, manifest.term) = (cluster, tracks, manifest.term + 1);
+            manifest.splits.clear();
+            manifest.add_children(&born);
             (manifest.origins, manifest.given_up) = (origins, given_up);
             (manifest.generation, manifest.losses) = (generation, losses);
             Ok(true)
@@ -102,14 +107,16 @@ pub(super) fn cross_restore(
     let reached = manifest.reach_in(origin.cluster).ok_or(ArchiveError::NotRestored)?;
     tracing::info!("cluster {cluster} was restored from a backup at slot {}", origin.slot);
     let is_own = origin.cluster == manifest.cluster;
-    let read: Vec<_> =
-        manifest.tracks.iter().map(|it| it.lineage).filter(|it| it.newest().is_some()).collect();
+    let read: Vec<_> = tracks_in(manifest, origin.slot)
+        .map(|(_, it)| it.lineage)
+        .filter(|it| it.newest().is_some())
+        .collect();
     // A backup from just before an accepted loss has changes that the archive has given up.
     let is_given_up = manifest.given_up.iter().any(|slots| slots.contains(origin.slot))
         || (is_own && may_part_before(&read, origin, reached));
     let is_level = is_own
         && reached < origin.slot
-        && backup.is_some_and(|it| lacks_nothing_of(&read, reached, origin, it));
+        && backup.is_some_and(|it| lacks_nothing_of(manifest, reached, origin, it));
     let has_gap = (reached < origin.slot && !is_level) || is_given_up;
     if has_gap {
         tracing::warn!(
@@ -141,22 +148,30 @@ pub(super) fn cross_restore(
         unconfirmed_through: manifest.tracks.iter().map(unconfirmed).max().unwrap_or_default(),
         ..Track::default()
     };
-    (manifest.cluster, manifest.tracks) = (cluster, vec![track]);
+    (manifest.cluster, manifest.tracks, manifest.splits) = (cluster, vec![track], Vec::new());
     Ok(())
 }
 
-/// Whether an archive that has `read` these lineages is known to have every change of the backup, although some shard has its `end` before that.
+/// The tracks of the shards that existed in `slot`.
+fn tracks_in(manifest: &Manifest, slot: Slot) -> impl Iterator<Item = (ShardId, &Track)> {
+    manifest.shards_and_tracks().filter(move |&(shard, _)| manifest.born_after(shard) < slot)
+}
+
+/// Whether the archive is known to have every change of the backup, although some shard has its `end` before that.
 ///
 /// A backup sends reads of its own, so its slot is always beyond the end of an archiver that was stopped first.
-fn lacks_nothing_of(read: &[Lineage], end: Slot, origin: Origin, backup: &BackupHistory) -> bool {
-    let is_same_history = if read.is_empty() || backup.lineages.is_empty() {
+fn lacks_nothing_of(manifest: &Manifest, end: Slot, origin: Origin, backup: &BackupHistory) -> bool {
+    let has_read = manifest.tracks.iter().any(|track| track.lineage.newest().is_some());
+    let is_same_history = if !has_read || backup.lineages.is_empty() {
         origin.settled <= end
     } else {
-        let agree = |(read, theirs): (&Lineage, &Lineage)| {
+        let agree = |read: &Lineage, theirs: &Lineage| {
             let needed = theirs.newest().map_or(end, |newest| newest.through.min(end));
             read.last_common_slot(theirs).is_some_and(|common| needed <= common)
         };
-        read.len() == backup.lineages.len() && read.iter().zip(&backup.lineages).all(agree)
+        tracks_in(manifest, origin.slot).all(|(shard, track)| {
+            backup.lineage_of(shard).is_some_and(|theirs| agree(&track.lineage, theirs))
+        })
     };
     is_same_history && backup.unchanged_after.is_some_and(|slot| slot <= end)
 }
@@ -166,8 +181,8 @@ fn common_slots<'a>(
     manifest: &'a Manifest,
     backup: Option<&'a BackupHistory>,
 ) -> impl Iterator<Item = (ShardId, &'a Track, Option<Slot>)> {
-    manifest.tracks.iter().zip((0..).map(ShardId)).map(move |(track, shard)| {
-        let theirs = track.lineage.newest().and(backup).and_then(|it| it.lineages.get(shard.index()));
+    manifest.shards_and_tracks().map(move |(shard, track)| {
+        let theirs = track.lineage.newest().and(backup).and_then(|it| it.lineage_of(shard));
         (shard, track, theirs.and_then(|theirs| last_common_slot(track, theirs)))
     })
 }

@@ -11,7 +11,7 @@ use std::{mem, thread};
 use client::feed::{FeedError, ShardReader, Sources};
 use crossbeam_channel::Sender;
 use types::feed::{Block, BlockHeader};
-use types::{Ended, Epoch, Lineage, Point, ShardId, Slot, UnixTime};
+use types::{Ended, Epoch, Lineage, Point, ShardId, Slot, Split, UnixTime};
 
 use super::batch::Step;
 use super::findings::{Finding, Findings};
@@ -29,6 +29,8 @@ pub(super) struct ShardFollower {
     writer: Arc<Writer>,
     term: u64,
     shard: ShardId,
+    /// The shard's feed has nothing up to this slot.
+    born_after: Slot,
     sources: Sources,
     options: Options,
     findings: Arc<Findings>,
@@ -57,8 +59,17 @@ impl ShardFollower {
         options: Options,
         findings: Arc<Findings>,
     ) -> Self {
-        let track = manifest.tracks[shard.index()];
-        Self { writer, term: manifest.term, shard, sources: sources.clone(), options, findings, track }
+        let (track, born_after) = (*manifest.track(shard).expect("it is listed"), manifest.born_after(shard));
+        Self {
+            writer,
+            term: manifest.term,
+            shard,
+            born_after,
+            sources: sources.clone(),
+            options,
+            findings,
+            track,
+        }
     }
 
     /// Sends the shard's feed in `steps`, until the term `is_over`. It goes on past the `end`, since other shards may take long to get there.
@@ -80,7 +91,7 @@ impl ShardFollower {
             self.wait_until(is_over, |manifest| {
                 manifest.repaired == manifest.generation && (is_asked || self.findings.is_any(Finding::Stuck))
             })?;
-            self.track = *self.writer.head().tracks.get(self.shard.index()).ok_or(ArchiveError::Overtaken)?;
+            self.track = *self.writer.head().track(self.shard).ok_or(ArchiveError::Overtaken)?;
             let (first, expected) = self.resumption();
             let checked = self.sources.entry_from(self.shard, first).and_then(|head| {
                 let is_same = expected.is_none_or(|first| first == head.branch_first);
@@ -124,12 +135,13 @@ impl ShardFollower {
     }
 
     fn is_level_with(&self, manifest: &Manifest) -> bool {
-        manifest.tracks.get(self.shard.index()) == Some(&self.track)
+        manifest.track(self.shard) == Some(&self.track)
     }
 
     /// The slot to read from, and the branch that the first entry must be of. That entry vouches for all that the archive has.
     fn resumption(&self) -> (Slot, Option<Point>) {
-        let expected = self.track.lineage.newest().map(|branch| branch.first);
+        let has_own_entry = self.track.slot > self.born_after;
+        let expected = self.track.lineage.newest().filter(|_| has_own_entry).map(|branch| branch.first);
         (if expected.is_some() { self.track.slot } else { self.track.slot.next() }, expected)
     }
 
@@ -155,10 +167,13 @@ impl ShardFollower {
                 (needed, asked_at) = (needed.max(self.track.slot.next()), Instant::now());
             }
             let (blocks, mut step) = (reader.read(needed)?, self.next_step());
+            let mut unborn = self.unborn();
             for (index, block) in blocks.iter().enumerate() {
                 if expected.take().is_some_and(|first| first != block.head.branch_first) {
                     return Err(FeedError::OtherHistory(self.shard).into());
                 }
+                let passed = unborn.extract_if(.., |split| split.cut < block.head.point.slot);
+                step.born.extend(passed.map(|split| step.tracks[1].bear(split)));
                 self.take(block, &mut step)?;
                 if step.changes.len() > step_records || index + 1 == blocks.len() {
                     self.track = step.tracks[1];
@@ -173,7 +188,20 @@ impl ShardFollower {
     }
 
     fn next_step(&self) -> Step {
-        Step { shard: self.shard, changes: Vec::new(), tracks: [self.track; 2], given_up: Vec::new() }
+        Step {
+            shard: self.shard,
+            changes: Vec::new(),
+            tracks: [self.track; 2],
+            given_up: Vec::new(),
+            born: Vec::new(),
+        }
+    }
+
+    /// The shard's children that the feed has named, and that have no track yet.
+    fn unborn(&self) -> Vec<Split> {
+        let mut children = self.sources.children_of(self.shard);
+        children.retain(|split| self.writer.head().track(split.child).is_none());
+        children
     }
 
     fn take(&self, block: &Block, step: &mut Step) -> Result<()> {
@@ -198,7 +226,7 @@ impl ShardFollower {
     fn rejoin(&mut self, oldest: Option<Slot>) -> Result<()> {
         let (shard, before) = (self.shard, self.track);
         let (mut after, mut given_up) = (before, None);
-        match (standing(&before, shard, &self.sources)?, oldest) {
+        match (standing(&before, shard, self.born_after, &self.sources)?, oldest) {
             (Standing::Parted { kept, lineage }, _) if kept < before.slot => {
                 let resumed =
                     head_from(&self.sources, shard, before.slot.next())?.map(|head| head.point.slot);
@@ -229,7 +257,7 @@ impl ShardFollower {
                     shard.0,
                     before.slot
                 );
-                after = Track { unconfirmed_through: after.unconfirmed_through, ..starting_at(first) };
+                after = after.skipping_to(first);
             }
         }
         self.writer.commit(self.term, |manifest| {
@@ -237,8 +265,8 @@ impl ShardFollower {
             let rank = self.writer.rank_in(manifest).ok_or(ArchiveError::Overtaken)?;
             let is_own = manifest.shards_of(rank).any(|own| own == shard);
             manifest.term += u64::from(!is_own);
-            let track = manifest.tracks.get_mut(shard.index()).filter(|track| **track == before);
-            *track.ok_or(ArchiveError::Overtaken)? = after;
+            // A track that has skipped a cut covers no time until its next entry, with which the child is born.
+            manifest.move_track(shard, [before, after], &[])?;
             if let Some((kept, resumed)) = given_up {
                 manifest.given_up.push(Span(kept.next(), resumed));
                 manifest.give_up(Loss { shard: Some(shard), kept });
@@ -250,20 +278,22 @@ impl ShardFollower {
     }
 }
 
-/// The track of a shard whose changes before the slot `first` the archive will never get.
-pub(super) fn starting_at(first: Slot) -> Track {
-    let slot = Slot(first.0.saturating_sub(1));
-    Track { slot, gapless_since: (slot == Slot(0)).then_some(UnixTime(0)), ..Track::default() }
-}
-
 /// The branches of `lineage` up to the one that vouches for `slot`.
 fn up_to(lineage: &Lineage, slot: Slot) -> Lineage {
     let count = lineage.branches().take_while(|branch| branch.through < slot).count();
     lineage.branches().take(count + 1).collect()
 }
 
-pub(super) fn standing(track: &Track, shard: ShardId, sources: &Sources) -> Result<Standing> {
-    let Some(newest) = track.lineage.newest() else { return Ok(Standing::Same) };
+pub(super) fn standing(
+    track: &Track,
+    shard: ShardId,
+    born_after: Slot,
+    sources: &Sources,
+) -> Result<Standing> {
+    // No loss goes back past the cut that made the shard.
+    let Some(newest) = track.lineage.newest().filter(|_| track.slot > born_after) else {
+        return Ok(Standing::Same);
+    };
     if head_from(sources, shard, track.slot)?.is_some_and(|head| head.branch_first == newest.first) {
         return Ok(Standing::Same);
     }

@@ -167,15 +167,15 @@ fn page(archive: &Archive, writer: &Writer, path: &str) -> Response {
     }
     let (mut page, status) = (Exposition::default(), archive.status().unwrap_or_default());
     page.versions();
-    let seconds = Vec::from_iter(status.shards.iter().map(|shard| shard.through.time.millis() as f64 / 1e3));
+    let seconds = status.shards.iter().map(|(shard, it)| (shard.0, it.through.time.millis() as f64 / 1e3));
     let help = "The ledger time up to which the archive has every change, or 0 if it cannot be read";
     page.gauge(
         "archive_complete_timestamp_seconds",
         help,
-        seconds.iter().copied().reduce(f64::min).unwrap_or(0.0),
+        seconds.clone().map(|(_, it)| it).reduce(f64::min).unwrap_or(0.0),
     );
     page.gauges("archive_shard_complete_timestamp_seconds", "The same for one shard");
-    for (shard, seconds) in seconds.iter().enumerate() {
+    for (shard, seconds) in seconds {
         page.sample(&[("shard", &shard.to_string())], seconds);
     }
     page.gauge("archive_archivers", "How many archivers share this archive", status.archivers.len());

@@ -125,7 +125,10 @@ pub fn notice_of(backup: &Backup, restored: &Cluster, archive: &Place) -> anyhow
     // If the archive cannot be read, posting the notice fails too, and says what to do.
     let end = archive::end_of(archive, cluster).ok().flatten();
     let unchanged_after = end.filter(|&end| end < slot && has_all_changes(backup, end));
-    Ok(Notice::RestoreAs(restored.id, BackupHistory { cluster, slot, lineages, unchanged_after }))
+    Ok(Notice::RestoreAs(
+        restored.id,
+        BackupHistory { cluster, slot, lineages, children: Vec::new(), unchanged_after },
+    ))
 }
 
 /// Whether an archive that ends at `end`, before the backup, is known to lack nothing. This host may be too small to find out, which

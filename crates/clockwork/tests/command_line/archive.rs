@@ -136,7 +136,7 @@ fn until_now_checks_the_history_although_the_archive_is_past_the_shards_present_
     std::thread::sleep(std::time::Duration::from_secs(2));
     let now = harness.decide("open --account 9000 --balance 1").exits(0).json()["slot"].as_u64().unwrap();
     let place = archive::Place::at(place.to_str().unwrap()).unwrap();
-    let time = archive::Archive::at(place.clone()).status().unwrap().shards[0].through.time;
+    let time = archive::Archive::at(place.clone()).status().unwrap().shards[&ShardId(0)].through.time;
     let writer = archive::Writer::open(place, harness.cluster().id, archive::Limits::default()).unwrap();
     writer
         .append(Vec::new(), client::feed::Progress { slot: types::Slot(now + (now - before)), time })

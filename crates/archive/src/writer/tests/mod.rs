@@ -3,6 +3,7 @@
 mod earlier_formats;
 mod losses;
 mod several;
+mod splits;
 mod writing;
 
 use std::fs;
@@ -20,7 +21,6 @@ use types::{
 };
 
 use super::batch::{Batch, Staged, Step};
-use super::shard::starting_at;
 use super::*;
 use crate::manifest::{Loss, PRIVATE, Track};
 use crate::table::Table;
@@ -68,7 +68,7 @@ fn shard_of(account: AccountId) -> ShardId {
 impl Rig {
     fn new(records: usize, age_millis: u64) -> Self {
         let rig = Self::in_folder(TempDir::new().unwrap(), CLUSTER, records, age_millis);
-        rig.edit(|manifest| manifest.tracks = vec![starting_at(Slot(1)); 2]);
+        rig.edit(|manifest| manifest.tracks = vec![Track::starting_at(Slot(1)); 2]);
         rig
     }
 
@@ -125,7 +125,7 @@ impl Rig {
         changes.sort_by_key(|change| change.position);
         let before = self.writer.refresh().unwrap().tracks[shard.index()];
         let tracks = [before, Track { slot: progress.slot, time: progress.time, ..before }];
-        Step { shard, changes, tracks, given_up: Vec::new() }
+        Step { shard, changes, tracks, given_up: Vec::new(), born: Vec::new() }
     }
 
     /// Commits a slot of each of `shards`, with so many changes in each.

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use archive::{Archive, Archiver, Place};
 use config::Cluster;
 use serde_json::{Value, json};
-use types::{ShardId, ShardSet, UnixTime};
+use types::{ShardSet, UnixTime};
 
 use super::shards_named;
 
@@ -48,10 +48,10 @@ impl Archiving {
             Ok(status) => status,
             Err(error) => return vec![format!("the archivers are not shown: {error:#}")],
         };
-        let shards = (0..).map(ShardId).zip(&status.shards);
+        let shards = status.shards.iter();
         let behind: ShardSet = shards
             .filter(|(_, it)| it.through.time + BEHIND_AFTER < self.now)
-            .map(|(shard, _)| shard)
+            .map(|(&shard, _)| shard)
             .collect();
         let notes = [
             self.archivers().all(|(_, state)| state == "down").then(|| {
