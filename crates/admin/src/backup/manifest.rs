@@ -5,7 +5,10 @@ use std::ops::RangeInclusive;
 use config::Size;
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, PartId};
-use types::{ClusterId, Digest, Grid, HashKey, Point, Reader, Settings, ShardId, Slot, UnixTime, tagged};
+use types::{
+    ClusterId, Digest, Grid, HashKey, Point, Reader, Settings, ShardId, ShardMap, Slot, Split, UnixTime,
+    tagged,
+};
 
 use crate::backup::{BackupError, Place};
 use crate::migrate::records;
@@ -14,6 +17,8 @@ const FILE_NAME: &str = "manifest";
 const MAGIC: [u8; 8] = *b"CLKWBKUP";
 /// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
 pub(crate) const FORMAT: u32 = 9;
+/// That of a backup with children, so that a release which knows of none says why it cannot read it.
+const FORMAT_WITH_SPLITS: u32 = 10;
 /// What a cluster file allows.
 const BUDGETS: RangeInclusive<u64> = 1 << 20..=1 << 40;
 /// A manifest may be this part of the machine's memory. An honest one has some tens of bytes for each part, and a forged one may grow
@@ -31,8 +36,11 @@ pub struct Manifest {
     pub slot: Slot,
     /// That slot's ledger time.
     pub time: UnixTime,
-    /// By shard.
+    /// In the order of the shards' numbers, which may have gaps after those that the cluster began with.
     pub shards: Vec<ShardFiles>,
+    /// Every split that came before its slot.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub splits: Vec<Split>,
     /// That cluster's secret, on which the effect of its log depends too.
     pub hash_key: HashKey,
 }
@@ -62,6 +70,15 @@ impl Manifest {
         self.shards.iter().flat_map(ShardFiles::ids).fold(0, |sum, id| sum.saturating_add(id.bytes()))
     }
 
+    fn shard_map(&self) -> ShardMap {
+        ShardMap::new(self.hash_key, self.settings.shards).with(self.splits.iter().copied())
+    }
+
+    pub(crate) fn files_of(&self, shard: ShardId) -> &ShardFiles {
+        &self.shards
+            [self.shard_map().shard_ids().iter().position(|it| it == shard).expect("it has that shard")]
+    }
+
     /// Finishes the backup in `place`, whose other files have all been written.
     pub(crate) fn write_to(&self, place: &Place) -> Result<(), BackupError> {
         Ok(place.create_alone(FILE_NAME, &self.encode().into())?)
@@ -69,7 +86,8 @@ impl Manifest {
 
     /// The file's contents.
     pub fn encode(&self) -> Vec<u8> {
-        let rest = [&MAGIC[..], &FORMAT.to_le_bytes(), &tagged::encode(self)].concat();
+        let format = if self.splits.is_empty() { FORMAT } else { FORMAT_WITH_SPLITS };
+        let rest = [&MAGIC[..], &format.to_le_bytes(), &tagged::encode(self)].concat();
         [&Digest::default().then(&rest).0.to_le_bytes(), &rest[..]].concat()
     }
 
@@ -79,7 +97,9 @@ impl Manifest {
         let is_intact =
             reader.u64() == Ok(Digest::default().then(reader.rest()).0) && reader.array() == Ok(MAGIC);
         match reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)? {
-            FORMAT => tagged::decode(reader.rest()).ok().filter(Self::is_plausible).ok_or_else(garbled),
+            FORMAT | FORMAT_WITH_SPLITS => {
+                tagged::decode(reader.rest()).ok().filter(Self::is_plausible).ok_or_else(garbled)
+            }
             other => Err(BackupError::OtherFormat(other)),
         }
     }
@@ -87,13 +107,15 @@ impl Manifest {
     /// What every format says of itself.
     pub fn summary(&self) -> Summary {
         let &Self { cluster, settings, slot, time, hash_key, .. } = self;
-        Summary::new((cluster, settings, slot, time), hash_key, self.bytes(), &self.encode())
+        let unsplit = Summary::new((cluster, settings, slot, time), hash_key, self.bytes(), &self.encode());
+        Summary { shard_map: self.shard_map(), ..unsplit }
     }
 
     fn is_plausible(&self) -> bool {
         let Settings { shards, id_memory, account_memory, .. } = self.settings;
-        self.shards.len() == usize::from(shards)
-            && (1..=Grid::MAX_SHARDS).contains(&self.shards.len())
+        self.shards.len() == usize::from(shards) + self.splits.len()
+            && (1..=Grid::MAX_SHARDS).contains(&shards.into())
+            && self.shard_map().at(self.slot).splits() == self.splits
             && [id_memory, account_memory].iter().all(|budget| BUDGETS.contains(budget))
             && self.slot.0 < Slot::NEVER.0 / 2
             && self.shards.iter().all(|shard| shard.checkpoint.is_consistent() && shard.end.slot <= self.slot)
@@ -143,9 +165,9 @@ pub struct Summary {
     pub time: UnixTime,
     /// The size of all its files.
     pub bytes: u64,
-    /// The key by which its accounts were given their shards.
-    pub(crate) hash_key: HashKey,
-    /// That of a cluster which is restored from it.
+    /// Which of its shards has each account.
+    pub(crate) shard_map: ShardMap,
+    /// The hash key of a cluster which is restored from it.
     pub(crate) next_hash_key: HashKey,
     /// Tells it from every other backup.
     pub(crate) digest: Digest,
@@ -167,14 +189,15 @@ impl Summary {
             slot,
             time,
             bytes,
-            hash_key,
+            shard_map: ShardMap::new(hash_key, settings.shards),
             next_hash_key,
             digest: Digest::default().then(file),
         }
     }
 
-    pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.settings.shards).map(ShardId)
+    /// The shards that the cluster had at its slot, in order.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        self.shard_map.shard_ids().iter()
     }
 }
 
@@ -201,6 +224,7 @@ mod tests {
             slot: Slot(9),
             time: UnixTime(11),
             shards: vec![shard],
+            splits: Vec::new(),
             hash_key: HashKey::new([5; 16]),
         };
         let file = manifest.encode();

@@ -1,12 +1,12 @@
 //! From a backup's files to each shard's ledger, trusting none of them.
 
-use std::thread;
+use std::{iter, thread};
 
 use bytes::Bytes;
 use config::Size;
 use ledger::{Ledger, LoadError, Loader, Memory, Stats, Trail};
 use serde::Serialize;
-use types::{Digest, Entry, Lineage, Malformed, ShardId, Slot};
+use types::{Digest, Entry, Lineage, Malformed, ShardId, ShardMap, Slot};
 
 use crate::backup::files::{decode_segment, read_all, read_unchecked};
 use crate::backup::manifest::Contents;
@@ -62,7 +62,7 @@ impl Backup {
         let of_shard = |shard: ShardId| {
             let files = ShardReader { backup: self, shard };
             match &self.contents {
-                Contents::Current(manifest) => files.lineage(&manifest.shards[shard.index()]).map(Some),
+                Contents::Current(manifest) => files.lineage(manifest.files_of(shard)).map(Some),
                 Contents::Old(old) => Ok(old.lineage(shard.0, &files)?.map(records::lineage)),
             }
         };
@@ -180,7 +180,7 @@ impl ShardReader<'_> {
 
     /// The shard's ledger, and whether the feed has any change of the entries after slot `watched`.
     fn replay(&self, manifest: &Manifest, watched: Slot) -> Result<(Ledger, bool), BackupError> {
-        let files @ ShardFiles { end, witness, .. } = &manifest.shards[self.shard.index()];
+        let files @ ShardFiles { end, witness, .. } = manifest.files_of(self.shard);
         let (mut ledger, mut has_changed) = (self.load(manifest, files)?, false);
         let mut witnessed: Option<Digest> = None;
         self.for_each_entry(files, |entry| {
@@ -199,11 +199,20 @@ impl ShardReader<'_> {
         })?;
         if ledger.applied() != *end {
             Err(self.damaged("the log does not end where it did"))
+        } else if !self.has_its_buckets(&ledger) {
+            Err(self.damaged("the log ends with other buckets than the manifest gives it"))
         } else if witnessed != witness.map(|witness| witness.digest) {
             Err(self.damaged("the log does not lead to the state that the cluster had"))
         } else {
             Ok((ledger, has_changed))
         }
+    }
+
+    /// The manifest gives each bucket to one shard. If every ledger agrees, no account is in the backup twice or not at all.
+    fn has_its_buckets(&self, ledger: &Ledger) -> bool {
+        let map = &self.backup.summary.shard_map;
+        let unsplit = || ShardMap::from(map.first()).buckets_of(self.shard);
+        ledger.scope().map(|scope| scope.buckets).or_else(unsplit) == map.buckets_of(self.shard)
     }
 
     fn load(
@@ -217,8 +226,11 @@ impl ShardReader<'_> {
             LoadError::OutOfMemory(error) => error.into(),
             LoadError::Malformed(Malformed(what)) => self.damaged(what),
         };
+        let parent_of =
+            |&child: &ShardId| backup.summary.shard_map.origin_of(child).map(|split| split.parent);
+        let ancestors = iter::successors(Some(shard), parent_of).take(manifest.shards.len());
         let mut loader = Loader::untrusting(
-            shard,
+            ancestors.last().unwrap_or(shard),
             &manifest.settings,
             manifest.hash_key,
             &backup.memory,

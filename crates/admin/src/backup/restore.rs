@@ -17,9 +17,7 @@ use std::sync::Arc;
 use config::Cluster;
 use ledger::{Ledger, Resharder};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, Recovery, Store};
-use types::{
-    Configuration, Currency, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId, ShardMap,
-};
+use types::{Configuration, Currency, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId};
 
 use crate::backup::{Backup, BackupError, Rebuilt, Summary};
 
@@ -143,7 +141,7 @@ impl Backup {
         if let Some(currency) = currency {
             resharder = resharder.with_currency(currency);
         }
-        for old in map.overlap(shard, &ShardMap::new(summary.hash_key, summary.settings.shards)).iter() {
+        for old in map.overlap(shard, &summary.shard_map).iter() {
             resharder
                 .take_from(self.replay(old)?, |account| map.shard_for(account) == shard)
                 .map_err(|misfit| BackupError::Misfit(shard, misfit))?;

@@ -171,6 +171,7 @@ fn manifest_of(shards: Vec<ShardFiles>) -> Manifest {
         slot: Slot(ACCOUNTS),
         time: time_of(ACCOUNTS),
         shards,
+        splits: Vec::new(),
         hash_key: HASH_KEY,
     }
 }

@@ -55,9 +55,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 
 /// Says which backup it is, what was `rebuilt` from it, and the `conclusion`.
 pub fn report(summary: &Summary, rebuilt: &[Rebuilt], conclusion: &str, as_json: bool) {
-    let &Summary { cluster, slot, time, bytes, settings, .. } = summary;
+    let &Summary { cluster, slot, time, bytes, .. } = summary;
     if as_json {
-        let (cluster, shards) = (cluster.to_string(), settings.shards);
+        let (cluster, shards) = (cluster.to_string(), summary.shards().count());
         return say!(
             "{}",
             json!({

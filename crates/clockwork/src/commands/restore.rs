@@ -106,7 +106,12 @@ impl Args {
     fn restore_whole(&self, backup: &Backup, folder: &Path) -> anyhow::Result<Vec<Rebuilt>> {
         let old = backup.summary().settings;
         let spares = self.spares.unwrap_or(self.replicas.saturating_sub(1).into());
-        let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards), 0, spares.into())?;
+        let grid = config::grid(
+            self.replicas,
+            self.shards.unwrap_or(backup.summary().shards().count() as u16),
+            0,
+            spares.into(),
+        )?;
         let window = Override::new("retry_window_millis", old.retry_window_millis);
         let layout = Layout::for_development(grid, folder, &[&[window], &self.overrides[..]].concat())?
             .without_configuration();
@@ -120,15 +125,13 @@ impl Args {
 }
 
 pub fn notice_of(backup: &Backup, restored: &Cluster, archive: &Place) -> anyhow::Result<Notice> {
-    let &Summary { cluster, slot, .. } = backup.summary();
+    let &Summary { cluster, slot, settings, .. } = backup.summary();
+    let children = backup.summary().shards().skip(settings.shards.into()).collect();
     let lineages = backup.lineages()?.unwrap_or_default();
     // If the archive cannot be read, posting the notice fails too, and says what to do.
     let end = archive::end_of(archive, cluster).ok().flatten();
     let unchanged_after = end.filter(|&end| end < slot && has_all_changes(backup, end));
-    Ok(Notice::RestoreAs(
-        restored.id,
-        BackupHistory { cluster, slot, lineages, children: Vec::new(), unchanged_after },
-    ))
+    Ok(Notice::RestoreAs(restored.id, BackupHistory { cluster, slot, lineages, children, unchanged_after }))
 }
 
 /// Whether an archive that ends at `end`, before the backup, is known to lack nothing. This host may be too small to find out, which

@@ -1,6 +1,6 @@
 //! Asking whichever replica of a shard will answer, at a set rate.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -12,7 +12,7 @@ use protocol::{BackupReadRequest, TransferReply};
 use server::{PEER_TERMS, PeerCall, PeerReply};
 use storage::{Checkpoint, PartId};
 use tls::Credentials;
-use types::{Entry, HashKey, Settings, ShardId, Slot};
+use types::{Entry, HashKey, Scope, Settings, ShardId, Slot, Split};
 
 use super::Limits;
 use super::outage::Outage;
@@ -32,6 +32,7 @@ pub(super) struct BackupSources {
     others: VecDeque<(String, Link<Address>)>,
     limits: Limits,
     next_call: Instant,
+    splits: BTreeSet<Split>,
 }
 
 impl BackupSources {
@@ -43,12 +44,21 @@ impl BackupSources {
             (node.name.clone(), link)
         };
         let mut replicas: VecDeque<_> = cluster.grid.search_order(shard).into_iter().map(link).collect();
-        let others = replicas.split_off(cluster.grid.replicas.into());
-        Self { shard, replicas, others, limits, next_call: Instant::now() }
+        let others = replicas.split_off(replicas.len().min(cluster.grid.replicas.into()));
+        Self { shard, replicas, others, limits, next_call: Instant::now(), splits: BTreeSet::new() }
     }
 
     pub fn shard(&self) -> ShardId {
         self.shard
+    }
+
+    /// Every split that comes before some checkpoint or entry that it has fetched.
+    pub fn splits(&self) -> impl Iterator<Item = Split> {
+        self.splits.iter().copied()
+    }
+
+    fn learn(&mut self, scope: Option<&Scope>) {
+        self.splits.extend(scope.iter().flat_map(|scope| &scope.splits));
     }
 
     pub fn outage_from_now(&self) -> Outage {
@@ -79,10 +89,12 @@ impl BackupSources {
     }
 
     pub fn checkpoint(&mut self) -> Result<Arc<Checkpoint>, BackupError> {
-        self.ask(BackupReadRequest::Checkpoint, |reply| match reply {
+        let checkpoint = self.ask(BackupReadRequest::Checkpoint, |reply| match reply {
             TransferReply::Checkpoint(checkpoint) if checkpoint.is_consistent() => Some(checkpoint),
             _ => None,
-        })
+        })?;
+        self.learn(checkpoint.image.scope.as_deref());
+        Ok(checkpoint)
     }
 
     /// `None` if the replica does not have it, or no longer.
@@ -104,6 +116,7 @@ impl BackupSources {
             _ => None,
         })?;
         let entries = log_range.iter().flat_map(|log_range| &log_range.entries);
+        self.learn(entries.clone().next_back().and_then(Entry::scope).as_ref());
         self.spend(entries.map(|entry| entry.body.len()).sum());
         Ok(log_range)
     }

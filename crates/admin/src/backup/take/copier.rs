@@ -48,6 +48,10 @@ impl Copier {
         Self { backup_sources, writer, draft: None, starts: 0, next_report: Instant::now() }
     }
 
+    pub fn sources(&self) -> &BackupSources {
+        &self.backup_sources
+    }
+
     pub fn has_checkpoint(&self) -> bool {
         self.draft.as_ref().is_some_and(|draft| draft.missing.is_empty())
     }

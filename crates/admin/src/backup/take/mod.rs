@@ -7,6 +7,8 @@
 //! its own read, whatever the clocks do, and so before that slot. A shard's silence does not show that its log is whole
 //! up to there, so each is followed until it has a committed entry in that slot or a later one. An idle shard is asked
 //! for an empty one (Rule 15).
+//!
+//! That entry names every split of the shard before the slot. If one is news, the child is copied too, and a later slot is chosen.
 
 mod backup_sources;
 mod copier;
@@ -19,7 +21,7 @@ use std::time::{Duration, Instant};
 use client::{Client, Endpoints, Options, Reply};
 use config::Cluster;
 use tls::Role;
-use types::{Grid, HashKey, ShardId, ShardMap, Slot};
+use types::{ShardId, ShardMap, Slot};
 
 use self::backup_sources::BackupSources;
 use self::copier::Copier;
@@ -65,19 +67,43 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
     }
     place.claim()?;
     let mut copiers: Vec<Copier> = cluster.grid.first_shards().map(copier).collect();
+    let mut map = ShardMap::new(hash_key, settings.shards);
 
     let slot = loop {
+        // A first step shows most children, so that they are copied beside their parents.
+        in_parallel(&mut copiers, Copier::step)?;
+        if add_children(&mut map, &mut copiers, copier) {
+            continue;
+        }
         copy_checkpoints(&mut copiers)?;
-        let slot = mark_slot(&client, cluster.grid, hash_key, limits)?;
-        if in_parallel(&mut copiers, |copier| copier.end_at(slot))?.into_iter().all(|has_ended| has_ended) {
+        let slot = mark_slot(&client, &map, limits)?;
+        let have_ended = in_parallel(&mut copiers, |copier| copier.end_at(slot))?;
+        if !add_children(&mut map, &mut copiers, copier) && !have_ended.contains(&false) {
             break slot;
         }
     };
+    copiers.sort_by_key(|copier| copier.sources().shard());
     let time = copiers.iter().filter_map(Copier::time).max().expect("some shard has an entry in that slot");
     let shards = copiers.into_iter().map(Copier::finish).collect::<Result<_, _>>()?;
-    let manifest = Manifest { cluster: cluster.id, settings, slot, time, shards, hash_key };
+    let manifest = Manifest {
+        cluster: cluster.id,
+        settings,
+        slot,
+        time,
+        shards,
+        splits: map.splits().to_vec(),
+        hash_key,
+    };
     manifest.write_to(place)?;
     Ok(manifest)
+}
+
+/// Adds a `copier` for each child that the others have come across. Returns whether there was any.
+fn add_children(map: &mut ShardMap, copiers: &mut Vec<Copier>, copier: impl Fn(ShardId) -> Copier) -> bool {
+    let splits = copiers.iter().flat_map(|copier| copier.sources().splits());
+    let news = Vec::from_iter(splits.filter(|&split| map.learn(split)));
+    copiers.extend(news.iter().map(|split| copier(split.child)));
+    !news.is_empty()
 }
 
 /// An outage that has begun before the backup is waited for like a later one.
@@ -117,17 +143,18 @@ fn copy_checkpoints(copiers: &mut [Copier]) -> Result<(), BackupError> {
 }
 
 /// Gives every shard a committed entry, and returns the latest of their slots.
-fn mark_slot(client: &Client, grid: Grid, hash_key: HashKey, limits: Limits) -> Result<Slot, BackupError> {
-    let map = ShardMap::new(hash_key, grid.shards);
-    let slots = in_parallel(&mut grid.first_shards().collect::<Vec<_>>(), |shard| {
-        read_from(client, &map, *shard, limits)
+fn mark_slot(client: &Client, map: &ShardMap, limits: Limits) -> Result<Slot, BackupError> {
+    let slots = in_parallel(&mut Vec::from_iter(map.shard_ids().iter()), |shard| {
+        read_from(client, map, *shard, limits)
     })?;
     Ok(slots.into_iter().max().expect("a cluster has a shard"))
 }
 
 fn read_from(client: &Client, map: &ShardMap, shard: ShardId, limits: Limits) -> Result<Slot, BackupError> {
-    // The account need not exist: `unknown_account` has a position too.
-    let account = map.accounts_of(shard, 0).next().expect("every shard has accounts");
+    // No split takes a shard's first bucket. The account need not exist: `unknown_account` has a position too.
+    let first = map.buckets_of(shard).expect("the map has the shard").first;
+    let account =
+        map.accounts_of(shard, 0).find(|&it| map.bucket_for(it) == first).expect("every bucket has accounts");
     let mut outage = Outage::from_now(shard, limits.longest_outage);
     loop {
         match client.balance(account).wait() {
