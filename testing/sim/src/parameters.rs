@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use router::SendWindows;
 use strum::VariantArray;
-use types::{Entry, Grid, NodeId, Request, Settings, Tuning};
+use types::{Entry, Grid, NodeId, Request, Settings, ShardId, Tuning};
 
 use crate::fault::Fault;
 use crate::probe::Probe;
@@ -44,6 +44,8 @@ pub enum Profile {
     Replacement,
     /// A witness is lost, wiped, slow or out of space while it stands in, and another must take over.
     BadSpare,
+    /// An operator splits shards and their halves during a storm, and cancels some of the splits.
+    Splits,
     /// Up to f machines fail in any way and stay so, amid false alarms, and the rest must serve. It runs only when it is named.
     LastingFaults,
     /// Sites are 2 to 70 ms apart. After false alarms and sickness one is lost, and the rest must serve. It runs only when it is named.
@@ -76,6 +78,8 @@ pub struct Parameters {
     pub profile: Profile,
     pub grid: Grid,
     pub spares: Spares,
+    /// The parent of each shard that a split may add, in the order of their numbers.
+    pub parents: Vec<ShardId>,
     /// For each of the arbiter's voters, the process whose machine it shares, if any.
     pub voters: Vec<Option<NodeId>>,
     pub settings: Settings,
@@ -205,6 +209,7 @@ impl Parameters {
             profile,
             grid,
             spares: Spares::default(),
+            parents: Vec::new(),
             voters: Vec::new(),
             settings,
             tuning,
@@ -300,6 +305,12 @@ fn grid(rng: &mut RandomSource, profile: Profile, has_spares: bool) -> Grid {
     match profile {
         Profile::Large => return Grid::new(2, 32),
         Profile::Huge => return Grid { routers: rng.pick(&[0, 4, 16, 64]), ..Grid::new(2, 256) },
+        Profile::Splits => {
+            return Grid {
+                routers: rng.pick(&[0, 0, 2]),
+                ..Grid::new(rng.pick(&[2, 2, 3]), rng.pick(&[1, 1, 2]))
+            };
+        }
         Profile::StalePeer | Profile::Starvation => return Grid::new(2, 1),
         Profile::LaterCheckpoint | Profile::LongOutage => return Grid::new(3, 1),
         Profile::BadClock | Profile::SecondClock => return Grid::new(rng.pick(&[2, 3]), 1),

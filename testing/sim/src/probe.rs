@@ -140,6 +140,10 @@ pub enum Probe {
     StuckWithTooFewCopies,
     StuckWithNoReplica,
     RetiredReplicaCopied,
+    SealedForSplitOrder,
+    SplitPrepared,
+    SplitGivenUp,
+    SplitDecided,
     /// Only a run with spares has a `replace_after` that is short enough.
     VoterDropped,
 }
@@ -201,6 +205,8 @@ impl Probe {
             Event::Stuck(Stuck::NoGoodDisk { .. }) => Self::StuckWithNoGoodDisk,
             Event::Stuck(Stuck::TooFewCopies { .. }) => Self::StuckWithTooFewCopies,
             Event::Stuck(Stuck::NoReplica { .. }) => Self::StuckWithNoReplica,
+            Event::Splitting { .. } => Self::SplitPrepared,
+            Event::SplitGivenUp { .. } => Self::SplitGivenUp,
             Event::Displaced { .. } => Self::Displaced,
             Event::Unhealthy(Unhealthy::Full) => Self::WitnessFull,
             Event::Unhealthy(Unhealthy::Disk) => Self::UnhealthyDisk,
@@ -228,7 +234,8 @@ impl Probe {
             Reason::Slow(_) => Self::SealedForSlowness,
             Reason::Overdue(_) | Reason::GivenUp(_) => Self::SealedForLoss,
             Reason::Upgrade => Self::SealedForUpgrade,
-            Reason::Upkeep | Reason::Split(_) => Self::SealedForUpkeep,
+            Reason::Upkeep => Self::SealedForUpkeep,
+            Reason::Split(_) => Self::SealedForSplitOrder,
         }
     }
 

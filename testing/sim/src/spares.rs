@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use types::{Grid, NodeId, NodeSet, Place, Settings};
+use types::{Grid, NodeId, NodeSet, Place, Settings, ShardId};
 
 use crate::parameters::{Parameters, Profile};
 use crate::probe::Probe;
@@ -53,6 +53,7 @@ impl Profile {
             (48, Self::Storm),
             (18, Self::Destruction),
             (10, Self::Replacement),
+            (8, Self::Splits),
             (6, Self::BadSpare),
             (5, Self::Failover),
             (3, Self::Calm),
@@ -71,6 +72,7 @@ impl Profile {
             Self::Destruction
                 | Self::Replacement
                 | Self::BadSpare
+                | Self::Splits
                 | Self::Sites
                 | Self::LastingFaults
                 | Self::OldArbiter
@@ -95,6 +97,9 @@ impl Parameters {
             self.settings.min_copies =
                 self.grid.replicas - u8::from(self.grid.replicas > 2 && may_run_short && rng.one_in(5));
         }
+        if self.profile == Profile::Splits {
+            self.add_splits(rng);
+        }
         self.place_spares(rng, may_run_short);
         // The others demand answers under whatever load was drawn. A table of IDs that is far too small for it refuses
         // nearly every request, with or without a fault.
@@ -107,7 +112,9 @@ impl Parameters {
         let crash = self.slots(self.tuning.crash_after);
         let replace_after = match self.profile {
             Profile::Replacement => rng.span(crash * 4 + self.slots(100), self.slots(1_500)),
-            Profile::LastingFaults | Profile::OldArbiter | Profile::LostFeed if rng.one_in(2) => {
+            Profile::LastingFaults | Profile::OldArbiter | Profile::LostFeed | Profile::Splits
+                if rng.one_in(2) =>
+            {
                 rng.span(crash * 4 + self.slots(100), self.slots(1_500))
             }
             Profile::Storm | Profile::Large | Profile::OneShard if !rng.one_in(3) => {
@@ -125,11 +132,22 @@ impl Parameters {
         self.fault_schedule.cues.extend(Probe::OF_SPARES.iter().filter(|_| rng.one_in(3)));
     }
 
+    /// Any shard may be a parent, even one that is itself a child. Faults lie in wait at each step.
+    fn add_splits(&mut self, rng: &mut RandomSource) {
+        use Probe::*;
+        for _ in 0..rng.pick(&[1, 1, 2, 2, 3]) {
+            self.parents.push(ShardId(rng.random_range(0..self.most_shards() as u16)));
+        }
+        let steps = [SealedForSplitOrder, SplitPrepared, CaughtUp, SealedForJoiner, Proposed, SplitDecided];
+        self.fault_schedule.cues.extend(steps.iter().filter(|_| rng.one_in(2)));
+    }
+
     fn place_spares(&mut self, rng: &mut RandomSource, may_run_short: bool) {
         let (grid, f) = (&mut self.grid, u16::from(self.settings.min_copies) - 1);
         let needed = match self.profile {
             // Enough for two pools of shards to have spares of their own.
             Profile::Large => 8,
+            Profile::Splits => self.parents.len() as u16 * u16::from(grid.replicas) + f,
             _ if may_run_short => 1,
             // A spare that becomes a replica is a witness no longer.
             Profile::Replacement | Profile::BadSpare => f + 1,

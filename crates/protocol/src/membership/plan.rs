@@ -424,9 +424,6 @@ impl<'a> View<'a> {
         let is_syncing =
             |it| self.report(it).is_some_and(|report| report.committed.slot > self.durable(it).slot);
         let survivors = survivors.filter(|it| !is_syncing(it) || Bug::ProposeLossWhileFetching.is_planted());
-        // Rule 24: another shard rests on the entries before a split.
-        let shared = self.configuration.splits.last().filter(|_| !Bug::LossUndoesSplit.is_planted());
-        let survivors = survivors.filter(|it| shared.is_none_or(|split| split.cut <= self.durable(it).slot));
         let is_allowed = |it| {
             self.loss_accepted.is_some_and(|consent| consent.allows(shard, epoch, self.durable(it).slot))
         };

@@ -252,7 +252,10 @@ pub fn accept_loss(
     let usable = lease::usable(newest, lease::loss(newest, standing), with_log);
     let ends = usable.iter().filter_map(|it| standing(it)?.durable());
     let keep_through = ends.map(|end| end.slot).max().ok_or(LossRefusal::Unlisted(with_log))?;
-    if let Some(split) = newest.splits.last().filter(|split| keep_through < split.cut) {
+    // Rule 24.
+    if let Some(split) = newest.splits.last().filter(|split| keep_through < split.cut)
+        && !Bug::LossUndoesSplit.is_planted()
+    {
         return Err(LossRefusal::BeforeSplit(split.cut));
     }
     Ok((Consent { shard, epoch, keep_through }, stuck))

@@ -32,7 +32,7 @@ impl SlotClocks {
         Self {
             grid: parameters.grid,
             skew_bound: Duration::from_micros(parameters.tuning.skew_bound_micros.into()),
-            readings: vec![Vec::new(); parameters.grid.shards.into()],
+            readings: vec![Vec::new(); parameters.most_shards()],
             leads: None,
             faults: Vec::new(),
         }
@@ -46,7 +46,7 @@ impl SlotClocks {
     /// Takes what the slot clock of a member shows `now`.
     pub fn note(&mut self, now: Duration, node: NodeId, shard: ShardId, reading: UnixTime) -> Step {
         let grid = self.grid;
-        if grid.shards == 1 {
+        if self.readings.len() == 1 {
             return Ok(());
         }
         self.readings[shard.index()].push((now, reading));
@@ -82,7 +82,7 @@ impl SlotClocks {
         let ended = *self.faults[..self.faults.partition_point(|fault| *fault.start() <= at)].last()?.end();
         let heard = ended + TIME_TO_HEAR;
         let readings =
-            (0..self.grid.shards).flat_map(|shard| self.readings_in(ShardId(shard), ended..=heard));
+            (0..self.readings.len() as u16).flat_map(|shard| self.readings_in(ShardId(shard), ended..=heard));
         let leads = readings.map(|&(at, reading)| lead(reading, at));
         let gap = leads.clone().max().zip(leads.min()).map_or(0, |(most, least)| most.abs_diff(least));
         Some(heard + Duration::from_nanos(gap) * SLOWEST_STEERING)

@@ -77,7 +77,7 @@ fn demand_every_sequencer_decides(world: &mut World) -> Step {
 
 /// Whether all replicas of each shard have a ledger, and show the same of it.
 fn agree<T: PartialEq>(world: &World, show: impl Fn(&ledger::Ledger) -> T) -> bool {
-    world.grid().first_shards().all(|shard| {
+    world.shards().iter().all(|shard| {
         let replicas = world.roles(shard).holders.iter();
         let shown: Vec<_> = replicas.map(|replica| world.node(replica)?.ledger().map(&show)).collect();
         shown.iter().all(|replica| replica.is_some() && *replica == shown[0])

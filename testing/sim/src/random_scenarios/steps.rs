@@ -42,7 +42,7 @@ pub fn demand_all_serve(world: &mut World) -> Step {
 }
 
 pub fn demand_every_shard_decides(world: &mut World) -> Step {
-    for shard in world.grid().first_shards() {
+    for shard in world.shards().iter() {
         let proof = world.workload.proof(shard, world.gateways_time());
         world.submit(Duration::ZERO, proof, Purpose::Proof);
     }

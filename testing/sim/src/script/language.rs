@@ -55,6 +55,12 @@ pub enum Command {
         #[arg(default_value = "*")]
         nodes: Vec<String>,
     },
+    /// The operator orders the split that makes this child, until its parent's configuration shows that.
+    Split { child: u16 },
+    /// The operator orders it once, and may be refused.
+    OfferSplit { child: u16 },
+    /// The operator cancels it.
+    CancelSplit { child: u16 },
     /// The operator gives up the disk of this replica.
     GiveUp { node: String },
     /// Changes `witness_bytes` for the processes that start from now on.
@@ -276,6 +282,12 @@ pub enum Condition {
     Retired { nodes: Vec<String> },
     /// The process is recruited for a lost replica's place.
     Recruited { node: String },
+    /// The split that makes this child is decided. Nobody may know it yet.
+    Born { child: u16 },
+    /// Every place of every shard has its replica, and nobody is recruited.
+    Whole,
+    /// The node has sealed its epoch.
+    Sealed { node: String },
     /// A witness's base has moved since the last command.
     BaseMoved,
     /// The process's disk has no replica's folder.

@@ -89,6 +89,9 @@ impl<'a> Player<'a> {
             Command::SetMinCopies { count, nodes } => {
                 self.nodes(nodes).iter().for_each(|process| self.world.set_min_copies(process, *count))
             }
+            Command::Split { child } => self.split(ShardId(*child))?,
+            Command::OfferSplit { child } => self.world.order_split(ShardId(*child)),
+            Command::CancelSplit { child } => self.world.cancel_split(ShardId(*child)),
             Command::GiveUp { node } => self.named(node).iter().for_each(|node| self.world.give_up(node)),
             Command::SetWitnessBytes { size } => self.world.parameters.tuning.witness_bytes = size.0,
             Command::SetLogBytes { size } => self.world.parameters.tuning.log_bytes = size.0,
@@ -141,6 +144,13 @@ impl<'a> Player<'a> {
         self.wait_for(&Condition::Serving { nodes: vec!["*".to_owned()] }, TIMEOUT)?;
         self.world.set_traffic(true);
         self.run(Duration::from_millis(100))
+    }
+
+    fn split(&mut self, child: ShardId) -> Step {
+        self.world.demand("the split has begun", |world| {
+            world.order_split(child);
+            world.is_being_split_off(child)
+        })
     }
 
     fn repeat(&mut self, times: u32, words: &[String]) -> Step {
@@ -363,7 +373,7 @@ impl<'a> Player<'a> {
 
     fn wait_for(&mut self, condition: &Condition, limit: Duration) -> Step {
         if let Condition::Payment = condition {
-            self.world.grid().first_shards().for_each(|shard| self.pay(shard, Purpose::Proof));
+            self.world.shards().iter().for_each(|shard| self.pay(shard, Purpose::Proof));
         }
         let end = self.world.now() + limit;
         while !self.holds(condition) {
@@ -387,6 +397,9 @@ impl<'a> Player<'a> {
             Condition::Replicas { nodes } => world.members() == nodes_among(nodes),
             Condition::Retired { nodes } => world.in_any_shard(|roles| roles.retired) == nodes_among(nodes),
             Condition::Recruited { node } => world.in_any_shard(|roles| roles.recruits) == self.named(node),
+            Condition::Born { child } => world.shards().contains(ShardId(*child)),
+            Condition::Whole => world.are_shards_whole(),
+            Condition::Sealed { node } => status(node).is_some_and(|status| status.state == State::Sealed),
             Condition::BaseMoved => world
                 .bases()
                 .iter()
@@ -447,7 +460,7 @@ impl<'a> Player<'a> {
             Forbidden::Epochs { over } => {
                 let count = |shard| epochs.clone().filter(|&(its, _)| its == shard).count();
                 demand!(
-                    grid.first_shards().all(|it| count(it) <= *over as usize),
+                    world.shards().iter().all(|it| count(it) <= *over as usize),
                     Forbidden,
                     "more than {over} new epochs"
                 )

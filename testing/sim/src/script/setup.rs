@@ -22,6 +22,9 @@ pub struct Setup {
     routers: u16,
     #[arg(long, default_value_t = 0)]
     spares: u16,
+    /// The parent of each shard that `split` may add, in the order of their numbers.
+    #[arg(long, value_delimiter = ',')]
+    parents: Vec<u16>,
     /// By default the number of replicas if there are spares, and otherwise 1.
     #[arg(long)]
     min_copies: Option<u8>,
@@ -155,6 +158,7 @@ impl Setup {
                 .map(|voter: usize| find(&self.voters_beside.get(voter).cloned()))
                 .collect(),
             profile: Profile::Calm,
+            parents: self.parents.iter().copied().map(ShardId).collect(),
             grid,
             spares: Spares {
                 lodger: (find(&self.spare_beside).map(|host| (NodeId::spare(0), host)))

@@ -156,6 +156,10 @@ impl Workload {
         ask
     }
 
+    pub fn learn_splits(&mut self, configuration: &types::Configuration) {
+        self.shard_map = self.shard_map.clone().with(configuration.splits.iter().copied());
+    }
+
     /// Learns how a request ended.
     pub fn note(&mut self, ask: &Ask, outcome: Outcome) {
         if ask.kind == Kind::OPEN

@@ -30,7 +30,7 @@ impl World {
             && let FrameHeader { shard, to, incarnation, number, heartbeat: Some(heartbeat), .. } = header
         {
             let (now, source) = (self.now, self.source(from, incarnation));
-            let heard = &mut self.running(pid).part(MemberId { shard, replica: to }).heard;
+            let heard = &mut self.running(pid).addressed_part(MemberId { shard, replica: to }).heard;
             heard.note(now, source, number, heartbeat.clocks.wall);
         }
     }

@@ -20,13 +20,13 @@ impl World {
         self.heal();
         self.set_traffic(false);
         let (start, earlier) = (self.now, self.checker.at_gateways.attempts().len());
-        for shard in self.grid().first_shards() {
+        for shard in self.shards().iter() {
             let proof = self.workload.proof(shard, self.gateways_time());
             self.submit(Duration::ZERO, proof, Purpose::Proof);
         }
         while let Some(shard) = self
-            .grid()
-            .first_shards()
+            .shards()
+            .iter()
             .find(|&it| !self.without_good_disk.contains(&it) && !self.has_recovered(it, earlier))
         {
             let is_in_time = self.now < start + self.longest_wait();

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 
 use storage::{Disk, DiskSnapshot, MemoryDisk};
-use types::{Grid, MemberId, NodeId};
+use types::{MemberId, NodeId, ShardId};
+
+use crate::parameters::Parameters;
 
 /// Every folder of one disk at one moment.
 pub type Snapshot = BTreeMap<MemberId, DiskSnapshot>;
@@ -13,9 +15,12 @@ pub type Snapshot = BTreeMap<MemberId, DiskSnapshot>;
 pub struct Folders(BTreeMap<MemberId, MemoryDisk>);
 
 impl Folders {
-    pub fn new(grid: Grid, process: NodeId, seed: u64) -> Self {
-        let shards = grid.shards_served_by(process, grid.first_shards()).filter(|_| grid.spares > 0);
-        let others = shards.iter().flat_map(|shard| {
+    pub fn new(parameters: &Parameters, process: NodeId, seed: u64) -> Self {
+        let (grid, shards) = (parameters.grid, (0..parameters.most_shards() as u16).map(ShardId));
+        let may_serve =
+            |shard| grid.stands_by_for(process, shard) || (grid.is_child(shard) && process.is_spare());
+        let shards = shards.filter(|&it| grid.spares > 0 && may_serve(it));
+        let others = shards.flat_map(|shard| {
             let replica = grid.replica_id(process, shard).expect("it serves the shard");
             [replica, replica.as_witness()].map(|replica| MemberId { shard, replica })
         });

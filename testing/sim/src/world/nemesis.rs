@@ -45,6 +45,8 @@ pub enum Move {
     MendVoter(VoterId),
     /// Take one step of an upgrade, and plan the next.
     Upgrade,
+    /// Order a split or cancel one, and plan the next such move.
+    Split,
     /// Start the node if it is down, strike it again, and do the same after the period.
     Relapse {
         fault: Fault,
@@ -183,6 +185,7 @@ impl World {
             Move::EndFault(fault, node) => self.end_fault(fault, node),
             Move::Restart(node) => self.start(node),
             Move::Upgrade => self.take_step_of_upgrade()?,
+            Move::Split => self.take_step_of_splits(),
             Move::MendVoter(voter) => self.mend_voter(voter),
             Move::Relapse { fault, node, period } => {
                 self.start(node);

@@ -29,7 +29,10 @@ impl Roles {
             witnesses: processes(members.witnesses()),
             retired: processes(configuration.retired.keys().copied().collect()),
             holders: processes((0..grid.replicas).map(|set| configuration.holder_of(set)).collect()),
-            recruits: processes(configuration.recruits.values().copied().collect()),
+            recruits: processes(
+                configuration.recruits.values().copied().collect::<ReplicaSet>()
+                    | configuration.split_recruits(),
+            ),
         }
     }
 
@@ -53,7 +56,7 @@ pub fn name_of_member(grid: Grid, MemberId { shard, replica }: MemberId) -> Stri
     let part = if replica.is_witness() { "witness" } else { "replica" };
     match grid.shards {
         _ if replica.is_home() => process,
-        1 => format!("{process} as {part}"),
+        1 if shard.0 == 0 => format!("{process} as {part}"),
         _ => format!("{process} as {part} of shard {}", shard.0),
     }
 }

@@ -193,7 +193,7 @@ impl World {
 
     /// Ends the voter's process. Any beginning of what it has not synced may be on its disk.
     pub fn stop_voter(&mut self, id: VoterId) {
-        let (shards, host) = (self.grid().shards.into(), &mut self.arbiter.voters[usize::from(id.0)]);
+        let (shards, host) = (self.parameters.most_shards(), &mut self.arbiter.voters[usize::from(id.0)]);
         let Some(process) = &host.process else { return };
         let last = process.writes - self.rng.random_range(0..=process.unsynced.len() as u64);
         host.sync(last, shards, &mut self.rng);
@@ -248,7 +248,7 @@ impl World {
     }
 
     pub(super) fn run_voter(&mut self, id: VoterId, life: Incarnation, event: VoterEvent) -> Step {
-        let (now, shards, clock) = (self.now, self.grid().shards.into(), self.voters_clock(id));
+        let (now, shards, clock) = (self.now, self.parameters.most_shards(), self.voters_clock(id));
         let host = &mut self.arbiter.voters[usize::from(id.0)];
         let is_its_life = |it: &&mut VoterProcess| it.voter.seat().life.incarnation == life;
         let Some(process) = host.process.as_mut().filter(is_its_life) else { return Ok(()) };

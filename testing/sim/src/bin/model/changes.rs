@@ -8,7 +8,7 @@
 
 pub mod bounds;
 mod course;
-mod process;
+pub mod process;
 pub mod suite;
 #[cfg(test)]
 mod tests;

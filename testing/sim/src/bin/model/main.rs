@@ -12,7 +12,7 @@
 //! member applies speculatively, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
 //!
-//! Five models stand apart: [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
+//! Six models stand apart: [`splits`] for Rules 23 and 24, [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
 //! Rule 20 while the cluster changes. Where two of them have too many states, they are only [`walk`]ed through.
 
 mod attempts;
@@ -24,6 +24,7 @@ mod promises;
 mod proposals;
 mod search;
 mod skew;
+mod splits;
 mod steps;
 #[cfg(test)]
 mod tests;
@@ -131,6 +132,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
         checks.extend(searches!(voters::SUITE, identity));
         checks.extend(searches!(upgrades::Upgrades::SUITE, identity));
+        checks.extend(searches!(splits::Splits::SUITE, identity));
         checks.extend(searches!(bounds, Protocol::new));
         checks.extend(searches!(changes::suite::SEARCHED, Changes::new));
         checks.extend(walks!(changes::suite::walked(), Changes::new));
