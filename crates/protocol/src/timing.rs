@@ -119,6 +119,9 @@ pub struct Timing {
     pub greeting: Duration,
     /// An open replica reads the configuration this often (1 s), which renews its lease and shows it voters that are down.
     pub arbiter_watch: Duration,
+    /// A node that only looks for news at the voters, or gets no reply from them, leaves at least this long between two reads (none,
+    /// and up to 1 s with over 32 shards). When a zone is lost, the voters' time then goes to those that propose.
+    pub arbiter_poll: Duration,
     /// A resting standby writes down the last commit that it has heard of this often (1 s, and longer with over 50 shards).
     pub evidence: Duration,
     /// A draining member waits this long for its routers to move, before its seal stalls the shard (10 ms).
@@ -151,6 +154,10 @@ impl Timing {
     /// The times marked "before any back-off" double each time that a replica is left out, at most this many times.
     pub const MAX_DOUBLINGS: u32 = 6;
 
+    pub(crate) fn most_slots_in_a_round(tuning: &Tuning) -> u32 {
+        (tuning.crash_after / 6).clamp(1, 8)
+    }
+
     /// The table for these settings.
     pub fn new(settings: &Settings, tuning: &Tuning) -> Self {
         let (slot, millis) = (settings.slot(), Duration::from_millis);
@@ -162,7 +169,7 @@ impl Timing {
         let grace = slot * (tuning.loss_bound + 2);
         let skew_bound = Duration::from_micros(tuning.skew_bound_micros.into());
         let rounds = u32::from(settings.shards.div_ceil(tuning.shards_per_slot));
-        let slots_in_a_round = rounds.min(tuning.crash_after / 6).clamp(1, 8);
+        let slots_in_a_round = rounds.clamp(1, Self::most_slots_in_a_round(tuning));
         let losses = slot * (tuning.loss_bound + 1);
         Self {
             slot,
@@ -215,6 +222,7 @@ impl Timing {
             successor: millis(15_000),
             greeting: rest * 5,
             arbiter_watch: millis(1_000),
+            arbiter_poll: (millis(4) * settings.shards.saturating_sub(32).into()).min(millis(1_000)),
             evidence: millis(1_000).max(millis(20) * settings.shards.into()),
             handover: slot * 10,
             slots_in_a_round,

@@ -13,7 +13,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use protocol::{Action, CallId, Config, Node, Now, PeerRequest, TransferReply, TransferRequest};
+use protocol::{
+    Action, CallId, Config, MOST_CALLS_IN_TURN, Node, Now, PeerRequest, TransferReply, TransferRequest,
+};
 use types::planted::Bug;
 use types::{Digest, Epoch, Grid, MemberId, Moment, NodeId, ShardId, ShardSet};
 
@@ -271,6 +273,8 @@ impl Members {
         let promised = self.replica.as_ref().map(|replica| replica.member()).or(failed_replica);
         let (promised, mut recruited) = (promised.map(|member| member.shard), None);
         let mut children = ShardSet::EMPTY;
+        let has_many = self.witnesses.len() > MOST_CALLS_IN_TURN;
+        let mut calls = self.witnesses.values().filter(|it| it.node.is_answering_call()).count();
         for (&shard, Witness { node, due }) in
             self.witnesses.iter_mut().filter(|(_, it)| it.due <= now.monotonic)
         {
@@ -279,7 +283,10 @@ impl Members {
             node.set_has_place(
                 promised.is_some_and(|promised| promised == shard || Some(promised) == unborn),
             );
+            calls -= usize::from(node.is_answering_call());
+            node.set_calls_being_answered(has_many.then_some(calls));
             *due = node.advance(now, &mut has_time);
+            calls += usize::from(node.is_answering_call());
             if !self.active.contains(&shard) {
                 self.active.push(shard);
             }

@@ -1,6 +1,8 @@
 //! What this machine has, and how much of it a node takes.
 
-use types::{Budgets, Grid, NodeId};
+use std::time::Duration;
+
+use types::{Budgets, Grid, NodeId, Tuning};
 
 use crate::NodeError;
 
@@ -55,6 +57,19 @@ impl Machine {
             _ => 1,
         };
         (self.cores / 2).clamp(1, share)
+    }
+
+    /// The same `tuning`, but with no more turns in a `slot` than its cores have time for, unless the operator has chosen a number.
+    ///
+    /// On a small virtual machine a batch and its reply take 100 µs. Half a core is left for all other work.
+    pub(crate) fn fit(self, tuning: Tuning, slot: Duration) -> Tuning {
+        const BATCHES_PER_S_FOR_A_CORE: f64 = 6_000.0;
+        let fitting = (self.cores as f64 - 0.5) * BATCHES_PER_S_FOR_A_CORE * slot.as_secs_f64();
+        let usual = Tuning::default().shards_per_slot;
+        if tuning.shards_per_slot != usual {
+            return tuning;
+        }
+        Tuning { shards_per_slot: (fitting.round() as u16).clamp(1, usual), ..tuning }
     }
 
     /// One thread touches about 0.5 GB of new memory each second, which is slower than a copy arrives.

@@ -69,7 +69,7 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
 
     let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
     let datagrams = Datagrams::new(ports.frames, cluster.frame_key_bytes).map_err(NodeError::Resources)?;
-    let config = protocol_config(cluster, me, has_room, &datagrams)?;
+    let config = protocol_config(cluster, me, machine, has_room, &datagrams)?;
     let directory = Directory::new(cluster);
     let keys = Keys::start(me, machine, directory.clone(), credentials.clone(), inbox.clone())?;
     calls::serve(ports.transfer, directory.clone(), me, credentials.clone(), keys.clone(), inbox.clone())?;
@@ -185,6 +185,7 @@ fn folders(cluster: &Cluster, me: NodeId, machine: Machine) -> Result<Folders, N
 fn protocol_config(
     cluster: &Cluster,
     me: NodeId,
+    machine: Machine,
     has_room: bool,
     datagrams: &Datagrams,
 ) -> Result<protocol::Config, NodeError> {
@@ -196,7 +197,7 @@ fn protocol_config(
         own_site: cluster.own_site.as_ref().map(|site| cluster.processes_in(site)).unwrap_or_default(),
         has_room,
         settings: cluster.settings,
-        tuning: cluster.tuning,
+        tuning: machine.fit(cluster.tuning, cluster.settings.slot()),
         receive_buffer_bytes: datagrams.receive_buffer_bytes().map_err(NodeError::Resources)?,
         seed: rand::random(),
     })

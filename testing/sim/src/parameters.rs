@@ -103,6 +103,8 @@ pub struct Machines {
     pub iteration: Duration,
     /// What each new request that the ledger decides adds to an iteration.
     pub command: Duration,
+    /// The same for each datagram between processes, at either end.
+    pub datagram: Duration,
     /// An iteration runs out of time after anything from no steps of work to so many. With `None` it never does.
     pub most_steps: Option<u64>,
     /// The longest that a disk job usually takes.
@@ -426,6 +428,7 @@ fn machines(rng: &mut RandomSource, profile: Profile, slot: Duration) -> Machine
         site_round_trip: Duration::ZERO,
         iteration: rng.span(slot / 16, slot / 4),
         command: Duration::ZERO,
+        datagram: Duration::ZERO,
         most_steps: Some(255),
         disk_job: rng.span(slot / 8, slot * 3),
         arbiter_timeout: rng.pick(&[slot * 20, slot * 60, arbiter::CALL_TIMEOUT]),

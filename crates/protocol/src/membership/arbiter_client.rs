@@ -92,6 +92,12 @@ impl ArbiterClient {
     /// Reads the configuration, unless a request is in flight or the last one ended less than `gap` ago.
     pub fn read(&mut self, cx: &mut Context, gap: Duration) {
         let gap = if self.is_in_touch() { gap } else { gap.max(cx.timing.arbiter_retry) };
+        // A node that has heard of a change, or has one to make, asks with a shorter gap. A shard may be waiting for its retry too.
+        let gap = match (gap >= cx.timing.settle, self.is_in_touch()) {
+            (true, _) => gap.max(cx.timing.arbiter_poll),
+            (false, false) => gap.max(cx.timing.arbiter_poll / 4),
+            (false, true) => gap,
+        };
         if self.is_free() && self.replied_at.is_none_or(|at| cx.since(at) >= gap) {
             self.ask(cx, ArbiterRequest::Read(cx.shard()));
         }

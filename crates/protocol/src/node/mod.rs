@@ -2,6 +2,7 @@
 
 mod alarms;
 mod arbiter;
+mod calls;
 mod drain;
 mod feed;
 mod frames;
@@ -53,6 +54,7 @@ use crate::transport::paths::Paths;
 use crate::transport::routers::Routers;
 use crate::transport::session::ShardView;
 use crate::{Action, AwakeClock, CallId, Config, Contradictor, Drain, Event, Now, Reply, Timing};
+pub use calls::MOST_CALLS_IN_TURN;
 pub use feed::FeedService;
 use holdups::Holdups;
 use standby::Leaving;
@@ -158,6 +160,7 @@ pub struct Node {
     /// What it found no room for, when it last began a copy beside its own files.
     shortage: Option<Shortage>,
     duty: Duty,
+    calls: calls::Calls,
     /// Whether a witness's process could be a replica of the shard.
     can_replace: bool,
     /// Whether that has a replica in the shard's pool.
@@ -219,6 +222,7 @@ impl Node {
             stranded: None,
             shortage: None,
             duty: Duty::default(),
+            calls: Default::default(),
             can_replace: false,
             has_place: false,
             next_tick: now.monotonic,
@@ -506,7 +510,7 @@ impl Node {
         self.peers.tick(&self.cx, now, self.clock_reading(now));
         self.measure_paths();
         self.give_up_dispensable();
-        self.paths.due = self.paths.due | self.contacts();
+        self.paths.due = self.paths.due | self.contacts_due();
         self.watch_for_leaps(now);
         if self.cx.is_witness() {
             self.release_entries();

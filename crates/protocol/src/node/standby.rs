@@ -62,7 +62,7 @@ impl Node {
     /// Wakes a witness that is called or listed, and lets it rest when it has been neither for a while.
     pub(super) fn manage_rest(&mut self, now: Now) {
         let is_member = self.configuration.as_ref().is_some_and(|it| it.members.contains_key(&self.cx.me()));
-        let is_needed = is_member || self.follows_while_retired() || !self.callers().is_empty();
+        let is_needed = self.answer_call() || is_member || self.follows_while_retired();
         let is_resting = self.duty.may_rest(&self.cx, is_needed);
         if std::mem::replace(&mut self.peers.is_resting, is_resting) == is_resting {
             return;

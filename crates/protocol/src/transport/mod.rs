@@ -3,12 +3,14 @@
 
 pub mod datagram;
 pub(crate) mod link;
+mod pace;
 pub(crate) mod paths;
 pub(crate) mod routers;
 pub mod session;
 mod split_news;
 
 pub use link::Message;
+pub use pace::SessionPace;
 pub use split_news::SplitNews;
 
 /// What the smallest `mtu` leaves for a datagram. The longest header fits in it.

@@ -1,6 +1,6 @@
 //! A replica's sessions with the routers in other processes. Only those that have something to do cost time in a slot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use types::planted::Bug;
@@ -9,7 +9,7 @@ use types::{Configuration, Digest, Kind, Malformed, Moment, NodeId, Request, Req
 use super::datagram::Header;
 use super::link::Message;
 use super::session::{DialId, Session, SessionHeader, SessionId, Side, Wait};
-use super::{MIN_DATAGRAM_BYTES, SplitNews, session_window};
+use super::{MIN_DATAGRAM_BYTES, SessionPace, SplitNews, session_window};
 use crate::context::Context;
 use crate::ordering::in_flight::{batch_cost, sequencer_limit};
 use crate::ordering::sequencer::{Batch, Origin, Reply, Sequencer};
@@ -21,6 +21,9 @@ const REPLY_BYTES_FOR_A_COST: usize = 4 * Request::HEAD_BYTES;
 /// A replica that wonders whether it is heard needs only one reply, so it asks no more routers than this in a slot.
 const MOST_ASKED: usize = 8;
 
+/// A replica tells its news to no more routers at once than this, or it would miss its own slots. Those that wait for answers ask.
+const MOST_TOLD: usize = 16;
+
 struct Router {
     session: Option<Session>,
     heard_at: Moment,
@@ -29,6 +32,8 @@ struct Router {
     datagram_bytes: usize,
     /// A try whose session is gone, if the router has yet to be told.
     reset: Option<DialId>,
+    /// Whether the replica has had news since its last datagram to this router.
+    is_untold: bool,
 }
 
 impl Default for Router {
@@ -39,6 +44,7 @@ impl Default for Router {
             top_senders: None,
             datagram_bytes: MIN_DATAGRAM_BYTES,
             reset: None,
+            is_untold: false,
         }
     }
 }
@@ -58,6 +64,8 @@ pub struct Routers {
     due: BTreeSet<NodeId>,
     /// Those whose sessions may have work at the next tick.
     active: BTreeSet<NodeId>,
+    /// Those that may be untold, in the order of their turns.
+    to_tell: VecDeque<NodeId>,
     sessions_opened: u64,
     /// The last one that was asked whether it hears this replica.
     last_asked: NodeId,
@@ -193,13 +201,21 @@ impl Routers {
         }
     }
 
-    /// Makes the heartbeats of a tick due, and one for every router if the replica `has_news`.
+    /// Makes the heartbeats of a tick due, and begins to tell every router if the replica `has_news`.
     pub fn prompt(&mut self, wait: Wait, is_tick: bool, has_news: bool) {
         let asked = if is_tick && wait != Wait::Idle { self.next_to_ask() } else { Vec::new() };
         self.active.extend(&asked);
         if has_news {
-            self.active.extend(self.all.keys());
+            self.to_tell.retain(|name| self.all[name].is_untold);
+            // Routers on their own have the higher numbers, and come before the nodes that only ask for the time.
+            for (&name, router) in
+                self.all.iter_mut().rev().filter(|(_, it)| it.session.is_some() && !it.is_untold)
+            {
+                router.is_untold = true;
+                self.to_tell.push_back(name);
+            }
         }
+        self.tell_next();
         self.active.retain(|&router| {
             let Some(session) = self.all.get_mut(&router).and_then(|it| it.session.as_mut()) else {
                 return false;
@@ -207,14 +223,20 @@ impl Routers {
             if is_tick {
                 session.tick(if asked.contains(&router) { wait } else { Wait::Idle });
             }
-            if has_news {
-                session.hurry();
-            }
             if session.has_output() {
                 self.due.insert(router);
             }
             !session.is_quiet()
         });
+    }
+
+    fn tell_next(&mut self) {
+        let untold = std::iter::from_fn(|| self.to_tell.pop_front()).filter(|name| {
+            let router = self.all.get_mut(name).expect("only known routers are told");
+            let session = router.session.as_mut();
+            std::mem::take(&mut router.is_untold) && session.map(Session::hurry).is_some()
+        });
+        self.active.extend(untold.take(MOST_TOLD));
     }
 
     fn next_to_ask(&mut self) -> Vec<NodeId> {
@@ -248,6 +270,7 @@ impl Routers {
             }
             if let Some(session) = router.session.as_mut().filter(|session| session.has_output()) {
                 session.write(now, side, router.datagram_bytes, out);
+                router.is_untold = false;
                 return Some(name);
             }
             self.due.pop_first();
@@ -261,8 +284,9 @@ fn open_session(cx: &Context, header: &SessionHeader, number: u64) -> Session {
     let config = &cx.config;
     let id = header.session.unwrap_or(SessionId(Digest(config.seed).then(&number.to_le_bytes()).0));
     let window = session_window(config.receive_buffer_bytes, config.grid.routers_of_a_replica());
+    let pace = SessionPace::new(config.grid, &config.tuning, &cx.timing);
     Session::new(header.shard, header.dial, Some(id), window, config.tuning.loss_bound)
-        .paced(cx.timing.slots_in_a_round)
+        .paced(pace, pace.receipt_of_batch)
 }
 
 /// Checks a router's batch, so that the ledger will find exactly as many commands in it as the router awaits answers.

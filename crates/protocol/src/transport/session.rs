@@ -23,9 +23,9 @@ use types::{
     Epoch, FirstMap, IdRoom, Incarnation, Malformed, Moment, ReplicaSet, ShardId, TopSenders, UnixTime,
 };
 
-use super::MIN_DATAGRAM_BYTES;
 use super::datagram::{Clocks, HEARTBEAT_OVERHEAD, Header, PIECE_OVERHEAD};
 use super::link::{Link, LinkState, Message};
+use super::{MIN_DATAGRAM_BYTES, SessionPace};
 use crate::Now;
 use crate::clock::{PeerClock, Reading, WINDOW};
 
@@ -34,10 +34,6 @@ const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 /// A single pause can span only one of a router's round trips, as it asks again only when it runs.
 const ROUND_TRIPS_TO_TRUST: u32 = 8;
-
-/// A paced router keeps the receipt for a reply for this many rests, in case its next batch can carry it. A replica asks for the
-/// receipt after twice as many.
-const RESTS_FOR_A_RECEIPT: u32 = 5;
 
 /// Why a session is given up whose heartbeats arrive while its messages do not. It is no fault of either end.
 pub const LONG_DATAGRAMS_LOST: Malformed =
@@ -183,12 +179,12 @@ pub struct Session {
     owes_padding: bool,
     /// What the other end has space for.
     window: usize,
-    /// How many more ticks pass before one can make an ordinary heartbeat due, and how many that is after a heartbeat.
+    /// How many more ticks pass before one can make an ordinary heartbeat due.
     rest: u32,
-    longest_rest: u32,
     /// The same for a heartbeat that would only say that a piece has arrived.
     receipt_due_in: Option<u32>,
     receipt_delay: u32,
+    pace: SessionPace,
     ticks_since_heartbeat: u32,
 }
 
@@ -213,26 +209,17 @@ impl Session {
             owes_padding: false,
             window,
             rest: 0,
-            longest_rest: 0,
+            pace: SessionPace::default(),
             receipt_due_in: None,
             receipt_delay: 0,
             ticks_since_heartbeat: 0,
         }
     }
 
-    /// The same end, but after each heartbeat it waits this many slots before it sends one for its own sake.
-    ///
-    /// It also keeps a receipt back, so that a reply or the next batch can carry it. A batch then costs one datagram each way. No loss
-    /// goes unnoticed for that, as a router goes on asking until it has its answers.
+    /// The same end at this `pace`, of which it keeps its receipts back for `receipt_delay`.
     #[must_use]
-    pub fn paced(self, slots: u32) -> Self {
-        Self { longest_rest: slots - 1, receipt_delay: slots - 1, ..self }
-    }
-
-    /// The same for a router's end, whose receipts nobody waits for.
-    #[must_use]
-    pub fn paced_for_router(self, slots: u32) -> Self {
-        Self { receipt_delay: RESTS_FOR_A_RECEIPT * (slots - 1), ..self.paced(slots) }
+    pub fn paced(self, pace: SessionPace, receipt_delay: u32) -> Self {
+        Self { pace, receipt_delay, ..self }
     }
 
     /// The try that led to it.
@@ -323,8 +310,7 @@ impl Session {
             self.owed = self.owed.max(Wait::Asking);
         }
         self.receipt_due_in = self.receipt_due_in.and_then(|ticks| ticks.checked_sub(1));
-        let lacks_receipt =
-            self.ticks_since_heartbeat > 2 * RESTS_FOR_A_RECEIPT * self.longest_rest && !self.is_settled();
+        let lacks_receipt = self.ticks_since_heartbeat > 2 * self.pace.receipt_of_reply && !self.is_settled();
         if self.rest > 0 && wait.max(self.owed) < Wait::Insistent {
             self.rest -= 1;
             return;
@@ -337,6 +323,11 @@ impl Session {
         } else {
             self.owed = owed;
         }
+    }
+
+    /// Whether it is paced, and has only just sent a heartbeat.
+    pub fn is_resting(&self) -> bool {
+        self.rest > 0
     }
 
     /// Makes a heartbeat due at once.
@@ -403,7 +394,7 @@ impl Session {
             Side::Replica(wait, view, time, padding) => (wait, Some(view), time, padding, None),
         };
         let wait = if self.is_settled() { wait } else { wait.max(Wait::Asking) };
-        (self.asked, self.rest) = (Some(wait), self.longest_rest);
+        (self.asked, self.rest) = (Some(wait), self.pace.rest);
         (self.receipt_due_in, self.ticks_since_heartbeat) = (None, 0);
         if self.owed == Wait::Asking {
             self.owed = Wait::Idle;

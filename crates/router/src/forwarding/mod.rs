@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::clock::{CANDIDATES, PACERS, Vote, median_time, pacer_shards, pacer_shards_of_router};
+use protocol::transport::SessionPace;
 use protocol::transport::SplitNews;
 use protocol::transport::session::{DialId, SessionHeader};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
@@ -124,6 +125,9 @@ struct Context {
     /// The shards whose routes are active, in the order of their turns.
     active: Vec<ShardId>,
     turns: Turns,
+    /// How long one replica takes to hear every router once, within its budget.
+    round_of_routers: Duration,
+    pace: SessionPace,
     /// How many replicas were late or did not serve at the last tick.
     open_questions: u32,
     /// How many of them it has yet to give up.
@@ -154,11 +158,27 @@ impl Context {
     }
 
     fn ping_again(&self) -> Duration {
-        self.timing.ping_again.max(self.round_of_questions())
+        self.timing.ping_again.max(self.round_of_questions()).max(self.round_of_routers * 2)
     }
 
+    /// All routers together then take an eighth of a replica's budget.
+    fn idle_ping(&self) -> Duration {
+        self.timing.ping.max(self.round_of_routers * 8)
+    }
+
+    fn between_probes(&self) -> Duration {
+        self.idle_ping().max(self.round_of_questions())
+    }
+
+    /// A replica that is busy with many routers is not silent.
+    fn no_reply(&self) -> Duration {
+        self.timing.no_reply.max(self.round_of_routers * 2)
+    }
+
+    /// A replica that is late for one router is most often late for all, and must be able to hear them all out.
     fn may_insist(&self) -> bool {
-        self.newly_late <= MOST_TO_INSIST_ON
+        let for_all = self.round_of_routers * (self.config.tuning.loss_bound + 1);
+        self.newly_late <= MOST_TO_INSIST_ON && for_all <= self.timing.no_reply / 2
     }
 
     fn note_splits(&mut self, from: ShardId, news: SplitNews) {
@@ -181,6 +201,11 @@ impl Context {
         self.attempts += 1;
         self.attempts
     }
+}
+
+fn round_of_routers(ForwarderConfig { grid, settings, tuning, .. }: &ForwarderConfig) -> Duration {
+    let routers = grid.routers_of_a_replica() as u32 * u32::from(grid.replicas);
+    settings.slot() * routers / tuning.shards_per_slot.into()
 }
 
 /// The half of a router that faces the shards. It does no I/O.
@@ -232,6 +257,8 @@ impl Forwarder {
             is_setting_clock: false,
             active: Vec::new(),
             turns: Turns::new(settings.shards, tuning.shards_per_slot),
+            round_of_routers: round_of_routers(&config),
+            pace: SessionPace::new(config.grid, tuning, &timing),
             open_questions: 0,
             newly_late: 0,
             datagram_bytes: BTreeMap::new(),
@@ -287,6 +314,8 @@ impl Forwarder {
     /// Learns that processes have been added or removed. A removed replica is used until its shard has left it out.
     pub fn set_grid(&mut self, grid: Grid) {
         self.cx.config.grid = grid;
+        self.cx.round_of_routers = round_of_routers(&self.cx.config);
+        self.cx.pace = SessionPace::new(grid, &self.cx.config.tuning, &self.cx.timing);
         for route in &mut self.routes {
             route.update_targets(&mut self.cx);
             route.check(&mut self.cx);
@@ -653,7 +682,7 @@ mod tests {
         let (mut router, node, mut out) = (forwarder(NodeId::router(0)), NodeId(0), Vec::new());
         let Tuning { loss_bound, crash_after, .. } = Tuning::default();
         let view = ShardView { is_member: true, is_serving: true, ..ShardView::default() };
-        let (mut replica, mut unanswered) = (None, Vec::new());
+        let (mut replica, mut unanswered, mut last_heard) = (None, Vec::new(), 0);
         // The replica replies for a while, and then falls silent.
         for millis in 0..6_000 {
             let (now, mut count) = (at(millis), 0);
@@ -672,7 +701,7 @@ mod tests {
                 session.receive(now, (&header, piece), |_| Ok(())).unwrap();
                 session.write(
                     now,
-                    Side::Replica(Wait::Idle, view, None, Padding::None),
+                    Side::Replica(Wait::Idle, view, Some(now.wall), Padding::None),
                     MIN_DATAGRAM_BYTES,
                     &mut out,
                 );
@@ -680,13 +709,17 @@ mod tests {
                 router.handle_datagram(now, node, (&header, piece)).unwrap();
             }
             unanswered.push(count);
+            if router.slot_clocks().any(|vote| vote.node == node) {
+                last_heard = millis as u32;
+            }
         }
         let asks = unanswered.iter().skip_while(|&&count| count == 0);
         let before = asks.clone().take_while(|&&count| count <= loss_bound).count() as u32;
-        let insistent = asks.filter(|&&count| count > loss_bound).count() as u32;
-        // A round has eight slots in a cluster of this size.
-        assert!(before <= loss_bound + 2 + 2 * 8, "it asked singly for {before} slots");
-        assert!(before + insistent > crash_after + loss_bound + 6, "it gave up {insistent} slots later");
+        let insistent = asks.filter(|&&count| count > loss_bound).count();
+        assert!(before < crash_after, "it asked singly for {before} slots");
+        assert!((1..=3).contains(&insistent), "it insisted in {insistent} slots");
+        let silence = unanswered.iter().position(|&count| count > 0).unwrap() as u32;
+        assert!(last_heard - silence >= crash_after + loss_bound + 6, "it gave up at {last_heard}");
     }
 
     #[test]

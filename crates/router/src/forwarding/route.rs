@@ -20,6 +20,7 @@ use types::{
 use super::Context;
 use super::batch::{Filling, Pending};
 use super::target::{SessionEnd, Target};
+use super::turns::Share;
 use crate::Parcel;
 use crate::id_share::Crowd;
 
@@ -44,6 +45,7 @@ pub struct Route {
     queue: VecDeque<Pending>,
     /// Whether some of those have had an attempt already, and so do not wait for the next tick.
     has_resends: bool,
+    share: Share,
     /// Of all requests that have not ended.
     cost: usize,
     /// When some replica could last be given requests, or else when the router started.
@@ -80,6 +82,7 @@ impl Route {
             filling: Filling::default(),
             queue: VecDeque::new(),
             has_resends: false,
+            share: Share::default(),
             cost: 0,
             served_at: cx.awake,
             activity: Activity::Closed,
@@ -129,7 +132,7 @@ impl Route {
         self.probe = (
             next,
             if is_lost { count + 1 } else { grid.homes(self.shard).len() },
-            cx.awake + cx.timing.ping.max(cx.round_of_questions()),
+            cx.awake + cx.between_probes(),
         );
         if current.or(next).is_some() || self.targets.len() > grid.replicas.into() {
             self.update_targets(cx);
@@ -469,7 +472,7 @@ impl Route {
         }
         match choice {
             Some(index) if self.targets[index].is_local() => {}
-            Some(index) if self.has_resends || (is_tick && self.takes_turn(cx)) => {
+            Some(index) if (self.has_resends || is_tick) && self.takes_turn(cx) => {
                 self.send_all(cx, index, |_| {})
             }
             None if self.is_unavailable(cx) => {
@@ -485,9 +488,19 @@ impl Route {
         }
     }
 
-    /// Whether it sends in this tick. A full batch is worth its datagrams, and needs no turn.
-    fn takes_turn(&self, cx: &mut Context) -> bool {
-        !self.queue.is_empty() || (!self.filling.is_empty() && cx.turns.take(self.shard))
+    /// Whether it sends now. A new, full batch is worth its datagrams, and needs no turn.
+    fn takes_turn(&mut self, cx: &mut Context) -> bool {
+        if self.queue.back().is_some_and(|it| it.batch.attempt == 0) {
+            return true;
+        }
+        let spacing = cx.round_of_routers / self.members.len().max(1) as u32;
+        let spacing = if spacing > cx.timing.slot { spacing } else { Duration::ZERO };
+        let sends = self.share.allows(cx.awake, spacing)
+            && (self.has_resends || (!self.filling.is_empty() && cx.turns.take(self.shard)));
+        if sends {
+            self.share.spend(cx.awake, spacing);
+        }
+        sends
     }
 
     /// A member that drains or is changing epoch still answers what it has taken, so it gets time to do so. A silent one
@@ -514,8 +527,11 @@ impl Route {
             } else if choice.is_none() && !Bug::WaitForNews.is_planted() {
                 // A replica tells of a change only once, and that datagram may be lost.
                 cx.ping_again()
-            } else if is_pacer || is_check_due {
+            } else if is_pacer && !cx.config.me.is_router() {
                 timing.ping
+            } else if is_pacer || is_check_due {
+                // No answer depends on a router's clock.
+                cx.idle_ping()
             } else {
                 Duration::MAX
             };

@@ -1,4 +1,7 @@
 //! One replica as a router sees it: the session, the attempts that it has not answered, and its last word.
+//!
+//! A replica that is slow must not get more datagrams for that. So the router insists only each time that its wait has doubled.
+//! Where sessions are paced, the same goes for every question.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,6 +31,10 @@ pub struct Target {
     heard_at: Moment,
     /// When the router first and last asked for a sign of life, if none has come since.
     asked: Option<(Moment, Moment)>,
+    /// When it last insisted.
+    insisted_at: Moment,
+    /// Since when it has waited for the next answer.
+    waits_since: Moment,
     /// How it asks, as of the last tick.
     wait: Wait,
     /// When it could last be given requests.
@@ -51,6 +58,8 @@ impl Target {
             unanswered: VecDeque::new(),
             heard_at: cx.awake,
             asked: Some((cx.awake, cx.awake)).filter(|_| node != cx.config.me),
+            insisted_at: cx.awake,
+            waits_since: cx.awake,
             wait: Wait::Asking,
             usable_at: cx.awake,
             avoided_until: cx.awake,
@@ -68,17 +77,17 @@ impl Target {
 
     /// Whether it has left a request for a sign of life unanswered for as long as marks a replica as crashed.
     pub fn is_silent(&self, cx: &Context) -> bool {
-        self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.no_reply)
+        self.asked.is_some_and(|(first, _)| cx.since(first) > cx.no_reply())
     }
 
-    /// Whether a reply is overdue, however little.
+    /// Whether about half of that time has passed.
     pub fn is_late(&self, cx: &Context) -> bool {
-        self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.insist)
+        self.asked.is_some_and(|(first, _)| cx.since(first) + cx.timing.slot * 2 > cx.no_reply() / 2)
     }
 
     /// Whether a silence has gone on for so long that no passing pause explains it.
     pub fn is_long_silent(&self, cx: &Context) -> bool {
-        self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.hung.max(cx.timing.no_reply))
+        self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.hung.max(cx.no_reply()))
     }
 
     /// Whether it says that it serves, and is still heard.
@@ -107,6 +116,9 @@ impl Target {
                 &pending.batch.commands,
             ));
             self.asked.get_or_insert((cx.awake, cx.awake));
+        }
+        if self.unanswered.is_empty() {
+            self.waits_since = cx.awake;
         }
         self.unanswered.push_back(pending);
         &self.unanswered[self.unanswered.len() - 1].batch
@@ -141,6 +153,7 @@ impl Target {
         let heartbeat = session.receive(now, datagram, |message| {
             match message {
                 Message::Reply(attempt, reply) => {
+                    self.waits_since = cx.awake;
                     replies.push((attempt, reply.with_results(Bytes::copy_from_slice)))
                 }
                 Message::Splits(news) => cx.note_splits(self.shard, tagged::decode::<SplitNews>(news)?),
@@ -198,28 +211,53 @@ impl Target {
 
     /// Once a slot. An idle replica is asked for a sign of life when it has not been heard for `ping_every`.
     pub fn tick(&mut self, cx: &Context, ping_every: Duration) {
-        let is_silent = self.is_silent(cx);
+        let (is_paced, insists) = (cx.pace.rest > 0, self.is_time_to_insist(cx));
+        let asks = insists || self.is_time_to_ask(cx, ping_every);
         let Some(session) = &mut self.session else { return };
-        let asks = !self.unanswered.is_empty()
-            || match self.asked {
-                // Ordinary losses must not make a replica look silent, so until it does it is asked in every slot.
-                Some((_, last)) => !is_silent || cx.since(last) >= cx.ping_again(),
-                None => cx.since(self.heard_at) >= ping_every,
-            };
         if asks {
             self.asked = Some((self.asked.map_or(cx.awake, |(first, _)| first), cx.awake));
         }
-        // A replica that has never replied is more likely down than hidden by losses.
-        let (round_trip, latest) = (session.delay().unwrap_or_default() * 2, cx.timing.no_reply / 2);
-        let patience =
-            if session.id().is_some() { latest.min(cx.timing.insist + round_trip) } else { latest };
-        let is_overdue = self.asked.is_some_and(|(first, _)| cx.since(first) > patience);
-        self.wait = if is_overdue && !is_silent && cx.may_insist() && !Bug::NeverInsist.is_planted() {
-            Wait::Insistent
-        } else {
-            Wait::Asking
-        };
+        if insists {
+            self.insisted_at = cx.awake;
+        }
+        self.wait = if insists { Wait::Insistent } else { Wait::Asking };
         session.tick(if asks { self.wait } else { Wait::Idle });
+        if asks && is_paced {
+            session.hurry();
+        }
+    }
+
+    fn is_time_to_ask(&self, cx: &Context, ping_every: Duration) -> bool {
+        let rests = cx.pace.rest;
+        // By then a replica has sent a receipt, if it has had no reply to send.
+        let least = || {
+            let receipt =
+                cx.timing.slot * (cx.pace.receipt_of_batch + rests) + self.delay().unwrap_or_default() * 2;
+            receipt.min(cx.no_reply() / 3)
+        };
+        match self.asked {
+            _ if self.session.as_ref().is_some_and(Session::is_resting) => false,
+            _ if rests == 0 && self.has_unanswered() => true,
+            Some((_, last)) if self.is_silent(cx) => cx.since(last) >= cx.ping_again(),
+            // Ordinary losses must not make a replica look silent.
+            Some((first, last)) => rests == 0 || cx.since(last) >= least().max(last - first),
+            None if self.has_unanswered() => {
+                cx.since(self.heard_at) >= (self.heard_at - self.waits_since).min(cx.no_reply()).max(least())
+            }
+            None => cx.since(self.heard_at) >= ping_every,
+        }
+    }
+
+    fn is_time_to_insist(&self, cx: &Context) -> bool {
+        let Some((session, (first, _))) = self.session.as_ref().zip(self.asked) else { return false };
+        // A replica that has never replied is more likely down than hidden by losses. A paced one is asked singly first.
+        let (round_trip, latest) = (session.delay().unwrap_or_default() * 2, cx.no_reply() / 2);
+        let is_prompt = session.id().is_some() && cx.pace.rest == 0;
+        let patience = if is_prompt { latest.min(cx.timing.insist + round_trip) } else { latest };
+        cx.since(first) > patience.max((self.insisted_at - first) * 2)
+            && !self.is_silent(cx)
+            && cx.may_insist()
+            && !Bug::NeverInsist.is_planted()
     }
 
     /// After the router's own pause: gives the replica the whole timeout again.
@@ -254,5 +292,5 @@ pub enum SessionEnd {
 fn dial(cx: &mut Context, shard: ShardId) -> Session {
     let window = session_window(cx.config.receive_buffer_bytes, cx.config.grid.shards.into());
     Session::new(shard, cx.next_dial(), None, window, cx.config.tuning.loss_bound)
-        .paced_for_router(cx.timing.slots_in_a_round)
+        .paced(cx.pace, cx.pace.receipt_of_reply)
 }

@@ -1,13 +1,37 @@
-//! Bounding the datagrams that a router sends in a slot.
+//! Bounding the datagrams that a router sends in a slot, and those that a replica gets.
 //!
 //! A router that sent every shard a batch in every slot would send as many datagrams as there are shards, each with a
 //! request or two, and get as many back. So only so many shards get a small batch in one slot, and the others come first in
 //! the next. Requests wait only when more shards than that have some, and never for longer than one round.
+//!
+//! A replica has the same budget, and its routers share that. So each keeps to a pace with each shard, beyond a short burst. More
+//! load then makes the batches larger, and not more.
 
-use types::ShardId;
+use std::time::Duration;
+
+use types::{Moment, ShardId};
 
 /// No request waits for more slots than this for its turn.
-const LONGEST_ROUND: u32 = 16;
+const LONGEST_ROUND: u32 = 64;
+/// So many batches may go ahead of the pace, so that light traffic never waits for it.
+const BURST: u32 = 1;
+
+/// A router's share of one shard's datagrams.
+#[derive(Default)]
+pub struct Share {
+    paid_at: Moment,
+}
+
+impl Share {
+    /// Whether a batch may go `now`, if one may in each `spacing`.
+    pub fn allows(&self, now: Moment, spacing: Duration) -> bool {
+        self.paid_at <= now + spacing * BURST
+    }
+
+    pub fn spend(&mut self, now: Moment, spacing: Duration) {
+        self.paid_at = self.paid_at.max(now) + spacing;
+    }
+}
 
 pub struct Turns {
     in_a_slot: u32,

@@ -71,6 +71,8 @@ pub enum Command {
     SetCheckpointRoom { size: ByteSize },
     /// Lets time pass.
     Run { span: Duration },
+    /// The same, and fails if any process sends and receives more datagrams than so many a second.
+    RunQuietly { span: Duration, most_per_s: u32 },
     /// Runs until the condition holds, and fails if it does not in time.
     Await {
         #[command(subcommand)]

@@ -97,6 +97,7 @@ impl<'a> Player<'a> {
             Command::SetLogBytes { size } => self.world.parameters.tuning.log_bytes = size.0,
             Command::SetCheckpointRoom { size } => self.world.parameters.tuning.checkpoint_room = size.0,
             Command::Run { span } => self.run(**span)?,
+            Command::RunQuietly { span, most_per_s } => self.run_quietly(**span, *most_per_s)?,
             Command::Await { condition, within } => self.wait_for(condition, **within)?,
 
             Command::Forbid { what } => self.forbid(what),
@@ -137,6 +138,18 @@ impl<'a> Player<'a> {
     fn allow(&mut self) {
         self.bans.clear();
         self.world.checker.slot_clocks.demand_agreement(false);
+    }
+
+    fn run_quietly(&mut self, span: Duration, most_per_s: u32) -> Step {
+        let before = self.world.datagram_counts();
+        self.run(span)?;
+        let counts = self.world.datagram_counts().into_iter().zip(before);
+        let (count, busiest) =
+            counts.map(|((it, now), (_, then))| (now - then, it)).max().unwrap_or_default();
+        let (rate, name) = ((count as f64 / span.as_secs_f64()) as u32, self.world.grid().name(busiest));
+        self.world.say(Trace::Events, format_args!("the busiest is {name}, with {rate} datagrams a second"));
+        demand!(rate <= most_per_s, Forbidden, "{name} had {rate} datagrams a second");
+        Ok(())
     }
 
     fn boot(&mut self) -> Step {

@@ -95,6 +95,13 @@ pub struct Setup {
     /// How long a ledger takes to decide one new request.
     #[arg(long, default_value = "0s")]
     command_takes: humantime::Duration,
+    /// How long a process takes to send a datagram to another, or to receive one.
+    #[arg(long, default_value = "0s")]
+    datagram_takes: humantime::Duration,
+    #[arg(long, default_value = "1ms")]
+    slot: humantime::Duration,
+    #[arg(long, default_value_t = Tuning::default().shards_per_slot)]
+    shards_per_slot: u16,
     /// Requests a second from all gateways, while traffic is on.
     #[arg(long, default_value_t = 1_000)]
     rate: u32,
@@ -113,6 +120,7 @@ impl Setup {
     pub fn parameters(&self) -> Parameters {
         let settings = Settings {
             shards: self.shards,
+            slot_micros: self.slot.as_micros() as u32,
             min_copies: self.min_copies.unwrap_or(if self.spares > 0 { self.replicas } else { 1 }),
             id_memory: self.id_memory.0,
             retry_window_millis: if self.is_memory_tight() {
@@ -123,10 +131,10 @@ impl Setup {
             account_memory: 16 * MIB,
             frame_bytes: self.frame_bytes.0 as u32,
             checkpoint_every: self.checkpoint_every.0,
-            ..Settings::default()
         };
         let tuning = Tuning {
             loss_bound: self.loss_bound,
+            shards_per_slot: self.shards_per_slot,
             crash_after: self.crash_after.unwrap_or(Tuning::default().crash_after),
             suspect_after: self.crash_after.unwrap_or(Tuning::default().suspect_after),
             hung_after: self.hung_after,
@@ -189,6 +197,7 @@ impl Setup {
             site_round_trip: self.sites.map_or(Duration::ZERO, Into::into),
             iteration: Duration::from_micros(100),
             command: *self.command_takes,
+            datagram: *self.datagram_takes,
             most_steps: (!self.command_takes.is_zero()).then_some(2),
             disk_job: Duration::from_micros(400),
             arbiter_timeout: arbiter::CALL_TIMEOUT,
@@ -197,12 +206,12 @@ impl Setup {
 
     fn traffic(&self) -> Traffic {
         Traffic {
-            gateways: 2 * u32::from(self.replicas) * u32::from(self.shards),
+            gateways: (2 * u32::from(self.replicas) * u32::from(self.shards)).max(self.routers.into()),
             gap: Duration::from_secs(1) / self.rate,
-            most_unfinished: 500,
+            most_unfinished: 500.max(50 * usize::from(self.routers)),
             deadline: Duration::from_secs(1),
             patience: Duration::from_millis(100),
-            accounts: 100,
+            accounts: 100.max(10 * u64::from(self.shards)),
             opening_balance: 100_000,
             limit: 0,
             profile_bytes: 400,

@@ -1,0 +1,89 @@
+//! Calling the standbys, and answering such calls, where spares stand by for many shards.
+//!
+//! A standby that answers a call follows the shard's log, and exchanges frames with every other that does. In a small cluster all
+//! answer at once, and the quickest is named. But if a zone of a large one is lost, every spare is called by all its shards together,
+//! and would be too busy to help any. So there the standbys answer in turn, and a spare answers only a few calls at a time.
+
+use types::{Configuration, Moment, ReplicaSet};
+
+use super::Node;
+use crate::transport::datagram::Report;
+
+/// A spare answers this many calls at once if it is first in turn for them. One with no more shards than this answers every call.
+pub const MOST_CALLS_IN_TURN: usize = 8;
+/// It answers one that another should have answered only while it has fewer than this.
+const MOST_CALLS_OUT_OF_TURN: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Calls {
+    /// How many its process is answering, unless that has so few witnesses that it answers all.
+    being_answered: Option<usize>,
+    /// Since when it has been called.
+    called_at: Option<Moment>,
+    answered_at: Option<Moment>,
+    /// For how many slots it has had resting standbys to wake.
+    slots_calling: u32,
+}
+
+impl Node {
+    /// Tells a witness how many calls its process is answering, if that has too many witnesses to answer all.
+    pub fn set_calls_being_answered(&mut self, count: Option<usize>) {
+        self.calls.being_answered = count;
+    }
+
+    /// Whether it is a witness that is getting ready to stand in. A call that leads nowhere must not keep others waiting for long.
+    pub fn is_answering_call(&self) -> bool {
+        self.calls.answered_at.is_some_and(|at| self.cx.since(at) < self.cx.timing.stall)
+    }
+
+    /// Whether it is called, and follows the log for that reason.
+    pub(super) fn answer_call(&mut self) -> bool {
+        let call = self.callers().iter().find_map(|caller| Some(self.peers.heard(caller)?.report));
+        let Some(call) = call else {
+            (self.calls.called_at, self.calls.answered_at) = (None, None);
+            return false;
+        };
+        let called_at = *self.calls.called_at.get_or_insert(self.cx.awake);
+        let answers = !self.peers.is_resting || self.has_turn(&call, called_at);
+        if answers {
+            self.calls.answered_at.get_or_insert(self.cx.awake);
+        }
+        answers
+    }
+
+    fn has_turn(&self, call: &Report, called_at: Moment) -> bool {
+        let Some(being_answered) = self.calls.being_answered else { return true };
+        let (grid, shard) = (self.cx.grid(), self.shard());
+        let spares =
+            grid.spares_of(shard).iter().filter_map(|it| Some(grid.replica_id(it, shard)?.as_witness()));
+        let elsewhere = spares.filter(|it| !self.cx.replicas().contains(it.as_replica()));
+        let standbys = (elsewhere.collect::<ReplicaSet>() - self.member_set()).with(self.cx.me());
+        let in_turn = standbys.iter().cycle().skip(shard.index() % standbys.len());
+        let before = in_turn.take_while(|&it| it != self.cx.me()).count() as u32;
+        let turn = before / u32::from(call.min_copies.max(2) - 1);
+        // A plan prefers a witness in another zone, so such a one gets its chance.
+        let zone = self.cx.config.place.zone;
+        let shares_zone =
+            call.place.zone == zone && self.peers.all_heard().any(|(_, it)| it.report.place.zone != zone);
+        // Nobody tells a resting standby that a call is over.
+        let is_repeated =
+            !(self.callers() & self.peers.heard_within(&self.cx, self.cx.timing.slot)).is_empty();
+        is_repeated
+            && being_answered < if turn == 0 { MOST_CALLS_IN_TURN } else { MOST_CALLS_OUT_OF_TURN }
+            && self.cx.since(called_at) >= self.cx.timing.suspect * (turn + u32::from(shares_zone))
+    }
+
+    /// Once a slot: those of its contacts that get a frame. A standby that has yet to answer is called once in a round.
+    pub(super) fn contacts_due(&mut self) -> ReplicaSet {
+        let contacts = self.contacts();
+        let resting = contacts.witnesses() - self.peers.awake() - self.member_set();
+        let is_due = self.calls.slots_calling.is_multiple_of(self.cx.timing.slots_in_a_round);
+        let is_calling = !resting.is_empty() && !self.peers.is_resting;
+        self.calls.slots_calling = if is_calling { self.calls.slots_calling.wrapping_add(1) } else { 0 };
+        if is_due { contacts } else { contacts - resting }
+    }
+
+    fn member_set(&self) -> ReplicaSet {
+        self.configuration.as_ref().map_or(ReplicaSet::EMPTY, Configuration::member_set)
+    }
+}
