@@ -61,3 +61,20 @@ Five changes went in together, and were not timed alone. An ID's bits are made i
 dictionary. A plain `Decision` and a `UUID` skip their constructors.
 
 With 2,000 tasks, over a third of the interpreter's time was its garbage collector, which walks the futures and coroutines in flight. The target leaves 5 µs for a request, and we expect that to need a call that takes many authorizations with one future.
+
+### Many in one call
+
+`authorize_many` takes up to 1,000 payments, and makes a future only for a reply that has not come yet. **It reaches the target in about half of the runs.** These ran in turn on 12 cores of a busy machine, for 2 s each,
+with every balance checked. Single calls were faster here than above with the same code, so the machine was quieter.
+
+    python clients/python/examples/speed.py ledger/cluster.toml 40 2 25
+
+| Tasks | Payments in a call | Authorizations a second |
+| --- | --- | --- |
+| 500 | 1, by `authorize` | 139,027, 143,278, 114,511 |
+| 40 | 25 | 207,574, 247,842, 237,053 |
+| 8 | 250 | 198,601, 162,595, 199,510 |
+| 3 | 1,000 | 184,167, 250,133, 225,955 |
+
+The 4 to 6 µs that remain include making each ID and each `Decision`. A batch could have returned its exceptions, as `asyncio.gather` does. But an exception is true, so `if result:` would have approved
+a payment whose fate is unknown. It returns an `Undecided`, which is false.
