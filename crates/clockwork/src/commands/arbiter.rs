@@ -1,6 +1,5 @@
 //! `clockwork arbiter`.
 
-use std::env;
 use std::process::ExitCode;
 
 use arbiter::Ending;
@@ -19,12 +18,10 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
-    // Asked now, because by the time of a restart a new release may have taken this one's path.
-    let program = env::current_exe()?;
     net::host::raise_descriptor_limit();
     let voter = cluster.find_voter(args.name.as_deref())?;
     match arbiter::serve(&cluster.seen_by_process_in(&voter.zone), voter)? {
         Ending::Exit => Ok(ExitCode::SUCCESS),
-        Ending::Restart => Err(start_again(&program, "voter")),
+        Ending::Restart => Err(start_again("voter")),
     }
 }

@@ -1,6 +1,8 @@
 //! `clockwork node`, `clockwork spare` and `clockwork router`.
 
 use std::env;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, ExitCode};
@@ -65,8 +67,7 @@ pub fn run_router(args: &RouterArgs) -> anyhow::Result<ExitCode> {
 
 fn run_as(role: Role, file: &ClusterFile, name: &str) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_termination()?;
-    // Asked now, because by the time of a restart a new release may have taken this one's path.
-    let (program, scheduling) = (env::current_exe()?, net::host::Scheduling::current());
+    let scheduling = net::host::Scheduling::current();
     let cluster = file.load()?;
     let process = cluster.find(name)?;
     let actual = Role::of(process);
@@ -76,13 +77,15 @@ fn run_as(role: Role, file: &ClusterFile, name: &str) -> anyhow::Result<ExitCode
         AfterDrain::Exit => Ok(ExitCode::SUCCESS),
         AfterDrain::Restart => {
             scheduling.restore();
-            Err(start_again(&program, role.name()))
+            Err(start_again(role.name()))
         }
     }
 }
 
-/// Executes `program` in place of this process, with the same arguments. It returns only if that fails.
-pub fn start_again(program: &Path, what: &str) -> anyhow::Error {
+/// Executes the program again in place of this process, with the same arguments. It returns only if that fails.
+pub fn start_again(what: &str) -> anyhow::Error {
+    // The path by which it was started, with its links unresolved: a new release may have replaced the file or any of those.
+    let program = Path::new(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
     let error = Command::new(program).args(env::args_os().skip(1)).exec();
     anyhow::Error::new(error)
         .context(format!("cannot start {} again; start the {what} by hand", program.display()))

@@ -1,6 +1,8 @@
 //! Finalizing and cancelling, on clusters that the previous release made and this one runs. The fault scenarios do the rolling itself.
 
 use std::net::TcpListener;
+use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::{env, fs};
 
 use config::{Draft, Override};
@@ -43,7 +45,11 @@ impl Upgraded {
     }
 
     fn start_old(&self, line: &str) -> Background {
-        let mut command = std::process::Command::new(self.harness.program(Release::Old));
+        self.start_program(self.harness.program(Release::Old), line)
+    }
+
+    fn start_program(&self, program: &Path, line: &str) -> Background {
+        let mut command = std::process::Command::new(program);
         command.args(line.split(' ')).arg("--cluster").arg(self.harness.local().file());
         Background::spawn(self.harness.path(), &mut command, None)
     }
@@ -130,4 +136,16 @@ fn a_rebuild_from_a_voter_that_missed_the_finalizing_keeps_the_version() {
     cluster.start_voters();
     cluster.succeeds("recover rebuild-configuration");
     assert_eq!(cluster.succeeds("upgrade --check --json").json()["version_in_use"], version);
+}
+
+#[test]
+fn a_restart_takes_up_a_release_that_was_installed_by_changing_a_link() {
+    let mut cluster = Upgraded::new();
+    let link = cluster.harness.path().join("current");
+    symlink(cluster.harness.program(Release::Old), &link).unwrap();
+    cluster.voters.pop();
+    let mut voter = cluster.start_program(&link, "arbiter --name arbiter2");
+    voter.wait_for("listens on");
+    fs::remove_file(&link).and_then(|()| symlink(BINARY, &link)).unwrap();
+    cluster.succeeds("restart arbiter2").says(concat!("with version ", env!("CARGO_PKG_VERSION")));
 }
