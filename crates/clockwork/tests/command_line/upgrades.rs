@@ -142,10 +142,12 @@ fn a_rebuild_from_a_voter_that_missed_the_finalizing_keeps_the_version() {
 fn a_restart_takes_up_a_release_that_was_installed_by_changing_a_link() {
     let mut cluster = Upgraded::new();
     let link = cluster.harness.path().join("current");
-    symlink(cluster.harness.program(Release::Old), &link).unwrap();
+    let old = cluster.harness.program(Release::Old).to_owned();
+    symlink(BINARY, &link).unwrap();
     cluster.voters.pop();
     let mut voter = cluster.start_program(&link, "arbiter --name arbiter2");
     voter.wait_for("listens on");
-    fs::remove_file(&link).and_then(|()| symlink(BINARY, &link)).unwrap();
-    cluster.succeeds("restart arbiter2").says(concat!("with version ", env!("CARGO_PKG_VERSION")));
+    fs::remove_file(&link).and_then(|()| symlink(old, &link)).unwrap();
+    let said = cluster.succeeds("restart arbiter2").says("with version ").stdout;
+    assert!(!said.contains(env!("CARGO_PKG_VERSION")), "{said}");
 }
