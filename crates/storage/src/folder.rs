@@ -182,6 +182,10 @@ impl<F: DiskFile> NamedFile<F> {
         self.sync()
     }
 
+    pub fn start_writeback(&self) -> Result<(), StoreError> {
+        self.file.start_writeback().map_err(|cause| StoreError::of("write", self.path.clone(), cause))
+    }
+
     pub fn sync(&self) -> Result<(), StoreError> {
         self.file.sync().map_err(|cause| StoreError::of("sync", self.path.clone(), cause))
     }

@@ -1,4 +1,4 @@
-//! Keeps the disk busy while the ledger takes in what was read before.
+//! Makes the next items on other threads while those before are used: parts that are read, or blocks that are encoded.
 
 use std::sync::mpsc;
 use std::thread;

@@ -246,6 +246,13 @@ impl DiskFile for OpenFile {
         outcome
     }
 
+    fn start_writeback(&self) -> io::Result<()> {
+        match self.activity.count(|| super::writeback::start(&self.file)) {
+            Err(cause) if cause.kind() == io::ErrorKind::Unsupported => self.sync(),
+            other => other,
+        }
+    }
+
     fn drop_cached_pages(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }

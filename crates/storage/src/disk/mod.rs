@@ -8,6 +8,7 @@ mod io_priority;
 mod memory;
 #[cfg(feature = "simulated")]
 mod memory_file;
+mod writeback;
 
 use std::io;
 
@@ -80,6 +81,11 @@ pub trait DiskFile: Send + Sync {
 
     /// Makes its contents durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// Starts to move what was written to the disk, so that a later sync has little to do. It makes nothing durable.
+    fn start_writeback(&self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Has later reads of what is durable go to the disk, and not to the page cache.
     fn drop_cached_pages(&self) -> io::Result<()>;

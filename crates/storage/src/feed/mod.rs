@@ -33,14 +33,19 @@ use self::segment_set::SegmentSet;
 use crate::buffer::PAGE;
 use crate::error::{ReadError, survive};
 use crate::folder::{FEED, Folder, NamedFile, REQUEST_BYTES};
+use crate::read_ahead::read_ahead;
 use crate::{Access, Disk, DiskFile, StoreError};
 
 /// The oldest segment goes as a whole, so there are at least this many.
 const LEAST_SEGMENTS: u64 = 16;
 /// A segment travels between replicas as one message.
 const MOST_SEGMENT_BYTES: u64 = Block::PIECE_BYTES as u64;
-/// More than this is never left to one sync, which the log's syncs would have to wait for.
-const MOST_UNSYNCED_BYTES: u64 = REQUEST_BYTES as u64;
+/// The disk is given the blocks in steps of this size, as the log's syncs would wait behind larger ones. No step is synced, or the feed
+/// could not keep up with the log once syncs took some milliseconds.
+const WRITEBACK_BYTES: u64 = REQUEST_BYTES as u64;
+/// Most requests take longer to encode than to decide. So a backlog gets a thread for each part of this size, up to the most.
+const TRAIL_BYTES_FOR_A_THREAD: usize = 2 << 20;
+const MOST_ENCODING_THREADS: usize = 3;
 
 /// The segment that grows.
 struct Tip<F> {
@@ -48,7 +53,8 @@ struct Tip<F> {
     segment: Segment,
     /// Blocks that `segment` counts through, and that are yet to be written.
     pending: Vec<u8>,
-    synced: u64,
+    /// How much of the file is on the disk, or on its way there.
+    written_back: u64,
     /// False if a part of the file could not be read. A write there might fail at every start, so it takes no more blocks.
     is_readable: bool,
 }
@@ -133,15 +139,16 @@ impl<D: Disk> Feed<D> {
         let Some(last) = trails.last() else { return Ok(()) };
         self.reconcile(folder, trails)?;
         self.grow(|mut tip| {
-            let mut block = Vec::new();
-            for trail in trails {
-                if trail.slot() > tip.segment.through {
-                    block.clear();
-                    trail.encode(&mut block);
+            let new = &trails[trails.partition_point(|trail| trail.slot() <= tip.segment.through)..];
+            let bytes: usize = new.iter().map(Trail::bytes).sum();
+            let threads = (bytes / TRAIL_BYTES_FOR_A_THREAD).clamp(1, MOST_ENCODING_THREADS);
+            let shares = (0..threads).map(|first| new.iter().skip(first).step_by(threads).map(block_of));
+            read_ahead(threads > 1 && folder.allows_threads(), shares.collect(), |blocks| {
+                for (trail, block) in new.iter().zip(blocks) {
                     tip = self.push(folder, tip, (trail.after(), trail.slot()), &block)?;
                 }
-            }
-            Ok(tip)
+                Ok(tip)
+            })
         })?;
         self.segment_set().vouched = last.slot();
         Ok(())
@@ -292,9 +299,15 @@ impl<D: Disk> Feed<D> {
     }
 }
 
+fn block_of(trail: &Trail) -> Vec<u8> {
+    let mut block = Vec::with_capacity(trail.bytes());
+    trail.encode(&mut block);
+    block
+}
+
 impl<F: DiskFile> Tip<F> {
     fn new(file: NamedFile<F>, segment: Segment) -> Self {
-        Self { file, segment, pending: Vec::new(), synced: 0, is_readable: true }
+        Self { file, segment, pending: Vec::new(), written_back: 0, is_readable: true }
     }
 
     fn write(&mut self) -> Result<(), StoreError> {
@@ -307,11 +320,15 @@ impl<F: DiskFile> Tip<F> {
             self.segment.filled = end;
             self.pending.clear();
         }
-        if self.segment.filled - self.synced >= MOST_UNSYNCED_BYTES { self.sync() } else { Ok(()) }
+        if self.segment.filled - self.written_back >= WRITEBACK_BYTES {
+            self.written_back = self.segment.filled;
+            self.file.start_writeback()?;
+        }
+        Ok(())
     }
 
     fn sync(&mut self) -> Result<(), StoreError> {
-        self.synced = self.segment.filled;
+        self.written_back = self.segment.filled;
         self.file.sync()
     }
 }

@@ -36,7 +36,7 @@ const BATCH_BYTES: u64 = 8 << 20;
 /// The first lap is stamped in steps of this many bytes, or a sixteenth of the ring. Each changes the file's
 /// metadata, which makes any sync that meets it slower.
 const STAMP_BYTES: u64 = 1 << 20;
-const MOST_STAMPS_AHEAD: u64 = 8;
+const MOST_STAMPS_AHEAD: u64 = 16;
 
 /// Builds the batches of a log, and knows where its entries are. Only recovery makes one.
 #[derive(Debug)]
@@ -263,6 +263,7 @@ impl Log {
     }
 
     /// How far to stamp the first lap now, so that no batch has to. The lead grows with the log, as many logs stay short.
+    /// A job makes up for what the lead has lost, so stamping keeps up however long its syncs take.
     pub fn poll_stamp(&mut self) -> Option<LogPosition> {
         let (synced, step) = (self.synced_head, ring::whole_pages(STAMP_BYTES.min(self.ring.bytes() / 16)));
         let wanted = synced + (synced.0 / step).min(MOST_STAMPS_AHEAD) * step;
@@ -270,7 +271,8 @@ impl Log {
         if self.is_stamping || stamped >= wanted || stamped.0 >= self.ring.bytes() {
             return None;
         }
-        (self.stamped_to, self.is_stamping) = (stamped + step, true);
+        let steps = ((wanted - stamped) / step).clamp(1, MOST_STAMPS_AHEAD / 2);
+        (self.stamped_to, self.is_stamping) = (stamped + steps * step, true);
         Some(self.stamped_to)
     }
 

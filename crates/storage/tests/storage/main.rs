@@ -8,6 +8,7 @@ mod feed_history;
 mod feed_reads;
 mod first_lap;
 mod folders;
+mod keeping_up;
 mod log;
 mod mending;
 mod model;
