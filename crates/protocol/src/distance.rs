@@ -39,6 +39,7 @@ impl Timing {
             late_amid_losses: self.late_amid_losses + trip * 4,
             // A new member is late until it has read its epoch, which must stay well under a quarter of this.
             slow_window: self.slow_window + trip * 16,
+            prompt: self.prompt + trip * 2,
             handover: self.handover + trip,
             no_reply: self.no_reply + trip * 2,
             ..self

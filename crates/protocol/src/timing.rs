@@ -99,6 +99,8 @@ pub struct Timing {
     pub slow_window: Duration,
     /// A sequencer compares its answers with its routers' refusals this often (50 ms), well before a member could count as slow.
     pub overload_sample: Duration,
+    /// A shard carries its load without trouble while a sequencer answers within this time on average (8 ms).
+    pub prompt: Duration,
     /// How long a replica that was left out for being slow waits to be admitted again (5 s), before any back-off.
     pub slow_readmission: Duration,
     /// A node that has been away for this long is lost, and a lost replica is replaced (60 s).
@@ -212,6 +214,7 @@ impl Timing {
             late_amid_losses: (slot * (5 + 4 * (tuning.loss_bound + 1))).max(slot * 12),
             slow_window: slot * 1_000,
             overload_sample: slot * 50,
+            prompt: slot * 8,
             slow_readmission: slot * 5_000,
             replace_after: millis(tuning.replace_after_millis.into()),
             lease: millis(5_000),

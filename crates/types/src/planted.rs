@@ -461,8 +461,6 @@ pub enum Bug {
     WarnOfSparesWhileCutOff,
     /// Members that have sealed for a joiner stop waiting for it as soon as it says that it is not ready.
     DropFalteringJoiner,
-    /// A member whose commands fill its link is as late as any other.
-    FullLinkLooksSlow,
     /// A replica that is heard is never replaced, although it makes no progress.
     HeardIsPresent,
     /// A shard whose replicas share a machine stays so.

@@ -44,7 +44,7 @@ impl Slowness {
 
     /// Once a slot.
     pub fn patience(&mut self, cx: &Context, has_full_link: bool) -> Patience {
-        if has_full_link && !Bug::FullLinkLooksSlow.is_planted() {
+        if has_full_link {
             self.link_full_at = Some(cx.awake);
         }
         let usual = self.usual_patience(cx);

@@ -208,7 +208,7 @@ impl Sequencer {
     /// accounts are opened in bulk.
     pub fn is_overloaded(&mut self, cx: &Context) -> bool {
         let cost: usize = self.queues.values().map(|queue| queue.cost).sum();
-        self.overload.tick(cx) || cost > self.framed_cost + self.frame_cost
+        self.overload.tick(cx, cost) || cost > self.framed_cost + self.frame_cost
     }
 
     /// How much of `throttle` applies to the frame of `slot`.
