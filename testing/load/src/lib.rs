@@ -32,6 +32,7 @@ mod sender;
 mod settling;
 mod statistics;
 mod sweep;
+mod sweep_limit;
 mod trace;
 pub mod traffic;
 mod worker_pool;

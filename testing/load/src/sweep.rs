@@ -14,6 +14,7 @@ use crate::history::{Attempt, Exchange, Phase};
 use crate::part::Part;
 use crate::plan::Accounts;
 use crate::progress::{Control, Stage};
+use crate::sweep_limit::SweepLimit;
 use crate::trace::{Arrival, Detail};
 use crate::worker_pool::{Worker, WorkerPool};
 
@@ -21,7 +22,6 @@ use crate::worker_pool::{Worker, WorkerPool};
 /// opening relies on it.
 pub(crate) const WINDOW: usize = 1 << 17;
 const MOST_BYTES_IN_FLIGHT: usize = 32 << 20;
-const FEWEST_IN_FLIGHT: usize = 16;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(2);
 /// A thread that is held back by another looks again this soon.
 const NAP: Duration = Duration::from_millis(1);
@@ -48,8 +48,7 @@ struct Window {
     places: VecDeque<Place>,
     /// Tags to send again.
     failed: VecDeque<u64>,
-    /// Grows by one with each decision and shrinks by one with each failure.
-    allowed: usize,
+    limit: SweepLimit,
     paused_until: UnixTime,
     progressed_at: UnixTime,
     last_failure: Outcome,
@@ -63,7 +62,7 @@ impl Window {
             end: 0,
             places: VecDeque::new(),
             failed: VecDeque::new(),
-            allowed: FEWEST_IN_FLIGHT,
+            limit: SweepLimit::new(now),
             paused_until: now,
             progressed_at: now,
             last_failure: Outcome::UNKNOWN,
@@ -89,12 +88,12 @@ impl Window {
         let Completion { token: tag, outcome, .. } = *completion;
         if outcome.class() != Class::Decided {
             self.failed.push_back(tag);
-            self.allowed = (self.allowed - 1).max(FEWEST_IN_FLIGHT);
+            let sent = self.place(tag).expect("a request is answered once").sent;
+            self.limit.note_failure(now, sent, self.places.len());
             (self.paused_until, self.last_failure) = (now + PAUSE_AFTER_REFUSAL, outcome);
             self.may_backdate &= outcome != Outcome::TOO_OLD;
             return None;
         }
-        self.allowed = (self.allowed + 1).min(WINDOW);
         self.progressed_at = now;
         let attempt = self.place(tag).take().expect("a request is answered once");
         while self.places.pop_front_if(|place| place.is_none()).is_some() {
@@ -155,9 +154,11 @@ impl Sweeper<'_> {
             self.check(stage, &window, now)?;
             let paused = now < window.paused_until;
             if !paused {
-                window.end = hand.slowest() + (WINDOW / hand.worker_count()) as u64;
+                let shared_end = hand.slowest() + (WINDOW / hand.worker_count()) as u64;
+                window.end = shared_end.min(window.first + window.limit.accounts() as u64);
                 let most_bytes = MOST_BYTES_IN_FLIGHT / hand.worker_count() / self.part.count() as usize;
                 self.send(question, &mut window, &mut accounts, most_bytes, now);
+                window.limit.note_outstanding(now, window.first..window.first + window.places.len() as u64);
             }
             let first_before = window.first;
             let mut result = Ok(());
@@ -219,7 +220,7 @@ impl Sweeper<'_> {
             Question::ReadProfile => (Kind::READ_PROFILE, 0, Vec::new()),
         };
         let profile_bytes = if question == Question::Read { 0 } else { usize::from(profile_bytes) };
-        let allowed = window.allowed.min(most_bytes / (Request::HEAD_BYTES + profile_bytes));
+        let allowed = window.limit.accounts().min(most_bytes / (Request::HEAD_BYTES + profile_bytes));
         let id = if let Question::PlaceHold(id) = question { id } else { self.fresh_id(now, window) };
         while self.gateways.in_flight() < allowed
             && let Some((tag, account)) = window.next_to_send(accounts)
