@@ -33,7 +33,7 @@ impl Layout {
         Self::fitting(grid, memory, folder, None, None)
     }
 
-    /// The same for a known `load`, if any. Checkpoints are spaced to suit the log, unless the user's `overrides` are yet to come or
+    /// The same for a known `load`, if any. Checkpoints and witnesses are sized to suit the log, unless the user's `overrides` are yet to come or
     /// change that.
     pub(crate) fn fitting(
         grid: Grid,
@@ -55,7 +55,9 @@ impl Layout {
         let layout =
             Self::sharing(grid, sizes).sharing_cores(net::host::usable_cores()).set("reserve_disk", true);
         Ok(if leaves("log_bytes") {
-            layout.set("checkpoint_every", Size(sizes.checkpoint_every))
+            layout
+                .set("checkpoint_every", Size(sizes.checkpoint_every))
+                .set("witness_bytes", Size(sizes.witness_bytes))
         } else {
             layout
         })

@@ -181,6 +181,7 @@ impl Setup {
             rate,
             accounts: self.accounts,
             hot_share: self.hot_share,
+            has_extras: self.on_every_account.is_some(),
             may_copy: self.scenario.takes_a_replica() || self.scenario == Scenario::Split,
         }
     }
