@@ -126,6 +126,10 @@ fn load_profiles(state: &mut State, part: u32, bytes: &[u8]) -> Result<(), Malfo
         }
         state.accounts.look_up(&mut lookups, batch.len());
         for (index, profile) in batch.drain(..).enumerate() {
+            if !state.accounts.is_own(lookups.key(index)) {
+                state.profiles.note_dead_record();
+                continue;
+            }
             let account = AccountId(lookups.numbers[index]);
             let row = state.accounts.find(lookups.key(index)).ok_or(Malformed("a profile has no account"))?;
             let written = state.load_profile(row, account, profile);

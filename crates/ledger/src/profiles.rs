@@ -4,13 +4,14 @@
 //! with their present bytes, and keeps the older parts. Changing a profile takes its home away and leaves a
 //! dead record there. When the dead take too much space, the emptiest parts are given up, which makes their
 //! remaining profiles homeless too. A part that rotted on disk is given up in the same way.
+//! The records of accounts that a split has taken away are dead too.
 //!
 //! As with accounts, a snapshot is a [`Scan`] of the rows. A part is a run of records: `account u64 | profile`.
 
 use std::collections::BTreeMap;
 use std::num::Wrapping;
 
-use types::{AccountHash, AccountId, BucketId, Buckets, Budgets, HashKey, Malformed, Request};
+use types::{AccountHash, AccountId, BucketId, Buckets, Budgets, HashKey, Malformed, Request, Scope};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -26,6 +27,9 @@ use crate::{Memory, OutOfMemory, Part, PartKey};
 pub const LABEL_BYTES: u64 = size_of::<Label>() as u64;
 /// Dead records on disk may come to this share of the live ones.
 const DEAD_PERCENT: u64 = 15;
+/// A split kills half of every part at once, and the disk has no space to rewrite them all beside the old ones. So each snapshot then
+/// rewrites at most about this part of `account_memory`.
+const REWRITTEN_PART: u64 = 10;
 /// Once there are more parts than this that are under half full, they are merged.
 const SMALL_PARTS: usize = 8;
 const STEP_ROWS: usize = 8192;
@@ -56,6 +60,8 @@ pub struct Profiles {
     hash_key: HashKey,
     buckets: Buckets,
     own: Tally,
+    first_budget: u64,
+    has_been_split: bool,
     /// Zero until the first profile is written. Both halves of a split keep it, even one that gets no profile.
     size: Value<usize>,
     labels: Region<Label>,
@@ -82,6 +88,8 @@ impl Profiles {
             hash_key,
             buckets: Buckets::ALL,
             own: Tally::new(),
+            first_budget: budget,
+            has_been_split: false,
             size: Value::new(0),
             labels: Region::new((most / ACCOUNT_BYTES) as usize, memory)?,
             bytes: Region::new(most as usize, memory)?,
@@ -100,7 +108,7 @@ impl Profiles {
             let account = AccountId(self.labels[row.0 as usize].account);
             match before {
                 Some(profile) => _ = self.store(Some(row), account, &profile),
-                // It is the last row. It is newer than the last snapshot's beginning, so it has no home.
+                // It is the last row.
                 None => _ = self.drop_row(row),
             }
         }
@@ -108,11 +116,12 @@ impl Profiles {
         self.size.undo_step(undo_step);
     }
 
-    /// Takes out a row that has no home, and moves the last one to its place. Returns the account of that one.
+    /// Takes out a row, and moves the last one to its place. Returns the account of that one.
     pub fn drop_row(&mut self, row: ProfileRow) -> Option<AccountId> {
         let (row, last) = (row.0 as usize, self.labels.len() - 1);
         let (span, last_span) = (self.span(row), self.span(last));
         self.sum -= digest(self.labels[row].account, &self.bytes[span.clone()]);
+        self.homes.entry(self.labels[row].home).and_modify(|home| home.live -= 1);
         self.labels[row] = self.labels[last];
         self.bytes.copy_within(last_span.clone(), span.start);
         self.labels.set_length(last);
@@ -125,9 +134,9 @@ impl Profiles {
         self.own.own()
     }
 
-    pub fn narrow(&mut self, buckets: Buckets) {
-        self.buckets = buckets;
-        self.own.narrow(buckets);
+    pub fn narrow(&mut self, scope: &Scope) {
+        (self.buckets, self.has_been_split) = (scope.buckets, !scope.splits.is_empty());
+        self.own.narrow(scope.buckets);
     }
 
     pub fn has_foreign_rows(&self) -> bool {
@@ -223,11 +232,6 @@ impl Profiles {
         self.sum - foreign.map(|(row, label)| digest(label.account, &self.bytes[self.span(row)])).sum::<Sum>()
     }
 
-    /// After a split, any of them may have foreign records.
-    pub fn give_up_all_parts(&mut self) {
-        self.homes.clear();
-    }
-
     /// Makes the snapshot that is about to begin do without a stored part.
     pub fn give_up_part(&mut self, part: u32) {
         self.homes.remove(&part);
@@ -254,10 +258,13 @@ impl Profiles {
         let mut emptiest_last: Vec<(u32, Home)> =
             self.homes.iter().map(|(&part, &home)| (part, home)).collect();
         emptiest_last.sort_by_cached_key(|(_, home)| (home.records - home.live) * 1024 / home.records);
+        let mut bytes_left = if self.has_been_split { self.first_budget / REWRITTEN_PART } else { u64::MAX };
         while dead > allowed
+            && bytes_left > 0
             && let Some((part, home)) = emptiest_last.pop()
         {
             dead -= home.records - home.live;
+            bytes_left = bytes_left.saturating_sub(home.live * self.record_bytes() as u64);
             self.homes.remove(&part);
         }
     }
@@ -316,6 +323,11 @@ impl Profiles {
         let home = self.homes.entry(self.last_part).or_default();
         home.records += 1;
         home.live += 1;
+    }
+
+    /// Counts a foreign record of the part that is being loaded.
+    pub fn note_dead_record(&mut self) {
+        self.homes.entry(self.last_part).or_default().records += 1;
     }
 
     /// False if there was nothing in it.

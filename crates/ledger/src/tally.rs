@@ -4,9 +4,13 @@ use types::{BucketId, Buckets};
 
 use crate::undo::{Saved, UndoStep};
 
+/// The accounts push the counts out of the cache. So changes are filed so many at a time, and take their misses together.
+const FILED_TOGETHER: usize = 4_096;
+
 pub struct Tally {
-    /// It is empty until something is counted.
+    /// It is empty until something is filed.
     by_bucket: Vec<u64>,
+    unfiled: Vec<(BucketId, i32)>,
     buckets: Buckets,
     own: u64,
     changes: Saved<(BucketId, i32)>,
@@ -14,7 +18,13 @@ pub struct Tally {
 
 impl Tally {
     pub fn new() -> Self {
-        Self { by_bucket: Vec::new(), buckets: Buckets::ALL, own: 0, changes: Saved::default() }
+        Self {
+            by_bucket: Vec::new(),
+            unfiled: Vec::new(),
+            buckets: Buckets::ALL,
+            own: 0,
+            changes: Saved::default(),
+        }
     }
 
     /// The sum over the shard's own buckets.
@@ -33,16 +43,27 @@ impl Tally {
 
     #[inline]
     fn apply(&mut self, bucket: BucketId, change: i32) {
-        if self.by_bucket.is_empty() {
-            self.by_bucket = vec![0; BucketId::COUNT];
+        self.own = self.own.strict_add_signed(change.into());
+        self.unfiled.push((bucket, change));
+        if self.unfiled.len() == FILED_TOGETHER {
+            self.file();
         }
-        for count in [&mut self.by_bucket[usize::from(bucket.0)], &mut self.own] {
+    }
+
+    #[inline(never)]
+    fn file(&mut self) {
+        if !self.unfiled.is_empty() {
+            self.by_bucket.resize(BucketId::COUNT, 0);
+        }
+        for (bucket, change) in self.unfiled.drain(..) {
+            let count = &mut self.by_bucket[usize::from(bucket.0)];
             *count = count.strict_add_signed(change.into());
         }
     }
 
     /// From now on it counts only these buckets. This cannot be undone.
     pub fn narrow(&mut self, buckets: Buckets) {
+        self.file();
         self.buckets = buckets;
         self.own = self.by_bucket.iter().skip(buckets.first.0.into()).take(buckets.len()).sum();
     }

@@ -64,9 +64,9 @@ impl State {
         while !matches!(self.tidying, None | Some(Tidying::Due)) {
             self.tidy();
         }
-        self.scope = Some(scope);
         self.accounts.narrow(buckets);
-        self.profiles.narrow(buckets);
+        self.profiles.narrow(&scope);
+        self.scope = Some(scope);
         self.tidying = self.accounts.has_foreign_rows().then_some(Tidying::Due);
     }
 
@@ -87,7 +87,6 @@ impl State {
         match stage {
             Tidying::Due => {
                 self.accounts.cut_at_edges();
-                self.profiles.give_up_all_parts();
                 Some(Tidying::Stripping(Walk::new(false)))
             }
             Tidying::Stripping(_) => Some(Tidying::DroppingRows),

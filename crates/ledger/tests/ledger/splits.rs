@@ -111,3 +111,23 @@ fn each_half_writes_half_the_checkpoint_and_a_restore_joins_them_with_their_firs
     assert_eq!(counts(&joined.ledger.stats()), counts(&wholes[0]));
     assert_eq!(joined.apply_frames(&[&asks]), firsts);
 }
+
+#[test]
+fn a_shard_that_was_full_of_profiles_rewrites_them_within_the_slack_of_its_disk() {
+    let account_memory = 1 << 20;
+    let mut shard = Shard::new(Settings { account_memory, ..Settings::default() });
+    (0..).take_while(|&account| shard.open(account, 0, 0, &[7; 900]) == Outcome::OK).for_each(drop);
+    shard.snapshot(8_192);
+    shard.split(CHILD, false);
+    shard.apply_frames(&[]);
+    let percent_of_budget = |shard: &Shard, keys: &[PartKey]| {
+        let profiles = keys.iter().filter(|key| matches!(key, PartKey::Profiles(_)));
+        100 * profiles.map(|key| shard.parts[key].len() as u64).sum::<u64>() / account_memory
+    };
+    for _ in 0..5 {
+        let written = shard.snapshot(8_192);
+        assert!(percent_of_budget(&shard, &written) <= 10);
+        shard.ledger = shard.load().unwrap();
+    }
+    assert!(percent_of_budget(&shard, &shard.image.parts) < 56);
+}

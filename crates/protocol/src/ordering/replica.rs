@@ -160,7 +160,8 @@ impl Replica {
         if splits_in(self.checkpoints.published().image.scope.as_deref()) == splits_in(self.ledger.scope()) {
             return false;
         }
-        let has_stepped = self.next_tidying <= cx.awake && self.ledger.tidy();
+        let has_stepped =
+            (self.next_tidying <= cx.awake || self.checkpoints.is_hurried()) && self.ledger.tidy();
         if has_stepped {
             // An idle replica is woken seldom, and makes up for that.
             self.next_tidying =

@@ -623,15 +623,19 @@ mod tests {
 
     const GRID: Grid = Grid { replicas: 2, shards: 128, routers: 2, spares: 0 };
 
-    fn at(millis: u64) -> Now {
+    pub fn at(millis: u64) -> Now {
         Now { monotonic: Moment(millis * 1_000_000), wall: UnixTime(0), slot_clock_error: 0 }
     }
 
     fn forwarder(me: NodeId) -> Forwarder {
-        let (settings, tuning) = (Settings { shards: GRID.shards, ..Settings::default() }, Tuning::default());
+        forwarder_in(GRID, me)
+    }
+
+    pub fn forwarder_in(grid: Grid, me: NodeId) -> Forwarder {
+        let (settings, tuning) = (Settings { shards: grid.shards, ..Settings::default() }, Tuning::default());
         Forwarder::new(
             ForwarderConfig {
-                grid: GRID,
+                grid,
                 me,
                 own_site: NodeSet::EMPTY,
                 settings,

@@ -70,3 +70,162 @@ impl Forwarder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::transport::session::ShardView;
+    use protocol::{Batch, Reply};
+    use types::{
+        AccountId, Answer, Buckets, Epoch, HashKey, NodeId, NodeSet, Outcome, Position, ReplicaId,
+        ReplicaSet, RequestId, Requests, ShardMap, Slot, Split, Ticket,
+    };
+
+    use super::super::tests::{at, forwarder_in};
+    use super::*;
+
+    const GRID: Grid = Grid { replicas: 1, shards: 1, routers: 0, spares: 2 };
+    const PARENT: ShardId = ShardId(0);
+    /// Its number leaves a gap.
+    const CHILD: ShardId = ShardId(3);
+
+    fn id_in(shard: ShardId, process: NodeId) -> ReplicaId {
+        GRID.replica_id(process, shard).unwrap()
+    }
+
+    /// A router whose own process plays the replica of every shard.
+    fn router() -> Forwarder {
+        let mut router = forwarder_in(GRID, NodeId(0));
+        router.shard_map = Some(ShardMap::new(HashKey::derived_from(b"any"), 1));
+        serve(&mut router, PARENT);
+        router
+    }
+
+    fn serve(router: &mut Forwarder, shard: ShardId) {
+        let (me, epoch) = (id_in(shard, NodeId(0)), Epoch(1));
+        let members = ReplicaSet::only(me);
+        let replacements = (ReplicaSet::EMPTY, members);
+        let view = ShardView { epoch, members, replacements, is_serving: true, ..ShardView::default() };
+        router.routes[shard.index()].handle_local_view(&mut router.cx, me, view);
+    }
+
+    fn tell(router: &mut Forwarder, news: SplitNews) {
+        router.cx.note_splits(PARENT, news);
+        router.follow_splits();
+    }
+
+    fn split(router: &mut Forwarder) {
+        let split = Split {
+            parent: PARENT,
+            child: CHILD,
+            first_bucket: Buckets::ALL.middle().unwrap(),
+            cut: Slot(1),
+        };
+        tell(router, SplitNews { splits: vec![split], ..SplitNews::default() });
+        serve(router, CHILD);
+    }
+
+    /// Each has its account's number for a ticket.
+    fn send_payments(router: &mut Forwarder) {
+        for number in 0..20 {
+            let (id, account) = (RequestId(1), AccountId(number));
+            router.handle_request(
+                PARENT,
+                Ticket(number),
+                Request { kind: Kind::AUTHORIZE, id, account, amount: 1, payload: &[] },
+            );
+        }
+    }
+
+    fn take_batch(router: &mut Forwarder, shard: ShardId) -> Batch {
+        let mut batches = Vec::new();
+        router.routes[shard.index()]
+            .submit_locally(&mut router.cx, id_in(shard, NodeId(0)), |it| batches.push(it));
+        assert_eq!(batches.len(), 1);
+        batches.remove(0)
+    }
+
+    fn owner(router: &Forwarder, account: u64) -> ShardId {
+        router.shard_map().unwrap().shard_for(AccountId(account))
+    }
+
+    /// Answers the shard's own requests with `outcome`.
+    fn answer(
+        router: &mut Forwarder,
+        shard: ShardId,
+        batch: &Batch,
+        outcome: Outcome,
+        was_framed_before: bool,
+    ) {
+        let (mut results, first) = (Vec::new(), Position::default());
+        for request in Requests::new(&batch.commands) {
+            let outcome = if owner(router, request.account.0) == shard { outcome } else { Outcome::MOVED };
+            Answer::undecided(outcome).encode_result(first, &mut results);
+        }
+        let reply = Reply::Applied { first, results: results.into(), was_framed_before };
+        router.routes[shard.index()].handle_reply(
+            &mut router.cx,
+            id_in(shard, NodeId(0)),
+            batch.attempt,
+            reply,
+        );
+        router.follow_splits();
+    }
+
+    #[test]
+    fn a_moved_request_gets_the_childs_answer_but_no_refusal_if_it_may_have_been_committed_before_the_split()
+    {
+        for (was_framed_before, given, reported) in [
+            (true, Outcome::OK, Outcome::OK),
+            (false, Outcome::TOO_OLD, Outcome::TOO_OLD),
+            (true, Outcome::TOO_OLD, Outcome::UNKNOWN),
+        ] {
+            let (router, mut outcomes) = (&mut router(), Vec::new());
+            send_payments(router);
+            let first = take_batch(router, PARENT);
+            split(router);
+            answer(router, PARENT, &first, Outcome::FROZEN, was_framed_before);
+            let second = take_batch(router, CHILD);
+            answer(router, CHILD, &second, given, false);
+            router.poll_verdicts(|verdict, results| {
+                outcomes.extend((verdict.ticket.0..).zip(verdict.answers(results).map(|it| it.outcome)))
+            });
+            outcomes.sort_unstable();
+            let expected = |account| if owner(router, account) == CHILD { reported } else { Outcome::FROZEN };
+            assert_eq!(outcomes, Vec::from_iter((0..20).map(|account| (account, expected(account)))));
+            assert!(router.is_idle());
+        }
+    }
+
+    #[test]
+    fn requests_that_wait_for_the_parent_go_straight_to_their_new_shard() {
+        let router = &mut router();
+        send_payments(router);
+        split(router);
+        for shard in [PARENT, CHILD] {
+            let batch = take_batch(router, shard);
+            let accounts = Requests::new(&batch.commands).map(|request| request.account.0);
+            assert!(accounts.eq((0..20).filter(|&account| owner(router, account) == shard)));
+        }
+    }
+
+    #[test]
+    fn a_recruit_is_dialled_until_its_split_is_given_up_and_is_never_missed() {
+        let (router, recruit) = (&mut router(), NodeId::spare(1));
+        let dialled = |router: &mut Forwarder, millis: std::ops::Range<u64>| {
+            let mut nodes = NodeSet::EMPTY;
+            for now in millis.map(at) {
+                router.advance(now);
+                nodes = nodes | std::iter::from_fn(|| router.poll_datagram(now, &mut Vec::new())).collect();
+            }
+            nodes
+        };
+        let children = vec![(CHILD, ReplicaSet::only(id_in(CHILD, recruit)))];
+        let preparing = SplitNews { epoch: Epoch(2), children, ..SplitNews::default() };
+        tell(router, preparing.clone());
+        assert_eq!(dialled(router, 0..1_000), NodeSet::only(recruit));
+        assert!(router.reaches_every_shard());
+        tell(router, SplitNews { epoch: Epoch(3), ..SplitNews::default() });
+        tell(router, preparing);
+        assert_eq!(dialled(router, 1_000..2_000), NodeSet::EMPTY);
+    }
+}

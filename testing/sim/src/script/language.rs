@@ -298,8 +298,8 @@ pub enum Condition {
     PartsUnder { node: String, size: ByteSize },
     /// The node has removed its log, to make way for a copy.
     Cleared { node: String },
-    /// Every shard decides a new payment.
-    Payment,
+    /// Every shard decides a new payment, or each of these does.
+    Payment { shards: Vec<u16> },
     /// Every member replica has the feed from its start, and says that it lacks nothing.
     WholeFeed,
     /// Every request so far has its answer.

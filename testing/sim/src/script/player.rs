@@ -385,8 +385,9 @@ impl<'a> Player<'a> {
     }
 
     fn wait_for(&mut self, condition: &Condition, limit: Duration) -> Step {
-        if let Condition::Payment = condition {
-            self.world.shards().iter().for_each(|shard| self.pay(shard, Purpose::Proof));
+        if let Condition::Payment { shards } = condition {
+            let asked = self.world.shards().filter(|it| shards.is_empty() || shards.contains(&it.0));
+            asked.iter().for_each(|shard| self.pay(shard, Purpose::Proof));
         }
         let end = self.world.now() + limit;
         while !self.holds(condition) {
@@ -420,7 +421,7 @@ impl<'a> Player<'a> {
             Condition::Erased { node } => self.named(node).iter().all(|node| self.is_erased(node)),
             Condition::PartsUnder { node, size } => self.bytes_used(node, "parts/") < size.0,
             Condition::Cleared { node } => self.bytes_used(node, "log") == 0,
-            Condition::Payment => world.unfinished(Purpose::Proof) == 0,
+            Condition::Payment { .. } => world.unfinished(Purpose::Proof) == 0,
             Condition::WholeFeed => world.members().iter().all(|node| world.has_whole_feed(node)),
             Condition::Answers => world.unfinished_errands() == 0,
             Condition::Stuck { node } => status(node).is_some_and(|status| status.stuck.is_some()),
