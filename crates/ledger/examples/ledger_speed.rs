@@ -132,7 +132,7 @@ impl Run {
 
     /// A second call makes retries of them all.
     fn apply_commands(&mut self, calls: &mut Calls) {
-        let (last, mut body) = (self.last, Vec::new());
+        let (last, mut body) = (self.last, Vec::with_capacity(self.commands.len() + 64));
         let millis = START_MILLIS + last.slot.0;
         Entry::push_frame(&mut body, ReplicaId(1), &self.commands);
         Entry::push_scope(&mut body, &self.scope);
@@ -215,7 +215,10 @@ impl Run {
         let (mut narrowing, mut steps) = (Calls::default(), Calls::default());
         self.apply(&mut narrowing, model(Kind::READ, 0, &[]), [(0, 0)].into_iter());
         narrowing.report("narrowing", 1, "entry");
-        while steps.time(|| self.ledger.tidy()) {}
+        // Each entry takes one step.
+        while !self.ledger.is_tidy() {
+            self.apply(&mut steps, model(Kind::READ, 0, &[]), (0..40).map(|account| (account, 0)));
+        }
         println!("{} steps; resident before: {before}, after: {}", steps.0.len(), resident());
         steps.report("tidying", self.accounts - self.ledger.stats().accounts, "foreign account");
     }

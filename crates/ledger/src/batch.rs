@@ -33,7 +33,9 @@ impl Batch {
         now_millis: u64,
         results: &mut Vec<u8>,
     ) -> u32 {
-        self.prefetch(state, requests.clone());
+        if !self.prefetch(state, requests.clone()) {
+            return self.apply_with_foreign(state, requests, framed, now_millis, results);
+        }
         let (mut rest, mut count) = (requests.clone(), 0);
         while count < BATCH
             && let Some(request) = rest.next()
@@ -51,8 +53,28 @@ impl Batch {
         count as u32
     }
 
+    /// Only a batch that was sent before a split needs this.
+    #[cold]
+    fn apply_with_foreign(
+        &self,
+        state: &mut State,
+        requests: &mut Requests,
+        first: Framed,
+        now_millis: u64,
+        results: &mut Vec<u8>,
+    ) -> u32 {
+        let mut framed = first;
+        for (index, request) in requests.take(BATCH).enumerate() {
+            let command = Command { request, account: self.accounts.key(index), key: self.keys[index] };
+            state.execute_if_own(command, framed, now_millis, results);
+            framed.index += 1;
+        }
+        framed.index - first.index
+    }
+
+    /// Returns whether all its accounts are the shard's own.
     #[inline(never)]
-    fn prefetch(&mut self, state: &mut State, requests: Requests) {
+    fn prefetch(&mut self, state: &mut State, requests: Requests) -> bool {
         let Self { accounts, id_halves: [low, high], id_hashes, keys } = self;
         let (mut count, mut needs_holds) = (0, false);
         for (index, request) in (0..BATCH).zip(requests) {
@@ -69,5 +91,6 @@ impl Batch {
         state.accounts.look_up(accounts, count);
         fetch_batch(&keys[..count], |key| state.idempotency_table.address_of(key));
         state.accounts.fetch_annexes(accounts, count, needs_holds);
+        state.accounts.are_all_own(accounts, count)
     }
 }

@@ -201,7 +201,7 @@ impl Ledger {
         self.state.tidying.is_none()
     }
 
-    /// Does some tens of microseconds of that, as each committed entry does too. False if there is nothing that it can do now.
+    /// Takes one short step of that, as each committed entry does too. False if there is nothing that it can do now.
     pub fn tidy(&mut self) -> bool {
         let may_be_undone =
             !self.speculative.is_empty() || self.unfinished.as_ref().is_some_and(|it| it.is_speculative);

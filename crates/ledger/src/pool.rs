@@ -26,7 +26,7 @@ pub trait Item: FromZeros + Copy {
 pub struct Pool<T: Item> {
     items: Array<Region<T>>,
     /// A stack of the places that have been given back.
-    freed: Array<Vec<u32>>,
+    freed: Array<Region<u32>>,
     sizes: Value<Sizes>,
 }
 
@@ -41,7 +41,9 @@ struct Sizes {
 impl<T: Item> Pool<T> {
     pub fn new(capacity: u64, memory: &Memory) -> Result<Self, OutOfMemory> {
         let items = Array::new(Region::new(capacity.min(u32::MAX.into()) as usize, memory)?);
-        Ok(Self { items, freed: Array::new(Vec::new()), sizes: Value::default() })
+        // Most pools free few places, so this is not worth huge pages.
+        let freed = Array::new(Region::new(items.capacity(), &Memory::default())?);
+        Ok(Self { items, freed, sizes: Value::default() })
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
@@ -102,7 +104,7 @@ impl<T: Item> Pool<T> {
     pub fn begin_packing(&mut self) {
         if self.sizes.freed > self.items.len() / PACKED_FROM_ONE_IN {
             (self.sizes.freed, self.sizes.cursor) = (0, Some(0));
-            self.freed = Array::new(Vec::new());
+            self.freed.truncate(0);
         }
     }
 
@@ -126,7 +128,7 @@ impl<T: Item> Pool<T> {
 
     /// See [`Region::give_back`].
     pub fn give_back(&mut self) -> bool {
-        self.items.give_back()
+        self.items.give_back() || self.freed.give_back()
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Both halves begin with the whole state. The first entry after the cut *narrows* each to its own buckets, and the other
 //! half's rows, the *foreign* ones, leave the state there and then. No command reaches them, their holds do not expire here, and
-//! no count, budget, digest or snapshot has them. That takes microseconds, since every count is a [`Tally`](crate::tally::Tally).
+//! no count, budget, digest or snapshot has them. That takes no pass over them, since every count is a [`Tally`](crate::tally::Tally).
 //!
 //! What remains is to get their memory back, which is called *tidying*. It changes no state, so each replica goes at its own
 //! pace, and an idle shard needs no entries for it. It moves rows, and so takes no step while a snapshot runs or an entry can be undone.
@@ -12,8 +12,10 @@
 use types::{AccountHash, AccountId, Scope};
 
 use crate::accounts::{Lookups, Row};
-use crate::region::BATCH;
 use crate::rules::State;
+
+/// With a hold or a profile each, so many take a tenth or two of a millisecond.
+const STEP_ACCOUNTS: usize = 64;
 
 /// The stages, in order.
 pub enum Tidying {
@@ -44,7 +46,7 @@ impl Walk {
             let Some(hash) = self.next else { return false };
             self.next = state.accounts.list_with_extras(hash, self.takes_own, &mut self.listed);
         }
-        let (mut lookups, count) = (Lookups::new(), self.listed.len().min(BATCH));
+        let (mut lookups, count) = (Lookups::new(), self.listed.len().min(STEP_ACCOUNTS));
         let batch = self.listed.drain(self.listed.len() - count..);
         lookups.numbers.iter_mut().zip(batch).for_each(|(number, account)| *number = account.0);
         state.accounts.look_up(&mut lookups, count);
@@ -70,7 +72,7 @@ impl State {
         self.tidying = self.accounts.has_foreign_rows().then_some(Tidying::Due);
     }
 
-    /// Does some tens of microseconds of tidying, if any is left. No snapshot may be running, and no undo record open.
+    /// Takes one short step of tidying, if any is left. No snapshot may be running, and no undo record open.
     pub fn tidy(&mut self) {
         let Some(mut stage) = self.tidying.take() else { return };
         let goes_on = match &mut stage {

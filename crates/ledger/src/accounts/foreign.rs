@@ -2,7 +2,7 @@
 
 use types::{AccountHash, AccountId, Buckets};
 
-use super::{Account, AccountKey, Accounts};
+use super::{Account, AccountKey, Accounts, Lookups};
 
 impl Accounts {
     /// The shard's own. Until an entry has said otherwise, all are.
@@ -13,6 +13,14 @@ impl Accounts {
     #[inline(always)]
     pub fn is_own(&self, key: AccountKey) -> bool {
         self.buckets.contains(key.hash.bucket())
+    }
+
+    /// Whether the first `count` all are. It takes a few vector instructions.
+    #[inline]
+    pub fn are_all_own(&self, lookups: &Lookups, count: usize) -> bool {
+        let (first, last) = (u64::from(self.buckets.first.0), u64::from(self.buckets.end.0) - 1);
+        let buckets = lookups.hashes[..count].iter().map(|hash| u64::from(hash.bucket().0));
+        buckets.fold(0, |signs, it| signs | it.wrapping_sub(first) | last.wrapping_sub(it)).cast_signed() >= 0
     }
 
     pub fn has_foreign_rows(&self) -> bool {

@@ -337,11 +337,27 @@ impl State {
         self.accounts.find(self.accounts.key(account)).expect("a hold or a profile has an account")
     }
 
-    /// Appends the command's answer to `results`.
+    /// As [`execute`](Self::execute), for a command that may be another shard's.
+    #[inline(never)]
+    pub fn execute_if_own(
+        &mut self,
+        command: Command,
+        framed: Framed,
+        now_millis: u64,
+        results: &mut Vec<u8>,
+    ) {
+        // Budgets are the shard's, whatever account their command names.
+        if self.accounts.is_own(command.account) || command.request.kind == Kind::RAISE_BUDGETS {
+            return self.execute_any(&command, framed, now_millis, results);
+        }
+        let refusal = if command.request.is_valid() { Outcome::MOVED } else { Outcome::INVALID };
+        Answer::undecided(refusal).encode_result(self.position(framed), results);
+    }
+
+    /// Appends the answer to a command for one of the shard's own accounts to `results`.
     #[inline(always)]
     pub fn execute(&mut self, command: Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
         if command.request.is_plain_authorization()
-            && self.accounts.is_own(command.account)
             && let Some(decided) = self.decide_shortly(&command, &Annotations::default(), framed, now_millis)
         {
             return encode_first_answer(decided, results);
@@ -356,11 +372,6 @@ impl State {
     #[inline(never)]
     fn execute_any(&mut self, command: &Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
         let position = self.position(framed);
-        // Budgets are the shard's, whatever account their command names.
-        if !self.accounts.is_own(command.account) && command.request.kind != Kind::RAISE_BUDGETS {
-            let refusal = if command.request.is_valid() { Outcome::MOVED } else { Outcome::INVALID };
-            return Answer::undecided(refusal).encode_result(position, results);
-        }
         match self.decide_any_shortly(command, framed, now_millis) {
             Some(decided) => encode_first_answer(decided, results),
             None => self.execute_in_full(command, framed, now_millis).encode_result(position, results),
