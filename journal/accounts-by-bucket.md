@@ -65,7 +65,7 @@ bucket and the memory, and we have not shown one in time.
 
 Charges have not changed, so a migrated cluster fits as it did. No answer depends on the layout. An undo therefore finds rows by number and leaves the cuts, and a checkpoint lists the cuts only to spare a loader from moving rows.
 
-A split will cut the table at a bucket's first hash, walk the foreign segments to free their annexes and profiles, move the last segments into their places, and give back the end of the region. None of that is built.
+A split will cut the table at a bucket's first hash, walk the foreign segments to free their annexes and profiles, move the last segments into their places, and give back the end of the region. [splitting-a-ledger.md](splitting-a-ledger.md) has built that since.
 
 ## Each change alone
 
