@@ -104,6 +104,11 @@ pub struct Reconfiguration {
 }
 
 impl Reconfiguration {
+    /// Whether it sees no trouble, and has no change under way.
+    pub fn is_steady(&self) -> bool {
+        matches!(self.phase, Phase::Steady)
+    }
+
     pub fn cause(&self) -> Option<Cause> {
         self.cause
     }

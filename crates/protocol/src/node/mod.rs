@@ -353,6 +353,7 @@ impl Node {
     /// gets one step, and the replies of `has_time` change no answer.
     pub fn advance(&mut self, now: Now, mut has_time: impl FnMut() -> bool) -> Moment {
         self.observe(now);
+        let needs_review = self.is_tick_due(now) || !self.is_calm();
         self.hear_wall_clocks(now);
         if self.cx.is_witness() {
             self.follow_restart_after_alarm();
@@ -364,19 +365,9 @@ impl Node {
         }
         let has_more_to_log = self.move_entries(&mut has_time);
         let next_release = self.release_answers(now);
-        self.refresh_report();
-        if is_tick {
-            self.watch_arbiter();
-            self.keep_evidence();
-            self.manage_drain();
-            self.manage_replicas();
-            self.manage_leaving();
-            self.greet_standbys();
-            self.resize_standby();
-            self.judge_peers();
+        if needs_review {
+            self.review(now, is_tick);
         }
-        self.manage_membership(now);
-        self.refresh_report();
         self.serve_routers(is_tick);
         if let ShardState::Loaded(copy, Role::Open(_)) = &mut self.shard_state {
             copy.log_mut().mark_end_if_idle(&mut self.cx);
@@ -405,6 +396,37 @@ impl Node {
         self.has_put_off_work = has_output && !self.has_put_off_work;
         let is_busy = self.has_put_off_work || self.work(has_time);
         if is_busy || has_more_to_log { now.monotonic } else { self.next_tick.min(next_release) }
+    }
+
+    /// Whether it and all whom it hears are open replicas of one epoch, with which the last review found nothing wrong.
+    ///
+    /// A busy replica advances about eight times in a slot, and a review takes longer than moving the entries does. So while
+    /// it is calm, it reviews only at ticks. A peer's seal or new epoch ends the calm as soon as it is heard.
+    fn is_calm(&self) -> bool {
+        let is_open = |report: &Report| report.standing == Standing::Open && !report.needs_copies;
+        let awake = self.peers.awake();
+        matches!(self.shard_state, ShardState::Loaded(LocalCopy::Replica(_), Role::Open(_)))
+            && !self.has_diverged
+            && is_open(&self.report)
+            && self.reconfiguration.is_steady()
+            && self.peers.such_that(awake, self.epoch(), is_open) == awake
+    }
+
+    /// Brings its report up to date, and acts on what it knows of its shard's members.
+    fn review(&mut self, now: Now, is_tick: bool) {
+        self.refresh_report();
+        if is_tick {
+            self.watch_arbiter();
+            self.keep_evidence();
+            self.manage_drain();
+            self.manage_replicas();
+            self.manage_leaving();
+            self.greet_standbys();
+            self.resize_standby();
+            self.judge_peers();
+        }
+        self.manage_membership(now);
+        self.refresh_report();
     }
 
     /// Whether the next [`advance`](Self::advance) will close a slot.
