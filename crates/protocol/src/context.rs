@@ -171,11 +171,20 @@ impl Context {
 
     pub fn run(&mut self, job: Job) {
         assert!(!job.runs_alone() || self.jobs_in_flight == 0, "a job that replaces the folder runs alone");
+        self.begin_job(Action::Disk(job));
+    }
+
+    /// A loan counts as a job, so no folder is read anew or closed until the ledger is back.
+    pub fn lend(&mut self, loan: crate::Loan) {
+        self.begin_job(Action::Apply(loan));
+    }
+
+    fn begin_job(&mut self, action: Action) {
         if self.jobs_in_flight == 0 {
             self.note_disk_progress();
         }
         self.jobs_in_flight += 1;
-        self.act(Action::Disk(job));
+        self.act(action);
     }
 
     pub fn note_disk_progress(&mut self) {
@@ -218,6 +227,7 @@ impl Context {
             settings: types::Settings::default(),
             tuning: types::Tuning::default(),
             receive_buffer_bytes: 1 << 20,
+            least_loan_bytes: crate::Loan::WORTHWHILE_BYTES,
             seed: 1,
         };
         Self::new(

@@ -12,7 +12,7 @@ use types::{
     Settings, ShardId, Slot, Tuning, UnixTime,
 };
 
-use crate::{Event, Fatal};
+use crate::{Event, Fatal, Loan};
 
 /// What a node is told once, at its start.
 #[derive(Clone, Debug)]
@@ -35,6 +35,8 @@ pub struct Config {
     pub tuning: Tuning,
     /// How many bytes of frames can wait in the socket before the kernel drops one.
     pub receive_buffer_bytes: usize,
+    /// Entries that have this size together are [applied by the driver](Action::Apply).
+    pub least_loan_bytes: usize,
     /// Where incarnations come from. It must be fresh for each process (Rule 8).
     pub seed: u64,
 }
@@ -54,6 +56,8 @@ pub struct Now {
 pub enum Action {
     /// Run the job, and hand what it returns to `handle_disk`.
     Disk(Job),
+    /// Apply it where that delays no slot, and hand what it returns to `handle_applied`.
+    Apply(Loan),
     /// Ask the arbiter, and hand exactly one reply to `handle_arbiter`.
     Arbiter(ArbiterRequest),
     /// Ask another node, and hand its reply, or the failure, to `handle_reply`.

@@ -25,6 +25,7 @@ use crate::feed::Barriers;
 use crate::gateways::RouterHandle;
 use crate::inbox::{self, Input, Order};
 use crate::keys::{Keys, Need};
+use crate::ledger_thread::LedgerThread;
 use crate::members::{Life, Members};
 use crate::monitor::ReportPublisher;
 use crate::open_calls::OpenCalls;
@@ -65,6 +66,8 @@ pub(crate) struct Driver {
     slot: Duration,
     open_calls: OpenCalls,
     barriers: Barriers,
+    /// It starts with the first loan.
+    ledger_thread: Option<LedgerThread>,
     /// Calls of this iteration that never left. The protocol learns of them in the next.
     failed_calls: Vec<Input>,
     /// Lent to the protocol, for each datagram in turn.
@@ -91,6 +94,7 @@ impl Driver {
             faults: Faults::default(),
             open_calls: OpenCalls::default(),
             barriers: Barriers::default(),
+            ledger_thread: None,
             failed_calls: Vec::new(),
             datagram: Vec::new(),
             next_look_at_disks: Moment(0),
@@ -147,6 +151,7 @@ impl Driver {
         }
         self.outside.router.take_parcels(|parcel, commands| self.process.handle_parcel(parcel, commands));
         let now = self.hear_peers();
+        self.take_back_ledger(now);
         self.watch_disks(now.monotonic);
         let work_until = Instant::now() + self.time_for_work(now.monotonic);
         let deadline = self.process.advance(now, || Instant::now() < work_until);
@@ -180,6 +185,14 @@ impl Driver {
         Ok(self.network.next_deadline().map_or(deadline, |due| due.min(deadline)))
     }
 
+    fn take_back_ledger(&mut self, now: Now) {
+        while let Some((life, applied)) = self.ledger_thread.as_ref().and_then(LedgerThread::take_back) {
+            if self.members().is_present(life) {
+                self.member(life).handle_applied(now, applied);
+            }
+        }
+    }
+
     fn time_for_work(&self, now: Moment) -> Duration {
         let usual = LONGEST_WORK.min(self.slot / 8);
         let tick = self.process.members().map(Node::next_tick).fold(self.process.next_intake(), Moment::min);
@@ -189,7 +202,8 @@ impl Driver {
     fn sleep(&mut self, iteration_started: Moment, deadline: Moment) {
         let now = self.clock.monotonic();
         self.timings.iteration.record(now - iteration_started);
-        if now < deadline {
+        let awaits_ledger = self.process.replica().is_some_and(Node::awaits_ledger);
+        if now < deadline && self.ledger_thread.as_ref().is_none_or(|it| it.allows_sleep(awaits_ledger)) {
             let socket = (!self.network.is_paused(now)).then(|| self.outside.datagrams.as_fd());
             self.outside.wakeup.wait(socket, deadline - now);
             let woken = self.clock.monotonic();
@@ -384,6 +398,11 @@ impl Driver {
     fn perform(&mut self, member: MemberId, action: Action) -> Result<(), NodeError> {
         match action {
             Action::Disk(job) => self.members().disk(member).run(job),
+            Action::Apply(loan) => {
+                let (life, start) = (self.life(member), || LedgerThread::start(self.outside.wakeup.clone()));
+                let thread = self.ledger_thread.take().map_or_else(start, Ok)?;
+                self.ledger_thread.insert(thread).lend(life, loan);
+            }
             Action::Discard(ledger) => self.members().disk(member).discard(ledger),
             Action::Arbiter(request) => {
                 let (life, is_cut) =

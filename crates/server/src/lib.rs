@@ -30,6 +30,7 @@ mod feed;
 pub mod gateways;
 mod inbox;
 mod keys;
+mod ledger_thread;
 mod machine;
 mod members;
 mod monitor;

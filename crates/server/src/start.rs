@@ -199,6 +199,7 @@ fn protocol_config(
         settings: cluster.settings,
         tuning: machine.fit(cluster.tuning, cluster.settings.slot()),
         receive_buffer_bytes: datagrams.receive_buffer_bytes().map_err(NodeError::Resources)?,
+        least_loan_bytes: protocol::Loan::WORTHWHILE_BYTES,
         seed: rand::random(),
     })
 }

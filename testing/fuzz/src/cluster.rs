@@ -129,6 +129,7 @@ impl Cluster {
             settings,
             tuning: self.tuning,
             receive_buffer_bytes: 64 << 10,
+            least_loan_bytes: protocol::Loan::WORTHWHILE_BYTES,
             seed: self.next_serial(),
         };
         let identity = Identity { cluster: ID, shard: grid.shard_of(me), replica: grid.replica_of(me) };
@@ -222,6 +223,9 @@ impl Cluster {
             Action::Call { call, to, request } => self.call((me, call), to, request),
             Action::Reply { call, reply } => self.reply(call, reply),
             Action::Tell(event) => drop(event.to_string()),
+            Action::Apply(loan) => {
+                self.node(me).expect("only a running node acts").handle_applied(now, loan.apply(|| true))
+            }
             Action::Discard(_) => {}
             Action::Stop(_) | Action::Close => _ = self.kill(me),
         }

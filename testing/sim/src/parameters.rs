@@ -107,6 +107,8 @@ pub struct Machines {
     pub datagram: Duration,
     /// An iteration runs out of time after anything from no steps of work to so many. With `None` it never does.
     pub most_steps: Option<u64>,
+    /// Entries of this size together are applied by a loan, which takes about as long as a disk job.
+    pub least_loan_bytes: usize,
     /// The longest that a disk job usually takes.
     pub disk_job: Duration,
     pub arbiter_timeout: Duration,
@@ -421,7 +423,7 @@ fn settings(
 
 fn machines(rng: &mut RandomSource, profile: Profile, slot: Duration) -> Machines {
     let is_spacious = profile.needs_space();
-    Machines {
+    let machines = Machines {
         datagram_bytes: rng.pick(&[protocol::transport::MIN_DATAGRAM_BYTES, 1_472, 1_472, 60_000]),
         receive_buffer_bytes: if is_spacious { 8 * MIB } else { rng.spread(32 * KIB..=4 * MIB) } as usize,
         latency: rng.span(slot / 20, if is_spacious { slot / 4 } else { slot }),
@@ -430,8 +432,15 @@ fn machines(rng: &mut RandomSource, profile: Profile, slot: Duration) -> Machine
         command: Duration::ZERO,
         datagram: Duration::ZERO,
         most_steps: Some(255),
+        least_loan_bytes: protocol::Loan::WORTHWHILE_BYTES,
         disk_job: rng.span(slot / 8, slot * 3),
         arbiter_timeout: rng.pick(&[slot * 20, slot * 60, arbiter::CALL_TIMEOUT]),
+    };
+    // Few entries here are large enough for a real loan.
+    let sizes = [0, 200, protocol::Loan::WORTHWHILE_BYTES];
+    Machines {
+        least_loan_bytes: RandomSource::new(machines.disk_job.as_nanos() as u64).pick(&sizes),
+        ..machines
     }
 }
 

@@ -32,6 +32,7 @@ use self::retention::Retention;
 pub use self::saver::{Coverage, Saver};
 pub use self::survey::Survey;
 use crate::context::{Context, Pace};
+use crate::ordering::loan::LedgerSeat;
 
 /// Trails are batched for this many slots, which makes for fewer and larger writes.
 const SLOTS_BETWEEN_WRITES: u32 = 8;
@@ -90,7 +91,7 @@ impl Feed {
         self.written.after < cut
     }
 
-    pub fn is_backed_up(ledger: &Ledger) -> bool {
+    pub fn is_backed_up(ledger: &LedgerSeat) -> bool {
         ledger.trail_bytes() > MOST_WAITING_BYTES
     }
 

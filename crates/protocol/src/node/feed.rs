@@ -67,7 +67,9 @@ impl Node {
     }
 
     fn last_frontier(&self) -> Frontier {
-        Frontier { applied: self.ledger().map(|ledger| ledger.applied().slot).unwrap_or_default() }
+        Frontier {
+            applied: self.shard_state.replica().map(|it| it.ledger.applied().slot).unwrap_or_default(),
+        }
     }
 
     pub(super) fn feed(&self) -> Option<&Feed> {
@@ -113,6 +115,7 @@ impl Node {
         let (holders, born_after) = (self.feed().map(|_| self.holders()), self.born_after());
         if let (Some(Replica { feed: Some(feed), ledger, .. }), Some(holders)) =
             (self.shard_state.replica_mut(), holders)
+            && let Some(ledger) = ledger.here_mut()
         {
             feed.write(&mut self.cx, ledger, born_after);
             feed.scrub(&mut self.cx);

@@ -1,6 +1,7 @@
 //! One node: what it is given, and the order in which it works.
 
 mod alarms;
+mod applying;
 mod arbiter;
 mod calls;
 mod drain;
@@ -27,8 +28,8 @@ use ledger::Ledger;
 use storage::{Done, Job, Recovery};
 use types::planted::Bug;
 use types::{
-    Configuration, Entry, Epoch, Fingerprint, MemberId, Moment, NodeId, Point, ReplicaId, ReplicaSet,
-    ShardId, Slot, UnixTime,
+    Configuration, Epoch, Fingerprint, MemberId, Moment, NodeId, Point, ReplicaId, ReplicaSet, ShardId, Slot,
+    UnixTime,
 };
 
 use crate::clock::{SlotClock, SteadyTime, Vote, WallClocks};
@@ -168,6 +169,8 @@ pub struct Node {
     next_tick: Moment,
     /// Whether the last `advance` let its output leave instead of working.
     has_put_off_work: bool,
+    /// Whether a tick has passed since the duties that need the ledger were done.
+    is_tending_due: bool,
 }
 
 impl Node {
@@ -227,6 +230,7 @@ impl Node {
             has_place: false,
             next_tick: now.monotonic,
             has_put_off_work: false,
+            is_tending_due: false,
             cx,
         }
     }
@@ -275,7 +279,7 @@ impl Node {
             }
             (Done::PartRead { reader, id, bytes }, shard_state) if reader != SCRUB_READER => {
                 if let Some(replica) = shard_state.replica_mut().filter(|_| bytes.is_none()) {
-                    replica.checkpoints.handle_corrupt_part(cx, &mut replica.ledger, id);
+                    replica.checkpoints.handle_corrupt_part(cx, id);
                 }
                 Source::handle_part_read(cx, CallId(reader), bytes);
             }
@@ -363,6 +367,7 @@ impl Node {
         if is_tick {
             self.tick(now);
         }
+        self.tend_ledger();
         let has_more_to_log = self.move_entries(&mut has_time);
         let next_release = self.release_answers(now);
         if needs_review {
@@ -388,13 +393,7 @@ impl Node {
             _ => return self.next_tick,
         }
         self.send_urgent();
-
-        // Frames and writes start other nodes and the disk on their work, so they leave before this node does its
-        // own. That is put off for one call only, or a steady stream of urgent messages would starve it.
-        let has_output =
-            !self.paths.due.is_empty() || !self.cx.actions.is_empty() || self.has_output_for_routers();
-        self.has_put_off_work = has_output && !self.has_put_off_work;
-        let is_busy = self.has_put_off_work || self.work(has_time);
+        let is_busy = self.work(has_time);
         if is_busy || has_more_to_log { now.monotonic } else { self.next_tick.min(next_release) }
     }
 
@@ -432,34 +431,6 @@ impl Node {
     /// Whether the next [`advance`](Self::advance) will close a slot.
     pub fn is_tick_due(&self, now: Now) -> bool {
         now.monotonic >= self.next_tick
-    }
-
-    /// Does one short step of applying, or else of a checkpoint. Returns whether more may be waiting.
-    fn work(&mut self, mut has_time: impl FnMut() -> bool) -> bool {
-        let (ShardState::Loaded(LocalCopy::Replica(replica), role), Some(configuration)) =
-            (&mut self.shard_state, &self.configuration)
-        else {
-            return false;
-        };
-        let (cx, has_entries) = (&mut self.cx, replica.has_more_to_apply());
-        let mut has_time = || has_time() || Bug::ApplyWholeEntries.is_planted();
-        let (is_open, me) = (matches!(role, Role::Open(_)), cx.me());
-        // The sequencers of an earlier epoch have sent their commands again, and want no results for them.
-        let mut return_results = |entry: &Entry, sequencer, results: &[u8]| match role {
-            Role::Open(open) if entry.epoch == configuration.epoch => {
-                open.return_results(me, sequencer, entry.point, results)
-            }
-            _ => {}
-        };
-        replica.apply(cx, &mut has_time, &mut return_results);
-        let did_speculate = is_open
-            && !replica.has_more_to_apply()
-            && replica.apply_speculatively(cx, has_time, return_results);
-        // A checkpoint gets only spare time, so that a burst has the whole thread, until the log needs the space.
-        let has_applied = has_entries || did_speculate;
-        let may_checkpoint = !has_applied || replica.checkpoints.is_hurried();
-        let has_stepped = may_checkpoint && replica.step_checkpoint(cx, configuration);
-        has_applied || has_stepped
     }
 
     /// Counts the time since the last call, leaving out what the process slept through.
@@ -549,7 +520,7 @@ impl Node {
             }
             return;
         }
-        self.maintain_feed();
+        self.is_tending_due = true;
         let may_close = self.report.standing == Standing::Open
             && !self.has_diverged
             && self.may_close_by(now, time)
@@ -574,12 +545,6 @@ impl Node {
         }
         self.source.tick(&mut self.cx, replica, configuration, &self.peers);
         self.backup_source.tick(replica);
-        replica.checkpoints.tick(
-            &mut self.cx,
-            &mut replica.ledger,
-            &mut replica.log.file,
-            self.source.pinned_checkpoints().chain(self.backup_source.served()),
-        );
     }
 
     /// Once a slot, after all that has arrived has been taken in: a replica notes who is late, and who is away.
@@ -625,9 +590,9 @@ impl Node {
         self.configuration.as_ref()
     }
 
-    /// Its shard's state, if it has any.
+    /// Its shard's state, if it has any and has not lent it.
     pub fn ledger(&self) -> Option<&Ledger> {
-        self.shard_state.replica().map(|replica| &replica.ledger)
+        self.shard_state.replica()?.ledger.here()
     }
 
     /// The newest epoch that it knows.

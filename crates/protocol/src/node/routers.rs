@@ -51,9 +51,9 @@ impl Node {
     }
 
     /// It goes by the last slot that was closed, as an idle shard has no entries to tell it that its IDs grow old.
-    fn measure_id_room(&mut self) -> Option<IdRoom> {
+    pub(super) fn measure_id_room(&mut self) -> Option<IdRoom> {
         let now = self.configuration.as_ref()?.schedule().time_of(self.last_closed_slot()?);
-        self.shard_state.replica_mut()?.ledger.id_room(now)
+        self.shard_state.replica_mut()?.ledger.here_mut()?.id_room(now)
     }
 
     /// `now` must have been read after the batch arrived (Rule 14).
@@ -169,7 +169,6 @@ impl Node {
         }
         if is_tick {
             self.routers.close_hung_sessions(&self.cx, &mut self.sequencer);
-            self.id_room = self.measure_id_room();
             self.sum_senders();
         }
         let view = self.view();

@@ -241,7 +241,7 @@ impl Node {
             self.cx.tell(Event::Displaced { epoch });
             let old = std::mem::replace(&mut self.shard_state, ShardState::Leaving(Leaving::Waiting));
             if let ShardState::Loaded(LocalCopy::Replica(replica), _) = old {
-                self.cx.act(Action::Discard(Box::new(replica.ledger)));
+                replica.discard(&mut self.cx);
             }
         }
     }

@@ -31,6 +31,7 @@ fn started_with(me: NodeId, tuning: Tuning) -> Node {
         settings: Settings::default(),
         tuning,
         receive_buffer_bytes: 1 << 20,
+        least_loan_bytes: crate::Loan::WORTHWHILE_BYTES,
         seed: me.0.into(),
     };
     let mut node = Node::new(config, Grid::new(2, 1).home_member(me).unwrap(), NOW);

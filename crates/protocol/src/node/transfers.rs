@@ -124,7 +124,7 @@ impl Node {
             return;
         };
         self.cx.tell(Event::TooFarBehind { from: self.cx.name(source), after: replica.log.end().slot });
-        self.cx.act(Action::Discard(Box::new(replica.ledger)));
+        replica.discard(&mut self.cx);
         self.source.unpin_all(&mut self.cx);
         // An epoch might yet name it on the strength of the log that it has just given up.
         self.cx.reincarnate();

@@ -2,6 +2,7 @@
 
 pub(crate) mod in_flight;
 pub(crate) mod interim;
+pub(crate) mod loan;
 pub(crate) mod local_copy;
 pub(crate) mod merge;
 pub(crate) mod open;

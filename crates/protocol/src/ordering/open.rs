@@ -323,8 +323,8 @@ impl OpenEpoch {
         self.members.iter().filter(is_late).map(|member| member.id).collect()
     }
 
-    /// Takes what the ledger made of `sequencer`'s commands in an entry of this epoch. `confirm` passes it on.
-    pub fn return_results(&mut self, me: ReplicaId, sequencer: ReplicaId, point: Point, results: &[u8]) {
-        self.pending_results.push(sequencer, point, results, sequencer == me);
+    /// Takes what the ledger made of a sequencer's commands in an entry of this epoch. `confirm` passes it on.
+    pub fn return_results(&mut self, results: ResultsOf) {
+        self.pending_results.push(results);
     }
 }

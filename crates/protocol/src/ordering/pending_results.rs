@@ -18,6 +18,13 @@ pub struct ResultsOf {
     pub results: Option<Bytes>,
 }
 
+impl ResultsOf {
+    pub fn new(sequencer: ReplicaId, point: Point, results: &[u8], is_own: bool) -> Self {
+        let (digest, results) = (point.digest.then(results), is_own.then(|| Bytes::copy_from_slice(results)));
+        Self { sequencer, slot: point.slot, digest, results }
+    }
+}
+
 /// It is bounded by the entries that a replica applies speculatively, or at one go.
 #[derive(Default)]
 pub struct PendingResults {
@@ -27,12 +34,10 @@ pub struct PendingResults {
 
 impl PendingResults {
     /// An entry that was undone for a checkpoint is applied twice, and its results count only once.
-    pub fn push(&mut self, sequencer: ReplicaId, point: Point, results: &[u8], is_own: bool) {
-        if (point.slot, sequencer) > self.newest {
-            self.newest = (point.slot, sequencer);
-            let (digest, results) =
-                (point.digest.then(results), is_own.then(|| Bytes::copy_from_slice(results)));
-            self.waiting.push_back(ResultsOf { sequencer, slot: point.slot, digest, results });
+    pub fn push(&mut self, results: ResultsOf) {
+        if (results.slot, results.sequencer) > self.newest {
+            self.newest = (results.slot, results.sequencer);
+            self.waiting.push_back(results);
         }
     }
 

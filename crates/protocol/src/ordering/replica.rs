@@ -10,16 +10,17 @@ use std::time::Duration;
 use ledger::Ledger;
 use storage::{Allowance, Done, LogPosition, Recovered};
 use types::planted::Bug;
-use types::{Configuration, Entry, Moment, ReplicaId, Slot};
+use types::{Configuration, Moment, Slot};
 
 use crate::context::Context;
 use crate::feed::Feed;
 use crate::membership::trim::Mark;
 use crate::ordering::interim;
+use crate::ordering::loan::{LedgerSeat, Run};
 use crate::ordering::sequencer::Throttle;
 use crate::ordering::shard_log::ShardLog;
 use crate::recovery::checkpoints::Checkpoints;
-use crate::{Event, Fatal};
+use crate::{Action, Event, Fatal};
 
 /// Small entries are applied about this many bytes at a time, so that their results leave promptly.
 const APPLY_BYTES: usize = 96 * 1024;
@@ -36,11 +37,13 @@ pub const THROTTLE_FROM: f64 = 0.7;
 pub const MAX_THROTTLE: u8 = 13;
 
 pub struct Replica {
-    pub ledger: Ledger,
+    pub ledger: LedgerSeat,
     pub log: ShardLog,
     pub checkpoints: Checkpoints,
     pub feed: Option<Feed>,
     next_tidying: Moment,
+    /// After which slot cuts have dropped how many entries, unless the ledger has undone those.
+    dropped: Option<(Slot, usize)>,
 }
 
 impl Replica {
@@ -52,8 +55,9 @@ impl Replica {
             log: ShardLog::new(cx, log, applied, tail, configuration.epoch),
             checkpoints: Checkpoints::new(checkpoint, replay_from, born_in, resting),
             feed: Feed::new(cx, &ledger, remake),
-            ledger,
             next_tidying: cx.awake,
+            ledger: LedgerSeat::Here(Box::new(ledger)),
+            dropped: None,
         }
     }
 
@@ -93,81 +97,92 @@ impl Replica {
             .is_some_and(|entry| entry.point.slot <= self.log.committed().slot)
     }
 
-    /// Applies committed entries while `has_time`, and hands over each sequencer's results unless speculation did.
-    /// An entry that is left unfinished stays in the tail.
-    pub fn apply(
-        &mut self,
-        cx: &Context,
-        mut has_time: impl FnMut() -> bool,
-        mut results: impl FnMut(&Entry, ReplicaId, &[u8]),
-    ) {
-        let mut bytes = 0;
-        while bytes < APPLY_BYTES
-            && let Some(entry) = self.log.next_to_settle()
-        {
-            if self.ledger.speculative() > 0 {
-                self.ledger.keep();
-            } else if self
-                .ledger
-                .apply_while(entry, &mut has_time, |sequencer, answers| results(entry, sequencer, answers))
-            {
-                bytes += entry.body.len();
-            } else {
-                return;
+    /// Lets the committed entries that the ledger has applied leave the tail, and begins a checkpoint where one is due.
+    pub fn settle(&mut self, cx: &Context) {
+        let Some(ledger) = self.ledger.here_mut() else { return };
+        while let Some(point) = self.log.next_to_settle().map(|entry| entry.point) {
+            if ledger.applied().slot < point.slot {
+                if ledger.speculative() == 0 {
+                    return;
+                }
+                ledger.keep();
             }
-            assert_eq!(
-                self.ledger.applied(),
-                entry.point,
-                "the ledger commits entries in the order of the log"
-            );
             self.log.settle();
-            if self.ledger.checkpoint_is_due() || self.checkpoints.is_put_off() {
-                self.checkpoints.begin(cx, &mut self.ledger, &self.log.file);
+            if ledger.applied().slot <= point.slot {
+                assert_eq!(ledger.applied(), point, "the ledger commits entries in the order of the log");
+                if ledger.checkpoint_is_due() || self.checkpoints.is_put_off() {
+                    self.checkpoints.begin(cx, ledger, &self.log.file);
+                }
             }
         }
     }
 
-    /// Works on one more entry before its commit, if there is one within the bounds. Returns whether there was.
+    /// The entries to apply next, once it has [settled](Self::settle) the others.
     ///
-    /// It is called only while no committed entry waits. So a replica with a backlog spends nothing on undo records.
-    pub fn apply_speculatively(
-        &mut self,
-        cx: &Context,
-        has_time: impl FnMut() -> bool,
-        mut results: impl FnMut(&Entry, ReplicaId, &[u8]),
-    ) -> bool {
-        let speculative = self.ledger.speculative();
-        let bytes: usize = self.log.tail().iter().take(speculative + 1).map(|entry| entry.body.len()).sum();
-        let is_within_bounds =
-            speculative < SPECULATIVE_ENTRIES && bytes as u64 <= cx.config.tuning.speculation_bytes;
-        let Some(entry) = self
-            .log
-            .tail()
-            .get(speculative)
-            .filter(|entry| is_within_bounds && self.ledger.can_speculate(entry))
-        else {
-            return false;
-        };
-        self.ledger.apply_speculatively_while(entry, has_time, |sequencer, answers| {
-            results(entry, sequencer, answers)
-        });
-        true
+    /// It speculates only while no committed entry waits. So a replica with a backlog spends nothing on undo records.
+    pub fn next_run(&self, cx: &Context, may_speculate: bool) -> Option<Run> {
+        let (ledger, is_committed) = (self.ledger.here()?, self.has_more_to_apply());
+        let (mut run, mut bytes) = (Run { entries: Vec::new(), is_committed, own: cx.me() }, 0);
+        let mut run_bytes = 0;
+        for (index, entry) in self.log.tail().iter().enumerate() {
+            bytes += entry.body.len();
+            let is_within_bounds = match is_committed {
+                true => entry.point.slot <= self.log.committed().slot,
+                false => {
+                    may_speculate
+                        && ledger.can_speculate(entry)
+                        && index < SPECULATIVE_ENTRIES
+                        && bytes as u64 <= cx.config.tuning.speculation_bytes
+                }
+            };
+            if !is_within_bounds || run_bytes >= APPLY_BYTES {
+                break;
+            }
+            if index >= ledger.speculative() {
+                run_bytes += entry.body.len();
+                run.entries.push(entry.clone());
+            }
+        }
+        Some(run).filter(|run| !run.entries.is_empty())
+    }
+
+    /// Takes the ledger back from a loan.
+    pub fn take_back(&mut self, cx: &mut Context, ledger: Box<Ledger>) {
+        assert!(self.ledger.here().is_none(), "no replica is loaded while the last one's ledger is lent");
+        self.ledger = LedgerSeat::Here(ledger);
+        self.undo_dropped(cx);
+        self.settle(cx);
+    }
+
+    /// Whether its ledger is lent, and there is something to do as soon as that is back.
+    pub fn awaits_ledger(&self) -> bool {
+        let LedgerSeat::Lent(receipt) = &self.ledger else { return false };
+        receipt.first <= self.log.durable().slot
+            || receipt.last != self.log.end().slot
+            || self.checkpoints.is_under_way()
+    }
+
+    /// Has the ledger's memory freed. If it is lent, that waits for its return.
+    pub fn discard(self, cx: &mut Context) {
+        if let LedgerSeat::Here(ledger) = self.ledger {
+            cx.act(Action::Discard(ledger));
+        }
     }
 
     /// Has the ledger give back some of the memory that a split has freed, and in the end replaces the checkpoint from before the split.
     fn tidy(&mut self, cx: &Context) -> bool {
+        let Some(ledger) = self.ledger.here_mut() else { return false };
         let splits_in = |scope: Option<&types::Scope>| scope.map_or(0, |it| it.splits.len());
-        if splits_in(self.checkpoints.published().image.scope.as_deref()) == splits_in(self.ledger.scope()) {
+        if splits_in(self.checkpoints.published().image.scope.as_deref()) == splits_in(ledger.scope()) {
             return false;
         }
-        let has_stepped =
-            (self.next_tidying <= cx.awake || self.checkpoints.is_hurried()) && self.ledger.tidy();
+        let has_stepped = (self.next_tidying <= cx.awake || self.checkpoints.is_hurried()) && ledger.tidy();
         if has_stepped {
             // An idle replica is woken seldom, and makes up for that.
             self.next_tidying =
                 self.next_tidying + cx.since(self.next_tidying).saturating_sub(cx.timing.rest) + TIDYING_STEP;
-        } else if self.ledger.can_begin_snapshot() {
-            self.checkpoints.begin(cx, &mut self.ledger, &self.log.file);
+        } else if ledger.can_begin_snapshot() {
+            self.checkpoints.begin(cx, ledger, &self.log.file);
         }
         has_stepped
     }
@@ -178,7 +193,8 @@ impl Replica {
             return true;
         }
         let fed = self.feed.as_ref().map_or(Slot::NEVER, Feed::written);
-        self.checkpoints.work(cx, (&mut self.ledger, &self.log.file), configuration, fed)
+        let Some(ledger) = self.ledger.here_mut() else { return false };
+        self.checkpoints.work(cx, (ledger, &self.log.file), configuration, fed)
     }
 
     /// Rule 9: drops and undoes what lies past the configuration's cuts, and commits what lies within them.
@@ -187,10 +203,19 @@ impl Replica {
         self.checkpoints.set_suspended(interim::held_back_after(cx, configuration).is_some());
         let entries = self.log.trim(cx, configuration)?;
         if entries > 0 {
-            let keep = self.log.end().slot;
-            cx.tell(Event::Trimmed { keep, entries, undone: self.ledger.undo_after(keep) });
+            let (keep, earlier) = self.dropped.unwrap_or((Slot::NEVER, 0));
+            self.dropped = Some((keep.min(self.log.end().slot), earlier + entries));
+            self.undo_dropped(cx);
         }
         Ok(())
+    }
+
+    fn undo_dropped(&mut self, cx: &mut Context) {
+        if let Some(ledger) = self.ledger.here_mut()
+            && let Some((keep, entries)) = self.dropped.take()
+        {
+            cx.tell(Event::Trimmed { keep, entries, undone: ledger.undo_after(keep) });
+        }
     }
 
     /// Starts the next write, if there is one. `pinned` is the oldest position that a joiner still needs.
@@ -200,7 +225,7 @@ impl Replica {
         assert!(self.checkpoints.fingerprint().slot <= applied.slot, "a checkpoint has only applied entries");
         assert_eq!(applied, self.log.settled().point, "the ledger and the log's tail add up to the log");
         assert!(
-            self.ledger.speculative() <= self.log.tail().len(),
+            self.ledger.here().is_none_or(|ledger| ledger.speculative() <= self.log.tail().len()),
             "speculative entries are still in the log"
         );
         let own = self.checkpoints.replay_from();
@@ -235,7 +260,7 @@ impl Replica {
             (Done::FeedScrubbed(scrubbed), Some(feed)) => feed.handle_scrubbed(cx, scrubbed),
             (Done::LogStamped, _) => self.log.file.handle_stamped(),
             (Done::Synced(synced), _) => self.log.handle_synced(cx, synced),
-            (other, _) => self.checkpoints.handle_disk(cx, &mut self.ledger, other),
+            (other, _) => self.checkpoints.handle_disk(cx, other),
         }
     }
 

@@ -66,6 +66,8 @@ pub struct Checkpoints {
     stage: Stage,
     /// Corruption was found, so the next checkpoint must not wait until it is due.
     is_wanted: bool,
+    /// The parts that it must write again.
+    rotten: BTreeSet<PartKey>,
     /// Whether the latest one began for that reason.
     is_repairing: bool,
     /// One was to begin while the ledger was within an entry or checkpoints were suspended, and begins at the end of an entry.
@@ -111,6 +113,7 @@ impl Checkpoints {
             born_in,
             stage: Stage::Idle,
             is_wanted: false,
+            rotten: BTreeSet::new(),
             is_repairing: false,
             is_put_off: false,
             is_suspended: false,
@@ -188,8 +191,9 @@ impl Checkpoints {
             self.is_repairing = std::mem::take(&mut self.is_wanted);
             if self.is_repairing {
                 // Damage to the log may lie under any number of pages, and the scrub would find them only one at a time.
-                self.rewrite(ledger, &self.resting.all());
+                self.rewrite(&self.resting.all());
             }
+            std::mem::take(&mut self.rotten).into_iter().for_each(|key| ledger.rewrite_part(key));
             ledger.begin_snapshot(cx.config.tuning.part_bytes as usize);
             let replay_from = self.next_replay_from(ledger, log);
             self.stage = Stage::Writing(Draft {
@@ -354,7 +358,7 @@ impl Checkpoints {
         cx.run(job);
     }
 
-    pub fn handle_disk(&mut self, cx: &mut Context, ledger: &mut Ledger, done: Done) {
+    pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
         match (done, &mut self.stage) {
             (Done::PartWritten { key, id }, _) => self.handle_written(cx, key, id, id.bytes()),
             (Done::PageRests { key, id, from, bytes }, _) => {
@@ -366,7 +370,7 @@ impl Checkpoints {
                 if intact {
                     cx.counters.checkpoint_bytes += id.bytes();
                 } else {
-                    self.handle_corrupt_part(cx, ledger, id);
+                    self.handle_corrupt_part(cx, id);
                 }
             }
             (Done::Published, Stage::Publishing { .. }) => self.handle_published(cx),
@@ -374,7 +378,7 @@ impl Checkpoints {
             (Done::PartRead { id, bytes, .. }, _) => {
                 self.scrub.is_reading = false;
                 if bytes.is_none() {
-                    self.handle_corrupt_part(cx, ledger, id);
+                    self.handle_corrupt_part(cx, id);
                 }
             }
             (Done::LogScrubbed { intact: true }, _) => self.scrub.is_reading = false,
@@ -426,17 +430,17 @@ impl Checkpoints {
     }
 
     /// A part could not be read. That does not matter if it has been replaced since.
-    pub fn handle_corrupt_part(&mut self, cx: &mut Context, ledger: &mut Ledger, id: PartId) {
-        if self.rewrite(ledger, &BTreeSet::from([id])) {
+    pub fn handle_corrupt_part(&mut self, cx: &mut Context, id: PartId) {
+        if self.rewrite(&BTreeSet::from([id])) {
             self.handle_corruption(cx, format!("part {id}"));
         }
     }
 
     /// Has the next checkpoint replace these `files`. Returns whether the published one has any of them.
-    fn rewrite(&self, ledger: &mut Ledger, files: &BTreeSet<PartId>) -> bool {
+    fn rewrite(&mut self, files: &BTreeSet<PartId>) -> bool {
         let parts = self.published.image.parts.iter().zip(&self.published.parts);
         let keys: Vec<PartKey> = parts.filter(|(_, id)| files.contains(id)).map(|(key, _)| *key).collect();
-        keys.iter().for_each(|&key| ledger.rewrite_part(key));
+        self.rotten.extend(&keys);
         !keys.is_empty()
     }
 

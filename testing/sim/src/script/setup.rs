@@ -199,6 +199,7 @@ impl Setup {
             command: *self.command_takes,
             datagram: *self.datagram_takes,
             most_steps: (!self.command_takes.is_zero()).then_some(2),
+            least_loan_bytes: protocol::Loan::WORTHWHILE_BYTES,
             disk_job: Duration::from_micros(400),
             arbiter_timeout: arbiter::CALL_TIMEOUT,
         }

@@ -130,7 +130,7 @@ impl World {
         DiskUse { parts, bytes: disk.bytes_used().saturating_sub(2 * log_bytes + feed_bytes + backlog) }
     }
 
-    fn half_a_job(&mut self, node: NodeId) -> Duration {
+    pub(super) fn half_a_job(&mut self, node: NodeId) -> Duration {
         let most = (self.parameters.machines.disk_job + self.hosts[node].trouble.slowness) / 2;
         self.rng.span(most / 8, most)
     }

@@ -99,6 +99,7 @@ fn a_reply_that_was_on_its_way_when_the_node_testified_is_discarded() {
         settings: Settings::default(),
         tuning: Tuning::default(),
         receive_buffer_bytes: 64 << 10,
+        least_loan_bytes: crate::Loan::WORTHWHILE_BYTES,
         seed: 1,
     };
     let mut now = Now { monotonic: Moment(0), wall: UnixTime(0), slot_clock_error: 0 };

@@ -1,0 +1,94 @@
+//! A replica's work on its ledger: applying entries, here or by a [loan](crate::ordering::loan), and taking checkpoints.
+
+use types::Epoch;
+use types::planted::Bug;
+
+use super::{LocalCopy, Node, Replica, Role, ShardState};
+use crate::ordering::pending_results::ResultsOf;
+use crate::{Action, Applied, Now};
+
+impl Node {
+    /// Does one short step of applying, or else of a checkpoint. Returns whether it should advance again at once.
+    pub(super) fn work(&mut self, mut has_time: impl FnMut() -> bool) -> bool {
+        // Frames and writes start other nodes and the disk on their work, so they leave before this node does its
+        // own. That is put off for one call only, or a steady stream of urgent messages would starve it.
+        let has_output =
+            !self.paths.due.is_empty() || !self.cx.actions.is_empty() || self.has_output_for_routers();
+        let gives_way = !std::mem::take(&mut self.has_put_off_work) && has_output;
+        let (ShardState::Loaded(LocalCopy::Replica(replica), role), Some(configuration)) =
+            (&mut self.shard_state, &self.configuration)
+        else {
+            return false;
+        };
+        let (cx, is_open) = (&mut self.cx, matches!(role, Role::Open(_)));
+        replica.settle(cx);
+        let run = replica.next_run(cx, is_open);
+        let is_large = run.as_ref().is_some_and(|run| run.bytes() >= cx.config.least_loan_bytes);
+        // A checkpoint gets only spare time, so that a burst has the whole ledger, until the log needs the space.
+        let may_checkpoint =
+            replica.ledger.here().is_some() && (run.is_none() || replica.checkpoints.is_hurried());
+        let takes_long =
+            (run.is_some() && !is_large) || (may_checkpoint && replica.checkpoints.is_under_way());
+        // In a change of epoch, each step may make the next one possible.
+        self.has_put_off_work = gives_way && (takes_long || !is_open);
+        if self.has_put_off_work {
+            return true;
+        }
+        if run.is_none() {
+            return replica.step_checkpoint(cx, configuration);
+        }
+        while may_checkpoint && replica.step_checkpoint(cx, configuration) && is_large && has_time() {}
+        // A checkpoint that begins undoes what was applied speculatively.
+        let Some(run) = (if may_checkpoint { replica.next_run(cx, is_open) } else { run }) else {
+            return true;
+        };
+        match replica.ledger.here_mut().filter(|_| !is_large) {
+            Some(ledger) => {
+                let results = run.apply(ledger, || has_time() || Bug::ApplyWholeEntries.is_planted());
+                replica.settle(cx);
+                self.return_results(results);
+            }
+            None => cx.lend(replica.ledger.lend(run)),
+        }
+        !is_large
+    }
+
+    /// Takes the result of an [`Action::Apply`].
+    pub fn handle_applied(&mut self, now: Now, Applied { ledger, results }: Applied) {
+        self.observe(now);
+        self.cx.jobs_in_flight -= 1;
+        match self.shard_state.replica_mut() {
+            Some(replica) => replica.take_back(&mut self.cx, ledger),
+            None => self.cx.act(Action::Discard(ledger)),
+        }
+        self.return_results(results);
+    }
+
+    /// Whether it needs the result of its [`Action::Apply`] at once. If not, that can wait until it next advances anyway.
+    pub fn awaits_ledger(&self) -> bool {
+        self.shard_state.replica().is_some_and(Replica::awaits_ledger)
+    }
+
+    /// The sequencers of an earlier epoch have sent their commands again, and want no results for them.
+    fn return_results(&mut self, results: Vec<(Epoch, ResultsOf)>) {
+        let epoch = self.epoch();
+        let Some(open) = self.shard_state.open_mut() else { return };
+        results.into_iter().filter(|it| it.0 == epoch).for_each(|(_, results)| open.return_results(results));
+    }
+
+    /// The duties of a tick that need the ledger. If that is lent, they wait for its return.
+    pub(super) fn tend_ledger(&mut self) {
+        let is_lent = self.shard_state.replica().is_some_and(|replica| replica.ledger.here().is_none());
+        if is_lent || !std::mem::take(&mut self.is_tending_due) {
+            return;
+        }
+        self.maintain_feed();
+        self.id_room = self.measure_id_room();
+        if let Some(Replica { ledger, checkpoints, log, .. }) = self.shard_state.replica_mut()
+            && let Some(ledger) = ledger.here_mut().filter(|_| self.configuration.is_some())
+        {
+            let pinned = self.source.pinned_checkpoints().chain(self.backup_source.served());
+            checkpoints.tick(&mut self.cx, ledger, &mut log.file, pinned);
+        }
+    }
+}
