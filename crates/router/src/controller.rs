@@ -79,6 +79,11 @@ impl Controller {
         Some((shard, self.shared.holders.top_senders(shard, Period::at(now, &self.shared.config))))
     }
 
+    /// The time between a gateway's send windows, as of the last [`advance`](Self::advance).
+    pub fn period(&self) -> Duration {
+        self.shared.period()
+    }
+
     /// Says whether gateways should use this node: they should if it gives the shard map by which it is `serving`.
     /// Returns whether that has changed, in which case every `Sessions` should advance soon.
     ///

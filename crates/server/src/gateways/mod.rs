@@ -233,7 +233,11 @@ impl RouterHandle {
     ///
     /// This is also the core's heartbeat. Unless it is called in every slot, the router falls silent.
     pub fn flush(&mut self, serving: Option<ShardMap>) {
-        let has_changed = self.controller.advance(self.common.now(), serving);
+        let (now, period) = (self.common.now(), self.controller.period());
+        let has_changed = self.controller.advance(now, serving);
+        if self.controller.period() > period {
+            self.common.crew.muster(now);
+        }
         for (number, group) in self.groups.iter_mut().enumerate() {
             if group.answers.flush() || has_changed {
                 self.common.crew.ring(number);
