@@ -186,7 +186,9 @@ impl Driver {
     }
 
     fn take_back_ledger(&mut self, now: Now) {
-        while let Some((life, applied)) = self.ledger_thread.as_ref().and_then(LedgerThread::take_back) {
+        while let Some((life, applied, took)) = self.ledger_thread.as_ref().and_then(LedgerThread::take_back)
+        {
+            self.timings.apply.record(took);
             if self.members().is_present(life) {
                 self.member(life).handle_applied(now, applied);
             }

@@ -24,7 +24,7 @@ const LONGEST_LOAN: Duration = Duration::from_millis(2);
 /// The core thread's end.
 pub(crate) struct LedgerThread {
     loans: mpsc::SyncSender<(Life, Loan)>,
-    returns: Receiver<(Life, Applied)>,
+    returns: Receiver<(Life, Applied, Duration)>,
     is_awaited: Arc<AtomicBool>,
 }
 
@@ -36,8 +36,9 @@ impl LedgerThread {
         let end = Self { loans, returns, is_awaited: Arc::clone(&is_awaited) };
         threads::spawn("ledger", Priority::Normal, move || {
             for (life, loan) in lent {
-                let until = Instant::now() + LONGEST_LOAN;
-                _ = give_back.send((life, loan.apply(|| Instant::now() < until)));
+                let started = Instant::now();
+                let applied = loan.apply(|| started.elapsed() < LONGEST_LOAN);
+                _ = give_back.send((life, applied, started.elapsed()));
                 fence(SeqCst);
                 if is_awaited.load(SeqCst) {
                     core.ring();
@@ -51,7 +52,8 @@ impl LedgerThread {
         assert!(self.loans.try_send((life, loan)).is_ok(), "a replica has one loan at a time");
     }
 
-    pub(crate) fn take_back(&self) -> Option<(Life, Applied)> {
+    /// A ledger that has returned, and how long it was at work.
+    pub(crate) fn take_back(&self) -> Option<(Life, Applied, Duration)> {
         self.returns.try_recv().ok()
     }
 

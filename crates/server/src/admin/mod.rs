@@ -166,6 +166,9 @@ pub struct Timings {
     pub lateness: Histogram,
     /// One iteration of the core thread.
     pub iteration: Histogram,
+    /// Applying one run of entries on the ledger thread.
+    #[serde(default)]
+    pub apply: Histogram,
 }
 
 /// What a replica has to grow into.

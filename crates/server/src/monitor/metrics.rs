@@ -228,6 +228,8 @@ impl Subject<'_> {
             &timings.iteration,
             Resolution::Coarse,
         );
+        let help = "Applying one run of entries on the ledger thread";
+        page.histogram("apply_seconds", help, &timings.apply, Resolution::Coarse);
     }
 
     fn schedule(&self, status: &Status, page: &mut Exposition) {

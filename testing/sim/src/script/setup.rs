@@ -102,6 +102,9 @@ pub struct Setup {
     slot: humantime::Duration,
     #[arg(long, default_value_t = Tuning::default().shards_per_slot)]
     shards_per_slot: u16,
+    /// Entries of this size together are applied by a loan.
+    #[arg(long, default_value = "16KiB")]
+    least_loan: ByteSize,
     /// Requests a second from all gateways, while traffic is on.
     #[arg(long, default_value_t = 1_000)]
     rate: u32,
@@ -199,7 +202,7 @@ impl Setup {
             command: *self.command_takes,
             datagram: *self.datagram_takes,
             most_steps: (!self.command_takes.is_zero()).then_some(2),
-            least_loan_bytes: protocol::Loan::WORTHWHILE_BYTES,
+            least_loan_bytes: self.least_loan.0 as usize,
             disk_job: Duration::from_micros(400),
             arbiter_timeout: arbiter::CALL_TIMEOUT,
         }
