@@ -63,11 +63,15 @@ print(
     sep="\n",
 )
 for task, name in tasks.items():
-    nanos, queued, runs = (b - a for a, b in zip(before[task], after[task], strict=True))
+    nanos, queued, runs = (
+        b - a for a, b in zip(before[task], after[task], strict=True)
+    )
     if nanos > 0.03e9 * took:
         shares = f"{nanos / 1e6 / took:.0f}+{queued / 1e6 / took:.0f}"
         print(f"{name}={shares}/{runs / took / 1000:.1f}k", end=" ")
-script = f"perf script -i {DATA} --pid {','.join(servers)} -G --no-inline -F comm,ip,sym"
+script = (
+    f"perf script -i {DATA} --pid {','.join(servers)} -G --no-inline -F comm,ip,sym"
+)
 samples = subprocess.run(script.split(), capture_output=True, text=True, check=True)
 kinds: dict[str, Counter[str]] = defaultdict(Counter)
 for name, address, symbol in re.findall(r"(?m)^ *(\S+) +(\w+) (.*)", samples.stdout):

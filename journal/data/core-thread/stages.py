@@ -76,7 +76,11 @@ def measure(folder: str) -> None:
         tasks |= threads(child)
     cores = sorted(os.sched_getaffinity(0))
     for task, (nanos, _, _) in usage(tasks, 1).items():
-        if tasks[task] in os.environ.get("PIN", "").split(",") and nanos > 4e7 and cores:
+        if (
+            tasks[task] in os.environ.get("PIN", "").split(",")
+            and nanos > 4e7
+            and cores
+        ):
             os.sched_setaffinity(int(task.name), [cores.pop(0)])
     time.sleep(WARMING - 1.5)
     before, used, after = stages(folder), usage(tasks, SECONDS), stages(folder)
@@ -86,10 +90,15 @@ def measure(folder: str) -> None:
         rows = [it for task, it in used.items() if tasks[task] == kind]
         ran, waited, runs = map(sum, zip([0, 0, 0], *rows, strict=True))
         count = sum(row[0] > 4e7 for row in rows)
-        print(f"{count} {kind} {ran / 1e9:.2f}+{waited / 1e9:.2f} {runs / 1e3:.0f}k;", end=" ")
+        print(
+            f"{count} {kind} {ran / 1e9:.2f}+{waited / 1e9:.2f} {runs / 1e3:.0f}k;",
+            end=" ",
+        )
     print()
     for name, counts in after.items():
-        sums = list(accumulate(b - a for a, b in zip(before[name], counts, strict=True)))
+        sums = list(
+            accumulate(b - a for a, b in zip(before[name], counts, strict=True))
+        )
         at = [bisect(sums, sums[-1] * part) * 10 - 10_000 for part in (0.5, 0.9, 0.99)]
         print(name, "/".join(map(str, at)), f"{sums[-1] // SECONDS // 1000}k;", end=" ")
     print()

@@ -62,8 +62,9 @@ pub struct Applied {
 }
 
 impl Loan {
-    /// From this size on, entries take about twice as long to apply as to hand to another thread.
-    pub const WORTHWHILE_BYTES: usize = 16 * 1024;
+    /// Entries of this size take about a third of a slot. Smaller ones fit between the core thread's duties, and lending them
+    /// costs more than it saves (journal/core-thread.md).
+    pub const WORTHWHILE_BYTES: usize = 60 * 1024;
 
     /// The ledger, as yet without the entries.
     pub fn ledger(&self) -> &Ledger {
