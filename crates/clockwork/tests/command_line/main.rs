@@ -31,6 +31,7 @@ mod routers;
 mod shipping;
 mod sites;
 mod spares;
+mod splits;
 mod support;
 mod upgrades;
 mod voters;

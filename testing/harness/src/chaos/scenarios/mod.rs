@@ -34,6 +34,7 @@ mod routers;
 mod security;
 mod sites;
 mod spares;
+mod splits;
 mod upgrades;
 mod voters;
 
@@ -103,6 +104,7 @@ impl Scenario {
             disks::SCENARIOS,
             operators::SCENARIOS,
             changes::SCENARIOS,
+            splits::SCENARIOS,
             upgrades::SCENARIOS,
             security::SCENARIOS,
             datagram_transport::SCENARIOS,
