@@ -191,12 +191,6 @@ impl Cluster {
         self.risks_to_shard(ShardLayout { shard, members: replicas, holders: replicas, replicas, standbys })
     }
 
-    /// The same for a child of `parent`, which has only the spares.
-    pub fn risks_with_child(&self, parent: ShardId, replicas: NodeSet) -> Vec<SiteRisk> {
-        let (shard, standbys) = (parent, self.grid.spares_of(parent));
-        self.risks_to_shard(ShardLayout { shard, members: replicas, holders: replicas, replicas, standbys })
-    }
-
     fn risks(&self, harm: impl Fn(&str) -> Option<Harm>) -> Vec<SiteRisk> {
         self.zones()
             .into_iter()

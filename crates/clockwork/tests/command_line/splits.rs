@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use types::Grid;
 
-use crate::support::{Background, CommandLine, PAIR, clockwork, decide, status_when};
+use crate::support::{Background, CommandLine, PAIR, clockwork, decide, eventually, status_when};
 
 /// A cluster that a busy machine does not make change its epoch.
 fn calm(grid: Grid) -> Layout {
@@ -81,6 +81,7 @@ fn a_loss_is_never_accepted_back_past_a_split() {
     harness.run("shard split --all").exits(0);
     harness.kill_together(["r0s0", "r1s0"]);
     harness.roll_back("r0s0").unwrap();
+    harness.start("r0s0").unwrap();
     status_when(harness.path(), "the cold start to wait", |it| it.to_string().contains("no epoch can begin"));
     harness.run("recover accept-loss --shard 0 --lose-acknowledged-answers").fails_with("before its split");
 
@@ -90,9 +91,10 @@ fn a_loss_is_never_accepted_back_past_a_split() {
         std::fs::remove_dir_all(harness.path().join(spare).join("members/s0-witness")).unwrap();
     });
     harness.roll_back("r0s0").unwrap();
-    ["arbiter", "spare0", "spare1", "spare2"].into_iter().for_each(|it| harness.start(it).unwrap());
+    ["arbiter", "r0s0", "spare0", "spare1", "spare2"].into_iter().for_each(|it| harness.start(it).unwrap());
+    harness.status("spare0").unwrap();
     let rebuild = "recover rebuild-configuration --risk-lost-answers-without r1s0,spares";
-    crate::support::eventually("a verdict", || {
+    eventually("a verdict", || {
         let ran = harness.run(rebuild);
         (ran.stdout.contains("again, for shard 0") || ran.stderr.contains("before it gave half"))
             .then_some(())
@@ -104,8 +106,8 @@ fn a_loss_is_never_accepted_back_past_a_split() {
 }
 
 #[test]
-fn a_child_gains_and_loses_a_replica_with_the_others_and_outlasts_a_change_of_voters() {
-    let mut harness = Harness::started(&calm(Grid { spares: 5, ..PAIR }).with_voters(5));
+fn a_child_gains_and_loses_a_replica_with_the_others() {
+    let harness = Harness::started(&calm(Grid { spares: 5, ..PAIR }).with_voters(5));
     harness.run("shard split --all").exits(0);
     harness.run(&format!("replica add --hosts 127.0.1.1 --port {}", harness.first_port())).exits(0);
     let _added = Background::start(harness.path(), "node --name r2s0");
@@ -116,8 +118,12 @@ fn a_child_gains_and_loses_a_replica_with_the_others_and_outlasts_a_change_of_vo
     assert_eq!(members(&harness), 3);
     harness.run("replica remove --seconds 90").exits(0);
     assert_eq!(members(&harness), 2);
+}
 
-    // Two of the five voters that the child's chain began with would be no quorum.
+#[test]
+fn a_child_fails_over_with_two_of_the_five_voters_that_it_began_with() {
+    let mut harness = Harness::started(&calm(Grid { spares: 3, ..PAIR }).with_voters(5));
+    harness.run("shard split --all").exits(0);
     ["arbiter4", "arbiter3"]
         .into_iter()
         .for_each(|it| drop(harness.run(&format!("voter remove {it}")).exits(0)));

@@ -5,6 +5,7 @@ use anyhow::{anyhow, bail};
 use arbiter::Arbiter;
 use archive::Notice;
 use config::Cluster;
+use protocol::Stage;
 use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration, settle_split};
 use server::admin::{self, AdminError, Shards};
 use tls::Role;
@@ -31,7 +32,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let excused = select(cluster, args.risk_lost_answers_without.iter().map(String::as_str))?;
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    let (known, lost) = lost_shards(cluster, &mut arbiter);
+    let (known, lost) = lost_shards(cluster, &mut arbiter)?;
     if lost.is_empty() && !arbiter.cluster_record().is_ok_and(|it| it.is_some()) {
         arbiter.rebuild(&[])?;
         say!("The arbiter has the cluster's own record again. No shard's configuration was lost.");
@@ -42,7 +43,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     rebuild(args, cluster, &mut arbiter, &known, &lost, excused)?;
     // A parent's configuration may have a child that no replica has told of.
-    let (known_now, mut lost) = lost_shards(cluster, &mut arbiter);
+    let (known_now, mut lost) = lost_shards(cluster, &mut arbiter)?;
     lost.retain(|&shard| !known.ids().contains(shard));
     rebuild(args, cluster, &mut arbiter, &known_now, &lost, excused)?;
     Ok(arbiter.rebuild_reservations()?)
@@ -87,7 +88,7 @@ fn rebuild(
 }
 
 /// Every shard, and those for which the voters have no quorum, no configuration, or an older one than some node had before they were asked.
-fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> (Shards, Vec<ShardId>) {
+fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> anyhow::Result<(Shards, Vec<ShardId>)> {
     let reports = survey(cluster.grid.with_disks(), |process| admin::process_status(cluster, process));
     let statuses: Vec<_> =
         reports.iter().flat_map(|(_, report)| report).flat_map(|it| it.statuses()).collect();
@@ -95,10 +96,18 @@ fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> (Shards, Vec<ShardId
         statuses.iter().all(|it| it.shard != stored.shard || it.epoch <= stored.epoch)
     };
     let known = Shards::learn_from(cluster, arbiter);
+    let mut reading =
+        statuses.iter().filter(|it| it.progress.is_some_and(|it| it.stage == Stage::Recovering));
+    if let Some(status) = reading.find(|it| !known.ids().contains(it.shard)) {
+        bail!(
+            "a replica of shard {} is still reading its disk, and may know of a split; run this again",
+            status.shard.0
+        );
+    }
     let stored = arbiter.report_each(known.ids().iter()).into_iter().map(|it| it.ok()?.configuration);
     let lost = known.ids().iter().zip(stored).filter(|(_, stored)| !stored.as_ref().is_some_and(is_current));
     let lost = lost.map(|(shard, _)| shard).collect();
-    (known, lost)
+    Ok((known, lost))
 }
 
 /// The newest configuration that the shard's processes have, and whether one that is `excused` may have seen a later one.

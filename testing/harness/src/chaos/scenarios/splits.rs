@@ -63,6 +63,15 @@ scenarios! {
         harness.expect_same_answers("one replica of each half")
     }
 
+    /// A cluster in three sites is split, and loses a whole site as soon as that is decided.
+    split_loses_a_site(harness: grid(2, 1).sites_apart(2).with_spares(3)) {
+        let command = harness.begin_split(FIRST)?;
+        harness.wait_until_split_is_decided(0)?;
+        harness.kill_together(["r0s0", "spare1", "arbiter0"]);
+        harness.expect_shards(command, 2)?;
+        harness.expect_same_answers("the other two sites")
+    }
+
     /// Every process is killed during the copy for a split, and again as soon as the split is decided.
     split_through_two_power_cuts(harness: grid(2, 1).with_spares(3).slow_copy()) {
         let (command, _) = begin_copy(harness)?;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{anyhow, bail, ensure};
-use config::{Cluster, Size};
+use config::{Cluster, ShardLayout, Size};
 use types::{Buckets, Budgets, Grid, NodeId, NodeSet, ShardId};
 
 use super::resources::{Parent, Resources};
@@ -21,6 +21,8 @@ pub struct Plan<'a> {
 impl<'a> Plan<'a> {
     pub fn make(cluster: &'a Cluster, resources: &Resources) -> anyhow::Result<Self> {
         let mut plan = Self { cluster, resources: resources.clone(), chosen: BTreeMap::new() };
+        // A child's number, which it has yet to get, decides which of these groups stands by for it.
+        let groups: BTreeSet<_> = cluster.grid.first_shards().map(|it| cluster.grid.spares_of(it)).collect();
         for (&shard, parent) in &resources.parents {
             ensure!(
                 parent.buckets.middle().is_some(),
@@ -38,7 +40,7 @@ impl<'a> Plan<'a> {
                 let spare = plan.best_spare(shard).ok_or_else(|| plan.explain_lack(shard))?;
                 plan.chosen.insert(spare, shard);
             }
-            plan.expect_child_to_outlast_failures(shard)?;
+            groups.iter().try_for_each(|&group| plan.expect_child_to_outlast_failures(shard, group))?;
         }
         Ok(plan)
     }
@@ -143,9 +145,9 @@ impl<'a> Plan<'a> {
     }
 
     /// A spare that has a replica of one shard can still be a witness of the others.
-    fn expect_child_to_outlast_failures(&self, parent: ShardId) -> anyhow::Result<()> {
+    fn expect_child_to_outlast_failures(&self, parent: ShardId, group: NodeSet) -> anyhow::Result<()> {
         let (cluster, replicas) = (self.cluster, self.spares_for(parent));
-        let standbys = cluster.grid.spares_of(parent) - self.resources.silent;
+        let standbys = group - self.resources.silent;
         let apart = standbys.filter(|it| self.beside(it, replicas).is_empty());
         let machines = apart.iter().map(|it| self.machine(it)).collect::<BTreeSet<_>>().len();
         ensure!(
@@ -158,7 +160,13 @@ impl<'a> Plan<'a> {
         );
         // A cluster may have chosen to stop with a site, but never to lose answers with one.
         let may_stop = !cluster.risks_of_layout().is_empty();
-        let risks = cluster.risks_with_child(parent, replicas);
+        let risks = cluster.risks_to_shard(ShardLayout {
+            shard: parent,
+            members: replicas,
+            holders: replicas,
+            replicas,
+            standbys,
+        });
         if let Some(risk) = risks
             .iter()
             .min()
@@ -266,7 +274,7 @@ mod tests {
     fn a_child_outlasts_the_loss_of_any_site() {
         assert_eq!(doubling(&cluster(1, "c1 a1 b1", true), u64::MAX), "spare1,spare2");
         assert_refused(&cluster(1, "c1 c2 c3", true), u64::MAX, "loss of site c; put its replicas in two");
-        assert_refused(&cluster(1, "c1 c2 a1", true), u64::MAX, "give it a spare in a third site");
+        assert_refused(&cluster(1, "c1 c2 a1", true), u64::MAX, "give it a spare in another site");
     }
 
     #[test]
