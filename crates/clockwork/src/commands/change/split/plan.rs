@@ -51,7 +51,7 @@ impl<'a> Plan<'a> {
 
     /// A zone that the child lacks comes first. Taking from where most are left keeps a choice for the later children.
     fn best_spare(&self, parent: ShardId) -> Option<NodeId> {
-        let fit = self.cluster.grid.spare_ids().filter(|it| self.obstacle(it, parent).is_none());
+        let fit = self.cluster.grid.spares_of(parent).filter(|it| self.obstacle(it, parent).is_none());
         let in_zone_of = |spare, others: NodeSet| {
             others.filter(|it| self.cluster.node(it).zone == self.cluster.node(spare).zone).len()
         };
@@ -78,7 +78,6 @@ impl<'a> Plan<'a> {
             (self.chosen.contains_key(&spare), "would do"),
             (replicas.contains(spare), "has a replica already"),
             (self.cluster.node(spare).is_witness_only, "is `witness_only`"),
-            (!self.cluster.grid.stands_by_for(spare, parent), "stands by for other shards"),
             (silent.contains(spare), "does not answer"),
             (witnesses.contains(spare), "stands in for a replica just now"),
             (small.contains(spare), "had too little memory or disk when it started, as its log says"),
@@ -124,20 +123,38 @@ impl<'a> Plan<'a> {
     fn explain_lack(&self, parent: ShardId) -> anyhow::Error {
         let grid = self.cluster.grid;
         let mut by_reason = BTreeMap::<_, NodeSet>::new();
-        for (spare, reason) in grid.spare_ids().iter().filter_map(|it| Some((it, self.obstacle(it, parent)?)))
-        {
+        for spare in grid.spare_ids().iter() {
+            let reason = self.obstacle(spare, parent).unwrap_or_else(|| "stands by for other shards".into());
             let spares = by_reason.entry(reason).or_default();
             *spares = spares.with(spare);
         }
         let reasons = by_reason.iter().map(|(reason, &it)| format!("; {} {reason}", names(self.cluster, it)));
         let needed = self.resources.parents.len() * usize::from(grid.replicas);
-        let with_witnesses = usize::from(grid.replicas) + self.witnesses_needed();
         anyhow!(
             "this needs {needed} spares with room for a replica, each shard's on different machines, and has {}{}. {}",
             self.chosen.len(),
             reasons.collect::<String>(),
-            self.advice((needed - self.chosen.len()).max(with_witnesses.saturating_sub(grid.spares.into())))
+            self.advice(self.missing_spares(parent))
         )
+    }
+
+    /// How many must be added, once `parent` has found no more. New spares go round the pools of shards, whichever needs them.
+    fn missing_spares(&self, parent: ShardId) -> usize {
+        let (grid, parents) = (self.cluster.grid, &self.resources.parents);
+        let unfit = grid
+            .spare_ids()
+            .filter(|it| !self.chosen.contains_key(&it) && self.obstacle(it, parent).is_some());
+        let is_enough = |&spares: &u16| {
+            let groups: Vec<_> = parents.keys().map(|&it| Grid { spares, ..grid }.spares_of(it)).collect();
+            groups.iter().all(|&group| {
+                let (children, replicas) =
+                    (groups.iter().filter(|&&it| it == group).count(), usize::from(grid.replicas));
+                (group - unfit).len() >= children * replicas
+                    && group.len() >= replicas + self.witnesses_needed()
+            })
+        };
+        let most = Grid::MAX_SPARES as u16;
+        ((grid.spares + 1..=most).find(is_enough).unwrap_or(most + 1) - grid.spares).into()
     }
 
     fn witnesses_needed(&self) -> usize {
@@ -275,6 +292,13 @@ mod tests {
         assert_eq!(doubling(&cluster(1, "c1 a1 b1", true), u64::MAX), "spare1,spare2");
         assert_refused(&cluster(1, "c1 c2 c3", true), u64::MAX, "loss of site c; put its replicas in two");
         assert_refused(&cluster(1, "c1 c2 a1", true), u64::MAX, "give it a spare in another site");
+    }
+
+    #[test]
+    fn the_advice_allows_for_spares_that_stand_by_for_other_shards() {
+        let machines = |count| Vec::from_iter((0..count).map(|it| format!("m{it}"))).join(" ");
+        assert_refused(&cluster(9, &machines(20), false), u64::MAX, "Add 11 ");
+        assert!(doubling(&cluster(9, &machines(31), false), u64::MAX).starts_with("spare0,spare2 "));
     }
 
     #[test]
