@@ -182,6 +182,11 @@ impl Ledger {
         self.new_scope_of(entry).is_none() && (self.is_tidy() || self.snapshot.is_some())
     }
 
+    /// Whether an `entry` from outside can be the next of its log. It must follow the last, and claim no bucket that has gone.
+    pub fn can_go_on_with(&self, entry: &Entry) -> bool {
+        entry.follows(self.newest().point) && entry.scope().is_none_or(|it| self.state.can_narrow_to(&it))
+    }
+
     fn new_scope_of(&self, entry: &Entry) -> Option<Scope> {
         entry.scope().filter(|scope| Some(scope) != self.scope())
     }

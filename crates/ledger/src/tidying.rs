@@ -59,14 +59,18 @@ impl Walk {
 }
 
 impl State {
+    pub fn can_narrow_to(&self, Scope { buckets, .. }: &Scope) -> bool {
+        let own = self.accounts.buckets();
+        own.first <= buckets.first && buckets.end <= own.end
+    }
+
     /// Takes on the scope of the entry that begins. This cannot be undone.
     pub fn narrow(&mut self, scope: Scope) {
-        let (before, buckets) = (self.accounts.buckets(), scope.buckets);
-        assert!(before.first <= buckets.first && buckets.end <= before.end, "a shard never gains a bucket");
+        assert!(self.can_narrow_to(&scope), "a shard never gains a bucket");
         while !matches!(self.tidying, None | Some(Tidying::Due)) {
             self.tidy();
         }
-        self.accounts.narrow(buckets);
+        self.accounts.narrow(scope.buckets);
         self.profiles.narrow(&scope);
         self.scope = Some(scope);
         self.tidying = self.accounts.has_foreign_rows().then_some(Tidying::Due);

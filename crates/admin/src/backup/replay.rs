@@ -184,7 +184,7 @@ impl ShardReader<'_> {
         let (mut ledger, mut has_changed) = (self.load(manifest, files)?, false);
         let mut witnessed: Option<Digest> = None;
         self.for_each_entry(files, |entry| {
-            if !entry.follows(ledger.applied()) {
+            if !ledger.can_go_on_with(entry) {
                 return Err(self.damaged("the log has a gap"));
             }
             if entry.point.slot > watched {

@@ -131,3 +131,15 @@ fn a_shard_that_was_full_of_profiles_rewrites_them_within_the_slack_of_its_disk(
     }
     assert!(percent_of_budget(&shard, &shard.image.parts) < 56);
 }
+
+#[test]
+fn a_half_cannot_go_on_with_an_entry_of_the_other() {
+    let [parent, child] = [false, true].map(|is_child| {
+        let mut shard = Shard::new(tiny());
+        shard.split(CHILD, is_child);
+        shard.apply_frames(&[]);
+        shard
+    });
+    let entries = [&parent, &child].map(|shard| shard.entry_after(parent.ledger.applied(), &[]));
+    assert_eq!(entries.map(|entry| parent.ledger.can_go_on_with(&entry)), [true, false]);
+}
