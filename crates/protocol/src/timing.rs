@@ -119,6 +119,8 @@ pub struct Timing {
     pub successor: Duration,
     /// The replicas of a shard that comes from a split send a frame this often to each standby that they do not hear (500 ms).
     pub greeting: Duration,
+    /// A recruit of a split is no copy. So it is replaced after this short a silence, if another spare is free (5 s).
+    pub silent_recruit: Duration,
     /// An open replica reads the configuration this often (1 s), which renews its lease and shows it voters that are down.
     pub arbiter_watch: Duration,
     /// A node that only looks for news at the voters, or gets no reply from them, leaves at least this long between two reads (none,
@@ -224,6 +226,7 @@ impl Timing {
             arbiter_retry: slot * 10,
             successor: millis(15_000),
             greeting: rest * 5,
+            silent_recruit: hung * 5,
             arbiter_watch: millis(1_000),
             arbiter_poll: (millis(4) * settings.shards.saturating_sub(32).into()).min(millis(1_000)),
             evidence: millis(1_000).max(millis(20) * settings.shards.into()),

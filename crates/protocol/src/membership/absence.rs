@@ -113,7 +113,13 @@ impl Absences {
             let elapsed = if counts && !is_gaining { elapsed } else { Duration::ZERO };
             absence.idle += elapsed;
             let is_in_the_way = is_urgent && !node.is_witness() && configuration.retired.contains_key(&node);
-            let limit = if is_in_the_way { cx.timing.hung } else { Duration::MAX };
+            let limit = if is_in_the_way {
+                cx.timing.hung
+            } else if heard.is_none() && is_dispensable_recruit(cx, evidence, node) {
+                cx.timing.silent_recruit
+            } else {
+                Duration::MAX
+            };
             !is_gaining && absence.idle >= limit.min(cx.timing.replace_after)
         });
         let is_back = |node: ReplicaId| !node.is_witness() && !self.away.contains_key(&node);
@@ -148,6 +154,21 @@ fn is_blocked_by_stretch(Evidence { configuration, peers, own }: Evidence<'_>) -
         && own.needs_copies
         && !peers.such_that(retired, configuration.epoch, is_stranded).is_empty()
         && !Bug::StrandedWitnessIsAwaited.is_planted()
+}
+
+/// Whether `node` is a recruit of a split, and a free spare could take its place.
+fn is_dispensable_recruit(
+    cx: &Context,
+    evidence @ Evidence { configuration, peers, .. }: Evidence<'_>,
+    node: ReplicaId,
+) -> bool {
+    let recruits = configuration.split_recruits();
+    let is_free = |it: &Report| it.can_replace && !it.has_place && it.unhealthy.is_none();
+    let others = recruits.without(node);
+    let fits = |it: ReplicaId| {
+        it.is_spare() && evidence.machines(cx, others.with(it)) > evidence.machines(cx, others)
+    };
+    recruits.contains(node) && peers.such_that(peers.alive(), configuration.epoch, is_free).iter().any(fits)
 }
 
 /// Whether this node has reason to think that its epoch is the latest.

@@ -483,7 +483,9 @@ impl Reconfiguration {
     /// Works out the next epoch, or notes what stands in its way.
     fn plan_next(&mut self, cx: &mut Context, evidence: Evidence<'_>) -> Option<Plan> {
         let planned = self.plan_with_back_off(cx, evidence);
-        self.lacked_copies |= matches!(planned, Err(Stuck::TooFewCopies { .. })) && !cx.is_witness();
+        self.lacked_copies |= matches!(planned, Err(Stuck::TooFewCopies { .. }))
+            && !cx.is_witness()
+            && !self.only_awaits_seals(cx, evidence);
         self.phase = match (&planned, self.phase) {
             (&Err(why), Phase::Stuck { since, is_reported, .. }) => {
                 let is_due = cx.since(since) > cx.timing.hung;
@@ -497,6 +499,18 @@ impl Reconfiguration {
             (Ok(_), other) => other,
         };
         planned.ok()
+    }
+
+    /// Whether the epoch ends with no failure, and a sound member has yet to seal. A call would only have every standby compete with
+    /// the joiners for the last entries, while requests wait.
+    fn only_awaits_seals(&self, cx: &Context, evidence: Evidence<'_>) -> bool {
+        let Evidence { configuration, peers, .. } = evidence;
+        let sealing = peers.such_that(configuration.member_set(), configuration.epoch, |report| {
+            matches!(report.standing, Standing::Open | Standing::Sealing) && report.unhealthy.is_none()
+        });
+        self.cause.is_some_and(|it| it.reason.is_routine())
+            && !sealing.is_empty()
+            && !evidence.has_quiet_member(cx)
     }
 
     fn view<'a>(

@@ -363,6 +363,8 @@ pub enum Forbidden {
         #[arg(long, default_value = "1h")]
         or_over: Duration,
     },
+    /// One of these spares is called as a standby.
+    Calls { nodes: Vec<String> },
     /// One of these nodes copies a checkpoint.
     Copying { nodes: Vec<String> },
     /// The old states that the process keeps for gaps in its feed take more than this.

@@ -501,6 +501,9 @@ impl<'a> Player<'a> {
             Forbidden::Unhealthy { nodes } => {
                 self.forbid_event(observed, nodes, |it| matches!(it, Event::Unhealthy(_)))?
             }
+            Forbidden::Calls { nodes } => {
+                self.forbid_event(observed, nodes, |it| matches!(it, Event::StretchBegan { .. }))?
+            }
             Forbidden::Copying { nodes } => {
                 self.forbid_event(observed, nodes, |it| matches!(it, Event::Copying { .. }))?
             }

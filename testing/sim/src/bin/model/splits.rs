@@ -61,8 +61,9 @@ impl Splits {
         operator: Operator::Cancels,
         bug: None,
     };
-    pub const SUITE: [Self; 5] = [
-        Self { entries: 2, restarts: 2, ..Self::SMALL },
+    pub const SUITE: [Self; 6] = [
+        Self { entries: 2, ..Self::SMALL },
+        Self { restarts: 2, ..Self::SMALL },
         Self { epochs: 3, ..Self::SMALL },
         Self { epochs: 3, min_copies: 1, bad_disks: 0, ..Self::SMALL },
         Self { epochs: 3, operator: Operator::AcceptsLoss, ..Self::SMALL },
