@@ -118,11 +118,13 @@ impl ArbiterClient {
         self.ask(cx, ArbiterRequest::Swap(proposal));
     }
 
-    /// Ends the request in flight, whose reply calls for this further one. Returns false if that reply counts for nothing.
-    pub fn go_on_with(&mut self, cx: &mut Context, request: ArbiterRequest) -> bool {
-        (self.in_flight, self.replied_at) = (None, Some(cx.awake));
+    /// Ends the request in flight, whose `reply` calls for this further one. Returns false if that reply counts for nothing.
+    pub fn go_on_with(&mut self, cx: &mut Context, reply: &ArbiterReply, request: ArbiterRequest) -> bool {
+        let (_, asked_at) = self.in_flight.take().expect("a reply follows a request");
+        self.replied_at = Some(cx.awake);
         let counts = !std::mem::take(&mut self.discards_reply);
         if counts {
+            self.take_clocks(cx, cx.now, asked_at, reply);
             self.ask(cx, request);
         }
         counts
@@ -137,6 +139,20 @@ impl ArbiterClient {
         let earlier = self.in_flight.replace((request.clone(), Stamp::of(cx.now)));
         assert!(earlier.is_none(), "one request at a time");
         cx.act(Action::Arbiter(request));
+    }
+
+    fn take_clocks(&mut self, cx: &Context, now: Now, asked_at: Stamp, reply: &ArbiterReply) {
+        if let clocks @ [_, ..] = reply.clocks() {
+            let reading = |it: MachineTime| {
+                let uncertainty = (now.monotonic - asked_at.monotonic) + it.age.min(MachineTime::MAX_AGE);
+                (it.machine, Reading { time: it.time, heard_at: now.monotonic, uncertainty })
+            };
+            let clocks = likeliest_first(clocks, now.wall);
+            let read_earlier = clocks.iter().filter(|it| !it.age.is_zero()).map(|it| it.machine).collect();
+            let readings = clocks.into_iter().map(reading).collect();
+            self.clock =
+                Some(ArbiterClock { readings, read_earlier, came_at: cx.awake, asked_at: asked_at.wall });
+        }
     }
 
     /// Returns the arbiter's configuration if it can be believed by a node that has seen `known`.
@@ -155,17 +171,7 @@ impl ArbiterClient {
             return None;
         }
         self.risk.take_from(&mut reply);
-        if let clocks @ [_, ..] = reply.clocks() {
-            let reading = |it: MachineTime| {
-                let uncertainty = (now.monotonic - asked_at.monotonic) + it.age.min(MachineTime::MAX_AGE);
-                (it.machine, Reading { time: it.time, heard_at: now.monotonic, uncertainty })
-            };
-            let clocks = likeliest_first(clocks, now.wall);
-            let read_earlier = clocks.iter().filter(|it| !it.age.is_zero()).map(|it| it.machine).collect();
-            let readings = clocks.into_iter().map(reading).collect();
-            self.clock =
-                Some(ArbiterClock { readings, read_earlier, came_at: cx.awake, asked_at: asked_at.wall });
-        }
+        self.take_clocks(cx, now, asked_at, &reply);
         let seen = known.map_or(Epoch(0), |known| known.epoch);
         let (health, configuration) = match (reply, request) {
             (ArbiterReply::Current { configuration, .. }, _) if configuration.epoch >= seen => {

@@ -197,7 +197,8 @@ impl View<'_> {
         recruits: &BTreeMap<u8, ReplicaId>,
     ) -> Option<Splitting> {
         let (old, away, sets) = (self.configuration, self.away() - members, self.sets_in_files());
-        let mut spares = self.free_spares() - away - recruits.values().copied().collect();
+        let standing_in = members.witnesses().iter().map(ReplicaId::as_replica).collect();
+        let mut spares = self.free_spares() - away - standing_in - recruits.values().copied().collect();
         let Splitting { child, recruits: listed } = match self.split_order.filter(|it| it.is_open_in(old)) {
             Some(SplitOrder::Begin { child, recruits }) => {
                 spares = spares & recruits;

@@ -53,12 +53,15 @@ impl Node {
         let ArbiterReply::Current { configuration, .. } = &reply else { return Some(reply) };
         let is_born = self.configuration.as_ref().is_some_and(|known| known.shard == self.shard());
         if let Some(parent) = configuration.reserved_for {
-            self.arbiter_client.go_on_with(&mut self.cx, ArbiterRequest::Read(parent));
+            self.arbiter_client.go_on_with(&mut self.cx, &reply, ArbiterRequest::Read(parent));
         } else if let Some(first) = configuration.child(self.shard()) {
             if let Err(why) = self.check_configuration(first) {
                 self.cx.stop(why);
-            } else if self.arbiter_client.go_on_with(&mut self.cx, ArbiterRequest::Swap(first.clone()))
-                && !is_born
+            } else if self.arbiter_client.go_on_with(
+                &mut self.cx,
+                &reply,
+                ArbiterRequest::Swap(first.clone()),
+            ) && !is_born
             {
                 // The child may have gone on since.
                 self.arbiter_client.doubt_configuration();

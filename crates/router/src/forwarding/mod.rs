@@ -449,10 +449,13 @@ impl Forwarder {
 
     fn find_pacer_shards(&mut self) {
         let ForwarderConfig { grid, me, .. } = self.cx.config;
-        let shards = match me.router_number() {
+        let mut shards = match me.router_number() {
             Some(number) => pacer_shards_of_router(grid, number),
             None => pacer_shards(grid, self.own_shard),
         };
+        // Children come last. They keep the time for a few first shards that all start again.
+        let children = self.shard_map.iter().flat_map(ShardMap::splits).map(|split| split.child);
+        shards.extend(children.take(CANDIDATES.saturating_sub(shards.len())));
         for former in std::mem::replace(&mut self.pacer_shards, shards) {
             self.routes[former.index()].choose_clock_sources(&mut self.cx, &mut 0, &mut 0);
         }

@@ -38,6 +38,7 @@ impl Forwarder {
                 self.make_route(split.child.max(split.parent));
                 self.routes[split.child.index()].begin_to_exist(&mut self.cx, grid.is_entry_point(me));
                 self.routes[split.parent.index()].hand_back_queue(&mut self.cx);
+                self.find_pacer_shards();
             }
         }
         if self.news_epochs.get(&from).is_some_and(|&newest| news.epoch < newest) {
