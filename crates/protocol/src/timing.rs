@@ -121,6 +121,8 @@ pub struct Timing {
     pub greeting: Duration,
     /// A recruit of a split is no copy. So it is replaced after this short a silence, if another spare is free (5 s).
     pub silent_recruit: Duration,
+    /// Nothing is at risk while it catches up, so it slows the parent down only once it has gained too little for this long (10 s).
+    pub patient_recruit: Duration,
     /// An open replica reads the configuration this often (1 s), which renews its lease and shows it voters that are down.
     pub arbiter_watch: Duration,
     /// A node that only looks for news at the voters, or gets no reply from them, leaves at least this long between two reads (none,
@@ -227,6 +229,7 @@ impl Timing {
             successor: millis(15_000),
             greeting: rest * 5,
             silent_recruit: hung * 5,
+            patient_recruit: hung * 10,
             arbiter_watch: millis(1_000),
             arbiter_poll: (millis(4) * settings.shards.saturating_sub(32).into()).min(millis(1_000)),
             evidence: millis(1_000).max(millis(20) * settings.shards.into()),

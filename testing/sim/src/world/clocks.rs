@@ -28,6 +28,8 @@ impl World {
     pub(super) fn note_clock_in(&mut self, pid: Pid, from: NodeId, datagram: &[u8]) {
         if let Ok((Header::Frame(header), _)) = Header::decode(datagram)
             && let FrameHeader { shard, to, incarnation, number, heartbeat: Some(heartbeat), .. } = header
+            // A recruit drops the frames of a child that it does not know to be born.
+            && self.node(pid.node).is_none_or(|it| it.member() != MemberId { shard, replica: to } || it.speaks_as() == it.member())
         {
             let (now, source) = (self.now, self.source(from, incarnation));
             let heard = &mut self.running(pid).addressed_part(MemberId { shard, replica: to }).heard;

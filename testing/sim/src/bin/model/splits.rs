@@ -65,7 +65,7 @@ impl Splits {
         Self { entries: 2, ..Self::SMALL },
         Self { restarts: 2, ..Self::SMALL },
         Self { epochs: 3, ..Self::SMALL },
-        Self { epochs: 3, min_copies: 1, bad_disks: 0, ..Self::SMALL },
+        Self { epochs: 3, min_copies: 1, restarts: 0, ..Self::SMALL },
         Self { epochs: 3, operator: Operator::AcceptsLoss, ..Self::SMALL },
         Self { epochs: 3, bad_disks: 0, operator: Operator::Rebuilds, ..Self::SMALL },
     ];
