@@ -89,16 +89,18 @@ impl Controller {
     ///
     /// This is also the core's heartbeat. Unless it is called in every slot, the router falls silent.
     pub fn advance(&mut self, now: Moment, serving: Option<ShardMap>) -> bool {
+        let traffic = self.shared.traffic();
         if now >= self.next_review {
             self.next_review = now + BETWEEN_REVIEWS;
             let shards = self.shared.shard_limit();
             self.quota_controllers.resize_with(shards, QuotaController::default);
-            for _ in 0..shards.min(SHARDS_IN_A_REVIEW) {
+            // With no gateways there are only old quotas to wind down.
+            for _ in 0..shards.min(if traffic.connections == 0 { 1 } else { SHARDS_IN_A_REVIEW }) {
                 self.reviewed = (self.reviewed + 1) % shards;
                 self.quota_controllers[self.reviewed]
                     .review(now, &self.shared.in_flight_limits[self.reviewed]);
             }
         }
-        self.shared.beat(now, self.pacer.period(now, self.shared.traffic()), serving)
+        self.shared.beat(now, self.pacer.period(now, traffic), serving)
     }
 }

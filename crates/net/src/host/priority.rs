@@ -23,17 +23,16 @@ pub enum Priority {
 }
 
 impl Priority {
-    /// From now on, this process's urgent threads keep the priority of the others.
+    /// From now on, this process's urgent threads get no larger share than the others. They still go first when they wake.
     pub fn give_up_urgency() {
         IS_URGENCY_GIVEN_UP.store(true, Ordering::Relaxed);
     }
 
     /// Gives the calling thread this priority. Without the privilege to raise it, it stays as it was.
     pub fn adopt(self) {
-        if matches!(self, Self::Urgent) && IS_URGENCY_GIVEN_UP.load(Ordering::Relaxed) {
-            return;
+        if !(matches!(self, Self::Urgent) && IS_URGENCY_GIVEN_UP.load(Ordering::Relaxed)) {
+            _ = rustix::process::nice(self as i32);
         }
-        _ = rustix::process::nice(self as i32);
         if let Self::Urgent = self {
             _ = rustix::thread::set_current_timer_slack(Some(TIMER_SLACK_NANOS));
             _ = rustix::process::getpriority_process(None).map(time_slice::shorten);

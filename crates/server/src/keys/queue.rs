@@ -27,6 +27,9 @@ const MOST_RUNNING: usize = 64;
 const BETWEEN_RETRIES: Duration = Duration::from_millis(10);
 /// That time is taken once more for each so many peers that wait for a retry. One that comes back calls by itself.
 const RETRIES_AT_FULL_PACE: usize = 32;
+/// A replica that is slow is silent to all entry points at once, and their handshakes would keep it slow. So each lets one silence pass
+/// for every so many of them.
+const ENTRY_POINTS_FOR_A_SILENCE: usize = 16;
 /// On a crowded machine, so many may be at work or waiting.
 const MOST_RUNNING_IN_A_CROWD: usize = 4;
 /// There a process may be this far ahead of its share, which is enough for the few peers that it needs most.
@@ -35,6 +38,8 @@ const BURST: Duration = Duration::from_secs(2);
 #[derive(Default)]
 struct Peer {
     queued_for: Option<Need>,
+    /// How many silences have been let pass since the last exchange.
+    silences: usize,
     /// When the keys were made, and under which certificate of this process.
     keys: Option<(Instant, Serial)>,
     last_failure: Option<Failure>,
@@ -44,6 +49,7 @@ pub(super) struct ExchangeQueue {
     me: NodeId,
     /// Only its number of shards matters, which never changes.
     grid: Grid,
+    silences_to_pass: usize,
     peers: BTreeMap<NodeId, Peer>,
     own_shard: VecDeque<NodeId>,
     first_tries: VecDeque<NodeId>,
@@ -63,7 +69,9 @@ pub(super) struct ExchangeQueue {
 
 impl ExchangeQueue {
     pub(super) fn new(me: NodeId, grid: Grid, crowd: Option<u32>, now: Instant) -> Self {
+        let rivals = if grid.is_entry_point(me) && !me.is_spare() { grid.entry_points().len() } else { 0 };
         Self {
+            silences_to_pass: rivals / ENTRY_POINTS_FOR_A_SILENCE,
             me,
             grid,
             peers: BTreeMap::new(),
@@ -85,11 +93,17 @@ impl ExchangeQueue {
         if self.running.contains_key(&id) || peer.queued_for.is_some_and(|it| it != Need::Restart) {
             return;
         }
+        let shard_of = |process: NodeId| self.grid.home_member(process).map(|home| home.shard);
+        let is_of_own_shard = shard_of(id).is_some() && shard_of(id) == shard_of(self.me);
+        if need == Need::Silence && !is_of_own_shard && peer.silences < self.silences_to_pass {
+            peer.silences += 1;
+            return;
+        }
+        peer.silences = 0;
         if peer.queued_for.replace(need).is_some() {
             self.restarts.retain(|&queued| queued != id);
         }
-        let shard_of = |process: NodeId| self.grid.home_member(process).map(|home| home.shard);
-        if shard_of(id).is_some() && shard_of(id) == shard_of(self.me) {
+        if is_of_own_shard {
             self.own_shard.push_back(id);
         } else if need == Need::Restart {
             // Processes that start together must not all call the same router first.
@@ -193,7 +207,7 @@ mod tests {
 
     use super::*;
 
-    const GRID: Grid = Grid::new(2, 128);
+    const GRID: Grid = Grid { routers: 400, ..Grid::new(2, 128) };
     const ME: NodeId = NodeId(0);
     const PEER: NodeId = NodeId(128);
 
@@ -235,6 +249,19 @@ mod tests {
     fn on_a_crowded_machine_a_process_takes_only_its_share_of_a_core() {
         assert_eq!(exchanges(None, Need::Restart), 5_000);
         assert!((100..=125).contains(&exchanges(Some(50), Need::Restart)));
+    }
+
+    #[test]
+    fn among_many_routers_each_waits_long_before_it_blames_its_keys() {
+        let silences = |routers| {
+            let now = Instant::now();
+            let mut queue = ExchangeQueue::new(NodeId::router(0), Grid { routers, ..GRID }, None, now);
+            (1..).find(|_| {
+                queue.add(PEER, Need::Silence);
+                queue.start_next(now).is_some()
+            })
+        };
+        assert_eq!([4, 380].map(silences), [Some(1), Some(24)]);
     }
 
     #[test]

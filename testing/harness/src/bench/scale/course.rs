@@ -15,7 +15,7 @@ use server::admin::{Line, ProcessReport};
 use types::{NodeId, NodeSet};
 
 use super::costs::{Costs, Look};
-use super::{Phase, Report};
+use super::{Faults, Phase, Report};
 use crate::Process;
 use crate::rig::Harness;
 
@@ -40,7 +40,7 @@ impl<'a> Course<'a> {
         Ok(Self { harness, lines, length, phases: Vec::new() })
     }
 
-    pub fn run(mut self, rate: u32, has_faults: bool) -> Result<Report> {
+    pub fn run(mut self, rate: u32, faults: Faults) -> Result<Report> {
         let (grid, seed, began) = (self.harness.cluster().grid, self.harness.seed, Instant::now());
         self.harness.start_all()?;
         self.wait_until_whole()?;
@@ -62,8 +62,10 @@ impl<'a> Course<'a> {
         self.harness.wait_without_timeout(|harness| Ok(harness.has_load_reached(Stage::Loading)))?;
         self.sleep(self.length / 4)?;
         let loaded = self.phase("calm", Self::costs)?;
-        if has_faults {
+        if faults == Faults::All {
             self.strike_single_processes()?;
+        }
+        if faults != Faults::None {
             self.lose_a_zone()?;
         }
 

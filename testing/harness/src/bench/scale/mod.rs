@@ -46,9 +46,9 @@ pub struct Args {
     /// How long each phase lasts at least
     #[arg(long, value_name = "S", default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
-    /// Stop before the faults
-    #[arg(long)]
-    no_faults: bool,
+    /// Which faults follow the calm phase
+    #[arg(long, value_enum, default_value_t)]
+    faults: Faults,
     /// Set any key of the cluster file. Slots are as long as this machine's cores demand
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
@@ -67,6 +67,17 @@ pub struct Args {
     /// Print one line of JSON
     #[arg(long)]
     pub json: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+enum Faults {
+    /// None
+    None,
+    /// A replica set, its routers and a voter are killed, and come back
+    Zone,
+    /// Before that, single processes are killed, paused, cut off and wiped
+    #[default]
+    All,
 }
 
 /// What a run found. Every answer in it kept the promises, or there would be no report.
@@ -127,7 +138,7 @@ pub fn run(args: &Args, binary: &Path, interrupt: Arc<AtomicBool>) -> Result<Rep
     harness.seed = seed.into();
     let (length, rate) =
         (Duration::from_secs(args.seconds.into()), args.rate.unwrap_or(100 * u32::from(grid.shards)));
-    let report = Course::new(&mut harness, length).and_then(|course| course.run(rate, !args.no_faults));
+    let report = Course::new(&mut harness, length).and_then(|course| course.run(rate, args.faults));
     if args.keep || report.is_err() {
         let folder = harness.into_folder().context("the harness made its own folder")?;
         eprintln!("the cluster's logs and disks are in {}", folder.keep().display());
