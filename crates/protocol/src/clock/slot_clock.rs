@@ -30,6 +30,13 @@ const WRONG_AHEAD: Duration = Duration::from_secs(3);
 /// Within this time every pacer has heard of a step, and has been heard again.
 const STEP_SPREADS_IN: Duration = Duration::from_secs(1);
 
+/// A follower is drawn toward its pacers as strongly as would close the gap in this time.
+const FOLLOW_TIME: Duration = Duration::from_millis(250);
+/// That goes only by readings that are this sharp, since a long queue may be on either way.
+const SHARP: Duration = Duration::from_millis(1);
+/// And only by so many together that one wrong clock is not their median.
+const FEWEST_SHARP: usize = 3;
+
 /// A clock that gives way to other shards in a tie runs slower by one part in this many.
 const GIVE_WAY_BY: u32 = 8;
 
@@ -90,7 +97,13 @@ impl SlotClock {
         let is_shared = pacers.include_other_shards
             || (pacers.has_other_shards && !Bug::HurryWhenOtherShardsAreSilent.is_planted());
         let gap = difference(walls.nearest(median).0, median.0);
-        self.set(now, shifted(median, pull(gap, period, is_shared)));
+        // A pull toward its own wall clocks would keep a follower at the very edge of what its pacers' readings allow. Those edges
+        // add up along a branch of the tree.
+        let is_follower = pacers.include_other_shards && !pacers.include_own_shard;
+        let is_drawn_by_walls = !is_follower || Duration::from_nanos(gap.unsigned_abs()) > WALLS_DIFFER_BY;
+        let to_walls = if is_drawn_by_walls { pull(gap, period, is_shared) } else { 0 };
+        let to_pacers = if is_follower { follow(pacers.all, median, period) } else { 0 };
+        self.set(now, shifted(median, to_walls + to_pacers));
     }
 
     /// How far a slot clock may be behind the wall clocks.
@@ -141,6 +154,17 @@ fn pull(gap: i64, period: Duration, is_shared: bool) -> i64 {
         .filter(|_| !Bug::PullHardTowardWalls.is_planted())
         .map(|ppm| period.as_nanos() as i128 * ppm / 1_000_000);
     most.map_or(pull, |most| pull.clamp(-most, most)) as i64
+}
+
+/// How many nanoseconds a clock that shows `time` moves in one `period` toward what its `pacers` most likely show.
+fn follow(pacers: &[Estimate], time: UnixTime, period: Duration) -> i64 {
+    let sharp = pacers.iter().filter(|it| it.latest - it.earliest <= SHARP);
+    // A pacer tells of the quickest recent way to it, so most of a reading's delay was on the way back.
+    let likely = middle(sharp.clone().map(|it| it.earliest + (it.latest - it.earliest) * 3 / 4));
+    let Some(likely) = likely.filter(|_| sharp.count() >= FEWEST_SHARP) else { return 0 };
+    let most = SHARP.as_nanos() as i64;
+    let gap = difference(likely.nearest(time).0, time.0).clamp(-most, most);
+    (gap as f64 * period.div_duration_f64(FOLLOW_TIME).min(1.0)) as i64
 }
 
 /// Between the middle two of `all` shards' clocks, every shard takes the earlier, whatever its own wall clocks say. But

@@ -61,6 +61,9 @@ fn level_of(group: u16) -> Range<u16> {
 }
 
 #[cfg(test)]
+mod skew_tests;
+
+#[cfg(test)]
 mod tests {
     use std::iter;
 
