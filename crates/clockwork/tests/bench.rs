@@ -38,3 +38,20 @@ fn both_listeners_of_an_edge_are_measured_and_their_answers_checked() {
         assert!(report["decided_per_s"].as_f64() > Some(0.0), "{report}");
     }
 }
+
+#[test]
+fn a_small_size_of_the_run_at_scale_weathers_every_fault_and_counts_what_processes_do() {
+    let output = Command::new(env!("CARGO_BIN_EXE_clockwork"))
+        .args("bench-scale --shards 9 --seconds 1 --set slot_micros=10000 --json --dir".split(' '))
+        .arg(env!("CARGO_TARGET_TMPDIR"))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let figure = |path| report.pointer(path).and_then(Value::as_f64).unwrap();
+    assert!(figure("/check/decided") > 0.0 && figure("/idle/nodes/sent/median") > 0.0, "{report}");
+    assert_eq!(report["phases"].as_array().unwrap().len(), 10);
+    // With a thread for each of its connections a voter would have 40, and a spare over 80 for its witnesses.
+    assert!(figure("/idle/voters/threads/median") < 30.0, "{report}");
+    assert!(figure("/idle/spares/threads/median") < 70.0, "{report}");
+}

@@ -59,17 +59,21 @@ impl Machine {
         (self.cores / 2).clamp(1, share)
     }
 
-    /// The same `tuning`, but with no more turns in a `slot` than its cores have time for, unless the operator has chosen a number.
-    ///
-    /// On a small virtual machine a batch and its reply take 100 µs. Half a core is left for all other work.
-    pub(crate) fn fit(self, tuning: Tuning, slot: Duration) -> Tuning {
+    /// The same `tuning` within this process's share of the machine, but for what the operator has chosen.
+    pub(crate) fn fit(self, mut tuning: Tuning, slot: Duration) -> Tuning {
+        /// On a small virtual machine a batch and its reply take 100 µs. Half a core is left for all other work.
         const BATCHES_PER_S_FOR_A_CORE: f64 = 6_000.0;
-        let fitting = (self.cores as f64 - 0.5) * BATCHES_PER_S_FOR_A_CORE * slot.as_secs_f64();
+        /// So many processes may each copy at the usual rate.
+        const MOST_AT_FULL_RATE: usize = 8;
         let usual = Tuning::default().shards_per_slot;
-        if tuning.shards_per_slot != usual {
-            return tuning;
+        if tuning.shards_per_slot == usual {
+            let fitting = (self.cores as f64 - 0.5) * BATCHES_PER_S_FOR_A_CORE * slot.as_secs_f64();
+            tuning.shards_per_slot = (fitting.round() as u16).clamp(1, usual);
         }
-        Tuning { shards_per_slot: (fitting.round() as u16).clamp(1, usual), ..tuning }
+        if !tuning.is_copy_rate_fixed {
+            tuning.copy_bytes_per_s /= self.processes.div_ceil(MOST_AT_FULL_RATE) as u64;
+        }
+        tuning
     }
 
     /// One thread touches about 0.5 GB of new memory each second, which is slower than a copy arrives.

@@ -149,7 +149,9 @@ impl Source {
         let slots = uncommitted.last().map_or(0, |oldest| log.end().slot.0 - oldest.point.slot.0);
         let wait = cx.timing.slot * u32::try_from(slots).unwrap_or(u32::MAX);
         match self.pinned_checkpoints().map(|checkpoint| checkpoint.bytes()).reduce(u64::saturating_add) {
-            Some(bytes) => self.spare_rate.adjust(&cx.timing, wait, bytes, !self.wanted.is_empty()),
+            Some(bytes) => {
+                self.spare_rate.adjust((&cx.timing, &cx.config.tuning), wait, bytes, !self.wanted.is_empty())
+            }
             None => self.spare_rate.observe(&cx.timing, wait),
         }
     }

@@ -7,9 +7,11 @@
 
 use std::time::Duration;
 
+use types::Tuning;
+
 use crate::Timing;
 
-/// Any disk and link are taken to have this much to spare.
+/// Any disk and link are taken to have this much to spare. A copy begins at this rate.
 const LEAST_BYTES_PER_S: f64 = (64 << 20) as f64;
 const AFTER_PROMPT_SLOT: f64 = 1.002;
 /// The share of slots that a copy may make late.
@@ -26,12 +28,13 @@ pub struct SpareRate {
     usual_wait: Duration,
     usual_late_share: f64,
     late_in_a_row: u32,
-    bytes_per_s: f64,
+    /// While a copy is under way.
+    bytes_per_s: Option<f64>,
 }
 
 impl SpareRate {
     pub fn bytes_per_s(&self) -> u64 {
-        self.bytes_per_s.max(LEAST_BYTES_PER_S) as u64
+        self.bytes_per_s.unwrap_or(LEAST_BYTES_PER_S) as u64
     }
 
     fn is_late(&self, timing: &Timing, wait: Duration) -> bool {
@@ -48,20 +51,30 @@ impl SpareRate {
             self.usual_late_share += f64::from(slots) / SLOTS_IN_SHARE;
         }
         self.usual_wait = (self.usual_wait * (SLOTS_IN_AVERAGE - 1) + wait) / SLOTS_IN_AVERAGE;
-        self.bytes_per_s = 0.0;
+        self.bytes_per_s = None;
     }
 
     /// The same during a copy of so many `bytes`. The rate rises only while it `is_the_limit`.
-    pub fn adjust(&mut self, timing: &Timing, wait: Duration, bytes: u64, is_the_limit: bool) {
+    pub fn adjust(
+        &mut self,
+        (timing, tuning): (&Timing, &Tuning),
+        wait: Duration,
+        bytes: u64,
+        is_the_limit: bool,
+    ) {
+        let mut rate = self.bytes_per_s.unwrap_or(LEAST_BYTES_PER_S);
         if self.is_late(timing, wait) {
             // With this share of late slots, the rises and the falls cancel out.
             let share = (LATE_SHARE + NOISE_ALLOWANCE * self.usual_late_share).min(0.5);
-            self.bytes_per_s /= 1.0 + (AFTER_PROMPT_SLOT - 1.0) * (1.0 - share) / share;
+            rate /= 1.0 + (AFTER_PROMPT_SLOT - 1.0) * (1.0 - share) / share;
         } else if is_the_limit {
-            self.bytes_per_s *= AFTER_PROMPT_SLOT;
+            rate *= AFTER_PROMPT_SLOT;
         }
-        let least = LEAST_BYTES_PER_S.max(bytes as f64 / timing.longest_copy.as_secs_f64());
-        self.bytes_per_s = self.bytes_per_s.max(least);
+        // Many processes on one machine may all be copied at once, so each has been given only a share of the usual rate.
+        let share = tuning.copy_bytes_per_s as f64 / Tuning::default().copy_bytes_per_s as f64;
+        let share = if tuning.is_copy_rate_fixed { 1.0 } else { share.min(1.0) };
+        let least = (LEAST_BYTES_PER_S * share).max(bytes as f64 / timing.longest_copy.as_secs_f64());
+        self.bytes_per_s = Some(rate.max(least));
     }
 }
 
@@ -77,7 +90,12 @@ mod tests {
         let (mut sum, mut late) = (0, 0);
         for _ in 0..20_000 {
             let is_late = rate.bytes_per_s() > spare * 1_000_000;
-            rate.adjust(&timing, usual + timing.late_for_copy * 2 * is_late.into(), 15_000_000_000, true);
+            rate.adjust(
+                (&timing, &Tuning::default()),
+                usual + timing.late_for_copy * 2 * is_late.into(),
+                15_000_000_000,
+                true,
+            );
             (sum, late) = (sum + rate.bytes_per_s(), late + u64::from(is_late));
         }
         (sum / 20_000 / 1_000_000, late / 20)
@@ -97,8 +115,22 @@ mod tests {
             (Timing::new(&Default::default(), &Default::default()), SpareRate::default());
         let wait = |slot: u32| timing.late_for_copy * 3 * (slot % 100 < 8).into();
         (0..20_000).for_each(|slot| rate.observe(&timing, wait(slot)));
-        (0..5_000).for_each(|slot| rate.adjust(&timing, wait(slot), 0, true));
+        (0..5_000).for_each(|slot| rate.adjust((&timing, &Tuning::default()), wait(slot), 0, true));
         assert!(rate.bytes_per_s() > 1 << 30, "{}", rate.bytes_per_s());
+    }
+
+    #[test]
+    fn on_a_machine_that_many_share_a_copy_gives_way_further() {
+        let least = |sharers: u64| {
+            let tuning = Tuning {
+                copy_bytes_per_s: Tuning::default().copy_bytes_per_s / sharers,
+                ..Tuning::default()
+            };
+            let (timing, mut rate) = (Timing::new(&Default::default(), &tuning), SpareRate::default());
+            (0..100).for_each(|_| rate.adjust((&timing, &tuning), timing.late_for_copy * 2, 0, true));
+            rate.bytes_per_s() >> 20
+        };
+        assert_eq!([1, 32].map(least), [64, 2]);
     }
 
     #[test]
