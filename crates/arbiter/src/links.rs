@@ -4,7 +4,8 @@
 //! thread, and many chains' requests share a round trip and a sync.
 //!
 //! A call ends with its quorum, but one right clock must be able to stop a leap of ledger time, however far away it is (Rule 5).
-//! So a connection that is kept warm always has a recent reading of its voter's clock.
+//! So a connection that is kept warm always has a recent reading of its voter's clock. In a large cluster that would take most of
+//! the voters' time, so there a node calls twice before it leaps.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -53,6 +54,7 @@ pub(crate) struct Links {
     links: BTreeMap<Peer, Handle>,
     replies: (Sender<Vec<Reply>>, Receiver<Vec<Reply>>),
     is_warm: bool,
+    warm_every: Duration,
     /// By voter, where sites are played on one machine.
     added_round_trips: BTreeMap<u8, Duration>,
 }
@@ -81,7 +83,15 @@ impl Links {
         let (voter, replies) = (cluster.voter_identity(), bounded(QUEUED_MESSAGES));
         let added_round_trips =
             cluster.voters.iter().map(|it| (it.number, cluster.added_round_trip_to(&it.zone))).collect();
-        Self { voter, credentials, links: BTreeMap::new(), replies, is_warm: false, added_round_trips }
+        Self {
+            voter,
+            credentials,
+            links: BTreeMap::new(),
+            replies,
+            is_warm: false,
+            warm_every: WARM_EVERY * cluster.settings.idle_call_spacing(),
+            added_round_trips,
+        }
     }
 
     /// The channel that it returns closes when a warm connection has been tried.
@@ -95,6 +105,7 @@ impl Links {
             queue,
             replies: self.replies.0.clone(),
             findings: Arc::default(),
+            warm_every: self.warm_every,
         };
         let (findings, is_warm) = (Arc::clone(&caller.findings), self.is_warm);
         thread::Builder::new().name("voter-link".into()).spawn(move || caller.run(is_warm, untried))?;
@@ -165,6 +176,7 @@ struct Caller {
     queue: Receiver<Request>,
     replies: Sender<Vec<Reply>>,
     findings: Arc<Mutex<Findings>>,
+    warm_every: Duration,
 }
 
 impl Caller {
@@ -174,7 +186,7 @@ impl Caller {
         }
         drop(untried);
         loop {
-            match self.queue.recv_timeout(WARM_EVERY) {
+            match self.queue.recv_timeout(self.warm_every) {
                 Ok(first) => {
                     let queued = [first].into_iter().chain(self.queue.try_iter().take(QUEUED_REQUESTS));
                     self.exchange(&ToVoter::Requests(latest_of(queued)));

@@ -111,7 +111,7 @@ pub struct Timing {
     pub fence: Duration,
     /// A witness that is not needed sends a heartbeat this often (100 ms).
     pub rest: Duration,
-    /// It reads the configuration this often (5 s), in case all the replicas that it knows of have been replaced.
+    /// It reads the configuration this often (5 s, and longer from 32 shards on), in case all the replicas that it knows of have been replaced.
     pub rest_between_reads: Duration,
     /// The least time between two requests to an arbiter that does not reply (10 ms).
     pub arbiter_retry: Duration,
@@ -125,6 +125,10 @@ pub struct Timing {
     pub patient_recruit: Duration,
     /// An open replica reads the configuration this often (1 s), which renews its lease and shows it voters that are down.
     pub arbiter_watch: Duration,
+    /// The same while it needs no lease and has had a reply (1 s, and longer from 32 shards on).
+    pub idle_arbiter_watch: Duration,
+    /// Within this time every voter that is up has replied to a call, even one that the call did not wait for (500 ms).
+    pub slowest_voter: Duration,
     /// A node that only looks for news at the voters, or gets no reply from them, leaves at least this long between two reads (none,
     /// and up to 1 s with over 32 shards). When a zone is lost, the voters' time then goes to those that propose.
     pub arbiter_poll: Duration,
@@ -224,13 +228,15 @@ impl Timing {
             lease: millis(5_000),
             fence: millis(6_000),
             rest,
-            rest_between_reads: millis(5_000),
+            rest_between_reads: millis(5_000) * settings.idle_call_spacing(),
             arbiter_retry: slot * 10,
             successor: millis(15_000),
             greeting: rest * 5,
             silent_recruit: hung * 5,
             patient_recruit: hung * 10,
             arbiter_watch: millis(1_000),
+            idle_arbiter_watch: millis(1_000) * settings.idle_call_spacing(),
+            slowest_voter: millis(500),
             arbiter_poll: (millis(4) * settings.shards.saturating_sub(32).into()).min(millis(1_000)),
             evidence: millis(1_000).max(millis(20) * settings.shards.into()),
             handover: slot * 10,

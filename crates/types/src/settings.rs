@@ -41,6 +41,12 @@ impl Settings {
         Duration::from_micros(self.slot_micros.into())
     }
 
+    /// How many times less often than in a small cluster a process calls the voters while it needs nothing of them. Their idle work
+    /// then stays the same however many shards there are.
+    pub fn idle_call_spacing(&self) -> u32 {
+        u32::from(self.shards / 16).max(1)
+    }
+
     /// How long an ID stays in the idempotency table, at least.
     pub fn retry_window(&self) -> Duration {
         Duration::from_millis(self.retry_window_millis)

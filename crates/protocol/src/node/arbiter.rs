@@ -16,7 +16,9 @@ impl Node {
     pub(super) fn watch_arbiter(&mut self) {
         let is_behind = || self.peers.all_heard().any(|(_, it)| it.report.version > self.report.version);
         if self.report.standing == Standing::Open && (!self.cx.is_witness() || is_behind()) {
-            let gap = self.cx.timing.arbiter_watch;
+            let needs_lease = self.configuration.as_ref().is_some_and(|it| it.needs_lease());
+            let is_idle = !needs_lease && self.arbiter_client.is_in_touch() && !is_behind();
+            let gap = if is_idle { self.cx.timing.idle_arbiter_watch } else { self.cx.timing.arbiter_watch };
             self.arbiter_client.read(&mut self.cx, gap);
         }
     }

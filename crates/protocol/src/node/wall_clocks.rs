@@ -145,7 +145,8 @@ impl Node {
     /// Whether the arbiter has told the time of late, or has been asked in vain for as long as a reading would count.
     fn has_heard_arbiter_out(&self) -> bool {
         let has_waited = self.stepped_at.is_some_and(|at| self.cx.since(at) >= RECENT_FOR);
-        self.arbiters_walls().next().is_some() || (has_waited && !self.arbiter_client.is_in_touch())
+        let has_told = self.arbiters_walls().next().is_some() && self.arbiter_client.has_every_clock();
+        has_told || (has_waited && !self.arbiter_client.is_in_touch())
     }
 
     /// Tells the operator which clock holds the shard back from the time that `most` clocks show.
