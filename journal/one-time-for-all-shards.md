@@ -1,5 +1,7 @@
 # One time for all shards
 
+Since 2027-01-08 the shards of a large cluster follow [a tree of pacers](tree-of-pacers.md).
+
 Positions on different shards follow real time only while their slot clocks are within the skew bound (Rule 14). Steering that was good
 enough for one group of replicas left shards up to 18 ms apart with no fault at all. A new process now listens before it joins, the pull
 toward the wall clocks is gentle, and a shard gives way to another by slowing down.

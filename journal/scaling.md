@@ -1,5 +1,7 @@
 # Scaling: what broke at each size
 
+This is the state of release 0.2. [thousand-processes.md](thousand-processes.md) and [datagram-budget.md](datagram-budget.md) go on from here, and replace its turns and its idle costs.
+
 A cluster of 128 shards runs as 266 real processes on one machine, and one of 256 shards in the simulator, under faults and with checked answers. On 193 small machines, 64 shards decided 3.2 million requests a second. What grew with the cluster was
 work between every pair of processes: handshakes, pings, and above all a datagram in every slot from each router to each shard. Routers now serve many shards in turn, which trades a few slots of latency for a fixed
 number of datagrams.
