@@ -56,13 +56,13 @@ struct Window {
 }
 
 impl Window {
-    fn new(now: UnixTime) -> Self {
+    fn new(now: UnixTime, deadline: Duration) -> Self {
         Self {
             first: 0,
             end: 0,
             places: VecDeque::new(),
             failed: VecDeque::new(),
-            limit: SweepLimit::new(now),
+            limit: SweepLimit::new(now, deadline),
             paused_until: now,
             progressed_at: now,
             last_failure: Outcome::UNKNOWN,
@@ -117,6 +117,8 @@ pub(crate) struct Sweeper<'a> {
     pub part: Part,
     pub clock: Clock,
     pub control: &'a Control,
+    /// That of each attempt.
+    pub deadline: Duration,
     /// It gives up when nothing has been decided for this long.
     pub timeout: Duration,
     /// How long the ledger must remember an ID.
@@ -148,7 +150,7 @@ impl Sweeper<'_> {
     ) -> anyhow::Result<()> {
         let mut accounts = hand.share_of(accounts);
         let total = accounts.len() as u64;
-        let mut window = Window::new(self.clock.now());
+        let mut window = Window::new(self.clock.now(), self.deadline);
         while window.first < total && !hand.is_dismissed() {
             let now = self.clock.now();
             self.check(stage, &window, now)?;

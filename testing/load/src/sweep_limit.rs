@@ -10,8 +10,6 @@ use std::time::Duration;
 use types::UnixTime;
 
 const FEWEST: usize = 16;
-/// A round may take this long, and twice as long as the quickest did besides.
-const LONGEST_QUEUE: Duration = Duration::from_millis(250);
 
 pub(crate) struct SweepLimit {
     accounts: usize,
@@ -19,16 +17,19 @@ pub(crate) struct SweepLimit {
     /// The first tag that is not part of this round.
     round_end: u64,
     quickest_round: Duration,
+    /// A round may take this long, and twice as long as the quickest did besides.
+    longest_queue: Duration,
     halved_at: UnixTime,
 }
 
 impl SweepLimit {
-    pub fn new(now: UnixTime) -> Self {
+    pub fn new(now: UnixTime, deadline: Duration) -> Self {
         Self {
             accounts: FEWEST,
             round_began: now,
             round_end: FEWEST as u64,
             quickest_round: Duration::MAX,
+            longest_queue: deadline / 4,
             halved_at: now,
         }
     }
@@ -44,7 +45,7 @@ impl SweepLimit {
         }
         let (round, outstanding) = (now - self.round_began, (tags.end - tags.start) as usize);
         self.quickest_round = self.quickest_round.min(round);
-        let longest = LONGEST_QUEUE + 2 * self.quickest_round;
+        let longest = self.longest_queue + 2 * self.quickest_round;
         if round > longest {
             self.halve(now, outstanding);
         } else if round < longest / 2 && self.halved_at <= self.round_began {
@@ -83,7 +84,7 @@ mod tests {
     #[test]
     fn the_queue_keeps_a_cluster_busy_and_stays_far_below_the_deadline() {
         for round_trip_millis in [3, 400] {
-            let mut limit = SweepLimit::new(UnixTime(0));
+            let mut limit = SweepLimit::new(UnixTime(0), Duration::from_secs(1));
             for in_a_milli in [4_000, 5, 300] {
                 let queue =
                     settle(&mut limit, in_a_milli, round_trip_millis).as_millis() as u64 - round_trip_millis;
@@ -94,7 +95,7 @@ mod tests {
 
     #[test]
     fn failures_halve_the_limit_once_for_all_that_were_sent_together() {
-        let mut limit = SweepLimit::new(UnixTime(0));
+        let mut limit = SweepLimit::new(UnixTime(0), Duration::from_secs(1));
         settle(&mut limit, 1_000, 3);
         let (before, mut sent) = (limit.accounts(), limit.round_began);
         for halvings in 1..4 {

@@ -34,7 +34,16 @@ impl Run {
         let (mut accounts, control) = (self.plan.accounts, &*self.control);
         accounts.opening_balance +=
             i64::from(stage == Stage::Opening && self.plan.extra == Some(Extra::Hold));
-        Ok(Sweeper { gateways, accounts, part, clock, control, timeout, retry_window })
+        Ok(Sweeper {
+            gateways,
+            accounts,
+            part,
+            clock,
+            control,
+            deadline: self.plan.deadline,
+            timeout,
+            retry_window,
+        })
     }
 
     /// Asks each account, on as many threads as their number is worth. `sink` gets the decided exchanges, a batch
