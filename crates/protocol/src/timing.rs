@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use types::{Moment, Settings, Tuning};
 
+use crate::transport::batches_for_a_replica;
+
 /// The timeouts, worked out once from the settings.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -137,8 +139,8 @@ pub struct Timing {
     /// A draining member waits this long for its routers to move, before its seal stalls the shard (10 ms).
     pub handover: Duration,
 
-    /// A busy router gets round to each shard once in this many slots (1, up to 16 shards). A session that only waits sends
-    /// its heartbeats no more often. Several rounds fit in `no_reply`.
+    /// A session that only waits sends a heartbeat at most once in this many slots (1, up to 16 shards).
+    /// Several rounds fit in `no_reply`.
     pub slots_in_a_round: u32,
     /// A router gives a replica up when it has asked in vain for this long (60.5 ms). That leaves time for losses within the
     /// bound to hide the replica until the router insists, and for a pause within the bound to follow.
@@ -158,6 +160,8 @@ pub struct Timing {
     pub ping_again: Duration,
     /// And this often while its own node sets its slot clock (2 ms), which that does for as long as `settle`.
     pub ping_for_clock: Duration,
+    /// It listens at least for as long as it takes to time the way to its pacers, which it can ask only once in a round (12 ms).
+    pub timing_pacers: Duration,
 }
 
 impl Timing {
@@ -178,7 +182,7 @@ impl Timing {
         let (hung, stall, rest) = (slot * tuning.hung_after, settle * 2, millis(100).max(slot * 2));
         let grace = slot * (tuning.loss_bound + 2);
         let skew_bound = Duration::from_micros(tuning.skew_bound_micros.into());
-        let rounds = u32::from(settings.shards.div_ceil(tuning.shards_per_slot));
+        let rounds = u32::from(settings.shards.div_ceil(batches_for_a_replica(tuning)));
         let slots_in_a_round = rounds.clamp(1, Self::most_slots_in_a_round(tuning));
         let losses = slot * (tuning.loss_bound + 1);
         Self {
@@ -249,6 +253,7 @@ impl Timing {
             ping_spacing: millis(5).max(slot * 5),
             ping_again: slot * 10,
             ping_for_clock: slot * 2,
+            timing_pacers: slot * 12 * slots_in_a_round,
         }
     }
 }

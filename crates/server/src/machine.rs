@@ -68,7 +68,7 @@ impl Machine {
         let usual = Tuning::default().shards_per_slot;
         if tuning.shards_per_slot == usual {
             let fitting = (self.cores as f64 - 0.5) * BATCHES_PER_S_FOR_A_CORE * slot.as_secs_f64();
-            tuning.shards_per_slot = (fitting.round() as u16).clamp(1, usual);
+            tuning.shards_per_slot = (fitting.round() as u16).clamp(1, 4 * usual);
         }
         if !tuning.is_copy_rate_fixed {
             tuning.copy_bytes_per_s /= self.processes.div_ceil(MOST_AT_FULL_RATE) as u64;

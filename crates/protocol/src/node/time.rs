@@ -40,7 +40,9 @@ impl Node {
         self.cx.has_other_shards
             && !self.cx.is_witness()
             && !Bug::JoinBeforeClockIsSet.is_planted()
-            && self.clock_set_at.is_none_or(|at| self.cx.since(at) < self.cx.timing.settle)
+            && self
+                .clock_set_at
+                .is_none_or(|at| self.cx.since(at) < self.cx.timing.settle.max(self.cx.timing.timing_pacers))
     }
 
     /// Whether it is a member that has just woken from a long pause.

@@ -10,7 +10,7 @@ pub mod session;
 mod split_news;
 
 pub use link::Message;
-pub use pace::SessionPace;
+pub use pace::{SessionPace, batches_for_a_replica};
 pub use split_news::SplitNews;
 
 /// What the smallest `mtu` leaves for a datagram. The longest header fits in it.

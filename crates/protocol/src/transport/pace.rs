@@ -7,6 +7,12 @@ use types::{Grid, Tuning};
 
 use crate::Timing;
 
+/// How many small batches a replica should get in a slot. A router with many cores may send more, but cannot know that the replicas
+/// have them too.
+pub fn batches_for_a_replica(tuning: &Tuning) -> u16 {
+    tuning.shards_per_slot.min(Tuning::default().shards_per_slot).max(tuning.shards_per_slot / 4)
+}
+
 /// All in slots. With the default, whatever is due leaves at the next tick.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SessionPace {
@@ -21,7 +27,8 @@ pub struct SessionPace {
 impl SessionPace {
     /// That of a cluster of this shape.
     pub fn new(grid: Grid, tuning: &Tuning, timing: &Timing) -> Self {
-        let round_of_replica = grid.routers_of_a_replica().div_ceil(tuning.shards_per_slot.into()) as u32;
+        let round_of_replica =
+            grid.routers_of_a_replica().div_ceil(batches_for_a_replica(tuning).into()) as u32;
         let rest =
             timing.slots_in_a_round.max(round_of_replica.min(Timing::most_slots_in_a_round(tuning))) - 1;
         let receipt_of_batch = if rest == 0 { 0 } else { round_of_replica.max(3 * rest) };

@@ -21,9 +21,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::clock::{CANDIDATES, PACERS, Vote, median_time, pacer_shards, pacer_shards_of_router};
-use protocol::transport::SessionPace;
 use protocol::transport::SplitNews;
 use protocol::transport::session::{DialId, SessionHeader};
+use protocol::transport::{SessionPace, batches_for_a_replica};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
 use serde::{Deserialize, Serialize};
 use types::{
@@ -205,7 +205,7 @@ impl Context {
 
 fn round_of_routers(ForwarderConfig { grid, settings, tuning, .. }: &ForwarderConfig) -> Duration {
     let routers = grid.routers_of_a_replica() as u32 * u32::from(grid.replicas);
-    settings.slot() * routers / tuning.shards_per_slot.into()
+    settings.slot() * routers / batches_for_a_replica(tuning).into()
 }
 
 /// The half of a router that faces the shards. It does no I/O.

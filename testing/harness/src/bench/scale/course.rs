@@ -19,7 +19,7 @@ use super::{Faults, Phase, Report};
 use crate::Process;
 use crate::rig::Harness;
 
-const ACCOUNTS_FOR_A_SHARD: u32 = 500;
+const ACCOUNTS_FOR_A_SHARD: u32 = 100;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Asking a thousand processes how they are is work for them too.
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(500);
@@ -59,7 +59,7 @@ impl<'a> Course<'a> {
         };
         let until_stopped = Generated::new(rate.into(), Duration::from_secs(3_600) + self.length * 12, seed);
         self.harness.start_load_with(plan, Source::Generated(until_stopped))?;
-        self.harness.wait_without_timeout(|harness| Ok(harness.has_load_reached(Stage::Loading)))?;
+        self.harness.wait("the accounts are open", |harness| Ok(harness.has_load_reached(Stage::Loading)))?;
         self.sleep(self.length / 4)?;
         let loaded = self.phase("calm", Self::costs)?;
         if faults == Faults::All {
