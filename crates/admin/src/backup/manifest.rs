@@ -18,7 +18,7 @@ const MAGIC: [u8; 8] = *b"CLKWBKUP";
 /// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
 pub(crate) const FORMAT: u32 = 9;
 /// That of a backup with children, so that a release which knows of none says why it cannot read it.
-const FORMAT_WITH_SPLITS: u32 = 10;
+pub(crate) const FORMAT_WITH_SPLITS: u32 = 10;
 /// What a cluster file allows.
 const BUDGETS: RangeInclusive<u64> = 1 << 20..=1 << 40;
 /// A manifest may be this part of the machine's memory. An honest one has some tens of bytes for each part, and a forged one may grow

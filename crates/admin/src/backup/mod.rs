@@ -16,6 +16,8 @@ mod replay;
 mod restore;
 #[cfg(test)]
 mod sample;
+#[cfg(test)]
+mod split_sample;
 mod take;
 
 pub use error::BackupError;

@@ -26,13 +26,13 @@ const GRID: Grid = Grid::new(1, 2);
 /// The first half are opened before the checkpoint, and the rest after it.
 const ACCOUNTS: u64 = 12;
 const START: UnixTime = UnixTime(1_800_000_000_000_000_000);
-const HASH_KEY: HashKey = HashKey::new(*b"a sample's key..");
+pub(super) const HASH_KEY: HashKey = HashKey::new(*b"a sample's key..");
 
 fn formats() -> impl Iterator<Item = u32> {
     legacy::Backup::FORMATS.into_iter().chain([FORMAT])
 }
 
-fn place(format: u32) -> Place {
+pub(super) fn place(format: u32) -> Place {
     Place::at(&format!("{}/samples/format-{format}", env!("CARGO_MANIFEST_DIR"))).unwrap()
 }
 
@@ -82,7 +82,7 @@ fn reads_and_retries_leave_a_backup_unchanged_unless_a_hold_expires_or_a_checkpo
     assert_eq!([0, 1, 2].map(|slot| backup.is_unchanged_after(Slot(slot)).unwrap()), [false, false, true]);
 }
 
-fn new_cluster(folder: &Path) -> Cluster {
+pub(super) fn new_cluster(folder: &Path) -> Cluster {
     let address = |port| Address::new("127.0.0.1", port).unwrap();
     let draft = Draft::new(GRID, &[1, 3, 5].map(|port| [port, port + 1].map(address)), |node| {
         [1, 2, 3, 4, 5].map(|port| address(node.0 * 10 + 10 + port))
@@ -162,7 +162,7 @@ fn write_the_sample() {
         .unwrap();
 }
 
-fn manifest_of(shards: Vec<ShardFiles>) -> Manifest {
+pub(super) fn manifest_of(shards: Vec<ShardFiles>) -> Manifest {
     let settings =
         Settings { shards: GRID.shards, id_memory: 1 << 20, account_memory: 1 << 20, ..Settings::default() };
     Manifest {
@@ -177,7 +177,7 @@ fn manifest_of(shards: Vec<ShardFiles>) -> Manifest {
 }
 
 /// Account N has its whole life in slot N. The slots are a second apart.
-fn time_of(account: u64) -> UnixTime {
+pub(super) fn time_of(account: u64) -> UnixTime {
     START + Duration::from_secs(account)
 }
 
@@ -197,7 +197,7 @@ fn write_shard(place: &Place, shard: ShardId, settings: &Settings) -> ShardFiles
     files
 }
 
-fn write_checkpoint(ledger: &mut Ledger, writer: &mut Writer) -> Checkpoint {
+pub(super) fn write_checkpoint(ledger: &mut Ledger, writer: &mut Writer) -> Checkpoint {
     Checkpoint::first_of(ledger, 4 << 10, |_, part| writer.write(part.bytes.into()).map(drop)).unwrap()
 }
 
@@ -210,7 +210,7 @@ fn apply_life_of(account: u64, ledger: &mut Ledger) -> Entry {
 }
 
 /// A command of every kind that changes something. Some are declined, and one hold expires during the log.
-fn life_of(account: AccountId, time: UnixTime, format: u32) -> Vec<u8> {
+pub(super) fn life_of(account: AccountId, time: UnixTime, format: u32) -> Vec<u8> {
     let id = |number| RequestId::new(time.millis(), number);
     let hold = |lifetime_millis, up_to| Instruction::PlaceHold { amount: 100, lifetime_millis, up_to };
     let instructions = [

@@ -22,8 +22,8 @@ use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, clockwork, decid
 
 const ACCOUNTS: u64 = 4_000;
 const OPENING_BALANCE: i64 = 100_000;
-const LEDGER: &str = "--accounts 4000 --opening-balance 100000 --limit 0";
-const TRAFFIC: &str = "--profile-bytes 300 --gateways 4 --rate 4000";
+pub const LEDGER: &str = "--accounts 4000 --opening-balance 100000 --limit 0";
+pub const TRAFFIC: &str = "--profile-bytes 300 --gateways 4 --rate 4000";
 pub const SMALL: &str = "--set account_memory=64MiB --set id_memory=64MiB --set log_bytes=32MiB";
 /// It is outside the load's accounts.
 const CARD: &str = "--account 4111111111111111";
@@ -57,7 +57,7 @@ fn retry_of(record: &Record) -> Request<'static> {
 }
 
 /// Compares a restored cluster with the changes that it should have, which are in order.
-fn assert_remembers(within: &[&Record], cluster: &Cluster) {
+pub fn assert_remembers(within: &[&Record], cluster: &Cluster) {
     let retries: Vec<_> = within.iter().map(|record| retry_of(record)).collect();
     for (retry, first) in decide_all(cluster, &retries).into_iter().zip(within) {
         assert_eq!(

@@ -14,9 +14,9 @@ use crate::support::{Background, CommandLine, PAIR, clockwork, eventually};
 
 const OPENING: i64 = 1_000_000;
 const CARDS: [&str; 2] = ["4111111111111111", "5105105105105100"];
-const NEW: Duration = Duration::ZERO;
+pub const NEW: Duration = Duration::ZERO;
 /// The ledger decides such a row only with the archive.
-const OLD: Duration = Duration::from_secs(86_400);
+pub const OLD: Duration = Duration::from_secs(86_400);
 
 fn write(harness: &Harness, name: &str, text: impl AsRef<str>) {
     fs::write(harness.path().join(name), text.as_ref()).unwrap();
@@ -33,7 +33,7 @@ pub fn started(layout: Layout, accounts: u64) -> (Harness, Background) {
     (harness, archiver)
 }
 
-fn taken(harness: &Harness, account: u64) -> i64 {
+pub fn taken(harness: &Harness, account: u64) -> i64 {
     let answer = harness.decide(&format!("balance --account {account}")).exits(0).json();
     OPENING - answer["balance"].as_i64().unwrap()
 }
@@ -48,7 +48,7 @@ pub fn sales(rows: Range<u64>, accounts: u64, age: Duration) -> String {
 }
 
 /// Stops a run somewhere after it has posted to account 1.
-fn paused_run(harness: &Harness, options: &str) -> Background {
+pub fn paused_run(harness: &Harness, options: &str) -> Background {
     let run = Background::start(harness.path(), &format!("clear {options}"));
     eventually("the first rows", || (taken(harness, 1) > 0).then_some(()));
     run.signal(Signal::STOP);

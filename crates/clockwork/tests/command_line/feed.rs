@@ -24,10 +24,10 @@ const GRID: Grid = Grid::new(2, 2);
 const TERMS: &str = "--accounts 2000 --opening-balance 100000 --limit 0";
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
-struct Line {
+pub struct Line {
     position: String,
-    slot: u64,
-    place: i64,
+    pub slot: u64,
+    pub place: i64,
     account: u64,
     id: String,
     kind: String,
@@ -55,7 +55,7 @@ fn load(folder: &Path, options: &str) {
     clockwork(folder, &format!("check history {TERMS}")).exits(0);
 }
 
-fn read(harness: &Harness, start: &str) -> Vec<Line> {
+pub fn read(harness: &Harness, start: &str) -> Vec<Line> {
     lines(&harness.run(&format!("feed {start} --until-now")).exits(0).stdout)
 }
 
@@ -75,12 +75,12 @@ impl Drop for Follower {
     }
 }
 
-fn resumption(feed: &[Line]) -> String {
+pub fn resumption(feed: &[Line]) -> String {
     feed.last().map_or("--from start".to_owned(), |last| format!("--after {}", last.position))
 }
 
 /// Follows the feed while `fault` happens, and kills the reader afterward.
-fn follow_through(harness: &mut Harness, feed: &mut Vec<Line>, fault: impl FnOnce(&mut Harness)) {
+pub fn follow_through(harness: &mut Harness, feed: &mut Vec<Line>, fault: impl FnOnce(&mut Harness)) {
     let output = harness.path().join("followed");
     let mut follower = Follower::start(harness.path(), &resumption(feed), File::create(&output).unwrap());
     thread::sleep(Duration::from_millis(400));
@@ -108,7 +108,7 @@ fn wait_until_every_node_has_all(harness: &Harness) {
 }
 
 /// The feed has what was decided, once and in order, and nothing else but the openings and expiries.
-fn assert_equals_history(folder: &Path, feed: &[Line]) {
+pub fn assert_equals_history(folder: &Path, feed: &[Line]) {
     assert!(feed.is_sorted_by(|a, b| (a.slot, a.place) < (b.slot, b.place)));
     let mut sums = BTreeMap::<u64, i64>::new();
     for line in feed {

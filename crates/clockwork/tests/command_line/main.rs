@@ -31,6 +31,7 @@ mod routers;
 mod shipping;
 mod sites;
 mod spares;
+mod split_readers;
 mod splits;
 mod support;
 mod upgrades;

@@ -1,0 +1,273 @@
+//! The feed, the archive, backups and `clear`, while shards are split under load.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use archive::{Archive, Change, Place};
+use check::{Class, HistoryFile, Record};
+use harness::Layout;
+use harness::rig::Harness;
+use rustix::process::Signal;
+use types::{Grid, ShardId, Slot, UnixTime};
+use zerocopy::IntoBytes;
+
+use crate::backup::{LEDGER, SMALL, TRAFFIC, assert_remembers};
+use crate::clear::{NEW, OLD, paused_run, sales, taken};
+use crate::feed::{Line, assert_equals_history, follow_through, read, resumption};
+use crate::support::{Background, CommandLine, PAIR, clockwork, eventually};
+
+const ALWAYS: Range<UnixTime> = UnixTime(0)..UnixTime(u64::MAX);
+
+/// One shard, with spares for so many splits.
+fn layout(splits: u16) -> Layout {
+    Layout::small(Grid { spares: 2 * splits + 1, ..PAIR }).set("feed_bytes", "64MiB")
+}
+
+fn started(layout: &Layout) -> Harness {
+    let mut harness = Harness::started(layout);
+    harness.wait_until_all_serve().unwrap();
+    harness
+}
+
+fn split(harness: &Harness, shard: u16) {
+    harness.run("wait --seconds 90").exits(0);
+    harness.run(&format!("shard split --shard {shard}")).exits(0);
+}
+
+/// The processes that have the replicas of `shard`.
+fn replicas_of(harness: &Harness, shard: u16) -> Vec<String> {
+    let configuration = eventually("the voters", || harness.configuration_of(ShardId(shard)));
+    let grid = harness.cluster().grid;
+    grid.nodes_of(ShardId(shard), configuration.roster(grid.replicas))
+        .iter()
+        .map(|it| grid.name(it))
+        .collect()
+}
+
+/// Loads follow each other from before `work` until after it. Returns their checked history, which is also left in the file `history`.
+fn under_load(harness: &mut Harness, work: impl FnOnce(&mut Harness) + Send) -> Vec<Record> {
+    let folder = &harness.path().to_owned();
+    let load = || {
+        clockwork(folder, &format!("load {LEDGER} {TRAFFIC} --seconds 2 --settle-seconds 90 --history last"))
+            .exits(0);
+        let records = HistoryFile::open(&folder.join("last")).unwrap().records().to_vec();
+        fs::remove_file(folder.join("last")).map(|()| records).unwrap()
+    };
+    let mut history = load();
+    thread::scope(|scope| {
+        let work = scope.spawn(|| work(harness));
+        while !work.is_finished() {
+            history.extend(load());
+        }
+    });
+    history.extend(load());
+    fs::write(folder.join("history"), history.as_bytes()).unwrap();
+    clockwork(folder, &format!("check history {LEDGER}")).exits(0);
+    history
+}
+
+fn archive_at(path: &Path) -> Archive {
+    Archive::at(Place::at(path.to_str().unwrap()).unwrap())
+}
+
+/// The slot up to which the archive calls itself complete, and the positions that it has up to there.
+fn archived(archive: &Archive) -> Option<(Slot, Vec<(u64, i64)>)> {
+    let read = archive.read(|view| {
+        let (end, mut positions) = (view.coverage()?.through.slot, Vec::new());
+        view.for_each_change(ALWAYS, |&Change { position, .. }| {
+            positions.push((position.slot.0, position.place))
+        })?;
+        positions.retain(|&(slot, _)| slot <= end.0);
+        positions.sort_unstable();
+        Ok((end, positions))
+    });
+    read.ok()
+}
+
+fn positions_through(end: Slot, feed: &[Line]) -> Vec<(u64, i64)> {
+    feed.iter().map(|it| (it.slot, it.place)).filter(|&(slot, _)| slot <= end.0).collect()
+}
+
+#[test]
+fn the_feed_and_its_bookmarks_go_on_through_splits_and_the_loss_of_a_childs_disks() {
+    let (mut harness, mut feed) = (started(&layout(2)), Vec::new());
+    under_load(&mut harness, |harness| {
+        follow_through(harness, &mut feed, |harness| split(harness, 0));
+        // No reader runs during this one.
+        split(harness, 1);
+        follow_through(harness, &mut feed, |harness| {
+            let child = replicas_of(harness, 2);
+            harness.kill_together(child.iter().map(String::as_str));
+            child.iter().for_each(|name| harness.start(name.as_str()).unwrap());
+        });
+    });
+    feed.extend(read(&harness, &resumption(&feed)));
+    assert_equals_history(harness.path(), &feed);
+
+    for child in [1, 2] {
+        let first =
+            feed.iter().position(|line| line.place >> 32 == child).expect("the load reaches each child");
+        for length in [first / 2, first, first + 1] {
+            assert!(read(&harness, &resumption(&feed[..length])) == feed[length..], "after {length} records");
+        }
+    }
+    for name in replicas_of(&harness, 2) {
+        harness.run("wait --seconds 90").exits(0);
+        harness.wipe(name.as_str()).and_then(|()| harness.start(name.as_str())).unwrap();
+    }
+    harness.run("wait --seconds 90").exits(0);
+    assert!(["start", "oldest"].iter().all(|from| read(&harness, &format!("--from {from}")) == feed));
+
+    let reach = harness.run("feed --reach --json").exits(0).json();
+    let oldest = reach["nodes"].as_array().unwrap().iter().map(|node| node["oldest_slot"].as_u64().unwrap());
+    let splits = harness.configuration_of(ShardId(2)).unwrap().splits;
+    assert_eq!(BTreeSet::from_iter(oldest), [1, splits[0].cut.0 + 1, splits[1].cut.0 + 1].into());
+}
+
+#[test]
+fn a_reader_gets_a_childs_change_while_every_other_shard_is_idle() {
+    let harness = started(&Layout::small(Grid { spares: 3, ..Grid::new(2, 2) }).with_feed());
+    let mut reader = Background::start(harness.path(), "feed --from start");
+    reader.wait_for("reading the feed from");
+    split(&harness, 1);
+    let map = harness.configuration_of(ShardId(2)).unwrap().shard_map();
+    let account = map.accounts_of(ShardId(2), 1).next().unwrap().0;
+    harness.decide(&format!("open --account {account} --balance 4321")).exits(0);
+    reader.wait_for(r#""balance":4321"#);
+    assert_eq!(read(&harness, "--from start").len(), 1);
+}
+
+#[test]
+fn an_archive_has_all_that_it_claims_at_every_moment_while_shards_split_and_archivers_die() {
+    let (mut harness, mut claims) = (started(&layout(2)), Vec::new());
+    let archive = archive_at(&harness.path().join("out"));
+    let archiver = |harness: &Harness| Background::start(harness.path(), "archive --to out");
+    let mut archivers = [archiver(&harness), archiver(&harness)];
+    thread::scope(|scope| {
+        let work = scope.spawn(|| {
+            under_load(&mut harness, |harness| {
+                split(harness, 0);
+                archivers[1] = archiver(harness);
+                archivers.iter().for_each(|it| it.signal(Signal::STOP));
+                split(harness, 1);
+                // They pass the second cut while that child is down.
+                let child = replicas_of(harness, 2);
+                thread::sleep(Duration::from_secs(1));
+                harness.kill_together(child.iter().map(String::as_str));
+                archivers.iter().for_each(|it| it.signal(Signal::CONT));
+                eventually("the child's track", || (archive.status().ok()?.shards.len() == 3).then_some(()));
+                archivers[0] = archiver(harness);
+                child.iter().for_each(|name| harness.start(name.as_str()).unwrap());
+            })
+        });
+        while !work.is_finished() {
+            claims.extend(archived(&archive).map(|(end, positions)| (end, positions.len())));
+            thread::sleep(Duration::from_millis(200));
+        }
+    });
+    let feed = read(&harness, "--from start");
+    assert!(claims.len() > 5);
+    for (end, count) in claims {
+        assert_eq!(count, positions_through(end, &feed).len(), "up to slot {end}");
+    }
+    for place in ["out", "begun-later"] {
+        harness.run(&format!("archive --to {place} --until-now")).exits(0);
+        let (_, all) = archived(&archive_at(&harness.path().join(place))).unwrap();
+        assert!(all == positions_through(Slot::NEVER, &feed), "{place}");
+    }
+}
+
+#[test]
+fn what_a_child_gives_up_leaves_the_archive_and_what_it_inherited_stays() {
+    let mut harness = started(&layout(1).set("archive", "out"));
+    let _archiver = Background::start(harness.path(), "archive");
+    let map = harness.configuration().unwrap().shard_map();
+    let is_in_upper_half = |&account: &_| Some(map.bucket_for(account)) >= types::Buckets::ALL.middle();
+    let card = format!("--account {}", map.accounts_of(ShardId(0), 1).find(is_in_upper_half).unwrap().0);
+    let wait_for_amounts = |harness: &Harness, expected: &[i64]| {
+        eventually("the archive", || {
+            let ran = Some(harness.run(&format!("lookup --archive out {card} --json")))
+                .filter(|it| it.code == Some(0))?;
+            ran.json()["changes"].as_array()?.iter().map(|it| &it["amount"]).eq(expected).then_some(())
+        })
+    };
+    harness.decide(&format!("open {card} --balance 1000")).exits(0);
+    split(&harness, 0);
+    let [first, second]: [String; 2] = replicas_of(&harness, 1).try_into().unwrap();
+    harness.kill(first.as_str());
+    harness.decide(&format!("authorize {card} --amount 2")).exits(0);
+    wait_for_amounts(&harness, &[2, 1000]);
+    let bookmark = resumption(&read(&harness, "--from start"));
+
+    harness.kill_together(harness.cluster().grid.spare_ids().iter());
+    harness.start(first.as_str()).unwrap();
+    eventually("the loss to be accepted", || {
+        (harness.run("recover accept-loss --shard 1 --lose-acknowledged-answers").code == Some(0))
+            .then_some(())
+    });
+    harness.wipe(second.as_str()).and_then(|()| harness.start(second.as_str())).unwrap();
+    harness.decide(&format!("authorize {card} --amount 3")).exits(0);
+    wait_for_amounts(&harness, &[3, 1000]);
+    harness.run(&format!("feed {bookmark} --until-now")).fails_with("shard 1 may have given up");
+}
+
+#[test]
+fn a_backup_during_a_split_restores_to_any_number_of_shards_and_the_archive_goes_on() {
+    let mut harness = started(&layout(2).set("checkpoint_every", "256KiB").set("part_bytes", "16KiB"));
+    let mut history = under_load(&mut harness, |harness| {
+        split(harness, 0);
+        let mut backup = Background::start(harness.path(), "backup --to saved --rate 512KiB");
+        backup.wait_for("from spare");
+        backup.signal(Signal::STOP);
+        split(harness, 1);
+        backup.signal(Signal::CONT);
+        backup.wait_for("backup --verify saved");
+    });
+    harness.run("archive --to out --until-now").exits(0);
+    let feed = read(&harness, "--from start");
+    harness.kill_everything();
+
+    let verified = harness.run("backup --verify saved --json").exits(0).json();
+    let accounts = verified["rebuilt"].as_array().unwrap().iter().map(|it| it["accounts"].as_u64().unwrap());
+    assert_eq!((verified["shards"].as_u64(), accounts.sum::<u64>()), (Some(3), 4_000));
+    let slot = Slot(verified["slot"].as_u64().unwrap());
+    history.retain(|it| it.class() == Class::Decided && it.slot <= slot.0 && it.kind != check::Kind::READ);
+    history.sort_by_key(Record::position);
+
+    for (name, options) in [("one", "--shards 1"), ("same", ""), ("two", "--shards 2 --archive out")] {
+        harness
+            .run(&format!("restore --from saved --dir {name} {options} {SMALL} --set feed_bytes=4MiB"))
+            .exits(0);
+        let restored = Harness::restored(&harness.path().join(name));
+        assert_remembers(&Vec::from_iter(&history), restored.cluster());
+        assert!(name != "same" || restored.cluster().grid.shards == 3);
+        if options.contains("--archive") {
+            restored.decide("credit --account 1 --amount 5").exits(0);
+            restored.run("archive --to ../out --after-restore --until-now").exits(0);
+            let (archive, new) = (archive_at(&harness.path().join("out")), read(&restored, "--from start"));
+            let expected = [positions_through(slot, &feed), positions_through(Slot::NEVER, &new)].concat();
+            assert!(archived(&archive).unwrap().1 == expected);
+            assert_eq!(archive.read(|view| view.coverage()).unwrap().since, None, "it has no gap");
+        }
+    }
+}
+
+#[test]
+fn a_clearing_file_is_posted_once_though_its_shard_splits_in_the_middle() {
+    for age in [NEW, OLD] {
+        let (mut harness, _archiver) = crate::clear::started(layout(1), 32);
+        harness.wait_until_all_serve().unwrap();
+        fs::write(harness.path().join("day.csv"), sales(0..3_200, 32, age)).unwrap();
+        let mut run = paused_run(&harness, "day.csv --rate 1000 --json");
+        split(&harness, 0);
+        run.signal(Signal::CONT);
+        run.wait_for(r#""done_before":0"#);
+        assert_eq!(harness.run("clear day.csv --json").exits(0).json()["done_before"], 3_200);
+        assert_eq!(Vec::from_iter((1..=32).map(|account| taken(&harness, account))), [100; 32]);
+        harness.run("exceptions").exits(0);
+    }
+}
