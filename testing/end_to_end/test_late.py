@@ -5,7 +5,9 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from uuid import UUID
 
+import clockwork
 import pytest
 from clients import PASSING_CODES, PASSING_STATUSES, Curl, Line, about, balances, message, new_key
 from processes import Cluster, eventually
@@ -197,3 +199,31 @@ def test_late_reversals_give_back_once_however_often_they_are_sent_while_the_arc
     for (send, payment), seen in zip(payments, answers):
         assert {eventually("a repeat", lambda: send(cluster.edges[0], card, payment))} == seen
     assert curl.balance(card) == 10**6
+
+
+def test_a_late_request_and_a_lookup_find_what_the_parent_decided_and_give_money_back_once(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options=SMALL, spares=3) as cluster:
+        cluster.start(LOAD)
+        archiver, curl = cluster.start(ARCHIVE), Curl(cluster.start_edge("--archive archive").http)
+        payments = [(curl.open(1_000), new_key()) for _ in range(24)]
+        answers = [gist(pay(curl, card, 100, key)) for card, key in payments]
+        forget_everything(cluster)
+        archiver.kill()
+        cluster.run("wait --seconds 90")
+        cluster.run("shard split --shard 0")
+
+        # The archive reaches far enough for the parent's accounts, but knows nothing of the child.
+        moved, key = next(it for it in payments if cluster.request(f"balance --account {it[0]}")["place"] >> 32 == 1)
+        reverse = lambda: curl.once("POST", f"/v1/accounts/{moved}/reversals", {"id": key})
+        eventually("the refusal", lambda: reverse().body["outcome"] == "archive_behind")
+        assert curl.balance(moved) == 900
+
+        cluster.start(ARCHIVE)
+        reverse_all = lambda: [gist(curl.decide("POST", card, "/reversals", {"id": key})) for card, key in payments]
+        reversals = reverse_all()
+        assert [gist(pay(curl, card, 100, key)) for card, key in payments] == answers
+        found = lambda: curl.call("GET", f"/v1/accounts/{moved}/authorizations/{key}").body
+        eventually("the reversal", lambda: found()["reversed"])
+        assert clockwork.Archive(cluster.folder / "archive").authorization(int(moved), UUID(key)).reversed
+        assert reverse_all() == reversals
+        assert [curl.balance(card) for card, _ in payments] == [1_000] * len(payments)

@@ -29,6 +29,8 @@ pub enum Unanswered {
     Damaged,
     #[error("the account's shard does not answer, so the archive may have changes that it has given up")]
     Unconfirmed,
+    #[error("the archive is not known to have the history of the account's shard; see that an archiver runs")]
+    OtherHistory,
 }
 
 impl Unanswered {

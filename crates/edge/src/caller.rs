@@ -1,9 +1,9 @@
 //! The way from one connection to the ledger.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use archive::Settlement;
+use archive::{Archive, ArchiveError, Coverage, Settlement, View};
 use client::{Annotations, Client, Decision, Kind, Outcome, Reply, Request, Role};
 use tokio::sync::oneshot;
 use types::{AccountId, Lineage};
@@ -13,6 +13,10 @@ use crate::metrics::Metrics;
 use crate::share::{Charge, Share};
 use crate::workers::Worker;
 use crate::{Cards, ListenerKind, Order};
+
+/// How long a request waits for an archive that does not match its shard. A running archiver takes up a new child sooner.
+const TIME_TO_MATCH: Duration = Duration::from_secs(1);
+const BETWEEN_MATCHES: Duration = Duration::from_millis(100);
 
 /// The edge's client, held to the role of whoever is calling. The cluster holds it to the edge's own role too.
 #[derive(Clone, Debug)]
@@ -138,14 +142,19 @@ impl Caller {
     /// Ends a request that the ledger alone cannot decide. The edge vouches for what the archive has, so the request with
     /// its word needs only the edge's own role.
     async fn settle(&self, order: Order) -> Reply {
-        let (archive, asked) = (self.0.archive.as_ref().expect("the edge has one"), order.clone());
-        let lineage = self.read_lineage(order.request().account).await;
-        match archive.look(&self.0.share, move |archive| archive.settle(&asked.request(), &lineage)).await {
-            Ok(Settlement::Reply(reply)) => reply,
-            Ok(Settlement::Send(late)) => {
-                self.send_in_own_role(late.wrap(order.request(), &mut Vec::new())).await
+        let (archive, began) = (self.0.archive.as_ref().expect("the edge has one"), Instant::now());
+        loop {
+            let (asked, lineage) = (order.clone(), self.read_lineage(order.request().account).await);
+            match archive.look(&self.0.share, move |archive| archive.settle(&asked.request(), &lineage)).await
+            {
+                Ok(Settlement::Reply(Reply::Refused(Outcome::ARCHIVE_BEHIND)))
+                    if may_yet_match(began).await => {}
+                Ok(Settlement::Reply(reply)) => return reply,
+                Ok(Settlement::Send(late)) => {
+                    return self.send_in_own_role(late.wrap(order.request(), &mut Vec::new())).await;
+                }
+                Err(unanswered) => return Reply::Refused(unanswered.outcome()),
             }
-            Err(unanswered) => Reply::Refused(unanswered.outcome()),
         }
     }
 
@@ -160,8 +169,31 @@ impl Caller {
         self.send_in_own_role(Lineage::request(account)).await
     }
 
-    /// Asks the account's shard which history it has, so that a lookup can confirm that the archive has the same.
-    pub(crate) async fn lineage_for_lookup(&self, account: AccountId) -> Result<Decision, Unanswered> {
+    /// Runs `lookup` with the coverage of the account's shard, once that has confirmed that `archived` has its history.
+    pub(crate) async fn look_up<T: Send + 'static>(
+        &self,
+        archived: &Arc<Archived>,
+        account: AccountId,
+        lookup: impl Fn(&View, Coverage) -> Result<T, ArchiveError> + Clone + Send + 'static,
+    ) -> Result<T, Unanswered> {
+        let began = Instant::now();
+        loop {
+            let (lookup, lineage) = (lookup.clone(), self.lineage_for_lookup(account).await?);
+            let if_confirmed = move |archive: &Archive| match archive
+                .read(|view| lookup(view, view.confirm(&lineage)?.coverage))
+            {
+                Err(ArchiveError::Unconfirmed(_)) => Ok(None),
+                found => found.map(Some),
+            };
+            match archived.look(&self.0.share, if_confirmed).await? {
+                Some(found) => return Ok(found),
+                None if may_yet_match(began).await => {}
+                None => return Err(Unanswered::OtherHistory),
+            }
+        }
+    }
+
+    async fn lineage_for_lookup(&self, account: AccountId) -> Result<Decision, Unanswered> {
         let charge = self.0.share.admit(Lineage::request(account).cost());
         if charge.is_none() && self.0.name.is_some() {
             return Err(Unanswered::Slow);
@@ -181,4 +213,13 @@ impl Caller {
         let on_behalf_of = if request.kind.records_author() { author } else { annotations.on_behalf_of };
         plain.annotate(&Annotations { on_behalf_of, author, ..annotations }, buffer)
     }
+}
+
+/// Pauses before another try, unless the time for those is up.
+async fn may_yet_match(began: Instant) -> bool {
+    let has_time = began.elapsed() < TIME_TO_MATCH;
+    if has_time {
+        tokio::time::sleep(BETWEEN_MATCHES).await;
+    }
+    has_time
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use archive::{Change, FeedPosition, History, Query, View, format_time};
+use archive::{Change, FeedPosition, History, Query, format_time};
 use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
@@ -302,12 +302,7 @@ async fn find_authorization(
 /// What the archive has under `id`, once it has the request or has got far enough to say that there was none.
 async fn current_history(caller: &Caller, account: AccountId, id: RequestId) -> Result<History, Problem> {
     let archive = archive_for(caller, Kind::AUTHORIZE)?;
-    let lineage = caller.lineage_for_lookup(account).await?;
-    let look = || {
-        let lineage = lineage.clone();
-        let history = move |view: &View| view.history(account, id, view.confirm(&lineage)?.coverage);
-        archive.look(caller.share(), move |archive| archive.read(history))
-    };
+    let look = || caller.look_up(archive, account, move |view, coverage| view.history(account, id, coverage));
     let (mut history, deadline) = (look().await?, Instant::now() + LONGEST_WAIT);
     if history.original().is_some()
         || history.coverage.through.time.millis() > id.millis() + USUAL_DELAY_MILLIS
@@ -345,10 +340,10 @@ async fn list_transactions(
 ) -> Result<Json<Transactions>, Problem> {
     let query = Paging::parse(&text)?;
     let archive = archive_for(&caller, Kind::READ_STATEMENT)?;
-    let lineage = caller.lineage_for_lookup(AccountId(account)).await?;
-    let page =
-        move |view: &View| view.transactions(AccountId(account), &query, view.confirm(&lineage)?.coverage);
-    let page = archive.look(caller.share(), move |archive| archive.read(page)).await?;
+    let account = AccountId(account);
+    let page = caller
+        .look_up(archive, account, move |view, coverage| view.transactions(account, &query, coverage))
+        .await?;
     Ok(Json(Transactions {
         transactions: page.changes.iter().map(Transaction::from).collect(),
         next: page.next.map(|position| position.to_string()),
