@@ -1,24 +1,24 @@
 //! The feed, the archive, backups and `clear`, while shards are split under load.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::ops::Range;
 use std::path::Path;
-use std::thread;
+use std::process::Command;
 use std::time::Duration;
+use std::{env, fs, thread};
 
 use archive::{Archive, Change, Place};
 use check::{Class, HistoryFile, Record};
 use harness::Layout;
-use harness::rig::Harness;
+use harness::rig::{Harness, Release};
 use rustix::process::Signal;
 use types::{Grid, ShardId, Slot, UnixTime};
 use zerocopy::IntoBytes;
 
 use crate::backup::{LEDGER, SMALL, TRAFFIC, assert_remembers};
 use crate::clear::{NEW, OLD, paused_run, sales, taken};
-use crate::feed::{Line, assert_equals_history, follow_through, read, resumption};
-use crate::support::{Background, CommandLine, PAIR, clockwork, eventually};
+use crate::feed::{Line, assert_equals_history, follow_through, lines, read, resumption};
+use crate::support::{BINARY, Background, CommandLine, PAIR, clockwork, eventually};
 
 const ALWAYS: Range<UnixTime> = UnixTime(0)..UnixTime(u64::MAX);
 
@@ -269,5 +269,86 @@ fn a_clearing_file_is_posted_once_though_its_shard_splits_in_the_middle() {
         assert_eq!(harness.run("clear day.csv --json").exits(0).json()["done_before"], 3_200);
         assert_eq!(Vec::from_iter((1..=32).map(|account| taken(&harness, account))), [100; 32]);
         harness.run("exceptions").exits(0);
+    }
+}
+
+#[test]
+fn a_gap_that_hides_a_split_is_a_gap_in_the_child_too_and_the_child_is_archived_from_there() {
+    let harness = started(&layout(1).set("feed_bytes", "1MiB"));
+    let load = || harness.run(&format!("load {LEDGER} --gateways 4 --rate 20000 --seconds 1"));
+    harness.run("archive --to out --until-now").exits(0);
+    load();
+    split(&harness, 0);
+    let cut = harness.configuration().unwrap().splits[0].cut;
+    eventually("both feeds to drop the cut", || {
+        load();
+        let reach = harness.run("feed --reach --no-scrub --json").json();
+        reach["nodes"].as_array()?.iter().all(|it| it["oldest_slot"].as_u64() > Some(cut.0 + 1)).then_some(())
+    });
+    harness.run("feed --from start").fails_with("no longer reaches back");
+    harness.run("archive --to out --until-now").fails_with("--accept-gap");
+    let kept = positions_through(Slot::NEVER, &read(&harness, "--from oldest"));
+    for (place, options) in [("out", "--accept-gap"), ("begun-later", "")] {
+        harness.run(&format!("archive --to {place} --until-now {options}")).exits(0);
+        let archive = archive_at(&harness.path().join(place));
+        assert!(archived(&archive).unwrap().1.ends_with(&kept), "{place}");
+        assert!(archive.status().unwrap().shards[&ShardId(1)].since.is_some(), "{place}");
+    }
+}
+
+#[test]
+fn the_last_releases_bookmarks_and_archive_go_on_after_a_split_and_its_readers_stop() {
+    let previous = env::var_os("CLOCKWORK_PREVIOUS").expect("`cargo xtask test` builds the previous release");
+    let layout = layout(1).with_voters(3);
+    let mut harness =
+        Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
+    harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();
+    harness.kill_everything();
+    Vec::from_iter(harness.local().processes()).into_iter().for_each(|it| harness.install(it, Release::New));
+    harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();
+
+    let old = |line: &str| {
+        let mut command = Command::new(&previous);
+        command
+            .args(line.split(' '))
+            .arg("--cluster")
+            .arg(harness.local().file())
+            .current_dir(harness.path());
+        command
+    };
+    let start_old = |line| Background::spawn(harness.path(), &mut old(line), None);
+    let open = |accounts: Range<u64>| {
+        accounts.for_each(|it| _ = harness.decide(&format!("open --account {it} --balance 1")).exits(0))
+    };
+    open(0..4);
+    harness.run("archive --to out --until-now").exits(0);
+    open(4..8);
+    assert!(old("archive --to out --until-now").output().unwrap().status.success());
+    let mut feed =
+        lines(&String::from_utf8(old("feed --from start --until-now").output().unwrap().stdout).unwrap());
+    assert_eq!(feed.len(), 8);
+
+    // They sleep through the finalizing and the split.
+    let mut sleepers = [start_old("feed --from now"), start_old("archive --to out")];
+    for sleeper in &mut sleepers {
+        sleeper.wait_for("the feed");
+        sleeper.signal(Signal::STOP);
+    }
+    eventually("the finalizing", || (harness.run("upgrade --finalize").code == Some(0)).then_some(()));
+    split(&harness, 0);
+    open(8..24);
+    let archive = archive_at(&harness.path().join("out"));
+    for sleeper in &mut sleepers {
+        sleeper.signal(Signal::CONT);
+        assert!(!sleeper.wait_for("but this program speaks only").contains("balance"));
+    }
+    assert!(archive.progress().unwrap().slot <= harness.configuration().unwrap().splits[0].cut);
+
+    feed.extend(read(&harness, &resumption(&feed)));
+    harness.run("archive --to out --until-now").exits(0);
+    assert_eq!((feed.len(), archived(&archive).unwrap().1), (24, positions_through(Slot::NEVER, &feed)));
+    harness.run("backup --to saved").exits(0);
+    for line in ["lookup --archive out --account 1", "backup --verify saved"] {
+        start_old(line).wait_for("which this release cannot read");
     }
 }
