@@ -60,6 +60,11 @@ impl<A: ToSocketAddrs> Link<A> {
         Ok(())
     }
 
+    /// Closes the connection, if it has one. The next call makes another.
+    pub fn hang_up(&mut self) {
+        self.kept = None;
+    }
+
     fn dial(&self, deadline: Instant) -> Result<Connection, NetError> {
         let address = look_up(&self.address)?;
         thread::sleep(self.added_round_trip * ROUND_TRIPS_TO_CONNECT);

@@ -50,7 +50,7 @@ pub use self::reader::FeedReader;
 pub use self::replicas::Refusal;
 use self::replicas::Replicas;
 pub use self::shard::ShardReader;
-use self::shards::Splits;
+use self::shards::{Sightings, Splits};
 use crate::Error;
 
 /// The pause before a shard whose clock is behind another's is asked again how far it has got.
@@ -197,6 +197,7 @@ pub struct Sources {
     /// Says what they are now.
     directory: Arc<Mutex<Directory>>,
     splits: Splits,
+    sightings: Sightings,
     patience: Duration,
 }
 
@@ -234,6 +235,7 @@ impl Sources {
             addresses,
             directory,
             splits: Splits::default(),
+            sightings: Sightings::default(),
             patience: Duration::from_secs(60),
         })
     }

@@ -12,7 +12,7 @@ use tls::Identity;
 use types::feed::{Block, Call, Page, Reply, ShardCall};
 use types::{Malformed, NodeId, ShardId, Slot};
 
-use super::shards::Splits;
+use super::shards::{Sightings, Splits};
 use super::{FeedError, Sources, UNFITTING};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
@@ -47,6 +47,7 @@ struct Source {
     shard: ShardId,
     link: Link<String>,
     splits: Splits,
+    sightings: Sightings,
 }
 
 pub(super) struct Replicas {
@@ -59,12 +60,20 @@ pub(super) struct Replicas {
 impl Replicas {
     pub fn new(sources: &Sources, shard: ShardId) -> Self {
         let Sources { credentials, grid, addresses, .. } = sources;
-        let replicas = grid.search_order(shard).into_iter().map(|process| {
+        let (mut order, seen) = (grid.search_order(shard), sources.sightings.of(shard));
+        order.sort_by_key(|&process| !seen.contains(process));
+        let replicas = order.into_iter().map(|process| {
             let identity = Identity::node(credentials.identity().cluster(), *grid, process);
             let index =
                 process.spare_number().map_or(process.index(), |number| grid.size() + usize::from(number));
             let link = Link::new(addresses[index].clone(), identity, Terms::FEED, credentials.clone());
-            Source { process, shard, link, splits: sources.splits.clone() }
+            Source {
+                process,
+                shard,
+                link,
+                splits: sources.splits.clone(),
+                sightings: sources.sightings.clone(),
+            }
         });
         Self { shard, replicas: replicas.collect(), sources: sources.clone() }
     }
@@ -123,6 +132,8 @@ impl Replicas {
                             self.replicas[..usual].rotate_left(index);
                         } else {
                             self.replicas[..=index].rotate_right(1);
+                            // The searches for all children pass the same spares, which take only so many readers.
+                            self.replicas[1..].iter_mut().for_each(|other| other.link.hang_up());
                         }
                         return Ok(opened);
                     }
@@ -195,7 +206,9 @@ impl Source {
     }
 
     fn call(&mut self, call: Call) -> Result<Reply, Refusal> {
-        match self.link.call(&ShardCall { shard: self.shard, call }).map_err(Refusal::Unreachable)? {
+        let reply = self.link.call(&ShardCall { shard: self.shard, call });
+        self.sightings.note(self.shard, self.process, !matches!(reply, Ok(Reply::NoReplica) | Err(_)));
+        match reply.map_err(Refusal::Unreachable)? {
             Reply::NotServing => Err(Refusal::NotServing),
             Reply::NoReplica => Err(Refusal::NoReplica),
             Reply::Off => Err(Refusal::Off),

@@ -1,10 +1,10 @@
-//! Which shards a cluster has. The cluster file names only the first, and each page of a shard names its children.
+//! Which shards a cluster has, and where. The cluster file names only the first, and each page of a shard names its children.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use types::{ShardId, Slot, Split};
+use types::{NodeId, NodeSet, ShardId, Slot, Split};
 
 use super::Sources;
 
@@ -26,6 +26,24 @@ impl Splits {
 
     fn such_that(&self, keep: impl Fn(&Split) -> bool) -> Vec<Split> {
         self.0.lock().unwrap().values().copied().filter(keep).collect()
+    }
+}
+
+/// The processes that had a replica of each shard when they were last asked. Its clones share them.
+///
+/// A child may be on any spare. Without this, each question to it would first dial half of them.
+#[derive(Clone, Default)]
+pub(super) struct Sightings(Arc<Mutex<BTreeMap<ShardId, NodeSet>>>);
+
+impl Sightings {
+    pub fn note(&self, shard: ShardId, process: NodeId, has_replica: bool) {
+        let mut shards = self.0.lock().unwrap();
+        let seen = shards.entry(shard).or_default();
+        *seen = if has_replica { seen.with(process) } else { seen.without(process) };
+    }
+
+    pub fn of(&self, shard: ShardId) -> NodeSet {
+        self.0.lock().unwrap().get(&shard).copied().unwrap_or_default()
     }
 }
 
