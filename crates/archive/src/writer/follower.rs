@@ -28,6 +28,8 @@ const QUEUED_BATCHES: usize = 1;
 const QUEUED_STEPS: usize = 16;
 /// With so many entries in the manifest the keeper is far behind, and the reading waits for it.
 const MOST_ENTRIES: usize = 4_096;
+/// Fewer confirmations in a row may fail in a change of epoch, and each split has two of those.
+const FAILURES_TO_WARN: u64 = 3;
 
 /// What the operator has asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -253,15 +255,15 @@ fn keep_confirming(
     is_over: &AtomicBool,
 ) {
     // The shard may not serve yet, and its next commit is soon enough.
-    let (mut told, mut is_failing) = (None, false);
+    let (mut told, mut failures) = (None, 0);
     loop {
         let (head, was_over) = (writer.head(), is_over.load(Ordering::Relaxed));
         // After a restore, the tracks are another cluster's.
         let track = head.track(shard).filter(|_| !was_over && writer.rank_in(&head).is_some());
         let Some(slot) = track.map(|track| track.slot) else { return };
         if told.replace(slot).is_some_and(|told| told != slot) {
-            let has_failed = !confirm(sources, shard, slot);
-            if !mem::replace(&mut is_failing, has_failed) && has_failed {
+            failures = if confirm(sources, shard, slot) { 0 } else { failures + 1 };
+            if failures == FAILURES_TO_WARN {
                 let shard = shard.0;
                 tracing::warn!(
                     "shard {shard} is not told how far the archive has got; is this the `archiver` of the cluster file?"
