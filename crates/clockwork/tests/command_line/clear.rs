@@ -48,7 +48,7 @@ pub fn sales(rows: Range<u64>, accounts: u64, age: Duration) -> String {
 }
 
 /// Stops a run somewhere after it has posted to account 1.
-pub fn paused_run(harness: &Harness, options: &str) -> Background {
+fn paused_run(harness: &Harness, options: &str) -> Background {
     let run = Background::start(harness.path(), &format!("clear {options}"));
     eventually("the first rows", || (taken(harness, 1) > 0).then_some(()));
     run.signal(Signal::STOP);

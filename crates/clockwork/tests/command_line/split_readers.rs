@@ -12,11 +12,11 @@ use check::{Class, HistoryFile, Record};
 use harness::Layout;
 use harness::rig::{Harness, Release};
 use rustix::process::Signal;
-use types::{Grid, ShardId, Slot, UnixTime};
+use types::{Buckets, Grid, ShardId, Slot, UnixTime};
 use zerocopy::IntoBytes;
 
 use crate::backup::{LEDGER, SMALL, TRAFFIC, assert_remembers};
-use crate::clear::{NEW, OLD, paused_run, sales, taken};
+use crate::clear::{NEW, OLD, sales, taken};
 use crate::feed::{Line, assert_equals_history, follow_through, lines, read, resumption};
 use crate::support::{BINARY, Background, CommandLine, PAIR, clockwork, eventually};
 
@@ -36,6 +36,13 @@ fn started(layout: &Layout) -> Harness {
 fn split(harness: &Harness, shard: u16) {
     harness.run("wait --seconds 90").exits(0);
     harness.run(&format!("shard split --shard {shard}")).exits(0);
+}
+
+/// The first account that the first split `moves`, or does not.
+fn account_that(moves: bool, harness: &Harness) -> u64 {
+    let map = eventually("the voters", || harness.configuration()).shard_map();
+    let is_in_upper_half = |account| Some(map.bucket_for(account)) >= Buckets::ALL.middle();
+    map.accounts_of(ShardId(0), 1).find(|&it| is_in_upper_half(it) == moves).unwrap().0
 }
 
 /// The processes that have the replicas of `shard`.
@@ -160,6 +167,11 @@ fn an_archive_has_all_that_it_claims_at_every_moment_while_shards_split_and_arch
                 harness.kill_together(child.iter().map(String::as_str));
                 archivers.iter().for_each(|it| it.signal(Signal::CONT));
                 eventually("the child's track", || (archive.status().ok()?.shards.len() == 3).then_some(()));
+                let (cut, covered) = (
+                    harness.configuration_of(ShardId(1)).unwrap().splits[1].cut,
+                    archive.status().unwrap().shards[&ShardId(2)],
+                );
+                assert_eq!((covered.since, covered.through.slot), (None, cut));
                 archivers[0] = archiver(harness);
                 child.iter().for_each(|name| harness.start(name.as_str()).unwrap());
             })
@@ -185,9 +197,7 @@ fn an_archive_has_all_that_it_claims_at_every_moment_while_shards_split_and_arch
 fn what_a_child_gives_up_leaves_the_archive_and_what_it_inherited_stays() {
     let mut harness = started(&layout(1).set("archive", "out"));
     let _archiver = Background::start(harness.path(), "archive");
-    let map = harness.configuration().unwrap().shard_map();
-    let is_in_upper_half = |&account: &_| Some(map.bucket_for(account)) >= types::Buckets::ALL.middle();
-    let card = format!("--account {}", map.accounts_of(ShardId(0), 1).find(is_in_upper_half).unwrap().0);
+    let card = format!("--account {}", account_that(true, &harness));
     let wait_for_amounts = |harness: &Harness, expected: &[i64]| {
         eventually("the archive", || {
             let ran = Some(harness.run(&format!("lookup --archive out {card} --json")))
@@ -261,13 +271,19 @@ fn a_clearing_file_is_posted_once_though_its_shard_splits_in_the_middle() {
     for age in [NEW, OLD] {
         let (mut harness, _archiver) = crate::clear::started(layout(1), 32);
         harness.wait_until_all_serve().unwrap();
-        fs::write(harness.path().join("day.csv"), sales(0..3_200, 32, age)).unwrap();
-        let mut run = paused_run(&harness, "day.csv --rate 1000 --json");
+        // The first batch is all for an account that moves, and the second for one that stays.
+        let [moved, kept] = [true, false].map(|moves| account_that(moves, &harness));
+        let rows = |rows, account| sales(rows, 1, age).replace("\n1,", &format!("\n{account},"));
+        let file = rows(0..8_192, moved) + rows(8_192..16_000, kept).split_once('\n').unwrap().1;
+        fs::write(harness.path().join("day.csv"), file).unwrap();
+        let mut run = Background::start(harness.path(), "clear day.csv --rate 6000 --json");
+        eventually("the first rows", || (taken(&harness, moved) > 0).then_some(()));
+        run.signal(Signal::STOP);
         split(&harness, 0);
         run.signal(Signal::CONT);
         run.wait_for(r#""done_before":0"#);
-        assert_eq!(harness.run("clear day.csv --json").exits(0).json()["done_before"], 3_200);
-        assert_eq!(Vec::from_iter((1..=32).map(|account| taken(&harness, account))), [100; 32]);
+        assert_eq!(harness.run("clear day.csv --json").exits(0).json()["done_before"], 16_000);
+        assert_eq!([moved, kept].map(|account| taken(&harness, account)), [8_192, 16_000 - 8_192]);
         harness.run("exceptions").exits(0);
     }
 }
