@@ -52,7 +52,7 @@ The manifest goes from format 5 to 6 with the first child, and a backup with chi
 A backup already follows each log to an entry at or after its slot, and that entry lists the splits. If one is news, the backup copies the child and chooses a later slot. Its read for each shard now names an account in the shard's first
 bucket, as any other may have moved to a child that it has not heard of. A continuous backup can find children in the same way.
 
-`clear` and `import` filed the lineage of an answer's account under the shard that had answered. After a split they would have compared a child's lineage with its parent's, and reported a loss.
+`clear` and `import` filed the lineage of an answer's account under the shard that had answered. After a split they compared a child's lineage with its parent's, and reported a loss.
 
 ## What was seen
 
@@ -67,3 +67,6 @@ and very busy machine, and ran once with each build. [The results](data/readers-
 | Its CPU in 10 s | 910 ms | 630 ms |
 
 A try with 16 shards and 30 spares on the same two cores made all its splits, but was too slow to reach the checks in 200 s. Nothing here was run at the peak rate.
+
+We took out one rule at a time, and ran `split_readers` of the command-line tests. Without the feed's rule a bookmark was refused, and without the backup's, `--verify` found the missing child. A child's track that came 1.5 s late, and the old
+`clear`, both passed at first, so we sharpened those tests. The archive then claimed a slot of which it had 25,750 of 26,181 changes, and `clear` reported a loss that had not happened.
