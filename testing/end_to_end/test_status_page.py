@@ -151,3 +151,13 @@ def test_the_page_shows_voters_edges_and_the_archive(tmp_path, browser):
         os.kill(int(cluster.dev.wait_for(r"\nedge +(\d+)")[1]), signal.SIGKILL)
         browser.wait_for("#voters", "2 of 3 voters serving, without arbiter1")
         browser.wait_for("#edges", "0 of 1 edge serving")
+
+
+def test_the_page_follows_a_split(tmp_path, browser):
+    with Cluster(tmp_path, crash_after=500, options="--shards 1", spares=3) as cluster:
+        browser.visit(cluster.dev.wait_for(r"status page is at (\S+)")[1])
+        browser.wait_for("#cluster", "2 × 1 nodes")
+        cluster.start("shard split --all").wait_for("has 2 shards")
+        browser.wait_for("#cluster", "2 × 2 nodes")
+        browser.wait_for("#verdict", "All 4 nodes serving")
+        browser.wait_for("#spare0 .note", "Shard 1")
