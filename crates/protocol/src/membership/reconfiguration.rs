@@ -32,7 +32,7 @@ use crate::membership::path_health::Verdict;
 use crate::membership::peers::Heard;
 use crate::membership::plan::{Plan, View, plan, upkeep};
 use crate::membership::recover::Consent;
-use crate::membership::slowness::{Patience, Slowness};
+use crate::membership::slowness::Slowness;
 use crate::transport::datagram::Standing;
 use crate::{Cause, Event, Reason, SplitOrder, SplitRefusal, Stuck};
 
@@ -153,9 +153,9 @@ impl Reconfiguration {
         is_needed || self.lacked_copies || (!cx.is_witness() && is_relayed())
     }
 
-    /// Once a slot: for how long a member may be awaited before it is late.
-    pub fn patience(&mut self, cx: &Context, has_full_link: bool) -> Patience {
-        self.slowness.patience(cx, has_full_link)
+    /// For how long a member may be awaited before it is late.
+    pub fn patience(&self, cx: &Context) -> Duration {
+        self.slowness.patience(cx)
     }
 
     /// Once a slot, for a replica. `late` are the members that it has long been waiting for.

@@ -2,8 +2,7 @@
 //!
 //! A member is *late* in a slot if this replica has long been waiting for it alone. It is *slow* if it is late in a
 //! quarter of the slots of a second. So a single pause, which is over by the time that anything could be done about it,
-//! does not count. Nor does an overload, in which this replica is as busy as the other, or a wait that lost datagrams explain.
-//! Nor does the queue of a link that a bulk load keeps full, since a link to a witness would be just as full.
+//! does not count. Nor does an [overload](crate::ordering::overload), or a wait that lost datagrams explain.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,18 +11,9 @@ use types::planted::Bug;
 use types::{Moment, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
-use crate::transport::link::FULL_LINK_DELAY;
 
 /// A member is slow if it is late in more than one of this many slots.
 const ONE_SLOT_IN: u32 = 4;
-
-/// For how long a member may be awaited before it is late.
-#[derive(Clone, Copy)]
-pub struct Patience {
-    pub usual: Duration,
-    /// For one whose datagrams keep coming. A member that stands still fills its links too, which is no excuse.
-    pub while_heard: Duration,
-}
 
 #[derive(Default)]
 pub struct Slowness {
@@ -33,8 +23,6 @@ pub struct Slowness {
     slow: [ReplicaSet; 2],
     /// How many datagrams were known to be lost, and since when.
     losses: Option<(u64, Moment)>,
-    /// When a link last had more to carry than it could.
-    link_full_at: Option<Moment>,
 }
 
 impl Slowness {
@@ -42,17 +30,8 @@ impl Slowness {
         self.slow[0] | self.slow[1]
     }
 
-    /// Once a slot.
-    pub fn patience(&mut self, cx: &Context, has_full_link: bool) -> Patience {
-        if has_full_link {
-            self.link_full_at = Some(cx.awake);
-        }
-        let usual = self.usual_patience(cx);
-        let is_queued = self.link_full_at.is_some_and(|at| cx.since(at) < FULL_LINK_DELAY);
-        Patience { usual, while_heard: if is_queued { usual + FULL_LINK_DELAY } else { usual } }
-    }
-
-    fn usual_patience(&self, cx: &Context) -> Duration {
+    /// For how long a member may be awaited before it is late.
+    pub fn patience(&self, cx: &Context) -> Duration {
         let is_lossy = self.losses.is_some_and(|(_, at)| cx.since(at) < cx.timing.late_amid_losses);
         if is_lossy && !Bug::LossesLookSlow.is_planted() {
             cx.timing.late_amid_losses

@@ -556,7 +556,7 @@ impl Node {
         let late = match &self.shard_state {
             // One that has a backlog itself is overloaded, and a witness would be no cure.
             ShardState::Loaded(LocalCopy::Replica(replica), Role::Open(open)) if may_evict => {
-                let patience = self.reconfiguration.patience(&self.cx, open.has_full_link());
+                let patience = self.reconfiguration.patience(&self.cx);
                 let late = open.late_members(
                     &self.cx,
                     &mut self.sequencer,

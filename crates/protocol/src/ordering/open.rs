@@ -13,6 +13,7 @@
 //! Sealing drops this whole value, and with it every means to confirm or answer anything more in the epoch.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use types::planted::Bug;
 use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Scope, Slot, TopSenders};
@@ -20,7 +21,6 @@ use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Scope, S
 use crate::Disagreement;
 use crate::context::Context;
 use crate::membership::peers::Peers;
-use crate::membership::slowness::Patience;
 use crate::ordering::merge::Merge;
 use crate::ordering::pending_results::{PendingResults, ResultsOf};
 use crate::ordering::sequencer::{Sequencer, Throttle};
@@ -101,11 +101,6 @@ impl OpenEpoch {
     pub fn urgent_messages_for(&self) -> ReplicaSet {
         let is_urgent = |member: &&Member| member.link.as_ref().is_some_and(Link::has_urgent_messages);
         self.members.iter().filter(is_urgent).map(|member| member.id).collect()
-    }
-
-    /// Whether some link has more commands to carry than it can, in either direction.
-    pub fn has_full_link(&self) -> bool {
-        self.members.iter().filter_map(|member| member.link.as_ref()).any(Link::is_full)
     }
 
     /// Tells the other replicas this one's `own` senders if those have changed, and returns the sum of all.
@@ -302,7 +297,7 @@ impl OpenEpoch {
         sequencer: &mut Sequencer,
         peers: &Peers,
         committed: Slot,
-        patience: Patience,
+        patience: Duration,
     ) -> ReplicaSet {
         let wait = sequencer.count_wait();
         let slots_behind = |member: &Member| {
@@ -314,9 +309,7 @@ impl OpenEpoch {
             };
             wait.filter(is_awaited).map_or(0, |wait| wait.2).max(u32::try_from(to_close).unwrap_or(u32::MAX))
         };
-        let talking = peers.heard_within(cx, patience.usual / 2);
         let is_late = |member: &&Member| {
-            let patience = if talking.contains(member.id) { patience.while_heard } else { patience.usual };
             let round_trip = peers.round_trip(member.id);
             round_trip.is_some_and(|(least, _)| cx.timing.slot * slots_behind(member) > patience + least)
         };

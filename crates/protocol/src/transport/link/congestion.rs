@@ -20,9 +20,6 @@ use types::planted::Bug;
 pub const LEAST_WINDOW: u64 = 256 * 1024;
 /// The queue that a short path may have, in both directions together. A long path may have a round trip's worth.
 const ALLOWED_QUEUE: Duration = Duration::from_millis(16);
-/// What a sound link that is kept full may add to a message's way: the queue in the network, as much again at the sender, and
-/// the frame that went beyond both.
-pub const FULL_LINK_DELAY: Duration = ALLOWED_QUEUE.saturating_mul(3);
 /// On a slow path even the least window makes a queue, so this much of its round trip does not count as the path's length. It is
 /// less than the allowed queue, so that the window can still grow on a path that really has become longer.
 const QUEUE_OF_THE_LEAST: Duration = Duration::from_millis(12);

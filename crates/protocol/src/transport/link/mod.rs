@@ -27,7 +27,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use types::{Malformed, Moment, Slot};
 
-pub use congestion::FULL_LINK_DELAY;
 use congestion::{CongestionWindow, LEAST_WINDOW, Receipt};
 use incoming::Incoming;
 pub use message::Message;
@@ -91,7 +90,6 @@ pub struct Link {
     asked_to: u64,
     /// How much the last heartbeat said had been received.
     told_received: u64,
-    is_other_end_full: bool,
 }
 
 impl Link {
@@ -106,7 +104,6 @@ impl Link {
             newest_heartbeat: 0,
             asked_to: 0,
             told_received: 0,
-            is_other_end_full: false,
         }
     }
 
@@ -195,13 +192,7 @@ impl Link {
         self.congestion.handle_receipt(now, receipt, self.incoming.received());
         self.outgoing.handle_gaps(&state.gaps, state.as_of);
         self.incoming.expect(state.sent, state.closed);
-        self.is_other_end_full = state.closed.offset > state.sent;
         Ok(())
-    }
-
-    /// Whether either end has more to send than its window lets go.
-    pub fn is_full(&self) -> bool {
-        self.is_other_end_full || self.outgoing.end() > self.congestion.limit()
     }
 
     /// Whether all that was given to `send` has arrived, and nothing is missing in the other direction.
