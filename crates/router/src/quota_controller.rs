@@ -81,6 +81,8 @@ struct Window {
     /// What the last window answered.
     usual_answered: usize,
     least_taken: usize,
+    /// The same of the last window.
+    least_taken_before: usize,
     /// Whether the last window's queue was long throughout.
     was_standing: bool,
     /// Whether the last window had a queue throughout, and clearly more requests than answers.
@@ -172,6 +174,8 @@ impl QuotaController {
         let is_standing = answered > 0 && least_taken > answered / 2;
         let has_queue = answered > 0 && least_taken > answered / 8;
         let is_swamped = has_queue && excess > answered / 16;
+        // Behind a slow disk there is always a queue, and bursts alone can leave it longer at the ends of two windows.
+        let has_grown = least_taken + refused > self.window.least_taken_before + answered / 16;
         self.window = Window {
             since: now,
             answered_before: self.answered,
@@ -179,11 +183,12 @@ impl QuotaController {
             refused: 0,
             usual_answered: answered,
             least_taken: usize::MAX,
+            least_taken_before: least_taken,
             was_standing: is_standing,
             was_swamped: is_swamped,
         };
 
-        let is_overloaded = was_swamped && is_swamped;
+        let is_overloaded = was_swamped && is_swamped && has_grown;
         if is_overloaded || (was_standing && is_standing) {
             self.quota_state.get_or_insert(QuotaState::new(WINDOW, answered));
         }
@@ -248,6 +253,26 @@ mod tests {
     fn a_shard_that_cannot_keep_up_soon_queues_only_a_quarter_of_a_second() {
         let (refused, waiting) = run_shard(400, [200; 2_000]);
         assert!(refused > 0 && waiting <= 200 * 250, "{refused} refused, {waiting} waiting");
+    }
+
+    #[test]
+    fn bursts_behind_a_slow_disk_are_not_refused() {
+        const DELAY_MILLIS: usize = 50;
+        let (in_flight_limit, mut quota_controller, mut on_their_way) =
+            (InFlightLimit::new(1 << 19), QuotaController::default(), VecDeque::new());
+        for millis in 0..3_000 {
+            let offered = if matches!(millis, 980..1_000 | 1_210..1_250) { 2_000 } else { 1_000 };
+            assert_eq!(
+                in_flight_limit.take(in_flight_limit.taken(), offered, 1),
+                offered,
+                "after {millis} ms"
+            );
+            on_their_way.push_back(offered);
+            if on_their_way.len() > DELAY_MILLIS {
+                in_flight_limit.give_back(on_their_way.pop_front().unwrap());
+            }
+            quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
+        }
     }
 
     #[test]
