@@ -1,5 +1,7 @@
 # How does a replica tell an overloaded shard from a slow peer?
 
+**[grown-load.md](grown-load.md) extends this rule to senders that wait for their answers.**
+
 **Answer.** By whether the demand has grown or the answers have fallen. Routers tell the sequencer what they refuse. While they refuse, and the shard still answers as much as before, nobody counts as slow.
 **Date:** 2027-01-08. **Status:** stands.
 

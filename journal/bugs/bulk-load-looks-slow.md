@@ -1,5 +1,7 @@
 # A bulk load had a healthy replica evicted as slow
 
+**[grown-load.md](../grown-load.md) replaces this fix with a general rule.**
+
 Severity: stall. Status: fixed.
 
 **How it showed.** [Opening the accounts at full size](../failover.md#a-slow-replica-wait-or-stand-a-witness-in) cost 19 and 8 evictions. In the simulator, a bulk load through one router evicts a replica within 0.6 s if it fills the link between the replicas.
