@@ -88,6 +88,8 @@ The gains are estimates.
 
 ## At full size
 
+**[steady-peak.md](steady-peak.md) and [grown-load.md](grown-load.md) deal with the faults that this section leaves open.**
+
 `c694b703` and `c86cc828` took turns on 32 quiet cores, with 80 million accounts, 2,000 gateways, 3 million a second and the feed. [The raw lines](data/whole-cluster-speed/full-size.txt) have every run.
 In runs of 20 s, p99 was 14.8 and 15.2 ms on 10.6 and 9.9 cores, against 172, 32 and 122 ms on 10.8 to 11.4 cores. The floor had 6.5 ms on 5.1 cores, so we are at 2.3 times its p99 and twice its cores.
 
