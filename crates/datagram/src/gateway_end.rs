@@ -46,7 +46,8 @@ impl GatewayEnd {
         self.path_monitor = Some(PathMonitor::new(now));
     }
 
-    /// Takes the contents of a datagram that is known to be the node's.
+    /// Takes the contents of a datagram that is known to be the node's. One without answers is a sign of life all the same, so
+    /// `received` is then shown no bytes.
     #[inline]
     pub fn handle_datagram(
         &mut self,
@@ -54,7 +55,7 @@ impl GatewayEnd {
         received: &mut impl FnMut(&[u8]),
     ) -> Result<(), Malformed> {
         if let Some(path_monitor) = &mut self.path_monitor {
-            path_monitor.handle_note(Way::Datagram, note)?.inspect(|payload| received(payload.whole()));
+            received(path_monitor.handle_note(Way::Datagram, note)?.map_or(&[], |payload| payload.whole()));
         }
         Ok(())
     }

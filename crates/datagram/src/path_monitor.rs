@@ -5,9 +5,14 @@
 //! suspicion. Most silences are stalls, and a node that wakes from one should find a question from each gateway,
 //! not everything twice.
 //!
+//! A busy gateway asks sooner, in the batch that it sends anyway. While a shard changes its epoch, the node thus sends notes in
+//! place of answers, and no more of them. They show that it is alive. Otherwise every gateway would ping it on the stream, which
+//! costs several times as much, just when the node has a backlog.
+//!
 //! For the same reason the datagram transport is closed only on proof: several losses close together. It opens, at
 //! first and again, when a question by datagram has been answered by one.
 
+use std::mem;
 use std::time::Duration;
 
 use types::gateway::Framed;
@@ -21,6 +26,8 @@ const FIRST_WAIT: Duration = Duration::from_millis(7);
 const LONGEST_WAIT: Duration = Duration::from_millis(28);
 /// The question on the stream then shares a packet with the ping that follows 15 ms of silence.
 const WAIT_FOR_REPLY: Duration = Duration::from_millis(8);
+/// A batch asks for a note if it follows one that has had no answer for this long. The note then comes before a ping is due.
+const WAIT_OF_A_BATCH: Duration = Duration::from_millis(3);
 /// How often a closed datagram transport is tried, while there is traffic for it.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A loss adds this much strain, and a payload that comes by datagram takes one away.
@@ -37,13 +44,26 @@ pub struct PathMonitor {
     wait: Duration,
     probe_at: Moment,
     strain: u32,
+    /// How many payloads had been sent at the last look.
+    sent: u64,
+    /// When the first payload left since the last one came.
+    unanswered_since: Option<Moment>,
 }
 
 impl PathMonitor {
     /// A closed datagram transport, whose first probe leaves when the reliable channel first sends.
     pub fn new(now: Moment) -> Self {
         let (channel, wait) = (ReliableChannel::default(), FIRST_WAIT);
-        let mut path_monitor = Self { channel, asked: None, ask_at: None, wait, probe_at: now, strain: 0 };
+        let mut path_monitor = Self {
+            channel,
+            asked: None,
+            ask_at: None,
+            wait,
+            probe_at: now,
+            strain: 0,
+            sent: 0,
+            unanswered_since: None,
+        };
         path_monitor.probe(now);
         path_monitor
     }
@@ -58,6 +78,9 @@ impl PathMonitor {
     #[inline]
     pub fn handle_note<'a>(&mut self, way: Way, note: &'a [u8]) -> Result<Option<Framed<'a>>, Malformed> {
         let heard = self.channel.handle_note(way, note)?;
+        if heard.payload.is_some() {
+            self.handle_answers();
+        }
         if self.channel.is_open() {
             self.ask_at = None;
             if heard.payload.is_some() || heard.losses > 0 {
@@ -92,7 +115,12 @@ impl PathMonitor {
             return None;
         }
         self.probe_at = now + PROBE_EVERY;
+        if mem::replace(&mut self.sent, self.channel.sent()) != self.sent {
+            let waited = now - *self.unanswered_since.get_or_insert(now);
+            self.channel.ask_with_next_payload(!period.is_zero() && waited + period >= WAIT_OF_A_BATCH);
+        }
         if !awaits_answers {
+            self.handle_answers();
             (self.asked, self.ask_at, self.wait) = (None, None, FIRST_WAIT);
         } else if self.asked != Some(Way::Stream)
             && now >= *self.ask_at.get_or_insert(now + period + self.wait)
@@ -103,6 +131,12 @@ impl PathMonitor {
             self.ask_at = (way == Way::Datagram).then_some(now + WAIT_FOR_REPLY);
         }
         self.ask_at
+    }
+
+    #[inline]
+    fn handle_answers(&mut self) {
+        self.unanswered_since = None;
+        self.channel.ask_with_next_payload(false);
     }
 
     fn probe(&mut self, now: Moment) {

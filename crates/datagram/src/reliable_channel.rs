@@ -62,6 +62,8 @@ pub struct ReliableChannel {
     /// The way by which the other end must get a note now.
     owed: Option<Way>,
     asks: bool,
+    /// Whether the next payload asks for a note.
+    next_payload_asks: bool,
 }
 
 impl ReliableChannel {
@@ -132,6 +134,9 @@ impl ReliableChannel {
                 let start = self.kept.unsent().len();
                 self.kept.push_message(message.kind(), &[items]);
                 self.sent += 1;
+                if mem::take(&mut self.next_payload_asks) {
+                    self.ask(Way::Datagram);
+                }
                 datagram(&[&self.header_for(Way::Datagram).encode(), &self.kept.unsent()[start..]]);
             }
         }
@@ -149,6 +154,18 @@ impl ReliableChannel {
     pub(crate) fn ask(&mut self, way: Way) {
         self.asks = true;
         self.owe(way);
+    }
+
+    /// Says whether the next payload does that, which takes no packet of its own.
+    #[inline]
+    pub(crate) fn ask_with_next_payload(&mut self, asks: bool) {
+        self.next_payload_asks = asks;
+    }
+
+    /// How many payloads it has sent.
+    #[inline]
+    pub(crate) fn sent(&self) -> u64 {
+        self.sent
     }
 
     /// Opens a closed datagram transport, or closes an open one. The node learns of an opening from the first payload.

@@ -87,6 +87,8 @@ struct World {
     up: Line,
     down: Line,
     is_node_paused: bool,
+    is_shard_stalled: bool,
+    period: Duration,
     taken: BTreeSet<Tag>,
     working: VecDeque<(u64, Tag)>,
     requests: u32,
@@ -103,6 +105,8 @@ impl World {
             up: Line::new(seed),
             down: Line::new(!seed),
             is_node_paused: false,
+            is_shard_stalled: false,
+            period: Duration::ZERO,
             taken: BTreeSet::new(),
             working: VecDeque::new(),
             requests: 0,
@@ -151,10 +155,13 @@ impl World {
             self.unanswered.insert(tag, self.tick);
         }
         self.requests += requests;
+        if !self.period.is_zero() {
+            self.up.send(self.tick, self.path_monitor.channel(), &std::mem::take(&mut messages));
+        }
         self.path_monitor.advance(
             Moment(0) + TICK * self.tick as u32,
             !self.unanswered.is_empty(),
-            Duration::ZERO,
+            self.period,
         );
         self.up.send(self.tick, self.path_monitor.channel(), &messages);
     }
@@ -170,7 +177,9 @@ impl World {
             }
         }
         let mut messages = Outbox::default();
-        while let Some((_, tag)) = self.working.pop_front_if(|(due, _)| *due <= self.tick) {
+        while let Some((_, tag)) =
+            self.working.pop_front_if(|(due, _)| *due <= self.tick && !self.is_shard_stalled)
+        {
             messages.push(tag, &Answer::undecided(Outcome::UNKNOWN));
         }
         self.down.send(self.tick, &mut self.node, &messages);
@@ -210,6 +219,19 @@ fn steady_traffic_takes_one_datagram_each_way_for_each_batch_and_nothing_else() 
         [&world.up, &world.down].map(|line| (line.datagram_count, line.streamed_count)),
         [(500, 0); 2]
     );
+}
+
+#[test]
+fn with_send_windows_each_batch_gets_one_datagram_back_even_while_the_shard_stalls() {
+    for (is_shard_stalled, replies) in [(false, 10), (true, 9)] {
+        let mut world = World { is_shard_stalled, period: 6 * TICK, ..World::opened() };
+        for _ in 0..10 {
+            world.run(1, 6);
+            world.run(5, 0);
+        }
+        let counts = [&world.up, &world.down].map(|line| (line.datagram_count, line.streamed_count));
+        assert_eq!(counts, [(10, 0), (replies, 0)]);
+    }
 }
 
 #[test]

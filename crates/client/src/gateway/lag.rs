@@ -60,6 +60,11 @@ impl Lag {
         matches!(self.ping, Ping::Awaited { .. })
     }
 
+    /// How long the ping has been waiting for its pong.
+    pub fn ping_age(&self, now: Moment) -> Option<Duration> {
+        if let Ping::Awaited { sent } = self.ping { Some(now - sent) } else { None }
+    }
+
     pub fn handle_request(&mut self, now: Moment, tag: Tag) {
         self.sample.get_or_insert((tag, now));
     }

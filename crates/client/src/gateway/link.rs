@@ -3,7 +3,8 @@
 //! Silence is counted in strikes, not read off the clock. A gateway that was itself paused wakes to find
 //! that it has heard nothing for ages; that is one strike, and the node has the rest of them to answer a ping.
 //!
-//! The first strikes follow the node's usual silences, so on a quiet network a node is *suspected* after a fifth of the
+//! The first strike follows the node's usual silences, and brings a ping. The next two follow the time that its pongs usually take,
+//! which a slow shard does not lengthen. So on a quiet network a node is *suspected* after a fifth of the
 //! gateway's patience. That counts only if another node can take over. After all of its patience the node is *silent*.
 //!
 //! Such a node loses its new requests to the standby at once, but keeps its connection for a while. Most
@@ -74,6 +75,8 @@ struct Session {
     /// Since when a message has been due and none has come.
     quiet_since: Moment,
     silences: Patience,
+    /// It has none until a pong has come, and steady traffic does not touch it.
+    pongs: Option<Box<Patience>>,
     /// Whether a pong has come and no answer since. The node is then waiting for its shard, and more pings would only load it.
     is_stalled: bool,
     period: Duration,
@@ -91,6 +94,7 @@ impl Session {
             strikes: 0,
             quiet_since,
             silences,
+            pongs: None,
             is_stalled: false,
             period,
             first_send_window,
@@ -102,11 +106,17 @@ impl Session {
         let even = patience / STRIKES;
         let suspicion = self.silences.limit(JITTER_MARGIN, least_patience(patience)..=patience - even);
         let first = even.min(suspicion / JITTER_MARGIN);
+        let for_pong = || match &self.pongs {
+            Some(pongs) => {
+                pongs.limit(JITTER_MARGIN, least_patience(patience) / JITTER_MARGIN..=suspicion - first)
+            }
+            None => suspicion - first,
+        };
         match self.strikes {
-            0 if self.is_stalled => even,
+            0 if self.is_stalled || !self.serving => even,
             0 => first,
-            1..STRIKES_OF_SUSPICION => (suspicion - first) / (STRIKES_OF_SUSPICION - 1),
-            STRIKES_OF_SUSPICION => patience - suspicion + self.lag.round_trip(),
+            1..STRIKES_OF_SUSPICION => for_pong() / (STRIKES_OF_SUSPICION - 1),
+            STRIKES_OF_SUSPICION => patience - first - for_pong() + self.lag.round_trip(),
             _ => HANG_UP_AFTER,
         }
     }
@@ -211,6 +221,9 @@ impl Link {
             (ToGateway::Pong, State::Ready(session)) => {
                 self.backoff = Backoff::default();
                 session.is_stalled = session.unanswered > 0;
+                if let Some(took) = session.lag.ping_age(now) {
+                    session.pongs.get_or_insert_default().observe(now, took);
+                }
                 if session.lag.handle_pong(now) {
                     self.shunning.handle_prompt_pong(now);
                 }

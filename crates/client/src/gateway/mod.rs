@@ -153,7 +153,7 @@ impl<T> Gateway<T> {
         self.send_at.is_some()
     }
 
-    /// Takes the next bytes that arrived on a connection.
+    /// Takes the next bytes that arrived on a connection. Even none are a sign of life.
     pub fn handle_bytes(&mut self, now: Moment, connection: ConnectionId, bytes: &[u8]) {
         let Some(link) = self.link_of(connection) else { return };
         if let Err(trouble) = self.links[link].receive(now, link, bytes, &mut self.requests) {
@@ -369,6 +369,7 @@ impl<T> Gateway<T> {
             return;
         }
         self.requests.prefetch_queued();
+        self.route.note_use();
         let mut standby = self.route.standby().filter(|&id| self.links[id].has_space());
         while self.links[active].has_space() {
             let Some((id, tag, request)) = self.requests.next_attempt(active, standby) else {

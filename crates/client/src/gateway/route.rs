@@ -8,9 +8,13 @@
 //! or drain at once, and so that homes and standbys even out again after a failure. A replica set comes back a node at a time.
 //! If gateways kept the first standby that they found, most would have the same few, and swamp those at the next failure.
 //!
+//! A gateway that is served moves to a better node only after a random wait. That node has just woken or been admitted, and its
+//! shard has the backlog of that to work off. It may not even know yet that it has been evicted.
+//!
 //! A spare takes gateways only once it has replaced a node. Until then it may be the witness that every answer waits for, and
 //! it becomes that just when thousands of gateways lose their standby. So a gateway that is served tries a spare only now and then.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
@@ -25,6 +29,8 @@ use super::{NEVER, Options};
 const GREETING_WAIT: Duration = Duration::from_millis(250);
 /// About how long a gateway that lacks only a standby waits before it tries a spare, and between two tries.
 const BETWEEN_SPARES: Duration = Duration::from_secs(10);
+/// How long a better node must have been usable before a gateway that is served moves to it.
+const RETURN_AFTER: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(250);
 
 #[derive(Debug)]
 pub struct Route {
@@ -39,6 +45,9 @@ pub struct Route {
     next_spare: Option<(Moment, usize)>,
     active: Option<LinkId>,
     standby: Option<LinkId>,
+    /// When it moves, while a better node than the active one is usable.
+    returns_at: Option<Moment>,
+    is_used: bool,
     scout: Option<Scout>,
     backoff: Backoff,
 }
@@ -69,6 +78,8 @@ impl Route {
             replica_sets,
             active: None,
             standby: None,
+            returns_at: None,
+            is_used: false,
             scout: None,
             backoff: Backoff::default(),
         }
@@ -92,19 +103,30 @@ impl Route {
         self.standby
     }
 
+    /// Notes that a request has been sent. Until then it goes to the best node at once, whichever has greeted first.
+    pub fn note_use(&mut self) {
+        self.is_used = true;
+    }
+
     pub fn wanted(&self) -> LinkSet {
         let scouted = self.scout.map(|scout| self.order[scout.rank]);
         [self.active, self.standby, scouted].into_iter().flatten().fold(self.preferred, LinkSet::with)
     }
 
     pub fn next_deadline(&self) -> Moment {
-        self.scout.map_or(self.next_spare.map_or(NEVER, |(due, _)| due), |scout| scout.until)
+        let search = self.scout.map_or(self.next_spare.map_or(NEVER, |(due, _)| due), |scout| scout.until);
+        search.min(self.returns_at.unwrap_or(NEVER))
     }
 
     pub fn choose(&mut self, now: Moment, usable: LinkSet, greeting: LinkSet, random: &mut impl Rng) {
         let last_standby = self.standby;
         let mut ranked = self.order.iter().copied().filter(|&node| usable.contains(node));
-        self.active = ranked.next().or(self.active.filter(|&node| usable.contains(node)));
+        let present = self.active.filter(|&node| usable.contains(node));
+        let best = ranked.clone().next().or(present);
+        self.returns_at = (self.is_used && present.is_some() && present != best)
+            .then(|| self.returns_at.unwrap_or_else(|| now + random.random_range(RETURN_AFTER)))
+            .filter(|&at| now < at);
+        self.active = if self.returns_at.is_some() { present } else { best };
         self.standby = ranked.find(|&node| self.would_help(node));
         if self.standby.is_some() {
             (self.scout, self.next_spare) = (None, None);

@@ -88,6 +88,7 @@ fn a_node_that_wakes_up_is_used_again_on_the_same_connection_and_may_answer_firs
     world.answer(0, 1, Outcome::OK);
     world.answer(1, 1, Outcome::OK);
     assert_eq!(world.outcomes(), [(1, Outcome::OK)]);
+    world.run(millis(250));
     assert_eq!((world.route(), world.nodes[0].dials), ([Some(0), Some(1)], 1));
 }
 
@@ -97,6 +98,18 @@ fn a_slow_node_that_answers_pings_keeps_its_requests() {
     world.submit(1, millis(1_000));
     world.run(millis(900));
     assert_eq!((world.nodes[0].ids(), world.nodes[1].ids()), (vec![1], vec![]));
+}
+
+#[test]
+fn slow_answers_put_off_the_ping_but_do_not_lengthen_the_wait_for_its_pong() {
+    let mut world = World::new(2, 1);
+    world.submit(1, millis(10_000));
+    world.run(millis(4_000));
+    world.answer(0, 1, Outcome::OK);
+    world.nodes[0].is_frozen = true;
+    world.submit(2, millis(1_000));
+    world.run(millis(15 + 6));
+    assert_eq!(world.nodes[1].ids(), [2]);
 }
 
 #[test]
@@ -140,7 +153,7 @@ fn a_busy_gateway_dials_at_leisure_while_it_is_served_and_at_once_when_it_is_not
 }
 
 #[test]
-fn a_gateway_returns_home_once_that_serves_and_stays_in_touch_with_every_replica() {
+fn a_gateway_returns_home_soon_after_that_serves_and_stays_in_touch_with_every_replica() {
     let mut world = World::new(3, 1);
     world.crash(0);
     world.run(millis(3_000));
@@ -148,10 +161,13 @@ fn a_gateway_returns_home_once_that_serves_and_stays_in_touch_with_every_replica
 
     (world.nodes[0].is_down, world.nodes[0].is_joining) = (false, true);
     world.run(millis(1_000));
-    world.submit(1, millis(100));
+    world.submit(1, millis(1_000));
     world.set_serving(0, true);
-    world.submit(2, millis(100));
-    assert_eq!((world.nodes[0].ids(), world.nodes[1].ids()), (vec![2], vec![1]));
+    world.run(millis(49));
+    world.submit(2, millis(1_000));
+    world.run(millis(201));
+    world.submit(3, millis(1_000));
+    assert_eq!((world.nodes[0].ids(), world.nodes[1].ids()), (vec![3], vec![1, 2]));
     assert_eq!(world.connected(), [0, 1, 2]);
 }
 

@@ -77,7 +77,8 @@ fn repeats_do_not_keep_routers_overloaded_after_a_stall() {
     }
 }
 
-/// How long after it is sent a request goes to the standby, if the home node is frozen. The home node then wakes.
+/// How long after it is sent a request goes to the standby, if the home node is frozen. The home node then wakes, and the
+/// gateway returns to it.
 fn time_to_repeat(world: &mut World, id: u64) -> Duration {
     let sent = world.now;
     world.nodes[0].is_frozen = true;
@@ -86,6 +87,7 @@ fn time_to_repeat(world: &mut World, id: u64) -> Duration {
     let repeated = world.nodes[1].attempts[0].at;
     world.answer(1, id, Outcome::OK);
     serve(world, 0);
+    world.run(millis(250));
     repeated - sent
 }
 
