@@ -1,5 +1,7 @@
 # How soon should a silent replica be given up?
 
+**[cheap-epochs.md](cheap-epochs.md) has later results, and changes the timing of gateways.**
+
 **Answer.** After 8 missed frames on a quiet host, and up to 50 on a busy one, but early only if everybody else misses it too and a standby has the log. Gateways move as early.
 **Date:** 2027-01-08. **Status:** stands. It replaces [pauses.md](pauses.md) and the timeouts of [failover.md](failover.md).
 

@@ -1,5 +1,7 @@
 # Which of the known stalls can be fixed?
 
+**The two that stayed open here are now [stated limits](stalls-without-room.md).**
+
 **Answer.** One of six is fixed: an archiver now gives up a shard that it cannot reach. Three take more than f failures, and are stated limits. Two need a disk that is nearly full, and stay open.
 **Date:** 2027-01-08. **Status:** stands.
 

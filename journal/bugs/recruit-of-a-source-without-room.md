@@ -1,5 +1,7 @@
 # A joiner whose source has no spare disk gets in only when the load falls
 
+**What was left of this is now [a stated limit](../stalls-without-room.md), with an alarm and a scenario that passes.**
+
 Severity: stall. Status: open.
 
 **How it shows.** A copy takes longer than a lap of its source's log, and the source's disk or `disk_budget` has room neither for a backlog nor for the older checkpoint. Under a load that does not fall, the copy begins again and again.

@@ -1,5 +1,7 @@
 # A retired witness could not stand in again
 
+**What was left of this is now [a stated limit](../stalls-without-room.md), with an alarm and a scenario that passes.**
+
 Severity: stall. Status: fixed in part.
 
 Of three replicas one was destroyed, and another was paused and returned. The logs went round, and the witness was destroyed. The second spare could not stand in, and the shard stopped until `replace_after_millis`.

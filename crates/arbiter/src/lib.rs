@@ -20,5 +20,5 @@ pub use client::{
 pub use cluster_record::{ClusterRecord, NewChains, Reservation};
 pub use error::ArbiterError;
 pub use message::Ending;
-pub use timing::CALL_TIMEOUT;
+pub use timing::{CALL_TIMEOUT, SLOW_WRITE};
 pub use voter::{log, serve};

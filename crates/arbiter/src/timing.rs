@@ -8,6 +8,9 @@ use types::{Moment, UnixTime};
 /// A read or a swap that takes longer is given up.
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Once a write has taken this long, reads wait for it too. Members then do not seal for a swap that the voter could not store.
+pub const SLOW_WRITE: Duration = Duration::from_millis(50);
+
 /// When many chains are read at once, each further one adds this much.
 pub(crate) const TIMEOUT_PER_CHAIN: Duration = Duration::from_millis(4);
 

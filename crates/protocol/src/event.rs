@@ -329,6 +329,11 @@ pub enum Event {
     CaughtUp { from: Names, slot: Slot },
     #[error("standing by as a witness, with the log after slot {after}")]
     StretchBegan { after: Slot },
+    #[error(
+        "this witness is needed, but cannot stand in: it must keep its log up to slot {end} for a replica that is away, and no node \
+         has had room to keep what follows; bring a missing node back, or add a spare"
+    )]
+    StretchStranded { end: Slot },
     #[error("this witness's log is corrupt, so retired replicas cannot catch up from it")]
     StretchCorrupt,
     #[error(
@@ -355,7 +360,8 @@ pub enum Event {
     #[error("the log is full, so it is no longer kept for {0}")]
     Unpinned(Names),
     #[error(
-        "the disk or disk_budget has no room for the older checkpoint that {0} is copying, so that copy will begin again"
+        "the disk or disk_budget has no room for the older checkpoint that {0} is copying, so that copy will begin again, \
+         and may not end until the load falls; free some disk, or raise disk_budget"
     )]
     NoRoomForCheckpoint(Names),
     #[error("checkpoint at slot {slot}: digest {digest}, {written} of its {bytes} bytes newly written")]
@@ -413,6 +419,8 @@ impl Event {
                 | Self::Released(_)
                 | Self::NoRecruit(_)
                 | Self::StretchCorrupt
+                | Self::StretchStranded { .. }
+                | Self::NoRoomForCheckpoint(_)
                 | Self::NoRoomForOldState
                 | Self::Unhealthy(Unhealthy::Full | Unhealthy::Unsaved)
         )

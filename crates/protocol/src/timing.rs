@@ -80,7 +80,7 @@ pub struct Timing {
     pub close_behind: Duration,
     /// If it has been ready for this long and has never come so close, they seal all the same (100 ms).
     pub closing_in: Duration,
-    /// A member with a backlog to apply keeps a ready joiner waiting for at most this long (1 s).
+    /// A member with a backlog to apply puts off a seal that is in no hurry for at most this long (1 s).
     pub working_off: Duration,
     /// A node stutters if it has three times been silent for `late` within this time (250 ms).
     pub stutter: Duration,

@@ -19,6 +19,9 @@ pub const BACKOFF_ROUND_TRIPS: u32 = 4;
 /// A step that takes longer than this has met a pause or a slow disk, as no voter may be further away.
 pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(100);
 
+/// Promises that were got in advance are used for this long, and some round trips. Later a rival may well have outbid them.
+pub const PROMISES_KEPT: Duration = Duration::from_millis(200);
+
 /// How often a steward asks every voter what it has.
 pub const SURVEY_EVERY: Duration = Duration::from_secs(1);
 

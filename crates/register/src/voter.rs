@@ -82,7 +82,13 @@ impl Voter {
         self.states().filter_map(summary).collect()
     }
 
-    /// The reply may leave only once every change up to now is durable, those of earlier requests too.
+    /// Rule V4: whether the reply to `request` may leave at once. A read promises nothing. It shows a record that has been chosen,
+    /// and whether the voter has accepted a successor, and both are true whether or not the disk has them yet.
+    pub fn needs_no_sync(request: &Request) -> bool {
+        request.ask == Ask::Read && request.shown.is_none()
+    }
+
+    /// Any other reply may leave only once every change up to now is durable, those of earlier requests too.
     pub fn handle(&mut self, request: &Request, clock: MachineTime) -> Reply {
         let answer = self.answer(request);
         Reply {

@@ -126,6 +126,11 @@ impl Process {
         }
     }
 
+    /// The latest grid.
+    pub fn grid(&self) -> Grid {
+        self.config.grid
+    }
+
     /// Whether the latest grid has this process.
     pub fn is_in_grid(&self) -> bool {
         self.config.grid.processes().contains(self.config.me)

@@ -169,6 +169,9 @@ impl Driver {
         if intake > later {
             self.outside.router.expect_requests_in(intake - later);
         }
+        if self.process.replica().is_some_and(Node::is_losing_member) {
+            self.outside.router.expect_surge();
+        }
         self.process.inform(self.outside.router.controller());
         self.outside.router.flush(self.process.shard_map().filter(|_| self.process.is_serving()));
         if self.outside.report_reader.is_due(now.monotonic, self.process.is_serving()) {
@@ -268,6 +271,10 @@ impl Driver {
             Input::Failed(error) => return Err(error),
             Input::MemberFailed(life, error) => self.fail_member(life.member, error)?,
             Input::Arbiter(life, reply) => {
+                if let ArbiterReply::Current { configuration, .. } = &reply {
+                    let grid = self.process.grid();
+                    self.members().dial_ahead(configuration, grid);
+                }
                 let arrives = self.network.reaches_arbiter(now.monotonic);
                 self.member(life)
                     .handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });

@@ -11,7 +11,7 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use net::host::Priority;
 use protocol::{CallId, PeerRequest};
 use tls::Credentials;
-use types::{ArbiterRequest, Grid, MemberId, NodeId};
+use types::{ArbiterRequest, Configuration, Grid, MemberId, NodeId};
 
 use crate::NodeError;
 use crate::calls::{self, Outgoing};
@@ -34,6 +34,8 @@ pub(crate) struct Life {
 
 struct Open {
     life: Life,
+    /// Which thread asks the arbiter for it. That one has the promises that the member gets ahead of a swap.
+    caller: usize,
     disk: Option<DiskQueues>,
 }
 
@@ -41,8 +43,7 @@ struct Open {
 pub(crate) struct Members {
     open: BTreeMap<MemberId, Open>,
     ever_opened: u64,
-    arbiter: Sender<(Life, ArbiterRequest)>,
-    arbiter_callers: usize,
+    arbiter_callers: Vec<Sender<(Life, ArbiterRequest)>>,
     sources: BTreeMap<NodeId, WorkQueue<Outgoing>>,
     /// Those whose folders have been opened in some life.
     with_folders: BTreeSet<MemberId>,
@@ -57,11 +58,10 @@ impl Members {
         credentials: Credentials,
         inbox: Inbox,
     ) -> Result<Self, NodeError> {
-        let (arbiter, arbiter_requests) = bounded(MOST_LIVES);
-        let means = Arc::new(Means { folders, directory, credentials, inbox, arbiter_requests });
+        let means = Arc::new(Means { folders, directory, credentials, inbox });
         let pool = Pool::start("transfer-call", Priority::Normal)?;
-        let (open, sources, with_folders) = Default::default();
-        Ok(Self { open, ever_opened: 0, arbiter, arbiter_callers: 0, sources, with_folders, pool, means })
+        let (open, arbiter_callers, sources, with_folders) = Default::default();
+        Ok(Self { open, ever_opened: 0, arbiter_callers, sources, with_folders, pool, means })
     }
 
     /// The present life of `member`, which begins now if it has none.
@@ -71,17 +71,22 @@ impl Members {
         }
         self.ever_opened += 1;
         let life = Life { member, serial: self.ever_opened };
-        self.open.insert(member, Open { life, disk: None });
-        if self.arbiter_callers < self.open.len().min(MOST_ARBITER_CALLERS) {
-            self.arbiter_callers += 1;
-            let means = Arc::clone(&self.means);
-            self.pool.run(move || means.start_arbiter_caller());
+        let caller = self.open.len() % MOST_ARBITER_CALLERS;
+        if caller == self.arbiter_callers.len() {
+            let (means, (queue, requests)) = (Arc::clone(&self.means), bounded(MOST_LIVES));
+            self.pool.run(move || means.start_arbiter_caller(requests));
+            self.arbiter_callers.push(queue);
         }
-        let (grid, me) = (self.means.folders.cluster.grid, self.means.folders.me);
-        for source in grid.home_nodes(member.shard).without(me).iter() {
+        self.open.insert(member, Open { life, caller, disk: None });
+        life
+    }
+
+    /// Dials the replicas of a member's `configuration`, so that no failover waits for a handshake.
+    pub(crate) fn dial_ahead(&mut self, configuration: &Configuration, grid: Grid) {
+        let replicas = configuration.roster(grid.replicas) & grid.candidates(configuration.shard);
+        for source in grid.nodes_of(configuration.shard, replicas).without(self.means.folders.me).iter() {
             self.queue_for(source);
         }
-        life
     }
 
     /// Lets the member's threads end, once they have done what is queued.
@@ -121,7 +126,7 @@ impl Members {
 
     /// False if too many requests are waiting already.
     pub(crate) fn ask_arbiter(&self, life: Life, request: ArbiterRequest) -> bool {
-        self.arbiter.try_send((life, request)).is_ok()
+        self.arbiter_callers[self.open[&life.member].caller].try_send((life, request)).is_ok()
     }
 
     /// False if too many calls to that source are waiting already.
@@ -142,7 +147,6 @@ struct Means {
     directory: Directory,
     credentials: Credentials,
     inbox: Inbox,
-    arbiter_requests: Receiver<(Life, ArbiterRequest)>,
 }
 
 impl Means {
@@ -153,9 +157,8 @@ impl Means {
         }
     }
 
-    fn start_arbiter_caller(&self) {
+    fn start_arbiter_caller(&self, requests: Receiver<(Life, ArbiterRequest)>) {
         let Self { folders: Folders { cluster, me, .. }, credentials, inbox, .. } = self;
-        let requests = self.arbiter_requests.clone();
         if let Err(error) =
             calls::start_arbiter_caller(cluster, *me, requests, credentials.clone(), inbox.clone())
         {

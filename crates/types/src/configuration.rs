@@ -388,6 +388,8 @@ impl Configuration {
 pub enum ArbiterRequest {
     /// Return this shard's configuration.
     Read(ShardId),
+    /// The same, and get ready for a swap, which then takes the voters one sync in place of two.
+    Prepare(ShardId),
     /// Store this configuration if it [succeeds](Configuration::succeeds) its shard's stored one. Either way, return what is stored.
     Swap(Configuration),
 }
@@ -396,7 +398,7 @@ impl ArbiterRequest {
     /// The shard whose configuration it is about.
     pub fn shard(&self) -> ShardId {
         match self {
-            Self::Read(shard) => *shard,
+            Self::Read(shard) | Self::Prepare(shard) => *shard,
             Self::Swap(configuration) => configuration.shard,
         }
     }

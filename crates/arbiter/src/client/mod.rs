@@ -45,6 +45,7 @@ impl Arbiter {
         let call = match request {
             ArbiterRequest::Swap(next) => Call::swap(next),
             ArbiterRequest::Read(_) => Call::Read,
+            ArbiterRequest::Prepare(_) => Call::Prepare,
         };
         let outcome = self.proposers.call(Chain::Shard(request.shard()), call, CALL_TIMEOUT)?;
         self.proposers.report(outcome)

@@ -1,6 +1,7 @@
 //! A voter with its log, which many connections' threads use at once.
 //!
-//! Whoever finds the log free writes every change that has piled up, with one sync. The others wait for that, or for the next.
+//! Whoever finds the log free writes every change that has piled up, with one sync. The others wait for that, or for the next. A mere
+//! read does not wait, as members read their new epoch just while the voters store it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,12 +10,12 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 
 use config::{Cluster, VoterConfig};
 use register::{Chain, ChainState, Life, Record, Reply, Request, Seat, Summary, Voter, VoterId};
-use types::{Configuration, Incarnation, MachineTime, ReplicaId, VersionState};
+use types::{Configuration, Incarnation, MachineTime, Moment, ReplicaId, VersionState};
 
 use super::log::Log;
 use crate::ArbiterError;
 use crate::message::peer_of;
-use crate::timing::wall_clock;
+use crate::timing::{SLOW_WRITE, now, wall_clock};
 
 const NEVER_POISONED: &str = "nothing panics while it has the voter's lock";
 
@@ -33,6 +34,7 @@ struct State {
     log: Option<Log>,
     writes_begun: u64,
     writes_synced: u64,
+    write_begun_at: Moment,
     has_failed: bool,
 }
 
@@ -47,6 +49,7 @@ impl Store {
             log: Some(log),
             writes_begun: 0,
             writes_synced: 0,
+            write_begun_at: now(),
             has_failed: false,
         };
         let (folder, machine) = (voter.data_dir.clone(), cluster.voter_machine(voter));
@@ -104,9 +107,16 @@ impl Store {
                 state.unwritten.insert(change.chain, change);
             }
         }
-        self.wait_for_disk()?;
+        if !(requests.iter().all(Voter::needs_no_sync) && self.is_prompt()) {
+            self.wait_for_disk()?;
+        }
         learned.iter().for_each(|(before, record)| tell(before.as_ref(), record));
         Ok(replies)
+    }
+
+    fn is_prompt(&self) -> bool {
+        let state = self.state();
+        state.log.is_some() || (!state.has_failed && now() - state.write_begun_at < SLOW_WRITE)
     }
 
     /// Returns when every change up to now is durable.
@@ -124,6 +134,7 @@ impl Store {
             };
             let changes = std::mem::take(&mut state.unwritten).into_values().collect();
             state.writes_begun += 1;
+            state.write_begun_at = now();
             drop(state);
             let outcome = log.append(changes);
             state = self.state();
@@ -201,6 +212,18 @@ mod tests {
             store.synced.notify_all();
         });
         assert_eq!((store.syncs(), store.state().log.as_ref().unwrap().states().count()), (1, 50));
+    }
+
+    #[test]
+    fn a_read_does_not_wait_for_a_write_unless_that_is_slow() {
+        let (_folder, store) = &open();
+        store.state().log = None;
+        store.state().writes_begun += 1;
+        store.state().write_begun_at = Moment(u64::MAX);
+        assert_eq!(ask(store, 0, Ask::Read).unwrap().len(), 1);
+        store.state().write_begun_at = now();
+        thread::sleep(SLOW_WRITE);
+        assert!(!store.is_prompt());
     }
 
     #[test]

@@ -56,12 +56,13 @@ pub struct ArbiterClient {
     discards_reply: bool,
     replied_at: Option<Moment>,
     run_of_calls: RunOfCalls,
+    has_foreseen_swap: bool,
     health: Health,
     clock: Option<ArbiterClock>,
     /// When the last request was made that ended in a configuration which can be believed.
     believed_at: Option<Stamp>,
     risk: Risk,
-    /// How long the last few requests took that a quorum answered.
+    /// How long the last few reads took that a quorum answered.
     call_times: [Duration; 4],
 }
 
@@ -114,6 +115,23 @@ impl ArbiterClient {
 
     /// Reads the configuration, unless a request is in flight or the last one ended less than `gap` ago.
     pub fn read(&mut self, cx: &mut Context, gap: Duration) {
+        self.ask_after(cx, gap, ArbiterRequest::Read(cx.shard()));
+    }
+
+    /// The same, for a node that expects to propose soon.
+    pub fn prepare(&mut self, cx: &mut Context, gap: Duration) {
+        self.ask_after(cx, gap, ArbiterRequest::Prepare(cx.shard()));
+    }
+
+    /// Prepares once, each time that a swap comes into sight.
+    pub fn foresee_swap(&mut self, cx: &mut Context, is_in_sight: bool) {
+        if is_in_sight && !self.has_foreseen_swap && self.is_in_touch() {
+            self.prepare(cx, Duration::ZERO);
+        }
+        self.has_foreseen_swap = is_in_sight;
+    }
+
+    fn ask_after(&mut self, cx: &mut Context, gap: Duration, request: ArbiterRequest) {
         let gap = if self.is_in_touch() { gap } else { gap.max(cx.timing.arbiter_retry) };
         // A node that has heard of a change, or has one to make, asks with a shorter gap. A shard may be waiting for its retry too.
         let gap = match (gap >= cx.timing.settle, self.is_in_touch()) {
@@ -122,7 +140,7 @@ impl ArbiterClient {
             (false, true) => gap,
         };
         if self.is_free() && self.replied_at.is_none_or(|at| cx.since(at) >= gap) {
-            self.ask(cx, ArbiterRequest::Read(cx.shard()));
+            self.ask(cx, request);
         }
     }
 
@@ -202,6 +220,7 @@ impl ArbiterClient {
         }
         self.risk.take_from(&mut reply);
         self.take_clocks(cx, now, asked_at, &reply);
+        let is_read = matches!(request, ArbiterRequest::Read(_));
         let seen = known.map_or(Epoch(0), |known| known.epoch);
         let (health, configuration) = match (reply, request) {
             (ArbiterReply::Current { configuration, .. }, _) if configuration.epoch >= seen => {
@@ -217,6 +236,8 @@ impl ArbiterClient {
         };
         if configuration.is_some() {
             self.believed_at = Some(asked_at);
+        }
+        if configuration.is_some() && is_read {
             self.call_times.rotate_right(1);
             self.call_times[0] = now.monotonic - asked_at.monotonic;
         }

@@ -47,6 +47,11 @@ impl Evidence<'_> {
         self.peers.alive().iter().any(is_later)
     }
 
+    /// Whether this member would propose the next epoch, were the open one to end now.
+    pub fn will_propose(&self, cx: &Context) -> bool {
+        self.own.standing == Standing::Open && !cx.is_witness() && !self.own.is_draining
+    }
+
     fn silent_for(&self, cx: &Context, span: Duration) -> ReplicaSet {
         self.configuration.member_set().without(cx.me()) - self.peers.heard_within(cx, span)
     }

@@ -11,6 +11,7 @@ use crate::Now;
 use crate::clock::Reading;
 use crate::clock::{PeerClock, WINDOW};
 use crate::context::Context;
+use crate::membership::crash_limit::CrashLimit;
 use crate::membership::path_health::{PathHealth, Verdict};
 use crate::transport::datagram::{Clocks, FrameHeader, Report, Standing};
 
@@ -61,6 +62,7 @@ pub struct Peers {
     alive: ReplicaSet,
     /// It follows the silences of those that are awake.
     patience: Patience,
+    crash_limit: CrashLimit,
     window_began: Moment,
     skewed_windows: u32,
 }
@@ -85,10 +87,20 @@ impl Peers {
         self.patience.limit(JITTER_MARGIN, cx.timing.suspect..=cx.timing.crash)
     }
 
+    /// Trouble that a member only hears of must last this long before it acts. That grows with the [`CrashLimit`].
+    pub fn patience_with_trouble(&self, cx: &Context) -> Duration {
+        cx.timing.settle + (self.crash_limit.of_members(cx) - cx.timing.crash)
+    }
+
     /// The nodes that keep stalling. One pause, however long, does not count.
     pub fn stuttering(&self, cx: &Context) -> ReplicaSet {
         self.alive
             .filter(|node| self.peers[&node].stalls[0].is_some_and(|at| cx.since(at) < cx.timing.stutter))
+    }
+
+    /// The nodes whose last round trip took this much longer than their shortest.
+    pub fn delayed_by(&self, delay: Duration) -> ReplicaSet {
+        self.alive.filter(|node| self.round_trip(node).is_some_and(|(_, queue)| queue >= delay))
     }
 
     /// The latest word of each node that is alive.
@@ -253,6 +265,17 @@ impl Peers {
         Some((clock.slot_clock()?, heard.epoch >= epoch && heard.report.standing.is_member()))
     }
 
+    /// Takes the `members` of a new epoch, and whether the last one ended because a member `was_silent`. A witness may have given a
+    /// member up before it learns of the epoch, and takes that back if it is now to wait longer.
+    pub fn handle_new_epoch(&mut self, cx: &Context, members: ReplicaSet, was_silent: bool) {
+        self.crash_limit.handle_new_epoch(cx, members, was_silent);
+        let is_reprieved = |node| {
+            let extension = cx.timing.crash..self.crash_limit.of(cx, node);
+            self.peers.get(&node).is_some_and(|peer| extension.contains(&cx.since(peer.heard_at)))
+        };
+        self.alive = self.alive | members.filter(is_reprieved);
+    }
+
     /// After this node's own pause: gives each of the others a whole `crash_after` again.
     pub fn listen_afresh(&mut self, awake: Moment) {
         self.peers.values_mut().for_each(|peer| peer.heard_at = awake);
@@ -267,7 +290,7 @@ impl Peers {
             } else if self.is_resting || peer.heard.report.is_resting {
                 cx.timing.resting_crash
             } else {
-                cx.timing.crash
+                self.crash_limit.of(cx, node)
             };
             cx.since(peer.heard_at) < limit
         });

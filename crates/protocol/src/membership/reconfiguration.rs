@@ -57,6 +57,8 @@ enum Phase {
 pub enum Step {
     /// Read the configuration, unless it did so less than this long ago.
     Read(Duration),
+    /// The same, and get the voters' promises for the swap that will follow the seal.
+    Prepare(Duration),
     Seal(Reason),
     Swap(Configuration),
 }
@@ -97,6 +99,8 @@ pub struct Reconfiguration {
     sick_since: Option<Moment>,
     /// When an open member next looks whether the configuration's lists are out of date, and what it last found.
     upkeep: (Option<Moment>, Option<Reason>),
+    /// Since when a seal that is in no hurry has been due.
+    seal_due_at: Option<Moment>,
     /// Since when some joiner has been due to be admitted.
     joiner_due_at: Option<Moment>,
     back_off: BackOff,
@@ -316,17 +320,18 @@ impl Reconfiguration {
         let trouble = (evidence.trouble(cx).filter(|&it| evidence.is_worth_a_seal(cx, it)))
             .or(situation.has_closed_ahead.then_some(Reason::ClockSetBack));
         let has_lasted = match self.phase {
-            Phase::Watching { since } => cx.since(since) >= cx.timing.settle,
+            Phase::Watching { since } => cx.since(since) >= evidence.peers.patience_with_trouble(cx),
             phase => matches!(phase, Phase::Confirming { .. }),
         };
         let joiners = Some(self.joiners_worth_a_seal(cx, situation)).filter(|joiners| !joiners.is_empty());
+        let split = self.split_order.filter(|it| it.is_open_in(evidence.configuration)).map(Reason::Split);
+        let chore = split.or(self.upkeep.1).filter(|_| !self.is_working_off(cx, situation));
         let reason = (evidence.failure(cx).or(trouble.filter(|_| has_lasted)))
             .or(joiners.map(|joiners| Reason::Joiner(cx.names(joiners))))
             .or(situation.has_handed_over.then(|| Reason::Drained(cx.name(cx.me()))))
             .or_else(|| self.sick_members(cx, evidence))
             .or_else(|| self.slow_member(cx, evidence))
-            .or(self.split_order.filter(|it| it.is_open_in(evidence.configuration)).map(Reason::Split))
-            .or(self.upkeep.1);
+            .or(chore);
         self.phase = match (reason, self.phase) {
             (Some(reason), Phase::Confirming { has_replied: true }) => {
                 return Some(self.seal(cx, evidence, reason));
@@ -336,15 +341,25 @@ impl Reconfiguration {
             (None, _) if trouble.is_some() => Phase::Watching { since: cx.awake },
             (None, _) => Phase::Steady,
         };
-        reason.map(|_| Step::Read(cx.timing.slot))
+        let step = if evidence.will_propose(cx) { Step::Prepare } else { Step::Read };
+        reason.map(|_| step(Duration::ZERO))
+    }
+
+    /// Whether a seal that is due, but in no hurry, should wait for the ledger. Where there are other replicas, the next epoch frames
+    /// its backlog again, and a retry takes several times as long as a new request.
+    fn is_working_off(
+        &mut self,
+        cx: &Context,
+        Situation { evidence, has_backlog, .. }: Situation<'_>,
+    ) -> bool {
+        cx.since(*self.seal_due_at.get_or_insert(cx.awake)) < cx.timing.working_off
+            && has_backlog
+            && evidence.configuration.member_set().replicas().len() > 1
     }
 
     /// Every request waits from the seal until the joiners have the rest of the log, so it picks a moment when that is little.
-    ///
-    /// It also works off its own backlog first. The next epoch frames every unanswered request again, so the ledger would have to
-    /// go through that backlog twice, and a retry takes it several times as long as a new request.
     fn joiners_worth_a_seal(&mut self, cx: &Context, situation: Situation<'_>) -> ReplicaSet {
-        let Situation { evidence, has_backlog, .. } = situation;
+        let evidence = situation.evidence;
         let due = self.due_joiners(cx, evidence);
         // A shard that is short of copies answers nothing meanwhile.
         if due.is_empty()
@@ -354,7 +369,7 @@ impl Reconfiguration {
             return due;
         }
         let waited = cx.since(*self.joiner_due_at.get_or_insert(cx.awake));
-        if has_backlog && waited < cx.timing.working_off {
+        if self.is_working_off(cx, situation) {
             return ReplicaSet::EMPTY;
         }
         let lagging = evidence.peers.such_that(due.replicas(), evidence.configuration.epoch, |report| {
@@ -362,8 +377,9 @@ impl Reconfiguration {
             let behind = evidence.own.committed.slot.0.saturating_sub(end.slot.0);
             behind as f32 > cx.timing.close_behind.div_duration_f32(cx.timing.slot)
         });
-        // One that stutters would miss its admission, or soon be evicted again. If members do too, the host is to blame.
-        let stuttering = evidence.peers.stuttering(cx);
+        // One that stutters, or whose datagrams come late, would miss its admission, or soon be evicted again. If members do
+        // too, the host is to blame.
+        let stuttering = evidence.peers.stuttering(cx) | evidence.peers.delayed_by(cx.timing.late);
         let is_to_blame = (stuttering & evidence.configuration.member_set()).is_empty();
         let due = due - stuttering.replicas().filter(|_| is_to_blame && waited < cx.timing.slow_readmission);
         due.filter(|_| (lagging & due).is_empty() || waited >= cx.timing.closing_in)

@@ -69,11 +69,17 @@ impl Node {
         self.shard_state.replica().is_some_and(Replica::awaits_ledger)
     }
 
-    /// The sequencers of an earlier epoch have sent their commands again, and want no results for them.
+    /// Its own sequencer may want results of an earlier epoch (Rule 7). Only those of an open one are compared (Rule 4).
     fn return_results(&mut self, results: Vec<(Epoch, ResultsOf)>) {
-        let epoch = self.epoch();
-        let Some(open) = self.shard_state.open_mut() else { return };
-        results.into_iter().filter(|it| it.0 == epoch).for_each(|(_, results)| open.return_results(results));
+        let current = self.epoch();
+        for (epoch, mut results) in results {
+            if let Some(own) = results.results.take().filter(|_| !self.has_diverged) {
+                self.sequencer.keep_results(epoch, results.slot, own);
+            }
+            if let Some(open) = self.shard_state.open_mut().filter(|_| epoch == current) {
+                open.return_results(results);
+            }
+        }
     }
 
     /// The duties of a tick that need the ledger. If that is lent, they wait for its return.

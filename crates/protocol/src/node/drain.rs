@@ -35,6 +35,13 @@ impl Node {
         self.drain.is_some()
     }
 
+    /// Whether another member is about to leave, or seems to have failed, so that its gateways will come to those that stay.
+    pub fn is_losing_member(&self) -> bool {
+        let is_leaving = |report: &Report| report.is_draining && report.needs_copies;
+        self.report.needs_copies
+            || !self.peers.such_that(self.cx.replicas(), self.epoch(), is_leaving).is_empty()
+    }
+
     /// Whether it is a witness that drains, but that its shard cannot do without. It may still be recruited, or its log would fill.
     pub fn is_kept_as_witness(&self) -> bool {
         matches!(self.drain, Some((Drain::Staying(DrainBlocker::MinCopies { .. } | DrainBlocker::Sealed), _)))

@@ -139,6 +139,10 @@ impl Node {
     /// Closes the books on the epoch that `configuration` has ended.
     fn note_new_epoch(&mut self, configuration: &Configuration) {
         let (cx, members) = (&mut self.cx, configuration.member_set());
+        // A member that learns of a new epoch before it has sealed was the silent one itself.
+        let was_silent = self.report.standing == Standing::Open
+            || self.report.cause.is_some_and(|it| matches!(it.reason, Reason::Silent(_) | Reason::Absent(_)));
+        self.peers.handle_new_epoch(cx, members, was_silent);
         if let Some(old) = &self.configuration {
             let evidence = Evidence { configuration: old, peers: &self.peers, own: &self.report };
             self.reconfiguration.handle_new_epoch(cx, evidence, members);
@@ -162,10 +166,13 @@ impl Node {
         }
         let members = configuration.member_set();
         cx.tell(Event::Began { epoch: configuration.epoch, members: cx.names(members) });
-        *role = Role::Open(OpenEpoch::new(cx, configuration));
-        self.sequencer.begin_epoch(cx, members);
+        let mut open = OpenEpoch::new(cx, configuration);
         let has_copies = members.len() >= configuration.settings.min_copies.into();
         self.takes_requests = has_copies && !self.has_diverged && !cx.is_witness();
+        if self.sequencer.begin_epoch(cx, configuration) && self.takes_requests {
+            open.want_entry(configuration.first_slot);
+        }
+        *role = Role::Open(open);
         (self.whole_at, self.next_tick) = (cx.awake, now.monotonic);
         self.holdups = Holdups::of_epoch_begun_at(cx.awake, configuration);
         self.drain.iter_mut().for_each(|(_, since)| *since = cx.awake);
@@ -238,8 +245,10 @@ impl Node {
             has_closed_ahead: self.has_closed_ahead(now),
             has_backlog: self.shard_state.replica().is_some_and(|replica| replica.has_backlog()),
         };
+        let is_swap_in_sight = evidence.will_propose(&self.cx) && self.is_losing_member();
         match self.reconfiguration.advance(&mut self.cx, situation) {
-            None => {}
+            None => self.arbiter_client.foresee_swap(&mut self.cx, is_swap_in_sight),
+            Some(Step::Prepare(gap)) => self.arbiter_client.prepare(&mut self.cx, gap),
             Some(Step::Read(gap)) => self.arbiter_client.read(&mut self.cx, gap),
             Some(Step::Seal(reason)) => self.seal(reason),
             Some(Step::Swap(proposal)) => self.arbiter_client.propose(&mut self.cx, proposal),

@@ -181,7 +181,7 @@ impl OpenEpoch {
                         confirmed.push_back(point);
                         Ok(())
                     }
-                    Message::ResultsDigest(slot, digest) => sequencer.handle_results(*id, slot, digest, None),
+                    Message::ResultsDigest(slot, digest) => sequencer.handle_results(*id, slot, digest),
                     Message::TopSenders(senders) => {
                         *top_senders = senders;
                         Ok(())
@@ -254,12 +254,12 @@ impl OpenEpoch {
             }
             self.last_confirmed = Some(point.slot);
         }
-        while let Some(ResultsOf { sequencer: whose, slot, digest, results }) =
+        while let Some(ResultsOf { sequencer: whose, slot, digest, .. }) =
             self.pending_results.release(confirmable)
         {
             match self.link(whose) {
                 Some(link) => link.send(Message::ResultsDigest(slot, digest)),
-                None => sequencer.handle_results(me, slot, digest, results)?,
+                None => sequencer.handle_results(me, slot, digest)?,
             }
         }
         Ok(())

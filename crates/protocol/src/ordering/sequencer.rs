@@ -9,7 +9,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use types::planted::Bug;
-use types::{Digest, Moment, NodeId, Outcome, Position, ReplicaId, ReplicaSet, Results, ShardId, Slot};
+use types::{
+    Configuration, Digest, Epoch, Moment, NodeId, Outcome, Position, ReplicaId, ReplicaSet, Results, ShardId,
+    Slot,
+};
 
 use crate::Disagreement;
 use crate::context::Context;
@@ -100,19 +103,25 @@ struct Queue {
 
 /// One slot's batches, waiting for every member's word.
 struct Frame {
+    epoch: Epoch,
     slot: Slot,
+    /// Whether its epoch had no other replica.
+    was_alone: bool,
     batches: Vec<Queued>,
     cost: usize,
     awaited: ReplicaSet,
     /// For how many slots it has had this replica's own word.
     slots_waited: u32,
     digest: Option<Digest>,
-    results: Bytes,
+    results: Option<Bytes>,
 }
 
 pub struct Sequencer {
     me: ReplicaId,
     shard: ShardId,
+    epoch: Epoch,
+    /// Whether every member has confirmed some entry of this epoch.
+    has_committed: bool,
     /// Only routers with unanswered batches have one.
     queues: BTreeMap<Origin, Queue>,
     /// The router whose batch was last framed. Routers are served round-robin, so that one with a backlog delays no other.
@@ -139,6 +148,8 @@ impl Sequencer {
         Self {
             me: cx.me(),
             shard: cx.shard(),
+            epoch: Epoch(0),
+            has_committed: false,
             queues: BTreeMap::new(),
             last_served: Origin::Local,
             resends: VecDeque::new(),
@@ -265,13 +276,15 @@ impl Sequencer {
         batches.iter().for_each(|queued| commands.extend_from_slice(&queued.batch.commands));
         self.framed_cost += cost;
         self.frames.push_back(Frame {
+            epoch: self.epoch,
             slot,
+            was_alone: members.replicas().len() == 1,
             batches,
             cost,
             awaited: if Bug::AnswerWithoutWitness.is_planted() { members.replicas() } else { members },
             slots_waited: 0,
             digest: None,
-            results: Bytes::new(),
+            results: None,
         });
         Some(commands)
     }
@@ -290,14 +303,31 @@ impl Sequencer {
         Some(next)
     }
 
+    /// Takes what this replica's ledger made of its commands in the entry of `slot` in `epoch`. That is not yet its word on them.
+    pub fn keep_results(&mut self, epoch: Epoch, slot: Slot, results: Bytes) {
+        if let Ok(index) = self.frames.binary_search_by_key(&(epoch, slot), |frame| (frame.epoch, frame.slot))
+        {
+            self.frames[index].results = Some(results);
+            self.clear_landed();
+        }
+    }
+
+    /// Rule 7: a frame that an earlier epoch has landed needs only its results, once all members have confirmed a later entry.
+    fn clear_landed(&mut self) {
+        let landed =
+            self.frames.iter_mut().take_while(|frame| frame.epoch < self.epoch && self.has_committed);
+        landed
+            .take_while(|frame| frame.results.is_some())
+            .for_each(|frame| frame.awaited = ReplicaSet::EMPTY);
+    }
+
     /// Takes one member's word that the entry of `slot` is on its disk, with the digest of its log and of its results
-    /// for this sequencer's commands. This replica's own word comes with the `results` themselves.
+    /// for this sequencer's commands.
     pub fn handle_results(
         &mut self,
         from: ReplicaId,
         slot: Slot,
         digest: Digest,
-        results: Option<Bytes>,
     ) -> Result<(), Disagreement> {
         let Ok(index) = self.frames.binary_search_by_key(&slot, |frame| frame.slot) else {
             // The frame was empty, or has been given up.
@@ -308,11 +338,8 @@ impl Sequencer {
             return Err(Disagreement::Results(slot));
         }
         frame.awaited = frame.awaited.without(from);
-        if let Some(results) = results {
-            frame.results = results;
-            if Bug::AnswerBeforeCommit.is_planted() {
-                frame.awaited = ReplicaSet::EMPTY;
-            }
+        if from == self.me && Bug::AnswerBeforeCommit.is_planted() {
+            frame.awaited = ReplicaSet::EMPTY;
         }
         Ok(())
     }
@@ -320,6 +347,8 @@ impl Sequencer {
     /// Takes note that every member has confirmed the entry of `slot` with this replica's digest. That is a witness's word,
     /// as it has no results (Rule 16).
     pub fn handle_commit(&mut self, slot: Slot) {
+        self.has_committed = true;
+        self.clear_landed();
         if let Ok(index) = self.frames.binary_search_by_key(&slot, |frame| frame.slot) {
             self.frames[index].awaited = self.frames[index].awaited.replicas();
         }
@@ -350,36 +379,47 @@ impl Sequencer {
             self.overload.count_answered(frame.cost);
             let is_resend = frame.batches[0].was_framed;
             self.resend_window = self.resend_window.filter(|_| is_resend).map(|window| window + frame.cost);
-            let mut rest = Results::new(Position::new(frame.slot, self.shard, self.me, 0), &frame.results);
+            let all = frame.results.expect("this replica's word follows its results");
+            let mut rest = Results::new(Position::new(frame.slot, self.shard, self.me, 0), &all);
             for queued in frame.batches {
                 let (first, results) = rest.split_off(queued.batch.count);
-                let results = frame.results.slice_ref(results);
+                let results = all.slice_ref(results);
                 cx.counters.applied += u64::from(queued.batch.count);
                 self.end(&queued, Reply::Applied { first, results, was_framed_before: queued.was_framed });
             }
         }
     }
 
-    /// For a new epoch: queues every unanswered frame again. Commands that did land will be retries, and get their first
-    /// answer. The members that are left share the slot of those that are gone.
+    /// For a new epoch, whose members share the slot of those that are gone. Returns whether it keeps some frames, for which
+    /// the epoch must commit an entry.
     ///
-    /// The replicas must still apply what the last epoch logged, for nobody, before they come to the same commands
-    /// again. If epochs were shorter than that takes, each would add to their backlog and none would bring an answer.
+    /// A frame up to the cut has landed. It is kept if this is the only replica of its epoch or of the new one, as no other's results
+    /// are then due for it (Rule 4). All others are queued again, and those commands that did land will be retries.
+    ///
+    /// The replicas must still apply those, for nobody, before they come to the same commands again.
+    /// If epochs were shorter than that takes, each would add to their backlog and none would bring an answer.
     /// So an epoch that ends while commands are being resent halves how much may be in flight. The work that all
     /// further epochs can waste then adds up to that of the first, and a batch each. Answers open the window again, as
     /// in TCP's slow start.
-    pub fn begin_epoch(&mut self, cx: &mut Context, members: ReplicaSet) {
-        if self.frames.front().is_some_and(|oldest| oldest.batches[0].was_framed) {
+    pub fn begin_epoch(&mut self, cx: &mut Context, configuration: &Configuration) -> bool {
+        let (members, cut) = (configuration.member_set(), configuration.last_cut().slot);
+        let is_kept =
+            |frame: &&Frame| frame.slot <= cut && (frame.was_alone || members.replicas().len() == 1);
+        let kept = self.frames.iter().take_while(is_kept).count();
+        if self.frames.get(kept).is_some_and(|oldest| oldest.batches[0].was_framed) {
             self.resend_window = Some(self.framed_cost.div_ceil(2));
         }
-        let framed = self.frames.drain(..).flat_map(|frame| frame.batches);
+        let framed = self.frames.drain(kept..).flat_map(|frame| frame.batches);
         for queued in framed.filter(|queued| self.queues.contains_key(&queued.origin)).rev() {
             cx.counters.resent += u64::from(queued.batch.count);
             self.resends.push_front(Queued { was_framed: true, ..queued });
         }
-        (self.framed_cost, self.next_frame) = (0, Slot(0));
+        self.frames.iter_mut().for_each(|frame| frame.awaited = ReplicaSet::only(self.me));
+        self.framed_cost = self.frames.iter().map(|frame| frame.cost).sum();
+        (self.epoch, self.has_committed, self.next_frame) = (configuration.epoch, false, Slot(0));
         self.frame_cost = frame_cost(&cx.config.settings) * usize::from(cx.grid().replicas)
             / members.replicas().len().max(1);
+        kept > 0
     }
 
     /// Ends every batch: refused if it was never framed, or else unknown.

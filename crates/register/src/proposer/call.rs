@@ -15,6 +15,8 @@ pub type Follows = fn(&[u8], &[u8]) -> bool;
 pub enum Call {
     /// Changes nothing.
     Read,
+    /// Changes nothing either, but gets the promises for a change that is about to be called for, unless it has them.
+    Prepare,
     /// Stores `value`, if it follows the current one.
     Swap {
         /// The new value.
@@ -84,7 +86,7 @@ impl Call {
     pub(super) fn change(&self, current: &Record) -> Option<Record> {
         let mut next = current.clone();
         match self {
-            Self::Read | Self::Begin { .. } | Self::Rebuild { .. } => {}
+            Self::Read | Self::Prepare | Self::Begin { .. } | Self::Rebuild { .. } => {}
             Self::Swap { value, follows } if follows(value, &current.value) => next.value = value.clone(),
             Self::Swap { .. } => {}
             Self::Remove(voter) => drop_seat(&mut next, *voter),

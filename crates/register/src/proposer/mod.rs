@@ -4,6 +4,9 @@
 //! replaces the base, and the call is weighed again. So a swap that loses to a mere change of voters goes on by itself, and a
 //! fresh proposer finds the current voters from any voter that it can reach.
 //!
+//! A promise does not depend on what will be proposed. So [`Call::Prepare`] stops a round half-way, and the next change of the same
+//! base goes on with it. To the voters that is only a slow round.
+//!
 //! A chain's first record is chosen in the same way. Its base is no record, and its quorum is every voter of the cluster file.
 
 mod call;
@@ -20,7 +23,9 @@ use types::{Digest, Incarnation, MachineTime, Moment};
 
 use crate::quorum::{is_quorum, most_tolerance};
 use crate::record::everybody;
-use crate::timing::{BACKOFF_ROUND_TRIPS, LEAST_BACKOFF, LONGEST_ROUND_TRIP, MOST_BACKOFF, RESEND};
+use crate::timing::{
+    BACKOFF_ROUND_TRIPS, LEAST_BACKOFF, LONGEST_ROUND_TRIP, MOST_BACKOFF, PROMISES_KEPT, RESEND,
+};
 use crate::{Answer, Ask, Ballot, Chain, Peer, Rank, Record, Reply, Request, Seat, Tag, VoterId};
 
 /// Makes the calls of one process on one chain, one at a time.
@@ -40,6 +45,8 @@ pub struct Proposer {
     /// How long the last two steps took to get their quorums.
     step_times: [Option<Duration>; 2],
     running: Option<Running>,
+    /// A round on the base that has a quorum's promises, and has proposed nothing.
+    prepared: Option<Round>,
     requests: VecDeque<(Peer, Request)>,
     outcome: Option<Outcome>,
 }
@@ -73,6 +80,7 @@ impl Proposer {
             steps: 0,
             step_times: [None; 2],
             running: None,
+            prepared: None,
             requests: VecDeque::new(),
             outcome: None,
         }
@@ -102,6 +110,8 @@ impl Proposer {
     pub fn start(&mut self, now: Moment, call: Call) {
         self.outcome = None;
         self.requests.clear();
+        let kept_for = PROMISES_KEPT + self.time_for_distance();
+        self.prepared.take_if(|round| now - round.began >= kept_for);
         let running = Running {
             call,
             first_step: self.steps + 1,
@@ -175,7 +185,7 @@ impl Proposer {
     pub fn learn(&mut self, record: &Record) -> bool {
         let is_later = record.chain == self.chain && record.is_plausible() && Some(record.rank) > self.rank();
         if is_later {
-            self.base = Some(record.clone());
+            (self.base, self.prepared) = (Some(record.clone()), None);
         }
         is_later
     }
@@ -193,16 +203,26 @@ impl Proposer {
     }
 
     fn begin_round(&mut self, now: Moment, mut running: Running) {
+        if let Some(next) = self.prepared.as_ref().and_then(|round| self.propose(&running.call, round))
+            && !self.is_founding(&running)
+            && let Some(round @ Round { ask: Ask::Prepare(ballot), .. }) = self.prepared.take()
+        {
+            running.round = round;
+            (running.round.began, running.round.is_own) = (now, true);
+            return self.begin_step(now, running, Ask::Accept(ballot, next));
+        }
         let listed = self.base.iter().flat_map(|base| &base.seats);
         running.round =
             Round::new(now, listed.chain(self.heard.values()).map(|it| it.life.incarnation).collect());
         let writes = match (&running.call, &self.base) {
             (Call::Rebuild { .. }, _) | (Call::Begin { .. }, None) => running.has_surveyed,
+            (Call::Prepare, Some(_)) if self.prepared.is_none() => true,
             (call, Some(base)) => running.has_met_pending || call.change(base).is_some(),
             (_, None) => false,
         };
         self.counter = self.counter.saturating_add(writes.into());
         let ask = if writes {
+            self.prepared = None;
             Ask::Prepare(Ballot { counter: self.counter, proposer: self.own })
         } else {
             Ask::Read
@@ -312,7 +332,8 @@ impl Proposer {
                 Some((_, accepted)) => Some((ballot, accepted)),
                 None => {
                     running.round.is_own = true;
-                    self.propose(&running).map(|record| (ballot, record))
+                    self.prepared = matches!(running.call, Call::Prepare).then(|| running.round.clone());
+                    self.propose(&running.call, &running.round).map(|record| (ballot, record))
                 }
             },
             _ if self.is_founding(&running) => {
@@ -333,15 +354,15 @@ impl Proposer {
         }
     }
 
-    fn propose(&self, running: &Running) -> Option<Record> {
-        let (votes, name) = (running.round.votes(), self.random());
+    fn propose(&self, call: &Call, round: &Round) -> Option<Record> {
+        let (votes, name) = (round.votes(), self.random());
         let first = |value: &Bytes, f: u8, generation| {
             let is_in_file = |seat: &&Seat| self.directory.iter().any(|peer| peer.id == seat.peer.id);
-            let seats: Vec<_> = running.round.votes().filter(is_in_file).cloned().collect();
+            let seats: Vec<_> = round.votes().filter(is_in_file).cloned().collect();
             let (rank, f) = (Rank { generation, version: 0, name }, f.min(most_tolerance(seats.len())));
             Some(Record { chain: self.chain, rank, value: value.clone(), f, seats })
         };
-        match (&running.call, &self.base) {
+        match (call, &self.base) {
             (Call::Begin { value, f }, None) => first(value, *f, 0),
             (Call::Rebuild { value, f, time, .. }, base) => {
                 let after_base = base.as_ref().map_or(1, |it| it.rank.generation.saturating_add(1));

@@ -122,6 +122,8 @@ struct Context {
     route_limit: usize,
     /// Whether the replica in this process needs frequent readings of other slot clocks.
     is_setting_clock: bool,
+    /// Whether that replica is no member. Its gateways have then been sent elsewhere, and most have repeated their requests there.
+    is_deserted: bool,
     /// The shards whose routes are active, in the order of their turns.
     active: Vec<ShardId>,
     turns: Turns,
@@ -255,6 +257,7 @@ impl Forwarder {
             batch_cost: batch_cost(settings),
             route_limit: sequencer_limit(settings, tuning),
             is_setting_clock: false,
+            is_deserted: false,
             active: Vec::new(),
             turns: Turns::new(settings.shards, tuning.shards_per_slot),
             round_of_routers: round_of_routers(&config),
@@ -540,6 +543,7 @@ impl Forwarder {
         let closed = replica.configuration().zip(replica.last_closed_slot());
         self.note_ledger_time(closed.map(|(configuration, slot)| configuration.schedule().time_of(slot)));
         self.cx.is_setting_clock = replica.is_setting_clock();
+        self.cx.is_deserted = !view.is_member;
         self.shard_map = self.shard_map.take().or(view.shard_map.map(ShardMap::from));
         self.follow_splits();
     }

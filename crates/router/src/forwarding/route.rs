@@ -24,6 +24,10 @@ use super::turns::Share;
 use crate::Parcel;
 use crate::id_share::Crowd;
 
+/// A node that wakes to find itself evicted has a backlog, nearly all of which the shards have answered already. A retry costs a
+/// ledger several times as much as a new request, so that node sends each shard only this many batches in a slot.
+const BATCHES_WHILE_DESERTED: usize = 2;
+
 pub struct Route {
     shard: ShardId,
     exists: bool,
@@ -472,6 +476,11 @@ impl Route {
         }
         match choice {
             Some(index) if self.targets[index].is_local() => {}
+            Some(index) if cx.is_deserted && self.queue.len() > BATCHES_WHILE_DESERTED => {
+                for pending in self.queue.drain(..if is_tick { BATCHES_WHILE_DESERTED } else { 0 }) {
+                    self.targets[index].attempt(cx, pending);
+                }
+            }
             Some(index) if (self.has_resends || is_tick) && self.takes_turn(cx) => {
                 self.send_all(cx, index, |_| {})
             }

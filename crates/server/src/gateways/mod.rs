@@ -223,6 +223,11 @@ impl RouterHandle {
         self.common.intake.store((self.common.now() + time).0, Relaxed);
     }
 
+    /// Says that another router's gateways are about to come here.
+    pub fn expect_surge(&self) {
+        self.common.crew.muster(self.common.now());
+    }
+
     /// What sets the limits of its I/O threads.
     pub fn controller(&mut self) -> &mut Controller {
         &mut self.controller

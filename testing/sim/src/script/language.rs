@@ -306,6 +306,8 @@ pub enum Condition {
     Answers,
     /// The node says that no next epoch can be proposed.
     Stuck { node: String },
+    /// The node has raised the alarm that has this name in its log.
+    Alarm { node: String, event: String },
     /// The node is a member, and says that it cannot serve.
     Stalled { node: String },
     /// The router sends its gateways elsewhere.

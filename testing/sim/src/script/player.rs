@@ -425,6 +425,10 @@ impl<'a> Player<'a> {
             Condition::WholeFeed => world.members().iter().all(|node| world.has_whole_feed(node)),
             Condition::Answers => world.unfinished_errands() == 0,
             Condition::Stuck { node } => status(node).is_some_and(|status| status.stuck.is_some()),
+            Condition::Alarm { node, event } => {
+                let is_it = |it: &Event| it.is_alarm() && <&str>::from(it) == event;
+                self.find_event(&world.observations, self.named(node), is_it).is_some()
+            }
             Condition::Stalled { node } => status(node).is_some_and(|status| status.state == State::Stalled),
             Condition::Withdrawn { router } => !self.named(router).iter().any(|it| world.serves_gateways(it)),
             Condition::Fetching { joiner, source } => {
@@ -577,12 +581,21 @@ impl<'a> Player<'a> {
     }
 
     fn forbid_event(&self, observed: &[Observation], nodes: &[String], is_bad: fn(&Event) -> bool) -> Step {
-        let is_theirs = |member| self.nodes(nodes).contains(self.world.process_of(member));
-        let bad = observed.iter().find(
-            |it| matches!(it, Observation::Event(member, event) if is_bad(event) && is_theirs(*member)),
-        );
+        let bad = self.find_event(observed, self.nodes(nodes), is_bad);
         demand!(bad.is_none(), Forbidden, "{bad:?}");
         Ok(())
+    }
+
+    fn find_event<'o>(
+        &self,
+        observed: &'o [Observation],
+        nodes: NodeSet,
+        is_it: impl Fn(&Event) -> bool,
+    ) -> Option<&'o Observation> {
+        let is_theirs = |member| nodes.contains(self.world.process_of(member));
+        observed
+            .iter()
+            .find(|it| matches!(it, Observation::Event(member, event) if is_it(event) && is_theirs(*member)))
     }
 
     fn nodes(&self, names: &[String]) -> NodeSet {

@@ -67,6 +67,9 @@ pub struct Setup {
     /// As in a cluster file, this makes the count a fixed one.
     #[arg(long)]
     crash_after: Option<u32>,
+    /// The gateways' patience. The client's own default is 60 ms.
+    #[arg(long, default_value = "100ms")]
+    gateway_patience: humantime::Duration,
     #[arg(long, default_value_t = Tuning::default().hung_after)]
     hung_after: u32,
     #[arg(long, default_value_t = Tuning::default().copy_streams)]
@@ -214,7 +217,7 @@ impl Setup {
             gap: Duration::from_secs(1) / self.rate,
             most_unfinished: 500.max(50 * usize::from(self.routers)),
             deadline: Duration::from_secs(1),
-            patience: Duration::from_millis(100),
+            patience: *self.gateway_patience,
             accounts: 100.max(10 * u64::from(self.shards)),
             opening_balance: 100_000,
             limit: 0,

@@ -266,7 +266,11 @@ impl World {
                         process.synced_at.max(now + self.rng.about(self.parameters.machines.disk_job));
                 }
                 let (wait, last) = (process.synced_at.saturating_sub(now), process.writes);
-                self.send_to_voter(id, wait, VoterEvent::Synced(last, asker, reply));
+                if Voter::needs_no_sync(&request) && wait < arbiter::SLOW_WRITE {
+                    self.send_reply_of_voter(id, asker, reply);
+                } else {
+                    self.send_to_voter(id, wait, VoterEvent::Synced(last, asker, reply));
+                }
                 return Ok(());
             }
             VoterEvent::Synced(last, asker, reply) => {

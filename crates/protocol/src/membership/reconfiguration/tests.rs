@@ -48,7 +48,7 @@ impl Scene {
         };
         match self.machine.advance(&mut self.cx, situation) {
             None => "nothing",
-            Some(Step::Read(_)) => "read",
+            Some(Step::Read(_) | Step::Prepare(_)) => "read",
             Some(Step::Seal(_)) => "seal",
             Some(Step::Swap(_)) => "swap",
         }

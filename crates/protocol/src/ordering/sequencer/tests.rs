@@ -1,4 +1,4 @@
-use types::Answer;
+use types::{Answer, Ended, HashKey, Incarnation, Point};
 
 use super::*;
 
@@ -35,8 +35,10 @@ impl Scene {
         (0..4).for_each(|_| {
             Answer::undecided(Outcome::TOO_OLD).encode_result(Position::default(), &mut results)
         });
-        let results = (from == ME).then(|| results.into());
-        self.sequencer.handle_results(from, Slot(slot), Digest(1), results).unwrap();
+        if from == ME {
+            self.sequencer.keep_results(self.sequencer.epoch, Slot(slot), results.into());
+        }
+        self.sequencer.handle_results(from, Slot(slot), Digest(1)).unwrap();
     }
 
     /// The attempts that are answered once the clock, less the skew bound, shows `slot`.
@@ -46,8 +48,18 @@ impl Scene {
     }
 
     fn change_epoch(&mut self) {
-        let members = self.cx.replicas();
-        self.sequencer.begin_epoch(&mut self.cx, members);
+        self.begin_epoch(self.cx.replicas(), 0);
+    }
+
+    fn begin_epoch(&mut self, members: ReplicaSet, cut: u64) -> bool {
+        let (config, epoch) = (&self.cx.config, self.sequencer.epoch);
+        let configuration = Configuration {
+            epoch: epoch.next(),
+            members: members.iter().map(|it| (it, Incarnation(1))).collect(),
+            ended: vec![Ended { epoch, cut: Point { slot: Slot(cut), ..Point::default() }, loss: None }],
+            ..Configuration::genesis(config.cluster, self.cx.shard(), config.settings, HashKey::new([1; 16]))
+        };
+        self.sequencer.begin_epoch(&mut self.cx, &configuration)
     }
 }
 
@@ -107,6 +119,29 @@ fn each_epoch_that_ends_while_resending_halves_what_is_in_flight_and_answers_rai
     [ME, PEER].into_iter().for_each(|member| scene.confirm(member, 1));
     assert_eq!(scene.release(3), [1]);
     assert_eq!(scene.frame(3), [2, 3]);
+}
+
+#[test]
+fn a_survivor_answers_what_has_landed_once_its_new_epoch_commits_and_frames_only_the_rest_again() {
+    let mut scene = Scene::new();
+    for slot in 1..=2 {
+        scene.accept(0, slot as u8, 0);
+        scene.frame(slot);
+        scene.confirm(ME, slot);
+    }
+    assert!(scene.begin_epoch(ReplicaSet::only(ME), 1));
+    assert_eq!((scene.frame(3), scene.release(9)), (vec![2], vec![]));
+    scene.sequencer.handle_commit(Slot(3));
+    assert_eq!(scene.release(9), [1]);
+}
+
+#[test]
+fn what_has_landed_is_framed_again_if_another_replica_must_agree_on_its_results() {
+    let mut scene = Scene::new();
+    scene.accept(0, 1, 0);
+    scene.frame(1);
+    assert!(!scene.begin_epoch(scene.cx.replicas(), 1));
+    assert_eq!(scene.frame(2), [1]);
 }
 
 #[test]

@@ -20,6 +20,9 @@ use crate::{CallId, Event, Fatal, LogRange, Progress, Stage, TransferReply};
 
 /// How often the joiner checks that it is gaining on its source.
 const REVIEW: Duration = Duration::from_millis(250);
+/// Every answer waits for a new member's results, so a joiner is ready only with no more than this to apply. That takes it about
+/// as long as the members take to change the epoch.
+const LITTLE_BYTES: usize = 256 << 10;
 
 /// Why following the log cannot work.
 pub enum CatchUpFailure {
@@ -60,6 +63,7 @@ pub struct CatchUp {
     level_at: Option<Moment>,
     /// When one first did.
     first_level_at: Moment,
+    has_caught_up: bool,
     /// The latest such moment whose range has nearly all been applied.
     applied_level_at: Option<Moment>,
     /// When the lag was last reviewed, what it was then, and how much had been fetched.
@@ -84,6 +88,7 @@ impl CatchUp {
             fetched_bytes: 0,
             level_at: None,
             first_level_at: cx.awake,
+            has_caught_up: false,
             applied_level_at: None,
             review: (cx.awake, u64::MAX, 0),
             time_left: None,
@@ -110,7 +115,7 @@ impl CatchUp {
     }
 
     fn has_little_to_apply(cx: &Context, log: &ShardLog) -> bool {
-        log.next_to_settle().is_none() || log.tail_bytes() <= cx.log_range_bytes() / 2
+        log.next_to_settle().is_none() || log.tail_bytes() <= LITTLE_BYTES.min(cx.log_range_bytes() / 2)
     }
 
     /// What was fetched or asked for in the last epoch may lie past its cut, unless it was committed by then.
@@ -268,6 +273,8 @@ impl CatchUp {
         if end.slot >= durable.slot {
             if self.level_at.replace(arrived).is_none() {
                 self.first_level_at = arrived;
+            }
+            if !std::mem::replace(&mut self.has_caught_up, true) {
                 cx.tell(Event::CaughtUp { from: cx.name(source), slot: end.slot });
             }
             // One that is not admitted soon has to wait out a back-off, and its calls only burden the source.

@@ -68,7 +68,10 @@ enum Caller {
         request: Shared<Request>,
         /// How many records had been chosen when it began.
         floor: usize,
+        is_preparing: bool,
     },
+    /// It has made the first of two calls.
+    Prepared(Shared<Proposer>),
     Done,
 }
 
@@ -100,6 +103,7 @@ pub enum Disk {
 pub enum Step {
     Call { caller: usize },
     Ask { caller: usize, voter: usize },
+    AskHasty { caller: usize, voter: usize, version: usize },
     Retry { caller: usize },
     StrayAccept { accept: usize, voter: usize },
     Show { version: usize, voter: usize },
@@ -133,7 +137,8 @@ impl Bounds {
         let value = vec![caller as u8 + 1].into();
         match self.wishes[caller] {
             Wish::Read => Call::Read,
-            Wish::Swap => Call::Swap { value, follows: |next, current| next > current },
+            Wish::PreparedSwap if state.callers[caller] == Caller::Waiting => Call::Prepare,
+            Wish::Swap | Wish::PreparedSwap => Call::Swap { value, follows: |next, current| next > current },
             Wish::Begin => Call::Begin { value, f: self.f },
             Wish::Name(voter) => Call::Tend(Upkeep {
                 seat: state.voters[voter].1.seat().clone(),
@@ -192,7 +197,7 @@ impl State {
     }
 
     /// Takes what a proposer has to say after a step of its own.
-    fn settle(&mut self, caller: usize, mut proposer: Proposer, floor: usize) {
+    fn settle(&mut self, caller: usize, mut proposer: Proposer, floor: usize, is_preparing: bool) {
         if let Some(record) = proposer.latest() {
             match self.chosen.get(record.rank.version as usize) {
                 Some(earlier) if *earlier.1 != *record => self.broken = Some(ONE_RECORD),
@@ -206,7 +211,8 @@ impl State {
             if matches!(outcome.found, Found::Current(it) if it.rank.version as usize + 1 < floor) {
                 self.broken = Some(FRESH);
             }
-            self.callers[caller] = Caller::Done;
+            self.callers[caller] =
+                if is_preparing { Caller::Prepared(Shared::new(proposer)) } else { Caller::Done };
             return;
         }
         let request = match (sent, &self.callers[caller]) {
@@ -220,7 +226,8 @@ impl State {
                 self.accepts.insert(index, stray);
             }
         }
-        self.callers[caller] = Caller::Running { proposer: Shared::new(proposer), request, floor };
+        self.callers[caller] =
+            Caller::Running { proposer: Shared::new(proposer), request, floor, is_preparing };
     }
 }
 
@@ -258,9 +265,12 @@ impl Model for Bounds {
             state.callers.iter().enumerate().filter(|it| alone.is_none_or(|only| it.0 == only))
         {
             match it {
-                Caller::Waiting => steps.push(Step::Call { caller }),
+                Caller::Waiting | Caller::Prepared(_) => steps.push(Step::Call { caller }),
                 Caller::Running { .. } => {
                     steps.extend(voters.clone().map(|voter| Step::Ask { caller, voter }));
+                    for version in (1..state.chosen.len()).filter(|_| self.hasty_reads) {
+                        steps.extend(voters.clone().map(|voter| Step::AskHasty { caller, voter, version }));
+                    }
                     steps.extend((state.retries < self.retries).then_some(Step::Retry { caller }));
                 }
                 Caller::Done => {}
@@ -286,6 +296,19 @@ impl Model for Bounds {
         types::planted::plant(self.bug);
         let mut next = state.clone();
         match step {
+            Step::Call { caller } if let Caller::Prepared(proposer) = &state.callers[caller] => {
+                let mut proposer = (*proposer.1).clone();
+                state.introduce_voters(&mut proposer, own(caller));
+                proposer.start(Moment(0), self.call(state, caller));
+                next.settle(caller, proposer, state.chosen.len(), false);
+            }
+            Step::AskHasty { caller, voter, version } => {
+                let is_read = |it: &Caller| matches!(it, Caller::Running { request, .. } if Voter::needs_no_sync(&request.1));
+                is_read(&state.callers[caller]).then_some(())?;
+                let shown = self.next_state(state, Step::Show { version, voter })?;
+                let asked = self.next_state(&shown, Step::Ask { caller, voter })?;
+                next = State { voters: next.voters, behind: next.behind, ..asked };
+            }
             Step::Call { caller } => {
                 let listed = if self.first_record().is_some() { state.voters.len() } else { self.voters };
                 let mut proposer =
@@ -307,10 +330,12 @@ impl Model for Bounds {
                 }
                 state.introduce_voters(&mut proposer, own(caller));
                 proposer.start(Moment(0), self.call(state, caller));
-                next.settle(caller, proposer, state.chosen.len());
+                next.settle(caller, proposer, state.chosen.len(), self.wishes[caller] == Wish::PreparedSwap);
             }
             Step::Ask { caller, voter } => {
-                let Caller::Running { proposer: before, request, floor } = &state.callers[caller] else {
+                let Caller::Running { proposer: before, request, floor, is_preparing } =
+                    &state.callers[caller]
+                else {
                     return None;
                 };
                 let (reply, mut proposer) = (next.deliver(voter, &request.1), (*before.1).clone());
@@ -320,15 +345,17 @@ impl Model for Bounds {
                 if reply.answer == Answer::Lacks || (was_set_back && state.retries == self.retries) {
                     return None;
                 }
-                next.settle(caller, proposer, *floor);
+                next.settle(caller, proposer, *floor, *is_preparing);
             }
             Step::Retry { caller } => {
-                let Caller::Running { proposer, floor, .. } = &state.callers[caller] else { return None };
+                let Caller::Running { proposer, floor, is_preparing, .. } = &state.callers[caller] else {
+                    return None;
+                };
                 let mut proposer = (*proposer.1).clone();
                 state.introduce_voters(&mut proposer, own(caller));
                 proposer.tick(retry_at(&proposer)?);
                 next.retries += 1;
-                next.settle(caller, proposer, *floor);
+                next.settle(caller, proposer, *floor, *is_preparing);
             }
             Step::StrayAccept { accept, voter } => _ = next.deliver(voter, &state.accepts[accept].1),
             Step::Show { version, voter } => {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use Wish::{Begin, Name, Read, Remove, Swap};
+use Wish::{Begin, Name, PreparedSwap, Read, Remove, Swap};
 
 use super::Disk;
 
@@ -11,6 +11,8 @@ use super::Disk;
 pub enum Wish {
     Read,
     Swap,
+    /// A call for promises, and then a swap by the same proposer.
+    PreparedSwap,
     /// With this among the wishes, the voters begin with no record.
     Begin,
     /// What that voter's steward asks for.
@@ -34,6 +36,8 @@ pub struct Bounds {
     pub behind: usize,
     /// What they may restart with.
     pub disks: &'static [Disk],
+    /// Whether a voter may answer a read from a record that it then loses, as it had yet to sync it.
+    pub hasty_reads: bool,
     #[cfg(test)]
     pub bug: Option<types::planted::Bug>,
 }
@@ -61,6 +65,7 @@ pub const RIVALS: Bounds = Bounds {
     restarts: 1,
     behind: 1,
     disks: &[Disk::Sound, Disk::Blank, Disk::First, Disk::Emptied],
+    hasty_reads: false,
     #[cfg(test)]
     bug: None,
 };
@@ -71,7 +76,7 @@ pub const BLANK_DISKS: Bounds = Bounds { alone: 1, restarts: 3, behind: 3, disks
 pub const RECOVERY: Bounds = Bounds { wishes: &[Swap, Read, Name(0)], alone: 1, restarts: 2, ..OLD_DISKS };
 pub const OLD_DISKS: Bounds = Bounds { disks: &[Disk::First], ..RIVALS };
 
-pub const SUITE: [Bounds; 12] = [
+pub const SUITE: [Bounds; 16] = [
     Bounds { retries: 1, ..RIVALS },
     Bounds { restarts: 2, ..RIVALS },
     Bounds { retries: 1, restarts: 2, ..LEASE },
@@ -81,6 +86,10 @@ pub const SUITE: [Bounds; 12] = [
     Bounds { wishes: &[Remove(2), Swap], ..RIVALS },
     Bounds { wishes: &[Remove(2), Name(2), Swap], alone: 1, ..OLD_DISKS },
     Bounds { wishes: &[Name(3), Read], newcomers: 1, ..RIVALS },
+    Bounds { wishes: &[PreparedSwap, Swap], ..RIVALS },
+    Bounds { wishes: &[PreparedSwap, Read], restarts: 2, hasty_reads: true, ..OLD_DISKS },
+    Bounds { wishes: &[Swap, Read, Read], alone: 1, hasty_reads: true, ..OLD_DISKS },
+    Bounds { wishes: &[Remove(2), Read, Swap], alone: 1, hasty_reads: true, ..OLD_DISKS },
     RECOVERY,
     Bounds { voters: 4, ..LEASE },
     Bounds { voters: 5, f: 2, wishes: &[Swap, Read], alone: 1, restarts: 3, behind: 2, ..OLD_DISKS },
