@@ -67,7 +67,7 @@ impl Evidence<'_> {
     /// All of those must miss them, or the fault may be in one link, or in this node's own ears. Nor is a guess
     /// this hasty ever allowed to leave the shard with one disk.
     pub fn dispensable(&self, cx: &Context, end: Point) -> ReplicaSet {
-        let silent = self.silent_for(cx, self.peers.patience(cx));
+        let silent = self.silent_for(cx, self.peers.patience(cx)) - self.peers.keeping_pace(cx);
         if silent.is_empty() || !self.own.standing.is_member() {
             return ReplicaSet::EMPTY;
         }

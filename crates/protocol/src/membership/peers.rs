@@ -38,6 +38,8 @@ struct Peer {
     heard_at: Moment,
     /// When its last three silences ended that would have made it late, the oldest first.
     stalls: [Option<Moment>; 3],
+    /// The silence before its last burst of datagrams, and when that burst began.
+    last_silence: (Duration, Moment),
     newest_datagram: u64,
     newest_heartbeat: u64,
     clock: PeerClock,
@@ -85,6 +87,13 @@ impl Peers {
     /// A member that is silent for this long is given up, if the shard can go on at once without it.
     pub fn patience(&self, cx: &Context) -> Duration {
         self.patience.limit(JITTER_MARGIN, cx.timing.suspect..=cx.timing.crash)
+    }
+
+    /// The nodes whose present silence is not much longer than the one just before. One that is falling behind with its work shows
+    /// that at once, whereas the patience takes a tenth of a second to follow.
+    pub fn keeping_pace(&self, cx: &Context) -> ReplicaSet {
+        let keeps_pace = |peer: &Peer| cx.since(peer.heard_at) < peer.last_silence.0 * JITTER_MARGIN;
+        self.alive.filter(|node| keeps_pace(&self.peers[&node]))
     }
 
     /// Trouble that a member only hears of must last this long before it acts. That grows with the [`CrashLimit`].
@@ -179,6 +188,7 @@ impl Peers {
             heard: Heard::default(),
             heard_at: cx.awake,
             stalls: [None; 3],
+            last_silence: (Duration::ZERO, cx.awake),
             newest_datagram: header.number,
             newest_heartbeat: 0,
             clock: PeerClock::UNKNOWN,
@@ -190,6 +200,9 @@ impl Peers {
         if is_heard && !peer.heard.report.is_resting && !self.is_resting {
             let silence = cx.since(peer.heard_at);
             self.patience.observe(cx.awake, silence);
+            if silence > peer.last_silence.0 || cx.since(peer.last_silence.1) > cx.timing.slot {
+                peer.last_silence = (silence, cx.awake);
+            }
             if silence > cx.timing.late {
                 peer.stalls = [peer.stalls[1], peer.stalls[2], Some(cx.awake)];
             }
