@@ -99,12 +99,13 @@ impl Absences {
         let is_urgent = self.blocked_at.is_some_and(|at| cx.since(at) >= cx.timing.hung);
         self.overdue = expected.filter(|node| {
             let heard = peers.heard(node).filter(|heard| is_present(cx, heard));
-            if heard.is_some_and(|heard| is_of_use(configuration, node, heard)) {
+            let in_touch = heard.filter(|heard| !misses_another_recruit(evidence, node, heard));
+            if in_touch.is_some_and(|heard| is_of_use(configuration, node, heard)) {
                 self.away.remove(&node);
                 return false;
             }
             let absence = self.away.entry(node).or_default();
-            let is_gaining = heard.is_some_and(|heard| absence.is_gaining(cx, evidence, heard));
+            let is_gaining = in_touch.is_some_and(|heard| absence.is_gaining(cx, evidence, heard));
             // One that says itself that its disk is hung is away, however well the members hear it.
             let is_hung = peers.heard(node).is_some_and(|it| it.report.unhealthy == Some(Unhealthy::Disk))
                 && !Bug::HungReplicaIsHeard.is_planted();
@@ -169,6 +170,18 @@ fn is_dispensable_recruit(
         it.is_spare() && evidence.machines(cx, others.with(it)) > evidence.machines(cx, others)
     };
     recruits.contains(node) && peers.such_that(peers.alive(), configuration.epoch, is_free).iter().any(fits)
+}
+
+/// Whether `node` is a recruit of a split, and does not hear another that is ready. The child cannot be born until it does.
+fn misses_another_recruit(
+    Evidence { configuration, peers, .. }: Evidence<'_>,
+    node: ReplicaId,
+    heard: &Heard,
+) -> bool {
+    let recruits = configuration.split_recruits();
+    let is_ready = |it: &Report| matches!(it.standing, Standing::Joining { ready: true, .. });
+    let missed = || (recruits.without(node) & peers.alive()) - heard.report.hears;
+    recruits.contains(node) && !peers.such_that(missed(), configuration.epoch, is_ready).is_empty()
 }
 
 /// Whether this node has reason to think that its epoch is the latest.
