@@ -73,7 +73,7 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     let directory = Directory::new(cluster);
     let keys = Keys::start(me, machine, directory.clone(), credentials.clone(), inbox.clone())?;
     calls::serve(ports.transfer, directory.clone(), me, credentials.clone(), keys.clone(), inbox.clone())?;
-    admin::service::serve(ports.admin, cluster, credentials.clone(), disk_faults.clone(), inbox.clone())?;
+    admin::service::serve(ports.admin, &directory, credentials.clone(), disk_faults.clone(), inbox.clone())?;
     let report_reader =
         monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials, disk_faults)?;
     let start_members =

@@ -48,6 +48,35 @@ fn a_refused_split_changes_nothing_and_says_how_to_add_the_spares_with_which_it_
 }
 
 #[test]
+fn a_split_is_refused_until_every_router_has_the_spares_in_its_cluster_file() {
+    let mut harness = Harness::started(&calm(Grid { spares: 2, routers: 1, ..PAIR }));
+    let copy_file = |harness: &Harness| {
+        let [file, partial, own] = ["cluster.toml", "partial", "own.toml"].map(|it| harness.path().join(it));
+        std::fs::copy(file, &partial).and_then(|_| std::fs::rename(&partial, own)).unwrap();
+    };
+    copy_file(&harness);
+    harness.kill("router0");
+    let _router = Background::start(harness.path(), "router --name router0 --cluster own.toml");
+    harness.run(&format!("spares add --hosts 127.0.1.1 --port {}", harness.first_port())).exits(0);
+    harness.reread_cluster_file().unwrap();
+    harness.start("spare2").unwrap();
+    harness.run("wait --seconds 90").exits(0);
+    harness.run("shard split --all --seconds 5").fails_with("lacks some of the spares").fails_with("router0");
+    assert_eq!(harness.configuration_of(types::ShardId(1)), None);
+    copy_file(&harness);
+    harness.run("shard split --all").exits(0);
+}
+
+#[test]
+fn the_command_ends_if_its_recruits_only_follow_the_parents_log() {
+    let harness = Harness::started(&calm(Grid { spares: 3, ..PAIR }));
+    let load = harness.checked_load(1);
+    harness.run("fault partition spare0 spare1").exits(0);
+    harness.run("shard split --all --seconds 8").fails_with("no progress");
+    load.passes();
+}
+
+#[test]
 fn the_other_commands_go_by_todays_shards_with_and_without_the_voters() {
     let mut harness = Harness::started(&calm(Grid { spares: 3, ..PAIR }).with_feed());
     let load = harness.checked_load(8);

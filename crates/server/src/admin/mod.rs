@@ -268,6 +268,7 @@ enum Request {
     Space,
     Split(ShardId, #[serde(with = "types::node_list")] NodeSet),
     CancelSplit,
+    KnownSpares,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -282,6 +283,7 @@ enum Reply {
     IsLeaving(bool),
     Release(Release),
     Space(Space),
+    KnownSpares(u16),
 }
 
 /// What the node is doing.
@@ -378,10 +380,18 @@ pub fn raise_budgets(cluster: &Cluster, process: NodeId, budgets: Budgets) -> Re
     })
 }
 
-/// What the host of a node or a spare has left. It needs [`Version::SPLITS`], as do the next two.
+/// What the host of a node or a spare has left. It needs [`Version::SPLITS`], as do the next three.
 pub fn space(cluster: &Cluster, process: NodeId) -> Result<Space, AdminError> {
     Line::to(cluster, process)?.call(&Request::Space, |reply| match reply {
         Reply::Space(space) => Some(space),
+        _ => None,
+    })
+}
+
+/// How many spares the process's own cluster file has.
+pub fn known_spares(cluster: &Cluster, process: NodeId) -> Result<u16, AdminError> {
+    Line::to(cluster, process)?.call(&Request::KnownSpares, |reply| match reply {
+        Reply::KnownSpares(spares) => Some(spares),
         _ => None,
     })
 }

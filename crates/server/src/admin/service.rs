@@ -16,6 +16,7 @@ use types::{Budgets, Versions};
 use super::{
     AfterDrain, CALL_TIMEOUT, LEAVING_FOR, ProcessReport, Release, Reply, Request, Room, Space, TERMS,
 };
+use crate::directory::Directory;
 use crate::inbox::{Inbox, Input, Order, Responder};
 use crate::{NodeError, feed, threads};
 
@@ -23,6 +24,7 @@ const MAX_CONNECTIONS: usize = 32;
 
 struct AdminService {
     cluster: Cluster,
+    directory: Directory,
     me: Identity,
     /// A router on its own has no disk.
     disk_faults: Option<DiskFaults>,
@@ -33,12 +35,13 @@ struct AdminService {
 
 pub(crate) fn serve(
     listener: TcpListener,
-    cluster: &Cluster,
+    directory: &Directory,
     credentials: Credentials,
     disk_faults: Option<DiskFaults>,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
-    let me = credentials.identity().clone();
+    let (me, directory) = (credentials.identity().clone(), directory.clone());
+    let cluster = Cluster::clone(&directory.cluster());
     let server = Server::new(listener, TERMS, credentials, MAX_CONNECTIONS).map_err(NodeError::Resources)?;
     let server = if disk_faults.is_some() {
         feed::add_to(server, cluster.archiver.clone(), inbox.clone())
@@ -46,7 +49,7 @@ pub(crate) fn serve(
         server
     };
     let admin_service =
-        AdminService { cluster: cluster.clone(), me, disk_faults, inbox, leaving_since: Mutex::default() };
+        AdminService { cluster, directory, me, disk_faults, inbox, leaving_since: Mutex::default() };
     threads::spawn("admin-accept", Priority::Normal, move || {
         server.run(move |session, request| admin_service.answer(session.peer().identity(), request))
     })
@@ -84,6 +87,7 @@ impl AdminService {
                 free_memory: net::host::free_memory(),
                 free_disk: self.free_disk()?,
             })),
+            Request::KnownSpares => Some(Reply::KnownSpares(self.directory.grid().spares)),
             Request::Split(child, spares) => {
                 tracing::info!("{operator} asks for a split, whose child is to be shard {}", child.0);
                 let outcome = self.ask(|done| Order::Split(child, Box::new(spares), done))?;

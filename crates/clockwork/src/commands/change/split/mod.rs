@@ -151,11 +151,28 @@ impl Splitter<'_> {
             let due = parents - begun.map(|order| order.parent).collect();
             let resources = Resources::survey(&it.cluster, &shards, due);
             match Plan::make(&it.cluster, &resources.at_best()) {
-                Ok(_) => Plan::make(&it.cluster, &resources).map(|_| Ok(())),
+                Ok(_) => {
+                    it.expect_spares_known()?;
+                    Plan::make(&it.cluster, &resources).map(|_| Ok(()))
+                }
                 Err(lasting) => Ok(Err(lasting)),
             }
         })??;
         Ok((parents, earlier, shards))
+    }
+
+    /// A process cannot reach a spare that its cluster file lacks. It could then neither route to the child nor be its witness.
+    fn expect_spares_known(&self) -> anyhow::Result<()> {
+        let (cluster, grid) = (&self.cluster, self.cluster.grid);
+        let lacks_some = |it| admin::known_spares(cluster, it).is_ok_and(|spares| spares < grid.spares);
+        let unaware: NodeSet =
+            survey(grid.processes(), lacks_some).into_iter().filter(|it| it.1).map(|it| it.0).collect();
+        ensure!(
+            unaware.is_empty(),
+            "the cluster file of {} lacks some of the spares; copy this one there",
+            names(cluster, unaware)
+        );
+        Ok(())
     }
 
     /// Returns the shards once every order has been carried out. A split that its parent gives up is begun again.
@@ -211,6 +228,10 @@ impl Splitter<'_> {
         };
         let look = |process| match admin::status(cluster, process) {
             Ok(report) if report.is_serving => None,
+            // It goes on fetching the parent's log, which is no progress.
+            Ok(report) if report.status.progress.is_some_and(|it| it.stage == protocol::Stage::Ready) => {
+                Some("ready".to_owned())
+            }
             Ok(admin::NodeReport { status, .. }) => {
                 Some(status.progress.map_or(status.state.name().into(), |it| describe_progress(cluster, it)))
             }
