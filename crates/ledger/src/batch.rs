@@ -3,7 +3,8 @@
 //! An account and an ID are each a cache miss, which takes several times as long as deciding the command. So a batch first
 //! hashes all its keys, then takes the misses of all at once, and only then are the commands executed, in order.
 
-use types::{AccountId, HashUse, Kind, RequestId, Requests};
+use types::cache::Address;
+use types::{AccountId, HashUse, Kind, Request, RequestId, Requests};
 
 use crate::accounts::Lookups;
 use crate::idempotency::{Framed, RequestKey};
@@ -76,6 +77,9 @@ impl Batch {
     #[inline(never)]
     fn prefetch(&mut self, state: &mut State, requests: Requests) -> bool {
         let Self { accounts, id_halves: [low, high], id_hashes, keys } = self;
+        // Another core may have written the commands, and each says where the next begins, so their misses would not overlap.
+        let commands = requests.rest().iter().take(BATCH * Request::HEAD_BYTES);
+        commands.step_by(64).for_each(|byte| Address::of(byte).prefetch());
         let (mut count, mut needs_holds) = (0, false);
         for (index, request) in (0..BATCH).zip(requests) {
             accounts.numbers[index] = request.account.0;

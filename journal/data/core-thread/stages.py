@@ -3,7 +3,8 @@
     python3 stages.py PROGRAM bench-arguments...
 
 A stage has its p50, p90 and p99 in microseconds from the end of its slot. A kind of thread has its number, its cores, the cores'
-worth of time for which it waited to run, and its thousands of runs a second. PIN lists kinds whose threads each get one core.
+worth of time for which it waited to run, and its thousands of runs a second. PIN lists kinds whose threads each get one core,
+and REAL_TIME those that get that priority.
 """
 
 import json
@@ -82,6 +83,8 @@ def measure(folder: str) -> None:
             and cores
         ):
             os.sched_setaffinity(int(task.name), [cores.pop(0)])
+        if tasks[task] in os.environ.get("REAL_TIME", "").split(","):
+            os.sched_setscheduler(int(task.name), os.SCHED_RR, os.sched_param(1))
     time.sleep(WARMING - 1.5)
     before, used, after = stages(folder), usage(tasks, SECONDS), stages(folder)
     wanted = r"(?m)^(?:rate|latency|cores|routers|syncs|check|fault|error) *(.*)"
