@@ -3,7 +3,8 @@
     python3 stages.py PROGRAM bench-arguments...
 
 A stage has its p50, p90 and p99 in microseconds from the end of its slot. A kind of thread has its number, its cores, the cores'
-worth of time for which it waited to run, and its thousands of runs a second. PIN lists kinds whose threads each get one core,
+worth of time for which it waited to run, and its thousands of runs a second. A part of the core threads' turn has its thousandths
+of a core. PIN lists kinds whose threads each get one core,
 and REAL_TIME those that get that priority.
 """
 
@@ -102,6 +103,9 @@ def measure(folder: str) -> None:
         sums = list(
             accumulate(b - a for a, b in zip(before[name], counts, strict=True))
         )
+        if name.startswith("_"):
+            print(name[1:], sums[-1] // SECONDS // 1_000_000, end=" ")
+            continue
         at = [bisect(sums, sums[-1] * part) * 10 - 10_000 for part in (0.5, 0.9, 0.99)]
         print(name, "/".join(map(str, at)), f"{sums[-1] // SECONDS // 1000}k;", end=" ")
     print()
