@@ -1,5 +1,7 @@
 # Which threads serve the gateways, and when do they run?
 
+*The rule by which the crew grows is replaced in [core-thread.md](core-thread.md).*
+
 **Answer.** I/O threads stay apart from the core thread. A busy one reads once in a slot, just before the core takes requests, and only as many are at work as the load needs.
 That is short of our aim of 3 cores at the peak: the routers take about 4.3, and three quarters of that is the kernel's.
 **Date:** 2027-01-08. **Status:** stands. It replaces the threads of [gateway-datagrams.md](gateway-datagrams.md).

@@ -1,5 +1,7 @@
 # Where does a whole cluster's time go?
 
+*Its next steps were tried in [core-thread.md](core-thread.md), which takes the slower crew and corrects the estimates.*
+
 **Half goes to the routers, mostly in the kernel, a third to the core threads, and a tenth to the disk threads.** Cheaper retries raised one overloaded shard from 2.44 to 2.70 million a second. Longer stretches of work
 lowered the p99 of two shards at 3 million from 15.1–16.7 ms to 12.3–15.5 ms. The cluster still takes about 10.3 cores. The aims of one shard for 3 million, half busy, and of 10 ms are missed, so two shards stay the default.
 2027-01-08; both changes stand.
