@@ -46,12 +46,14 @@ This offers one shard 1.5 million a second for 10 s, while every sync takes 25 m
 | --- | --- | --- | --- |
 | Release 0.2 | 6.9, 6.0 and 6.4 million | 296, 1,585, 377 | 2 of 3 |
 | The feed and the stamps | 167,000, 196,000 and 0 | 48, 50, 49 | 0 of 3 |
-| The quota too | 492,000, 408,000, and four times 0 | About 50 | 0 of 6 |
+| And the test for a growing queue | 492,000, 408,000, and four times 0 | About 50 | 0 of 6 |
 
 - **The feed** now only starts the writeback of each 256 KiB, and syncs once for a file of 16 MiB. Syncing less often without that would leave megabytes for the log's sync to wait behind. A backlog is encoded on up to three threads.
 - **The stamps** of the log's first lap had the same fault, at 1 MiB for a sync. A job now makes up for what its lead has lost. We did not measure that alone.
 - **The quota.** Behind a slow disk, two bursts could pass for an overload, and the quota's own refusals then kept it in force. A router now also demands that the shortest queue of a window has grown. A unit test shows that case, but these runs
-  are too few to show a gain, and **some still refuse 3%.** The fault comes about a second after the load's start, so we suspect a quota that the start began.
+  are too few to show a gain, and some still refused 3%.
+- **A quota that was left over** caused those. The step at the load's start begins a quota, which lapses after a calm second. If the disk slows within that second, the quota chases a latency that it cannot shorten.
+  With the fault near the start, four runs of six refused until their end. A quota that refuses under a sixteenth now allows 250 ms, as it does for any slight overload. Two runs of six then refused, for at most 1.6 s.
 
 ## Witnesses and the disk
 

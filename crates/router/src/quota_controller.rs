@@ -194,7 +194,10 @@ impl QuotaController {
         }
         let Some(quota_state) = &mut self.quota_state else { return };
         if is_overloaded || refused > 0 {
-            quota_state.latency = if is_standing && !is_overloaded { WINDOW } else { SHORT_LATENCY };
+            // A shard that has a queue and yet answers nearly all may only have a slow disk, which no quota helps.
+            let nearly_keeps_up = has_queue && !was_swamped && refused <= answered / 16;
+            let is_slight = (is_standing || nearly_keeps_up) && !is_overloaded;
+            quota_state.latency = if is_slight { WINDOW } else { SHORT_LATENCY };
         }
         quota_state.windows += 1;
         if quota_state.windows > LEAN_WINDOWS {
@@ -273,6 +276,29 @@ mod tests {
             }
             quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
         }
+    }
+
+    #[test]
+    fn a_quota_from_an_earlier_surge_soon_stops_refusing_behind_a_slow_disk() {
+        const DELAY_MILLIS: usize = 40;
+        let (in_flight_limit, mut on_their_way, mut last_refusal) =
+            (InFlightLimit::new(1 << 19), VecDeque::new(), 0);
+        let mut quota_controller = QuotaController {
+            quota_state: Some(QuotaState::new(SHORT_LATENCY, 0)),
+            ..QuotaController::default()
+        };
+        for millis in 0..3_000 {
+            // One gateway sends an eleventh, and many small ones the rest.
+            let of_largest = in_flight_limit.take(on_their_way.iter().sum(), 100, 1);
+            (0..1_000).for_each(|_| assert_eq!(in_flight_limit.take(0, 1, 1), 1));
+            last_refusal = if of_largest < 100 { millis } else { last_refusal };
+            on_their_way.push_back(of_largest);
+            if on_their_way.len() > DELAY_MILLIS {
+                in_flight_limit.give_back(1_000 + on_their_way.pop_front().unwrap());
+            }
+            quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
+        }
+        assert!((1..1_000).contains(&last_refusal), "the last refusal came after {last_refusal} ms");
     }
 
     #[test]
