@@ -21,7 +21,8 @@ const LEAD_NS: u64 = SLOT_NS / 4;
 const SKEW_BOUND_NS: u64 = SLOT_NS / 2;
 /// This bounds every queue between the threads.
 const MOST_UNANSWERED_SLOTS: usize = 64;
-const COMMANDS_IN_A_DATAGRAM: usize = 1_500;
+/// So many fit an MTU of 60,000 bytes.
+const COMMANDS_IN_A_DATAGRAM: usize = 1_400;
 
 pub enum Message {
     Frame(Arc<Frame>),
