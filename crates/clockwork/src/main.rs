@@ -104,7 +104,7 @@ enum Command {
     Backup(backup::Args),
     /// Make a new cluster out of a backup
     Restore(restore::Args),
-    /// Convert a stopped cluster of the previous release, in place
+    /// Convert a stopped cluster of release 0.1, in place
     Migrate(migrate::Args),
     /// Read a data folder offline
     Inspect(inspect::Args),

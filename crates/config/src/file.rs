@@ -245,7 +245,7 @@ pub(crate) fn check_for_old_keys(keys: &toml::Table) -> Result<(), Mistake> {
         return Ok(());
     }
     Err(Mistake(
-        "[arbiter] is of the previous release, and voters have taken its place; stop every process of this cluster, and \
+        "[arbiter] is of release 0.1, and voters have taken its place; stop every process of this cluster, and \
          run `clockwork migrate`"
             .into(),
     ))
