@@ -26,6 +26,9 @@ use self::path::Buffers;
 use self::stream::{End, Stream};
 use crate::{Action, Completion, ConnectionId, Error, Gateway, Options, Trouble};
 
+/// A gateway judges silences when it sends, so it sends before its sockets are read only if they were read within this time.
+const JUST_READ: Duration = Duration::from_millis(2);
+
 /// One of a driver's gateways. They count from 0, in the order in which they were added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GatewayIndex(pub usize);
@@ -51,6 +54,8 @@ pub struct Driver<T> {
     events: Events,
     waker: Waker,
     origin: Instant,
+    /// When it last looked at its sockets.
+    read_at: Moment,
     entries: Vec<GatewayEntry<T>>,
     /// The gateways to advance in this round.
     stirred: Vec<GatewayIndex>,
@@ -88,6 +93,7 @@ impl<T> Driver<T> {
             poll,
             events: Events::with_capacity(4096),
             origin: Instant::now(),
+            read_at: Moment(0),
             entries: Vec::new(),
             stirred: Vec::new(),
             timers: BinaryHeap::new(),
@@ -166,17 +172,33 @@ impl<T> Driver<T> {
     }
 
     /// One round: waits until there is something to do, but not past `until`, and does it.
+    ///
+    /// A round of many gateways is long. So requests leave at its start, and each answer is handed over as soon as it is read.
     pub fn poll(
         &mut self,
         until: Moment,
         mut completed: impl FnMut(GatewayIndex, Completion<T>),
     ) -> io::Result<()> {
+        let began = self.now();
+        self.stir_due(began);
+        let has_work = !self.stirred.is_empty();
+        let sends_first = has_work && began - self.read_at < JUST_READ;
+        if sends_first {
+            self.advance_stirred(began, &mut completed);
+        }
         let next_timer = self.timers.peek().map_or(until, |&Reverse((due, _))| due.min(until));
-        let wait = if self.stirred.is_empty() { next_timer - self.now() } else { Duration::ZERO };
-        self.wait_for_events(wait)?;
+        self.wait_for_events(if has_work { Duration::ZERO } else { next_timer - began })?;
         let now = self.now();
-        self.read_sockets(now);
-        self.stir_due(now);
+        self.read_sockets(now, &mut completed);
+        // Otherwise a send window that has come since waits for the next round, and so takes the caller's newest requests.
+        if !sends_first {
+            self.stir_due(now);
+        }
+        self.advance_stirred(now, &mut completed);
+        Ok(())
+    }
+
+    fn advance_stirred(&mut self, now: Moment, completed: &mut impl FnMut(GatewayIndex, Completion<T>)) {
         self.follow_grid();
         for index in self.stirred.drain(..) {
             let entry = &mut self.entries[index.0];
@@ -191,7 +213,6 @@ impl<T> Driver<T> {
                 completed(index, completion);
             }
         }
-        Ok(())
     }
 
     /// The poll's own timeout counts whole milliseconds, too coarse for send windows, so this waits on the poll.
@@ -202,7 +223,8 @@ impl<T> Driver<T> {
         self.poll.poll(&mut self.events, Some(Duration::ZERO))
     }
 
-    fn read_sockets(&mut self, now: Moment) {
+    fn read_sockets(&mut self, now: Moment, completed: &mut impl FnMut(GatewayIndex, Completion<T>)) {
+        self.read_at = now;
         for event in &self.events {
             let (index, node, way) = owner_of(event.token());
             let GatewayEntry { gateway, connections, is_stirred, .. } = &mut self.entries[index.0];
@@ -218,6 +240,9 @@ impl<T> Driver<T> {
             };
             if let Err(end) = read {
                 report_end(gateway, now, *connection, &end);
+            }
+            while let Some(completion) = gateway.poll_completion() {
+                completed(index, completion);
             }
             *is_busy = true;
             if !mem::replace(is_stirred, true) {
