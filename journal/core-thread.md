@@ -1,7 +1,7 @@
 # What should the core thread do itself, and where does the peak's time go?
 
-**Answer.** The core thread lends its ledger to another thread for bursts and backlogs, reviews a calm epoch once in a slot, and has fewer I/O threads beside it. At 3 million a second that gave a p99 of 11.5 to 12 ms, where the same runs had had 12.6.
-**The targets of 10 ms and of 5 cores are missed.** The cluster still takes about 10 cores.
+**Answer.** The core thread lends its ledger to another thread for bursts and backlogs, reviews a calm epoch once in a slot, and has fewer I/O threads beside it. At 3 million a second the median fell from 6.4 ms to 5.1–5.5,
+and the cores from 10.2 to 9.6. **p99 stayed at about 12 ms, so the targets of 10 ms and of 5 cores are missed.** One shard now carries 3 million at a p99 of 16 ms, and two carry 5 million at 18.
 **Date:** 2027-01-08. **Status:** stands. It follows up the next steps of [whole-cluster-speed.md](whole-cluster-speed.md).
 
 ## The problem
@@ -49,10 +49,29 @@ A ledger behind a lock would have been less code, but the simulator could not ha
 | Never, with one shard (first series) | 13.6 | 42.5 | 41.0 | 7.9 |
 | From 16 KiB, with one shard | 5.4 | 15.8 | 12.3 | 8.2 |
 | From 16 KiB, with two shards at 5 million | 7.8 | 17.8 | 12.3 | 12.1 |
+| From 16 KiB (third series) | 5.6 | 12.8 | 8.2 | 10.2 |
+| **From 60 KiB** (third series) | 5.5, 5.1, 5.4 | 12.9, 11.7, 12.1 | 8.2, 7.2, 7.2 | 9.7, 9.5, 9.6 |
 
-Lending shortens the tail, but costs 0.4 cores and a little at the median. So it begins at 60 KiB, which two shards reach only in bursts.
+Lending raises what a shard can carry, but lending every entry costs half a core and a little at the median. So it begins at 60 KiB, which two shards reach only in bursts.
 
 The ledger also fetches a batch's commands before it reads them. In a profile on the busy machine, waiting for them took 13 of its 223 ns on the ledger thread. We have not timed that change alone.
+
+**The client sends at the start of a round,** and hands over each answer as it is read. In three runs each, the median outside the servers fell from 3.41–3.47 ms to 3.24–3.38. That helps only a thread with many gateways, such as the load tool's.
+
+## Where the core threads' time goes
+
+These are the four core threads together, in the last default run of the third series.
+
+| Part of a turn | Cores |
+| --- | --- |
+| Applying the entries that are not lent | 0.94 |
+| Sending datagrams, which wakes their receivers | 0.47 |
+| Receiving them | 0.33 |
+| Waking the I/O threads and the log's | 0.29 |
+| Merging and logging entries | 0.17 |
+| Ticks, clocks and reviews | 0.17 |
+| The rest | 0.26 |
+| Outside the turns, mostly in going to sleep and waking | 0.32 |
 
 ## What did not help
 
@@ -64,16 +83,22 @@ The ledger also fetches a batch's commands before it reads them. In a profile on
 | Prefetching a round's gateways in the client ([patch](data/core-thread/prefetch-gateways.patch)) | The load tool took 9.7 and 10.1 cores against 10.1 and 10.3, which is within the noise. |
 | Batches of 256 in the ledger | `ledger_speed` took 89 to 128 ns against 99 to 169 on the busy machine. A very slow batch then outlasted the crash timeout in a scenario. |
 | Four shards at 6 million a second | The machine was full, and the load tool sent 98 ms late. |
+| Ignoring datagrams in sleeps of under 170 µs | It saved a tenth of the turns, and no cores. |
+| Reading and forwarding 0.1 to 0.2 ms later | Half of the requests missed their slot, and the median stayed at 5.5 ms. |
+| No feed, as a bound | It saved 0.3 cores, and p99 was 13.7 ms. |
+| mimalloc, and sleeping in naps of 100 µs | One run each on the busy machine showed no gain. The naps took more cores. |
 
 ## Wrong guesses
 
 - That the floor's packets are cheaper because its gateways share sockets. With a connected socket for each gateway ([patch](data/core-thread/own-sockets.patch)), it took 5.0 to 5.1 cores in place of 4.8 to 4.9.
-- That small duties took 1.4 cores which could simply be saved. Removing most of their calls saved nothing. We now suppose that a turn mostly pays for a cold cache, whichever function comes first.
+- That small duties took 1.4 cores which could simply be saved. Removing most of their calls saved nothing that we could measure.
 - That a ledger thread would let one shard carry the peak. It does carry it, on 2 cores fewer, but the ledger takes over 200 ns for a request, so bursts of 6 million a second queue for it.
 - That `send_window_budget_per_s` was ignored. It counts for each router, and each of four gets 122,000 messages a second with the longest window allowed. A lower budget changes nothing unless `longest_send_window_micros` rises too.
 
 ## What is left
 
-- **Wake-ups.** On the busy machine, the parts of a turn that wake other threads took half of the core thread's time outside the ledger, or about 35 µs for each. The floor's workers wake only by timers.
+- **Gateways' pings may make part of the tail.** With no fault, the routers write to gateways' streams 6,000 to 9,000 times a second. In one run, gateways suspected a node after 30 ms in place of 12. That halved those writes,
+  and gave a p99 of 11.1 ms and a p99.9 of 14.6, against 11.7–12.9 and 17–19. It would slow a failover, so we did not take it. Even at 2 million, p99 was 10.7 ms, of which the router saw 5.6.
+- **Wake-ups and datagrams between nodes** take about half of the core threads. The floor's workers wake only by timers.
 - **One shard with two ledger threads** would save 2 cores and a hop, if the accounts' undo records, the IDs and the snapshots can be divided by bucket.
 - **A full machine is slower at everything.** With 2.5 fewer cores busy, the routers took 8% less for the same packets, and the load tool 6% less. The floor and its load keep 13 cores busy and we keep 20, which may explain much of the routers' excess.
