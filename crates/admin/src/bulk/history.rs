@@ -69,6 +69,12 @@ impl History {
         Ok(())
     }
 
+    /// Whether `shard` is a child that was born after these `branches`, and has lost nothing of them. Nothing says which shard it
+    /// came from, so each must have kept all. No loss of its own goes back past its cut.
+    fn has_inherited_all(&self, shard: ShardId, branches: &Branches) -> bool {
+        !branches.is_empty() && branches.keys().all(|&it| it != shard.0 && self.has_kept_all(ShardId(it)))
+    }
+
     fn compare(
         &mut self,
         shard: ShardId,
@@ -90,7 +96,8 @@ impl History {
             "shard {} may have given up some of what this run has done; run this again",
             shard.0
         );
-        self.0.entry(shard).or_insert(has_branch);
+        let is_intact = has_branch || self.has_inherited_all(shard, branches);
+        self.0.entry(shard).or_insert(is_intact);
         branches.extend(lineage.newest().map(|newest| (shard.0, newest)));
         Ok(())
     }
@@ -117,12 +124,13 @@ mod tests {
 
     use super::*;
 
+    fn branch(epoch: usize) -> Branch {
+        let slot = Slot(epoch as u64);
+        Branch { first: Point { slot, ..Point::default() }, through: slot }
+    }
+
     /// Looks at a shard in its first epoch, and from then on when it has these `epochs`. Returns how many runs that took.
     fn look_again(epochs: impl Iterator<Item = usize>) -> anyhow::Result<usize> {
-        let branch = |epoch| {
-            let slot = Slot(epoch as u64);
-            Branch { first: Point { slot, ..Point::default() }, through: slot }
-        };
         let (mut lineage, later, mut runs) =
             (Lineage::from_iter([branch(1)]), epochs.map(branch).collect(), 0);
         again_if_outrun(|| {
@@ -141,6 +149,20 @@ mod tests {
     #[test]
     fn a_run_goes_on_through_more_epochs_than_a_lineage_keeps() {
         assert_eq!(look_again(1..=Lineage::BRANCHES + 1).unwrap(), 2);
+    }
+
+    #[test]
+    fn a_new_child_is_trusted_only_if_the_bookmarks_shards_have_lost_nothing() {
+        let is_trusted = |recorded: &[usize], epochs: [usize; 2]| {
+            let (mut history, lineage) = (History::default(), Lineage::from_iter(epochs.map(branch)));
+            let mut branches = recorded.iter().map(|&epoch| (0, branch(epoch))).collect();
+            for shard in [0, 1].map(ShardId) {
+                history.compare(shard, &lineage, &[], &mut branches).unwrap();
+            }
+            history.has_kept_all(ShardId(1))
+        };
+        assert!(is_trusted(&[2], [2, 3]));
+        assert!(!is_trusted(&[2], [1, 3]) && !is_trusted(&[], [2, 3]));
     }
 
     #[test]
