@@ -220,8 +220,8 @@ impl Sources {
         Self::follow(credentials, move || (grid, addresses.clone()))
     }
 
-    /// The same, but asks `directory` for the grid and the addresses now, and again whenever no replica of a shard
-    /// serves. So a running reader finds nodes that have moved, and replicas that were added.
+    /// The same, but asks `directory` for the grid and the addresses now, before each new search for a shard, and whenever no replica of
+    /// one serves. So a running reader finds nodes that have moved, and replicas and spares that were added.
     pub fn follow(
         credentials: Credentials,
         mut directory: impl FnMut() -> (Grid, Vec<String>) + Send + 'static,

@@ -59,7 +59,9 @@ pub(super) struct Replicas {
 
 impl Replicas {
     pub fn new(sources: &Sources, shard: ShardId) -> Self {
-        let Sources { credentials, grid, addresses, .. } = sources;
+        // A question that is put only once would never reach the spares that were added since the reader began.
+        let sources = sources.successor().unwrap_or_else(|| sources.clone());
+        let Sources { credentials, grid, addresses, .. } = &sources;
         let (mut order, seen) = (grid.search_order(shard), sources.sightings.of(shard));
         order.sort_by_key(|&process| !seen.contains(process));
         let replicas = order.into_iter().map(|process| {
@@ -75,7 +77,7 @@ impl Replicas {
                 sightings: sources.sightings.clone(),
             }
         });
-        Self { shard, replicas: replicas.collect(), sources: sources.clone() }
+        Self { shard, replicas: replicas.collect(), sources }
     }
 
     /// Has each replica answer once. If too few are found, the home nodes and spares that did not answer stand for the rest.

@@ -9,6 +9,8 @@ use std::{env, fs, thread};
 
 use archive::{Archive, Change, Place};
 use check::{Class, HistoryFile, Record};
+use client::Role;
+use client::feed::Sources;
 use harness::Layout;
 use harness::rig::{Harness, Release};
 use rustix::process::Signal;
@@ -367,4 +369,60 @@ fn the_last_releases_bookmarks_and_archive_go_on_after_a_split_and_its_readers_s
     for line in ["lookup --archive out --account 1", "backup --verify saved"] {
         start_old(line).wait_for("which this release cannot read");
     }
+}
+
+/// One shard, whose only spare cannot be a replica.
+fn layout_without_room() -> Layout {
+    layout(0).set("spares.spare0.witness_only", true)
+}
+
+fn split_onto_new_spares(harness: &mut Harness) {
+    harness.run(&format!("spares add --hosts 127.0.1.1,127.0.1.2 --port {}", harness.first_port())).exits(0);
+    harness.reread_cluster_file().unwrap();
+    ["spare1", "spare2"].into_iter().for_each(|name| harness.start(name).unwrap());
+    split(harness, 0);
+}
+
+#[test]
+fn an_archiver_that_is_older_than_a_childs_spares_tells_them_how_far_it_has_got() {
+    let mut harness = started(&layout_without_room().set("archiver", "settlement").set("archive", "out"));
+    let (mut archiver, moved) = (Background::start(harness.path(), "archive"), account_that(true, &harness));
+    archiver.wait_for("archiving the feed");
+    split_onto_new_spares(&mut harness);
+
+    let opened = harness.decide(&format!("open --account {moved} --balance 1")).exits(0).json();
+    let (slot, cluster) = (Slot(opened["slot"].as_u64().unwrap()), harness.cluster());
+    let credentials = cluster.credentials_for(Role::Settlement).unwrap().watch().unwrap();
+    let sources = Sources::follow(credentials, cluster.follow_feed()).unwrap();
+    for spare in cluster.grid.spare_ids().iter().skip(1) {
+        eventually("the confirmation", || {
+            sources.ranges(ShardId(1), spare).ok().filter(|it| it.archived >= slot)
+        });
+    }
+}
+
+#[test]
+fn a_backup_that_is_older_than_a_childs_spares_copies_the_child() {
+    let mut harness = started(&layout_without_room());
+    harness.run(&format!("load {LEDGER} {TRAFFIC} --seconds 1 --settle-seconds 90")).exits(0);
+    let mut backup = Background::start(harness.path(), "backup --to saved --rate 256KiB");
+    backup.wait_for("copying the checkpoint");
+    backup.signal(Signal::STOP);
+    split_onto_new_spares(&mut harness);
+    backup.signal(Signal::CONT);
+    backup.wait_for("backup --verify saved");
+    assert_eq!(harness.run("backup --verify saved --json").exits(0).json()["shards"], 2);
+}
+
+#[test]
+fn an_import_still_knows_its_own_accounts_when_they_have_moved_and_been_used() {
+    let harness = started(&layout(1));
+    // The last batch could be told by its IDs, so the account is in an earlier one.
+    let (moved, rows) =
+        (account_that(true, &harness), String::from_iter((1..=40_000).map(|it| format!("{it},100,0\n"))));
+    fs::write(harness.path().join("accounts.csv"), format!("number,balance,limit\n{rows}")).unwrap();
+    harness.run("import accounts.csv").exits(0);
+    split(&harness, 0);
+    harness.decide(&format!("authorize --account {moved} --amount 1")).exits(0);
+    assert_eq!(harness.run("import accounts.csv --json").exits(0).json()["done_before"], 40_000);
 }

@@ -14,6 +14,7 @@ mod backup_sources;
 mod copier;
 mod outage;
 
+use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -53,9 +54,11 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
     }
     let addresses = cluster.gateway_addresses();
     let client = connect(&Endpoints::resolve(credentials.clone(), cluster.grid, addresses)?, limits)?;
+    let follower = RefCell::new(cluster.follow());
+    // A child may be on spares that were added since the backup began.
     let copier = |shard| {
         Copier::new(
-            BackupSources::of(cluster, shard, &credentials, limits),
+            BackupSources::of(follower.borrow_mut().look(), shard, &credentials, limits),
             Writer::new(place.clone(), shard),
         )
     };
