@@ -33,6 +33,9 @@ pub struct Args {
     /// For `overload`: the rate of the middle third [default: twice --rate]
     #[arg(long, value_name = "R", value_parser = count)]
     pub(crate) overload_rate: Option<u32>,
+    /// For `upgrade`: the `clockwork` of the previous release
+    #[arg(long, value_name = "PROGRAM", required_if_eq("scenario", "upgrade"), conflicts_with = "voters")]
+    pub(crate) previous: Option<PathBuf>,
 
     /// The replicas of each shard
     #[arg(long, value_name = "R", default_value_t = 2, help_heading = "Cluster")]

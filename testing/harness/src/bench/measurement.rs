@@ -9,13 +9,13 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use load::{Plan, Progress, Source, Span, Stage};
 use tempfile::TempDir;
-use types::NodeSet;
+use types::{NodeId, NodeSet};
 
 use crate::bench::Args;
 use crate::bench::history::History;
 use crate::bench::sample::{Sample, Sampler};
 use crate::bench::scenario::Scenario;
-use crate::bench::setup::Setup;
+use crate::bench::setup::{OVERTIME, Setup};
 use crate::bench::units::Count;
 use crate::bench::usage::Usage;
 use crate::rig::Harness;
@@ -73,7 +73,12 @@ impl<'a> Measurement<'a> {
         let layout = if is_hasty { layout.set(REPLACE_AFTER, 5_000) } else { layout };
         let layout =
             layout.with_voters(setup.voters).with_sites(args.sites_apart_ms.map(Duration::from_millis));
-        let harness = Harness::create(binary, &args.parent(), "bench", &layout)?;
+        let harness = match &args.previous {
+            Some(previous) => {
+                Harness::made_by(previous, binary, &args.parent(), &layout)?.with_timeout(OVERTIME)
+            }
+            None => Harness::create(binary, &args.parent(), "bench", &layout)?,
+        };
         let (harness, began) = (harness.interrupted_by(interrupt), Instant::now());
         Ok(Self { setup, harness, sampler: None, began, opening: Duration::ZERO, told_at: began })
     }
@@ -123,10 +128,14 @@ impl<'a> Measurement<'a> {
     pub fn start_nodes(&mut self, nodes: NodeSet) -> Result<()> {
         for node in nodes.iter() {
             self.harness.start(node)?;
-            let pid = self.harness.local().pid(node).expect("it has just been started");
-            self.sampler().follow(node, pid);
+            self.follow(node);
         }
         Ok(())
+    }
+
+    /// Has a node sampled that has just been started.
+    pub fn follow(&self, node: NodeId) {
+        self.sampler().follow(node, self.harness.local().pid(node).expect("it has just been started"));
     }
 
     pub fn sampler(&self) -> &Sampler {

@@ -18,6 +18,7 @@ pub mod scale;
 mod scenario;
 mod setup;
 mod units;
+mod upgrade;
 mod usage;
 
 use std::path::Path;

@@ -38,6 +38,8 @@ pub struct Report {
     profiles_verified: u64,
     /// What the load found wrong.
     failures: Vec<String>,
+    /// When the load began, in nanoseconds since 1970, for lining the ticks up with the nodes' logs.
+    started_ns: u64,
     /// Every 100 ms from the start of the load, warming included.
     ticks: Vec<Figures>,
     levels: Vec<Level>,
@@ -68,7 +70,7 @@ impl Report {
         let figures = |times| run.span(run.instants(&times)).figures;
         let warm = setup.steps[0].measured.start;
         let measure = |Step { rate, mut measured }| {
-            if let Finding::Returned { measured_until, .. } | Finding::Doubled { measured_until, .. } =
+            if let Finding::Returned { measured_until, .. } | Finding::Changed { measured_until, .. } =
                 finding
             {
                 measured.end =
@@ -103,6 +105,7 @@ impl Report {
             audit: run.load.audit,
             profiles_verified: run.load.profiles_verified,
             failures: run.load.failures,
+            started_ns: run.load.summary.started_ns,
             ticks: run.load.summary.ticks,
         })
     }

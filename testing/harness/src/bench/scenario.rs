@@ -19,6 +19,7 @@ use crate::bench::measurement::{Measurement, Run};
 use crate::bench::overload::Overload;
 use crate::bench::setup::{OVERTIME, Setup};
 use crate::bench::units::{Bytes, Count, Seconds, ratio};
+use crate::bench::upgrade::{Upgrade, UpgradeStep};
 use crate::bench::usage::Usage;
 
 const FAULT_AT: f64 = 1.0 / 3.0;
@@ -56,6 +57,8 @@ pub(crate) enum Scenario {
     Replace,
     /// `shard split --all`, which doubles the shards
     Split,
+    /// From the release at --previous: half the cluster is upgraded and taken back, then all is upgraded and finalized
+    Upgrade,
     /// --rate, then --overload-rate, then --rate again
     Overload,
     /// No load, once the accounts are open and have been used
@@ -70,7 +73,7 @@ impl Scenario {
     }
 
     pub fn overtime(self) -> Duration {
-        if matches!(self, Self::Restart | Self::Wipe | Self::Replace | Self::Split) {
+        if matches!(self, Self::Restart | Self::Wipe | Self::Replace | Self::Split | Self::Upgrade) {
             OVERTIME
         } else {
             Duration::ZERO
@@ -114,8 +117,12 @@ pub(crate) enum Finding {
         #[serde(skip)]
         measured_until: Duration,
     },
-    Doubled {
-        split_s: f64,
+    /// An operator has changed the cluster.
+    Changed {
+        change: Scenario,
+        seconds: f64,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        steps: Vec<UpgradeStep>,
         beforehand: Figures,
         meanwhile: Figures,
         afterwards: Figures,
@@ -140,7 +147,8 @@ pub(crate) fn play(measurement: &mut Measurement<'_>, history: &History) -> Resu
         Scenario::Pause => pause(measurement),
         Scenario::Loss => lose_datagrams(measurement),
         Scenario::Restart | Scenario::Wipe | Scenario::Replace => kill_and_bring_back(measurement),
-        Scenario::Split => double(measurement),
+        Scenario::Split => change(measurement, |it| double(it).map(|()| None)),
+        Scenario::Upgrade => change(measurement, |it| Upgrade::play(it).map(Some)),
         Scenario::Overload => {
             let run = measurement.finish()?;
             let overload = Overload::of(measurement.setup, &run, history.read()?.records());
@@ -285,21 +293,30 @@ fn wait_for_replacements(measurement: &mut Measurement<'_>) -> Result<(Instant, 
     Ok((recruited, comeback))
 }
 
-fn double(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
-    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
-    let (start, began) = (measurement.instant_at(0.0), Instant::now());
+fn double(measurement: &mut Measurement<'_>) -> Result<()> {
     let mut command = measurement.harness.begin_split("--all")?;
     measurement.wait(|harness| {
         ensure!(harness.is_loading(), "the load has ended before the split");
         harness.has_split(&mut command)
-    })?;
+    })
+}
+
+fn change(
+    measurement: &mut Measurement<'_>,
+    operate: impl FnOnce(&mut Measurement<'_>) -> Result<Option<Upgrade>>,
+) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    let (start, began) = (measurement.instant_at(0.0), Instant::now());
+    let upgrade = operate(measurement)?;
     let ended = Instant::now();
     let end = measurement.instant_at(1.0).max(ended + BACK_FOR);
     measurement.sleep_until(end + AFTER)?;
     measurement.harness.ask_load_to_stop();
     let run = measurement.finish()?;
-    let finding = Finding::Doubled {
-        split_s: (ended - began).as_secs_f64(),
+    let finding = Finding::Changed {
+        change: measurement.setup.scenario,
+        steps: upgrade.map(|it| it.steps(&run)).unwrap_or_default(),
+        seconds: (ended - began).as_secs_f64(),
         beforehand: run.span(start..began).figures,
         meanwhile: around(&run, began..ended),
         afterwards: run.span(ended + AFTER..end).figures,
@@ -342,7 +359,7 @@ fn replay(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
 }
 
 /// The highest latency in some span, and the misses if there were any.
-struct Longest<'a>(&'a Figures);
+pub(crate) struct Longest<'a>(pub &'a Figures);
 
 impl fmt::Display for Longest<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -398,8 +415,9 @@ impl fmt::Display for Finding {
                 }
                 write!(f, "p99 {} until it was ready\n{comeback}", Latency(while_away.p99_ms))
             }
-            Self::Doubled { split_s, beforehand, meanwhile, afterwards, .. } => {
-                write!(f, "split     in {}", Seconds(*split_s))?;
+            Self::Changed { change, seconds, steps, beforehand, meanwhile, afterwards, .. } => {
+                steps.iter().try_for_each(|step| step.fmt(f))?;
+                write!(f, "{change:<9} in {}", Seconds(*seconds))?;
                 for (when, figures) in
                     [("before", beforehand), ("meanwhile", meanwhile), ("afterwards", afterwards)]
                 {

@@ -92,6 +92,7 @@ impl Setup {
             args.rates.is_empty() || scenario == Scenario::Steady,
             "`{scenario}` takes --rate, not --rates"
         );
+        ensure!(args.previous.is_none() || scenario == Scenario::Upgrade, "--previous is for `upgrade`");
         let takes_away = matches!(scenario, Scenario::Kill | Scenario::Freeze);
         ensure!(!args.with_voter || takes_away, "--with-voter is for `kill` and `freeze`");
         ensure!(args.replicas_lost == 1 || takes_away, "--replicas-lost is for `kill` and `freeze`");

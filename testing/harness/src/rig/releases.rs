@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use config::{Cluster, Draft, Override};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -65,10 +65,18 @@ impl Harness {
 
     /// Stops the process as a supervisor would, starts it with `release`, and waits until the cluster is whole.
     pub fn switch(&mut self, name: &str, release: Release) -> Result<()> {
+        self.restart_with(name, release)?;
+        self.wait_until_whole()
+    }
+
+    pub(crate) fn restart_with(&mut self, name: &str, release: Release) -> Result<()> {
         self.install(name, release);
         self.terminate(name);
         self.wait_until_ended(name)?;
-        self.start(name)?;
+        self.start(name)
+    }
+
+    pub(crate) fn wait_until_whole(&mut self) -> Result<()> {
         self.operate(&["wait", "--seconds", &self.timeout.as_secs().to_string()])
     }
 
@@ -95,7 +103,10 @@ fn lay_out(program: &Path, folder: &Path, Layout { grid, overrides, .. }: &Layou
     ];
     command.args(counts.map(|(what, count)| format!("--{what}={count}")));
     command.args(overrides.iter().map(|it| format!("--set={it}")));
-    let (mut dev, started) = (spawner::spawn(command)?, Instant::now());
+    let (mut dev, started) = (
+        spawner::spawn(command).with_context(|| format!("cannot run {}", program.display()))?,
+        Instant::now(),
+    );
     while !LocalCluster::file_in(folder).exists() && dev.try_wait()?.is_none() && started.elapsed() < TIMEOUT
     {
         thread::sleep(BETWEEN_LOOKS);
