@@ -65,6 +65,8 @@ pub struct Timing {
     pub late_for_copy: Duration,
     /// But never so far that it would take longer than this.
     pub longest_copy: Duration,
+    /// A split's recruit is kept waiting at most this long for a range of the log, as it would else give its source up (500 ms).
+    pub held_range: Duration,
     /// After a request has waited that long, the sequencer ignores joiners' throttles for this long (15 s).
     pub ignore_joiners: Duration,
     /// A member that has lacked what it needs to commit for this long says that it does not serve (100 ms). One that lacks
@@ -123,8 +125,6 @@ pub struct Timing {
     pub greeting: Duration,
     /// A recruit of a split is no copy. So it is replaced after this short a silence, if another spare is free (5 s).
     pub silent_recruit: Duration,
-    /// Nothing is at risk while it catches up, so it slows the parent down only once it has gained too little for this long (10 s).
-    pub patient_recruit: Duration,
     /// An open replica reads the configuration this often (1 s), which renews its lease and shows it voters that are down.
     pub arbiter_watch: Duration,
     /// The same while it needs no lease and has had a reply (1 s, and longer from 32 shards on).
@@ -207,6 +207,7 @@ impl Timing {
             settle,
             late_for_copy: slot.max(Duration::from_millis(3)),
             longest_copy: Duration::from_secs(60),
+            held_range: hung / 2,
             hung,
             stuck_job: hung * 5,
             delay_for_joiners: slot * 500,
@@ -237,7 +238,6 @@ impl Timing {
             successor: millis(15_000),
             greeting: rest * 5,
             silent_recruit: hung * 5,
-            patient_recruit: hung * 10,
             arbiter_watch: millis(1_000),
             idle_arbiter_watch: millis(1_000) * settings.idle_call_spacing(),
             slowest_voter: millis(500),

@@ -534,6 +534,8 @@ impl Node {
         if may_close && let Role::Open(open) = role {
             // A slow replica was moved off the path of requests so that it would not hold them up.
             let heeded = self.cx.replicas().filter(|peer| !self.reconfiguration.is_sidelined(&self.cx, peer));
+            // No copy is missing while a shard splits, so the split waits for payments.
+            let heeded = heeded - configuration.split_recruits();
             let mut throttle = replica.throttle();
             for report in heeded.iter().filter_map(|peer| self.peers.report(peer, configuration.epoch)) {
                 let is_member = report.standing.is_member();

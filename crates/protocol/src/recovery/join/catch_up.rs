@@ -70,8 +70,6 @@ pub struct CatchUp {
     review: (Moment, u64, u64),
     time_left: Option<Duration>,
     throttle: u8,
-    /// When it last gained enough.
-    gained_at: Moment,
     /// How many copies of a checkpoint will have been in vain if the log behind the last turns out to be gone.
     pub copies_at_stake: u8,
 }
@@ -93,7 +91,6 @@ impl CatchUp {
             review: (cx.awake, u64::MAX, 0),
             time_left: None,
             throttle: 0,
-            gained_at: cx.awake,
             copies_at_stake: 0,
         }
     }
@@ -205,14 +202,9 @@ impl CatchUp {
         // It eases off only if it would still gain on twice the traffic. Otherwise it could win and lose the same
         // ground for ever.
         let enough = fetched / 8 * if Bug::EaseThrottleOnAnyGain.is_planted() { 1 } else { 5 };
-        if was_level || gained >= fetched / 8 {
-            self.gained_at = cx.awake;
-        }
-        let is_patient =
-            cx.follows_parent() && self.throttle == 0 && cx.since(self.gained_at) < cx.timing.patient_recruit;
         if fetched == 0 || was_level || gained > enough {
             self.throttle = self.throttle.saturating_sub(1);
-        } else if gained < fetched / 8 && !is_patient {
+        } else if gained < fetched / 8 {
             self.throttle = (self.throttle + 1).min(MAX_THROTTLE);
         }
         self.time_left = time_left(gained.min(fetched), cx.since(at), self.fetched.lag_bytes);

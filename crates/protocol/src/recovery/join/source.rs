@@ -10,6 +10,7 @@ use types::{Configuration, Entry, Moment, ReplicaId, ReplicaSet, Slot};
 
 use super::backlog::Backlog;
 use super::followers::Followers;
+use super::paced_ranges::PacedRanges;
 use super::spare_rate::SpareRate;
 use crate::context::{Context, Pace};
 use crate::membership::peers::Peers;
@@ -76,7 +77,10 @@ pub struct Source {
     /// What that was, from the answer until the next tick.
     free_bytes: Option<u64>,
     /// Replies that wait for their entries to be read. The driver bounds the calls in flight.
-    reading: BTreeMap<CallId, (Slot, LogRange)>,
+    reading: BTreeMap<CallId, (ReplicaId, Slot, LogRange)>,
+    /// The joiners that copy it for a split. Nothing is at risk until they are done, so they always give way to payments.
+    split_recruits: ReplicaSet,
+    paced_ranges: PacedRanges,
     /// Calls for parts that wait for their turn, which are bounded likewise.
     wanted: VecDeque<(CallId, PartId)>,
     spare_rate: SpareRate,
@@ -118,8 +122,9 @@ impl Source {
         self.wanted
             .drain(..)
             .for_each(|(call, _)| cx.act(Action::Reply { call, reply: TransferReply::NotNow }));
+        self.paced_ranges.refuse_all(cx);
         self.pins.clear();
-        self.followers_need = None;
+        (self.followers_need, self.split_recruits) = (None, ReplicaSet::EMPTY);
         self.backlog.clear(cx);
     }
 
@@ -131,8 +136,10 @@ impl Source {
         configuration: &Configuration,
         peers: &Peers,
     ) {
+        self.split_recruits = configuration.split_recruits();
         self.adjust_rate(cx, &replica.log);
         self.serve_parts(cx);
+        self.paced_ranges.tick(cx, &replica.log.file, self.spare_rate.bytes_per_s());
         self.unpin_absent(cx, peers);
         self.unpin_for_space(cx, replica, Witnessed::by_members(configuration, peers));
         self.unpin_for_disk(cx, replica);
@@ -148,9 +155,13 @@ impl Source {
         let uncommitted = log.tail().iter().rev().take_while(|it| it.point.slot > log.committed().slot);
         let slots = uncommitted.last().map_or(0, |oldest| log.end().slot.0 - oldest.point.slot.0);
         let wait = cx.timing.slot * u32::try_from(slots).unwrap_or(u32::MAX);
-        match self.pinned_checkpoints().map(|checkpoint| checkpoint.bytes()).reduce(u64::saturating_add) {
+        let copied =
+            self.pinned_checkpoints().map(|checkpoint| checkpoint.bytes()).reduce(u64::saturating_add);
+        let is_followed = self.pins.keys().any(|&joiner| self.split_recruits.contains(joiner));
+        match copied.or(is_followed.then_some(0)) {
             Some(bytes) => {
-                self.spare_rate.adjust((&cx.timing, &cx.config.tuning), wait, bytes, !self.wanted.is_empty())
+                let is_the_limit = !self.wanted.is_empty() || !self.paced_ranges.is_empty();
+                self.spare_rate.adjust((&cx.timing, &cx.config.tuning), wait, bytes, is_the_limit)
             }
             None => self.spare_rate.observe(&cx.timing, wait),
         }
@@ -189,7 +200,8 @@ impl Source {
     }
 
     /// A joiner can always start again, so it is let go before the log stops for its sake. If a witness is bound to keep its
-    /// entries, it is let go before the shard even slows down. It keeps its checkpoint while a witness has what follows that.
+    /// entries, or it is a split's recruit, it is let go before the shard even slows down.
+    /// It keeps its checkpoint while a witness has what follows that.
     fn unpin_for_space(&mut self, cx: &mut Context, replica: &Replica, witnessed: Witnessed) {
         let (log, backlog) = (&replica.log, &self.backlog);
         let is_stalled =
@@ -202,7 +214,9 @@ impl Source {
             let is_in_the_way = |position| {
                 let slows_shard = log.file.share_after(position) > THROTTLE_FROM;
                 position < replica.checkpoints.replay_from()
-                    && (is_stalled || slows_shard && witnessed.keeps(pin.after))
+                    && (is_stalled
+                        || slows_shard
+                            && (witnessed.keeps(pin.after) || self.split_recruits.contains(joiner)))
             };
             if !backlog.position_for(&log.file, pin.after).is_none_or(is_in_the_way) {
                 return true;
@@ -280,8 +294,8 @@ impl Source {
                     self.pins.insert(from, Pin::new(cx, if has < log_from { after } else { has }, None));
                 }
                 return match after < copy.log_from() {
-                    true => self.serve_backlog(cx, copy.log(), call, after),
-                    false => self.serve_log(cx, copy.log(), call, after),
+                    true => self.serve_backlog(cx, copy.log(), (from, call), after),
+                    false => self.serve_log(cx, copy.log(), (from, call), after),
                 };
             }
             _ => TransferReply::NotNow,
@@ -289,7 +303,13 @@ impl Source {
         cx.act(Action::Reply { call, reply });
     }
 
-    fn serve_log(&mut self, cx: &mut Context, log: &ShardLog, call: CallId, after: Slot) {
+    fn serve_log(
+        &mut self,
+        cx: &mut Context,
+        log: &ShardLog,
+        (from, call): (ReplicaId, CallId),
+        after: Slot,
+    ) {
         let read = log.file.plan_read(after, cx.log_range_bytes());
         let Some((read, position)) = read.zip(log.file.position_after(after)) else {
             return cx.act(Action::Reply { call, reply: TransferReply::Gone });
@@ -302,14 +322,21 @@ impl Source {
         if read.is_empty() || !log_range.entries.is_empty() {
             return cx.act(Action::Reply { call, reply: TransferReply::Entries(log_range) });
         }
-        self.reading.insert(call, (after, log_range));
+        self.reading.insert(call, (from, after, log_range));
         cx.run(Job::ReadLog { reader: call.0, read });
     }
 
-    fn serve_backlog(&mut self, cx: &mut Context, log: &ShardLog, call: CallId, after: Slot) {
+    fn serve_backlog(
+        &mut self,
+        cx: &mut Context,
+        log: &ShardLog,
+        (from, call): (ReplicaId, CallId),
+        after: Slot,
+    ) {
         let piece = *self.backlog.pieces_after(after).next().expect("the ring continues the backlog");
         let ends = self.backlog.pieces_after(after).map(|piece| piece.file.through);
-        self.reading.insert(call, (after, empty_range(cx, log, (piece.position, piece.ring_bytes), ends)));
+        self.reading
+            .insert(call, (from, after, empty_range(cx, log, (piece.position, piece.ring_bytes), ends)));
         cx.run(Job::ReadBacklog { reader: call.0, file: piece.file, after });
     }
 
@@ -324,7 +351,7 @@ impl Source {
         call: CallId,
         entries: Option<Vec<Entry>>,
     ) {
-        let (after, log_range) = self.reading.remove(&call).expect("a read follows a call");
+        let (from, after, log_range) = self.reading.remove(&call).expect("a read follows a call");
         // What comes before the checkpoint or the base may simply have been overwritten.
         match copy.filter(|_| entries.is_none()) {
             Some(LocalCopy::Replica(replica)) if after >= replica.checkpoints.fingerprint().slot => {
@@ -335,9 +362,15 @@ impl Source {
             }
             _ => {}
         }
-        let reply = entries
-            .map_or(TransferReply::Gone, |entries| TransferReply::Entries(LogRange { entries, ..log_range }));
-        cx.act(Action::Reply { call, reply });
+        match entries.map(|entries| LogRange { entries, ..log_range }) {
+            Some(range) if self.split_recruits.contains(from) && PacedRanges::takes(cx, &range) => {
+                self.paced_ranges.push(call, range)
+            }
+            range => cx.act(Action::Reply {
+                call,
+                reply: range.map_or(TransferReply::Gone, TransferReply::Entries),
+            }),
+        }
     }
 }
 
