@@ -291,7 +291,7 @@ impl LocalCluster {
     }
 
     fn command(&self, process: Process, binary: &Path) -> Command {
-        let mut command = Command::new(binary);
+        let mut command = spawner::command(binary);
         match process {
             Process::Voter(_) => command.args(["arbiter", "--name", self.name(process)]),
             Process::Node(node) => command.args([Role::of(node).name(), "--name", self.name(process)]),

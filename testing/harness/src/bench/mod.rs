@@ -40,6 +40,11 @@ pub fn run(args: &Args, binary: &Path, interrupt: Arc<AtomicBool>) -> anyhow::Re
     let setup = Setup::choose(args, machine)?;
     let history = History::create(args, &setup, machine)?;
     eprintln!("defaults are at {:.0}% of the peak, for {machine}\n{setup}", 100.0 * setup.scale);
+    if !crate::spawner::avoid_forks() {
+        eprintln!(
+            "without `setpriv` of util-linux, starting a process stalls the load, which shows as latency"
+        );
+    }
 
     let mut measurement = Measurement::new(args, &setup, binary, interrupt)?;
     let played = measurement.start(&history).and_then(|()| scenario::play(&mut measurement, &history));

@@ -1,7 +1,7 @@
 //! What a scenario needs to split shards, and to strike at each step of that.
 
 use std::fs::{self, File};
-use std::process::{Child, Command};
+use std::process::Child;
 
 use anyhow::{Result, ensure};
 use server::admin::Shards;
@@ -27,7 +27,7 @@ impl Harness {
     pub fn begin_split(&mut self, option: &str) -> Result<Splitting> {
         self.note(format_args!("the operator runs `clockwork shard split {option}`"));
         let (mut command, log) =
-            (Command::new(self.program(Release::New)), File::create(self.folder.join(LOG))?);
+            (spawner::command(self.program(Release::New)), File::create(self.folder.join(LOG))?);
         command.args(["shard", "split", option, "--cluster"]).arg(self.local.file());
         command.stdout(log.try_clone()?).stderr(log);
         Ok(Splitting(spawner::spawn(command)?))
