@@ -25,6 +25,10 @@ impl Machine {
         Self { processes, ..self }
     }
 
+    pub(crate) fn is_shared(self) -> bool {
+        self.processes > 1
+    }
+
     /// A node that could outgrow the machine would be killed in the middle of a busy day. Better to say so now.
     pub(crate) fn check_memory(self, budgets: Budgets) -> Result<(), NodeError> {
         let needed = budgets.most_bytes();

@@ -64,7 +64,7 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     let existing = existing_folders(cluster, me);
     let has_room = me.is_node() || me.is_spare() && has_room(cluster, me, machine, &existing);
     let ports = Ports::open(node)?;
-    let folders = (!me.is_router()).then(|| folders(cluster, me, machine)).transpose()?;
+    let folders = (!me.is_router()).then(|| folders(cluster, me, machine, &existing)).transpose()?;
     let disk_faults = folders.as_ref().map(|folders| folders.device.faults());
 
     let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
@@ -160,12 +160,25 @@ fn disk_needed(cluster: &Cluster, me: NodeId, existing: &[MemberId]) -> u64 {
     cluster.disk_budget.unwrap_or(unbudgeted).saturating_add(beside)
 }
 
+/// Touching gigabytes at once delays every process of a machine. So where others on it may be serving, a replica that comes
+/// back or is recruited takes its memory as it grows, on one thread (journal/gentle-splits.md).
+fn may_disturb_others(me: NodeId, machine: Machine, existing: &[MemberId]) -> bool {
+    machine.is_shared() && (me.is_spare() || !existing.is_empty())
+}
+
 /// Memory is touched only once there is a ledger, so a spare takes none until it is recruited.
-fn folders(cluster: &Cluster, me: NodeId, machine: Machine) -> Result<Folders, NodeError> {
-    let (memory, warmer) = if cluster.touch_id_memory { Memory::warmed_at_start() } else { Memory::warmed() };
+fn folders(
+    cluster: &Cluster,
+    me: NodeId,
+    machine: Machine,
+    existing: &[MemberId],
+) -> Result<Folders, NodeError> {
+    let is_gentle = may_disturb_others(me, machine, existing);
+    let is_touched = cluster.touch_id_memory && !is_gentle;
+    let (memory, warmer) = if is_touched { Memory::warmed_at_start() } else { Memory::warmed() };
     // Huge pages take 35 MiB for the smallest ledger, which is more than all the rest of a process.
     let memory = if machine.is_crowded() { Memory::default() } else { memory };
-    for _ in 0..machine.warmer_threads() {
+    for _ in 0..machine.warmer_threads().min(if is_gentle { 1 } else { usize::MAX }) {
         let warmer = warmer.clone();
         threads::spawn("warmer", Priority::Normal, move || warmer.run())?;
     }

@@ -47,7 +47,11 @@ impl PacedRanges {
             let grown = self.head.replace(log.head()).map_or(0, |head| log.bytes_after(head.min(log.head())));
             let cost = WEIGHT * range.covered_bytes.saturating_sub(grown);
             let longest = cx.timing.held_range / cx.config.tuning.copy_streams.into();
-            self.pace.spend(cx.awake, cost, spare_bytes_per_s.max((cost as f64 / longest.as_secs_f64()) as u64));
+            self.pace.spend(
+                cx.awake,
+                cost,
+                spare_bytes_per_s.max((cost as f64 / longest.as_secs_f64()) as u64),
+            );
             cx.act(Action::Reply { call, reply: TransferReply::Entries(range) });
         }
     }
