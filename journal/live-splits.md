@@ -1,3 +1,5 @@
+> A recruit no longer slows its parent at all. See [gentle-splits.md](gentle-splits.md), which also has later figures.
+
 # Splitting a shard while it serves
 
 **Question.** How does a shard give half of its accounts to new machines without stopping, whatever fails meanwhile?

@@ -86,4 +86,6 @@ The targets are no refusal, no wait over 50 ms and a p99 of 10 ms, at 3 million 
 That is to be expected on one machine: while the recruits follow, every command is applied on four ledgers instead of two, and they catch up as fast as they can. Copying twenty times more slowly made no clear difference.
 These runs cannot say what a split costs when the spares have machines of their own.
 
+[gentle-splits.md](gentle-splits.md) has the causes, and later figures.
+
 With the default sizes, a first run at 1.5M touched 6 GB for IDs on each of four replicas, and one of them was killed, probably for lack of memory. Its recruits had spent 13 of the split's 22 s in the stage that loads the checkpoint and touches that memory.
