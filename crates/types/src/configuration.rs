@@ -439,9 +439,9 @@ mod tests {
     fn second() -> Configuration {
         let first =
             Configuration::genesis(ClusterId(7), ShardId(1), Settings::default(), HashKey::new([1; 16]));
+        let first = Configuration { version: Version(14), ..first };
         let cut = Point { slot: Slot(9), digest: Digest(3) };
         Configuration {
-            version: Version(14),
             epoch: Epoch(1),
             members: [(ReplicaId(0), Incarnation(5))].into(),
             retired: [(ReplicaId(1), cut)].into(),
