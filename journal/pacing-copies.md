@@ -1,5 +1,7 @@
 # How fast should a joiner copy a checkpoint?
 
+Where over eight processes share a machine, they now share the least rate too: see [thousand-processes.md](thousand-processes.md).
+
 **As fast as its source's commits stay prompt.** The target, 15 GB within 30 s under a million requests a second, was not measured. 2027-01-08; this stands.
 
 ## The problem
