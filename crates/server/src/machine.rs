@@ -56,6 +56,7 @@ impl Machine {
         /// So many are about half busy with all of 2,000 gateways.
         const ENOUGH: usize = 8;
         let share = match grid.routers {
+            _ if self.is_crowded() => 1,
             0 => ENOUGH.div_ceil(grid.shards.into()),
             _ if me.is_router() => ENOUGH,
             _ => 1,

@@ -237,8 +237,10 @@ pub struct Forwarder {
     next_check: (usize, Moment),
     /// The longest round trip of the routes that have been checked since the first one was.
     round_trip: Duration,
-    /// Whether it is an entry point that has yet to hear from some shard, and has not tried for long.
+    /// Whether it is an entry point that has yet to hear from some shard, and has not long tried in vain.
     is_starting: bool,
+    /// The fewest shards that it has lacked while it started, and since when.
+    fewest_lacking: (usize, Moment),
     next_tick: Moment,
     /// Older IDs are refused here. It stays zero unless the retry window is enforced.
     oldest_id_millis: u64,
@@ -291,6 +293,7 @@ impl Forwarder {
             next_check: (0, cx.awake),
             round_trip: Duration::ZERO,
             is_starting: grid.is_entry_point(me),
+            fewest_lacking: (usize::MAX, Moment(0)),
             next_tick: now.monotonic,
             oldest_id_millis: 0,
             ledger_millis: 0,
@@ -435,7 +438,9 @@ impl Forwarder {
         self.cx.active = active;
         if self.is_starting {
             let longest = self.cx.timing.ping_spacing * self.cx.config.grid.size() as u32;
-            self.is_starting = self.cx.since(Moment(0)) < longest && !self.reaches_every_shard();
+            let lacking = self.active_routes().filter(|route| route.is_unreachable(&self.cx)).count();
+            self.fewest_lacking = self.fewest_lacking.min((lacking, self.cx.awake));
+            self.is_starting = lacking > 0 && self.cx.since(self.fewest_lacking.1) < longest;
         }
         self.next_to_poll = 0;
         self.next_tick
