@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use protocol::{
     Action, CallId, Config, MOST_CALLS_IN_TURN, Node, Now, PeerRequest, TransferReply, TransferRequest,
+    Workload,
 };
 use types::planted::Bug;
 use types::{Digest, Epoch, Grid, MemberId, Moment, NodeId, ShardId, ShardSet};
@@ -274,7 +275,7 @@ impl Members {
         let (promised, mut recruited) = (promised.map(|member| member.shard), None);
         let mut children = ShardSet::EMPTY;
         let has_many = self.witnesses.len() > MOST_CALLS_IN_TURN;
-        let mut calls = self.witnesses.values().filter(|it| it.node.is_answering_call()).count();
+        let mut workload = self.witnesses.values().fold(Workload::default(), |sum, it| sum.with(&it.node));
         for (&shard, Witness { node, due }) in
             self.witnesses.iter_mut().filter(|(_, it)| it.due <= now.monotonic)
         {
@@ -283,10 +284,10 @@ impl Members {
             node.set_has_place(
                 promised.is_some_and(|promised| promised == shard || Some(promised) == unborn),
             );
-            calls -= usize::from(node.is_answering_call());
-            node.set_calls_being_answered(has_many.then_some(calls));
+            let others = workload.without(node);
+            node.set_workload_of_others(has_many.then_some(others));
             *due = node.advance(now, &mut has_time);
-            calls += usize::from(node.is_answering_call());
+            workload = others.with(node);
             if !self.active.contains(&shard) {
                 self.active.push(shard);
             }

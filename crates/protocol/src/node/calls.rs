@@ -7,17 +7,42 @@
 use types::{Configuration, Moment, ReplicaSet};
 
 use super::Node;
-use crate::transport::datagram::Report;
+use crate::transport::datagram::{Report, Standing};
 
 /// A spare answers this many calls at once if it is first in turn for them. One with no more shards than this answers every call.
 pub const MOST_CALLS_IN_TURN: usize = 8;
 /// It answers one that another should have answered only while it has fewer than this.
 const MOST_CALLS_OUT_OF_TURN: usize = 3;
 
+fn most_calls(turn: u32) -> usize {
+    if turn == 0 { MOST_CALLS_IN_TURN } else { MOST_CALLS_OUT_OF_TURN }
+}
+
+/// What the other witnesses of a process are doing.
+#[derive(Clone, Copy, Default)]
+pub struct Workload {
+    answering: usize,
+    awake: usize,
+}
+
+impl Workload {
+    /// Adds what `witness` is doing.
+    pub fn with(self, witness: &Node) -> Self {
+        let Self { answering, awake } = witness.workload();
+        Self { answering: self.answering + answering, awake: self.awake + awake }
+    }
+
+    /// Takes it out again.
+    pub fn without(self, witness: &Node) -> Self {
+        let Self { answering, awake } = witness.workload();
+        Self { answering: self.answering - answering, awake: self.awake - awake }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Calls {
-    /// How many its process is answering, unless that has so few witnesses that it answers all.
-    being_answered: Option<usize>,
+    /// That of its process, unless that has so few witnesses that it answers all.
+    others: Option<Workload>,
     /// Since when it has been called.
     called_at: Option<Moment>,
     answered_at: Option<Moment>,
@@ -26,20 +51,33 @@ pub(super) struct Calls {
 }
 
 impl Node {
-    /// Tells a witness how many calls its process is answering, if that has too many witnesses to answer all.
-    pub fn set_calls_being_answered(&mut self, count: Option<usize>) {
-        self.calls.being_answered = count;
+    /// Tells a witness how busy its process is, if that has too many witnesses to answer all calls.
+    pub fn set_workload_of_others(&mut self, others: Option<Workload>) {
+        self.calls.others = others;
     }
 
-    /// Whether it is a witness that is getting ready to stand in. A call that leads nowhere must not keep others waiting for long.
-    pub fn is_answering_call(&self) -> bool {
-        self.calls.answered_at.is_some_and(|at| self.cx.since(at) < self.cx.timing.stall)
+    fn workload(&self) -> Workload {
+        // A call that leads nowhere must not keep others waiting for long.
+        let is_answering = self.calls.answered_at.is_some_and(|at| self.cx.since(at) < self.cx.timing.stall);
+        Workload { answering: is_answering.into(), awake: (!self.peers.is_resting).into() }
+    }
+
+    /// Whether the shard serves with a witness, and this spare is too busy to be a better one. Otherwise busy spares make slow
+    /// witnesses, whose shards call more standbys, which make the spares busier.
+    fn would_not_help(&self, call: &Report) -> bool {
+        let members = self.member_set();
+        let is_serving = |it: &Report| {
+            it.standing == Standing::Open && !it.is_draining && members.len() >= it.min_copies.into()
+        };
+        !members.witnesses().is_empty()
+            && self.calls.others.is_some_and(|it| it.awake >= most_calls(self.turn(call)))
+            && self.callers().iter().filter_map(|it| self.peers.heard(it)).all(|it| is_serving(&it.report))
     }
 
     /// Whether it is called, and follows the log for that reason.
     pub(super) fn answer_call(&mut self) -> bool {
         let call = self.callers().iter().find_map(|caller| Some(self.peers.heard(caller)?.report));
-        let Some(call) = call else {
+        let Some(call) = call.filter(|it| !self.would_not_help(it)) else {
             (self.calls.called_at, self.calls.answered_at) = (None, None);
             return false;
         };
@@ -51,8 +89,8 @@ impl Node {
         answers
     }
 
-    fn has_turn(&self, call: &Report, called_at: Moment) -> bool {
-        let Some(being_answered) = self.calls.being_answered else { return true };
+    /// How many times others get their chance before it.
+    fn turn(&self, call: &Report) -> u32 {
         let (grid, shard) = (self.cx.grid(), self.shard());
         let spares =
             grid.spares_of(shard).iter().filter_map(|it| Some(grid.replica_id(it, shard)?.as_witness()));
@@ -60,7 +98,12 @@ impl Node {
         let standbys = (elsewhere.collect::<ReplicaSet>() - self.member_set()).with(self.cx.me());
         let in_turn = standbys.iter().cycle().skip(shard.index() % standbys.len());
         let before = in_turn.take_while(|&it| it != self.cx.me()).count() as u32;
-        let turn = before / u32::from(call.min_copies.max(2) - 1);
+        before / u32::from(call.min_copies.max(2) - 1)
+    }
+
+    fn has_turn(&self, call: &Report, called_at: Moment) -> bool {
+        let Some(others) = self.calls.others else { return true };
+        let turn = self.turn(call);
         // A plan prefers a witness in another zone, so such a one gets its chance.
         let zone = self.cx.config.place.zone;
         let shares_zone =
@@ -69,7 +112,7 @@ impl Node {
         let is_repeated =
             !(self.callers() & self.peers.heard_within(&self.cx, self.cx.timing.slot)).is_empty();
         is_repeated
-            && being_answered < if turn == 0 { MOST_CALLS_IN_TURN } else { MOST_CALLS_OUT_OF_TURN }
+            && others.answering < most_calls(turn)
             && self.cx.since(called_at) >= self.cx.timing.suspect * (turn + u32::from(shares_zone))
     }
 

@@ -55,7 +55,7 @@ use crate::transport::paths::Paths;
 use crate::transport::routers::Routers;
 use crate::transport::session::ShardView;
 use crate::{Action, AwakeClock, CallId, Config, Contradictor, Drain, Event, Now, Reply, Timing};
-pub use calls::MOST_CALLS_IN_TURN;
+pub use calls::{MOST_CALLS_IN_TURN, Workload};
 pub use feed::FeedService;
 use holdups::Holdups;
 use standby::Leaving;
