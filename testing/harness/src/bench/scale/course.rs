@@ -62,15 +62,14 @@ impl<'a> Course<'a> {
         self.harness.wait("the accounts are open", |harness| Ok(harness.has_load_reached(Stage::Loading)))?;
         self.sleep(self.length / 4)?;
         let loaded = self.phase("calm", Self::costs)?;
-        if faults == Faults::All {
-            self.strike_single_processes()?;
-        }
-        if faults != Faults::None {
-            self.lose_a_zone()?;
-        }
+        // The answers are worth checking even if the cluster has not healed.
+        let healed = self.strike(faults);
 
         self.harness.ask_load_to_stop();
-        let load = self.harness.finish_load()?;
+        let load = match self.harness.finish_load() {
+            Ok(load) => load,
+            Err(error) => return Err(healed.err().unwrap_or(error)),
+        };
         self.harness.look_for_deaths()?;
         self.harness.kill_everything();
         let history = HistoryFile::open(&history)?;
@@ -81,7 +80,18 @@ impl<'a> Course<'a> {
         let (processes, slot) =
             (self.harness.local().processes().count(), self.harness.cluster().settings.slot());
         let (slot_ms, phases) = (slot.as_secs_f64() * 1e3, self.sum_up(&load, history.records()));
-        Ok(Report { grid, processes, slot_ms, rate, seed, start_s, idle, loaded, phases, check })
+        let report = Report { grid, processes, slot_ms, rate, seed, start_s, idle, loaded, phases, check };
+        if healed.is_err() {
+            eprintln!("{report}");
+        }
+        healed.map(|()| report)
+    }
+
+    fn strike(&mut self, faults: Faults) -> Result<()> {
+        if faults == Faults::All {
+            self.strike_single_processes()?;
+        }
+        if faults == Faults::None { Ok(()) } else { self.lose_a_zone() }
     }
 
     /// Failures are timed in slots. With long ones, the gateways' usual deadline would pass before a crash is even noticed.
@@ -162,10 +172,17 @@ impl<'a> Course<'a> {
                 report.is_standing_by() || (report.is_serving && report.forwarder.unheard_replicas.is_empty())
             }
         };
-        self.harness.wait("the cluster is whole", |_| {
+        let (grid, mut unwell) = (self.harness.cluster().grid, None);
+        let whole = self.harness.wait("the cluster is whole", |_| {
             std::thread::sleep(BETWEEN_SURVEYS);
-            Ok(self.lines.values_mut().rev().all(|line| line.process_status().is_ok_and(is_well)))
-        })
+            let mut lines = self.lines.iter_mut().rev();
+            unwell = lines.find_map(|(&it, line)| (!line.process_status().is_ok_and(is_well)).then_some(it));
+            Ok(unwell.is_none())
+        });
+        match unwell {
+            Some(process) => whole.with_context(|| format!("while waiting for {}", grid.name(process))),
+            None => whole,
+        }
     }
 
     fn costs(&mut self) -> Result<Costs> {
