@@ -37,6 +37,8 @@ pub struct Context {
     pub jobs_in_flight: usize,
     /// When the disk was last known to get on with them.
     disk_moved: Moment,
+    /// Since when its ledger has been lent.
+    lent_at: Option<Moment>,
     pub stopped: bool,
     pub actions: VecDeque<Action>,
     calls_made: u64,
@@ -61,6 +63,7 @@ impl Context {
             counters: Counters::default(),
             jobs_in_flight: 0,
             disk_moved: Moment(0),
+            lent_at: None,
             stopped: false,
             actions: VecDeque::new(),
         };
@@ -176,7 +179,18 @@ impl Context {
 
     /// A loan counts as a job, so no folder is read anew or closed until the ledger is back.
     pub fn lend(&mut self, loan: crate::Loan) {
+        self.lent_at = Some(self.awake);
         self.begin_job(Action::Apply(loan));
+    }
+
+    pub fn end_loan(&mut self) {
+        self.lent_at = None;
+        self.jobs_in_flight -= 1;
+    }
+
+    /// Whether a loan is long overdue. No other member can tell, as this one goes on closing slots and confirming entries.
+    pub fn ledger_is_hung(&self) -> bool {
+        self.lent_at.is_some_and(|at| self.since(at) > self.timing.hung)
     }
 
     fn begin_job(&mut self, action: Action) {

@@ -42,7 +42,7 @@ impl fmt::Display for Names {
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Unhealthy {
-    /// Its log has stopped growing.
+    /// Its log has stopped growing, or another job does not end. A loan of its ledger counts as one.
     #[error("its disk is hung")]
     Disk,
     /// Its slot clock stays outside the skew bound.
@@ -382,6 +382,8 @@ pub enum Event {
     SessionBroken { router: String, why: &'static str },
     #[error("this node is unhealthy: {0}")]
     Unhealthy(Unhealthy),
+    #[error("this node's ledger thread is hung, which it reports as a hung disk; restart the node")]
+    LedgerHung,
     #[error("this node is healthy again")]
     Healthy,
     #[error(

@@ -56,7 +56,7 @@ impl Node {
     /// Takes the result of an [`Action::Apply`].
     pub fn handle_applied(&mut self, now: Now, Applied { ledger, results }: Applied) {
         self.observe(now);
-        self.cx.jobs_in_flight -= 1;
+        self.cx.end_loan();
         match self.shard_state.replica_mut() {
             Some(replica) => replica.take_back(&mut self.cx, ledger),
             None => self.cx.act(Action::Discard(ledger)),

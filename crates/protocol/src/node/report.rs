@@ -106,7 +106,10 @@ impl Node {
         if report.unhealthy != old.unhealthy
             && ![report.unhealthy, old.unhealthy].contains(&Some(Unhealthy::Arbiter))
         {
-            self.cx.tell(report.unhealthy.map_or(Event::Healthy, Event::Unhealthy));
+            self.cx.tell(match report.unhealthy {
+                Some(Unhealthy::Disk) if self.cx.ledger_is_hung() => Event::LedgerHung,
+                other => other.map_or(Event::Healthy, Event::Unhealthy),
+            });
         }
         if report.checkpoint != old.checkpoint && report.standing.is_member() {
             self.member_sources().replicas().iter().for_each(|node| self.compare_checkpoint_with(node));
@@ -139,7 +142,7 @@ impl Node {
                 |heard: &Heard| !heard.report.hears.contains(cx.me()) && !heard.report.may_be_unreachable;
             self.paths.is_doubted(node) && self.peers.heard(node).is_some_and(is_partitioned_one_way)
         };
-        if disk_is_hung {
+        if disk_is_hung || cx.ledger_is_hung() {
             Some(Unhealthy::Disk)
         } else if self.is_held_by_unsaved_entries() {
             Some(Unhealthy::Unsaved)

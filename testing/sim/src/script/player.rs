@@ -502,9 +502,8 @@ impl<'a> Player<'a> {
                 let bad = self.nodes(nodes).filter(|node| self.is_erased(node));
                 demand!(bad.is_empty(), Forbidden, "{} has no replica's folder", names(grid, bad));
             }
-            Forbidden::Unhealthy { nodes } => {
-                self.forbid_event(observed, nodes, |it| matches!(it, Event::Unhealthy(_)))?
-            }
+            Forbidden::Unhealthy { nodes } => self
+                .forbid_event(observed, nodes, |it| matches!(it, Event::Unhealthy(_) | Event::LedgerHung))?,
             Forbidden::Calls { nodes } => {
                 self.forbid_event(observed, nodes, |it| matches!(it, Event::StretchBegan { .. }))?
             }
