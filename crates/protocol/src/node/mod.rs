@@ -566,7 +566,7 @@ impl Node {
                     replica.log.committed().slot,
                     patience,
                 );
-                let is_overloaded = self.sequencer.is_overloaded(&self.cx)
+                let is_overloaded = self.sequencer.is_overloaded(&self.cx, late)
                     || replica.has_backlog()
                     || replica.throttle().for_joiners > 0;
                 late.filter(|_| !is_overloaded)

@@ -49,6 +49,8 @@ pub struct Overload {
     usual_load: u64,
     /// What was answered in a sample before the refusals began.
     usually_answered: u64,
+    /// From when on no member has been late for long.
+    calm_from: Moment,
     has_grown: bool,
     refuses_until: Moment,
 }
@@ -71,6 +73,10 @@ impl Overload {
         self.sample.refused = self.sample.refused.saturating_add(refused.into());
     }
 
+    pub fn note_late_member(&mut self, cx: &Context) {
+        self.calm_from = cx.awake + cx.timing.slow_window;
+    }
+
     /// Once a slot. Returns whether the shard is overloaded, or has just been.
     pub fn tick(&mut self, cx: &Context, unanswered: usize) -> bool {
         self.sample.waited += unanswered as u64;
@@ -88,8 +94,8 @@ impl Overload {
             .map(|span| (span.as_nanos() / cx.timing.slot.as_nanos()) as u64);
 
         add_to_mean(&mut self.load, SAMPLES_IN_THE_LOAD, logged);
-        // A sequencer without requests of its own cannot tell how long the others' take.
-        if waited < answered * prompt_slots || logged + waited == 0 {
+        // A sequencer without requests of its own cannot tell how long the others' take, so it goes by their frames.
+        if waited < answered * prompt_slots || (waited == 0 && (logged == 0 || cx.awake >= self.calm_from)) {
             add_to_mean(&mut self.usual_load, SAMPLES_IN_THE_USUAL, logged);
         }
         // A load that does not even fill the log's smallest writes is no harder to carry than none.
@@ -136,6 +142,23 @@ mod tests {
         assert!(!is_overloaded(&[USUAL, (1_000, 10, 50)]), "the shard keeps up");
         assert!(!is_overloaded(&[USUAL, (700, 300, 50)]), "a member has become slow");
         assert!(!is_overloaded(&[USUAL, (700, 5_000, 50)]), "and the gateways retry");
+    }
+
+    #[test]
+    fn a_load_that_all_comes_through_another_sequencer_excuses_it_only_if_it_was_late_from_the_start() {
+        let is_excused_if_late_from = |first| {
+            let (mut cx, mut overload, mut verdict) = (Context::example(), Overload::default(), false);
+            for slot in 0..10_000 {
+                if slot >= first && slot % 200 == 0 {
+                    overload.note_late_member(&cx);
+                }
+                cx.counters.logged_bytes += (USUAL.0 * Request::HEAD_BYTES) as u64;
+                cx.awake = cx.awake + cx.timing.slot;
+                verdict = overload.tick(&cx, 0);
+            }
+            verdict
+        };
+        assert_eq!([0, 5_000].map(is_excused_if_late_from), [true, false]);
     }
 
     #[test]

@@ -216,8 +216,11 @@ impl Sequencer {
     }
 
     /// Once a slot. Whether routers want more than the shard can do, or more waits for a frame than one can carry, as when
-    /// accounts are opened in bulk.
-    pub fn is_overloaded(&mut self, cx: &Context) -> bool {
+    /// accounts are opened in bulk. `late` are the members that its replica has long been waiting for.
+    pub fn is_overloaded(&mut self, cx: &Context, late: ReplicaSet) -> bool {
+        if !late.is_empty() {
+            self.overload.note_late_member(cx);
+        }
         let cost: usize = self.queues.values().map(|queue| queue.cost).sum();
         self.overload.tick(cx, cost) || cost > self.framed_cost + self.frame_cost
     }
