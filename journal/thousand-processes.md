@@ -43,12 +43,13 @@ All 319,114 records passed the check. Slots were 92 ms, the rate 5,000 a second 
 
 [A direct comparison](data/thousand-processes/48-shards.txt) at 48 shards without routers, one run each, was mixed:
 
-| | p99 at the loss | rejoin | missed in it | an idle node's memory |
-|---|---|---|---|---|
-| 0.2 | 3,255 ms | 24 s | none | 49 MiB |
-| now | 1,149 ms | 45 s | 0.45% | 15 MiB |
+| | p99 at the loss | rejoin | p99 in it | missed in it | an idle node's memory |
+|---|---|---|---|---|---|
+| 0.2 | 3,255 ms | 24 s | 6,409 ms | none | 49 MiB |
+| paced handshakes | 1,149 ms | 45 s | 5,738 ms | 0.45% | 15 MiB |
+| and nodes wait for their routes, as now | 1,141 ms | 78 s | 2,164 ms | none | 15 MiB |
 
-Paced handshakes make the rejoin longer, and nodes took requests before their routes were open. They now wait for as long as that goes ahead. We have not repeated the comparison.
+So on a crowded machine the rejoin disturbs service less, and takes three times as long.
 
 ## What broke at each size
 
@@ -59,7 +60,7 @@ Paced handshakes make the rejoin longer, and nodes took requests before their ro
 | 1,000 processes | They would have needed more than the machine's 32,768 thread IDs. | Threads start on demand, and idle connections have none. |
 | 1,000, first run | All served after 53 s, with 23,800 threads and 49 GB. The load tool then opened its accounts 16 at a time. | Its limit follows the deadline. |
 | second run | All served after 62 s, and healed after five single faults at 20,000 requests a second. Each restart took about 30 s, and our own limit of 300 s ended the run. | Nothing |
-| third run | All served after 66 s. A zone was lost and came back, but the cluster was not whole within the command's 180 s. The 21 replicas that we saw served with their peers, in epoch 3. Steal was 626 s in 313 s. | The command now says whom it waited for, and checks the answers all the same. |
+| third run | All served after 66 s. A zone was lost and came back, but the cluster was not whole within the command's 180 s. The 21 replicas that we saw served with their peers, in epoch 3. Steal was 626 s in 313 s. | The command now waits for ten minutes, says whom it waited for, and checks the answers all the same. |
 
 We do not know which process the third run waited for. The routers are likely, as each that restarts needs new keys with 830 replicas.
 

@@ -24,7 +24,7 @@ use crate::Layout;
 use crate::rig::{Harness, hash_key};
 
 /// A start takes a handshake for each pair of a router and a node.
-const LONGEST_WAIT: Duration = Duration::from_secs(180);
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
 /// With room for those that a fault starts.
 const THREADS_FOR_A_PROCESS: usize = 26;
 
