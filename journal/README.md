@@ -35,6 +35,10 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [rolling-upgrades](rolling-upgrades.md) | One version for a cluster, and finalizing it safely. |
 | [slot-length](slot-length.md) | Short slots and send windows, against long ones. |
 | [news-at-once](news-at-once.md) | What need not wait for a slot boundary. |
+| [cheap-epochs](cheap-epochs.md) | Where does a change of epoch spend its time under load, and what can be removed? |
+| [live-splits](live-splits.md) | A recruit no longer slows its parent at all. See [gentle-splits.md](gentle-splits.md), which also has later figures. |
+| [stalls-without-room](stalls-without-room.md) | What should become of the two stalls that need a disk without room? |
+| [tree-of-pacers](tree-of-pacers.md) | Whom should a node ask for the time in a large cluster? |
 
 ## State
 
@@ -57,6 +61,8 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [coming-back](coming-back.md) | Copying a shard under load. |
 | [pacing-copies](pacing-copies.md) | A copy that goes as fast as commits allow. |
 | [catching-up](catching-up.md) | Replaying the log over a real network. |
+| [readers-through-splits](readers-through-splits.md) | How do the feed, the archive and backups learn of a child before they pass its cut? |
+| [splitting-a-ledger](splitting-a-ledger.md) | How does a ledger lose half of its accounts while it serves, and how do routers follow? |
 
 ## Gateways
 
@@ -100,6 +106,11 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [overload-evictions](overload-evictions.md) | Telling an overloaded shard from a slow peer. |
 | [edge-speed](edge-speed.md), [fast-import](fast-import.md) | The other interfaces. |
 | [peers](peers.md) | Raft, etcd and PostgreSQL on the same job. |
+| [core-thread](core-thread.md) | What should the core thread do itself, and where does the peak's time go? |
+| [datagram-budget](datagram-budget.md) | How do routers and spares keep from drowning a small machine? |
+| [gentle-splits](gentle-splits.md) | Why did a split hurt payments? |
+| [grown-load](grown-load.md) | Why did opening accounts evict healthy replicas, and why does it take 30 s? |
+| [steady-peak](steady-peak.md) | Why did the peak not hold for ten minutes? |
 
 ## Operating
 
@@ -127,6 +138,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [runbook](runbook.md) | Every alert and procedure, followed by a newcomer. |
 | [scaling](scaling.md) | What broke at each size, up to 256 shards. |
 | [new-user](new-user.md) | The README and every guide, followed by another. |
+| [ordering-a-split](ordering-a-split.md) | Ordering a split |
 
 ## Evidence
 
@@ -147,6 +159,9 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [assertions](assertions.md) | Invariants and overflow checks in release builds, and their cost. |
 | [checker](checker.md) | Checking a history with none of the ledger's code. |
 | [load-tool](load-tool.md), [many-machines-load](many-machines-load.md), [benchmark-tool](benchmark-tool.md) | Load that does not flatter the cluster. |
+| [billion-accounts](billion-accounts.md) | Can three sites carry a billion accounts through an upgrade, a doubling and the loss of a site? |
+| [thousand-machines](thousand-machines.md) | Does Clockwork work on 1,000 small machines? |
+| [thousand-processes](thousand-processes.md) | A thousand processes on one machine |
 
 ## Old words and paths
 
