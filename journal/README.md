@@ -36,7 +36,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [slot-length](slot-length.md) | Short slots and send windows, against long ones. |
 | [news-at-once](news-at-once.md) | What need not wait for a slot boundary. |
 | [cheap-epochs](cheap-epochs.md) | Where does a change of epoch spend its time under load, and what can be removed? |
-| [live-splits](live-splits.md) | A recruit no longer slows its parent at all. See [gentle-splits.md](gentle-splits.md), which also has later figures. |
+| [live-splits](live-splits.md) | How does a shard give half of its accounts to new machines without stopping? |
 | [stalls-without-room](stalls-without-room.md) | What should become of the two stalls that need a disk without room? |
 | [tree-of-pacers](tree-of-pacers.md) | Whom should a node ask for the time in a large cluster? |
 
