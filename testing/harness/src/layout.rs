@@ -18,6 +18,8 @@ pub struct Layout {
     pub(crate) grid: Grid,
     pub(crate) voters: u8,
     pub(crate) has_configuration: bool,
+    /// Only for a cluster that another release's `dev` makes. It then keeps its feed for an archiver, and stops when that is full.
+    pub(crate) may_archive: bool,
     pub(crate) hash_key: HashKey,
     pub(crate) overrides: Vec<Override>,
 }
@@ -183,6 +185,7 @@ impl Layout {
             grid,
             voters: config::fewest_voters(grid.replicas),
             has_configuration: true,
+            may_archive: true,
             hash_key: HashKey::new(rand::random()),
             overrides: Vec::new(),
         }

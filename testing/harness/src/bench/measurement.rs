@@ -75,6 +75,7 @@ impl<'a> Measurement<'a> {
             layout.with_voters(setup.voters).with_sites(args.sites_apart_ms.map(Duration::from_millis));
         let harness = match &args.previous {
             Some(previous) => {
+                let layout = Layout { may_archive: false, ..layout };
                 Harness::made_by(previous, binary, &args.parent(), &layout)?.with_timeout(OVERTIME)
             }
             None => Harness::create(binary, &args.parent(), "bench", &layout)?,

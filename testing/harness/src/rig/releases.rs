@@ -91,7 +91,11 @@ impl Harness {
 }
 
 /// Runs `dev` until it has written the cluster file, which it does last.
-fn lay_out(program: &Path, folder: &Path, Layout { grid, overrides, .. }: &Layout) -> Result<()> {
+fn lay_out(
+    program: &Path,
+    folder: &Path,
+    Layout { grid, overrides, may_archive, .. }: &Layout,
+) -> Result<()> {
     const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
     let mut command = Command::new(program);
     command.arg("dev").arg("--dir").arg(folder).stdout(Stdio::null());
@@ -102,6 +106,7 @@ fn lay_out(program: &Path, folder: &Path, Layout { grid, overrides, .. }: &Layou
         ("spares", grid.spares),
     ];
     command.args(counts.map(|(what, count)| format!("--{what}={count}")));
+    command.args((!may_archive).then_some("--no-archive"));
     command.args(overrides.iter().map(|it| format!("--set={it}")));
     let (mut dev, started) = (
         spawner::spawn(command).with_context(|| format!("cannot run {}", program.display()))?,
