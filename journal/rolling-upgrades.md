@@ -77,4 +77,25 @@ Only the first run kept a history. Its finalizing was rightly refused, as the sc
 
 **The goals of 50 ms, and of 10 ms at p99, were missed.** The machine missed 10 ms even without restarts, so these runs cannot tell how much is the upgrade's. But at
 1.5 million the worst seconds mostly fall while a node restarts and catches up, where it shares its cores with the survivor and the load. The cause was not looked
-into. A run at 3 million a second, on a quiet machine with a real disk, is still to be made.
+into.
+
+## From release 0.2, at the peak
+
+    clockwork bench --scenario upgrade --previous OLD_PROGRAM --accounts 10M --rate 3M --seconds 15 --history-share 0.01
+
+This upgrades two voters and a replica set, takes them back, and then upgrades everything and finalizes. We ran it once, with two shards, on a quiet virtual machine of 32 cores and one disk. The 16 restarts and the finalizing took 112 s.
+**Nothing was refused or unknown, and the check was clean. The goals for latency were missed:** the longest wait was 213 ms, and the worst 10 s had a p99 of 80 ms. [The raw lines](data/gentle-splits/peak.txt) have each step.
+
+| Steps | Each took, s | p99, ms | Longest, ms |
+| --- | --- | --- | --- |
+| Before, on 0.2 | | 12 | 30 |
+| 7 restarts of a voter | 1.8 | 17 to 56 | 32 to 82 |
+| 6 nodes go to 0.3 | 7 to 20 | 17 to 34 | 44 to 87 |
+| 2 nodes go back to 0.2 | 8, 9 | 38, 80 | 140, 213 |
+| The spare goes to 0.3 | 2.3 | 33 | 50 |
+| Finalizing | 1.2 | 81 | 113 |
+| Afterward | | 13 | 24 |
+
+The machine missed 10 ms before and after too. Going back was worst, probably because 0.2 [touches all of `id_memory`](gentle-splits.md) as it starts, beside the nodes that serve. We do not know why finalizing and one voter's restart were slow.
+
+One run at 1.5 million on one shard, on 12 busy cores with the files in memory, refused nothing. Its longest wait during the upgrade was 37 ms, and its p99 18 ms.

@@ -65,8 +65,6 @@ pub struct Timing {
     pub late_for_copy: Duration,
     /// But never so far that it would take longer than this.
     pub longest_copy: Duration,
-    /// A split's recruit is kept waiting at most this long for a range of the log, as it would else give its source up (500 ms).
-    pub held_range: Duration,
     /// After a request has waited that long, the sequencer ignores joiners' throttles for this long (15 s).
     pub ignore_joiners: Duration,
     /// A member that has lacked what it needs to commit for this long says that it does not serve (100 ms). One that lacks
@@ -207,7 +205,6 @@ impl Timing {
             settle,
             late_for_copy: slot.max(Duration::from_millis(3)),
             longest_copy: Duration::from_secs(60),
-            held_range: hung / 2,
             hung,
             stuck_job: hung * 5,
             delay_for_joiners: slot * 500,

@@ -11,7 +11,6 @@ mod backlog;
 mod catch_up;
 mod feed_copy;
 mod followers;
-mod paced_ranges;
 mod pipeline;
 mod rebuild;
 mod source;

@@ -10,7 +10,6 @@ use types::{Configuration, Entry, Moment, ReplicaId, ReplicaSet, Slot};
 
 use super::backlog::Backlog;
 use super::followers::Followers;
-use super::paced_ranges::PacedRanges;
 use super::spare_rate::SpareRate;
 use crate::context::{Context, Pace};
 use crate::membership::peers::Peers;
@@ -77,10 +76,7 @@ pub struct Source {
     /// What that was, from the answer until the next tick.
     free_bytes: Option<u64>,
     /// Replies that wait for their entries to be read. The driver bounds the calls in flight.
-    reading: BTreeMap<CallId, (ReplicaId, Slot, LogRange)>,
-    /// The joiners that copy it for a split. Nothing is at risk until they are done, so they always give way to payments.
-    split_recruits: ReplicaSet,
-    paced_ranges: PacedRanges,
+    reading: BTreeMap<CallId, (Slot, LogRange)>,
     /// Calls for parts that wait for their turn, which are bounded likewise.
     wanted: VecDeque<(CallId, PartId)>,
     spare_rate: SpareRate,
@@ -122,9 +118,8 @@ impl Source {
         self.wanted
             .drain(..)
             .for_each(|(call, _)| cx.act(Action::Reply { call, reply: TransferReply::NotNow }));
-        self.paced_ranges.refuse_all(cx);
         self.pins.clear();
-        (self.followers_need, self.split_recruits) = (None, ReplicaSet::EMPTY);
+        self.followers_need = None;
         self.backlog.clear(cx);
     }
 
@@ -136,12 +131,15 @@ impl Source {
         configuration: &Configuration,
         peers: &Peers,
     ) {
-        self.split_recruits = configuration.split_recruits();
         self.adjust_rate(cx, &replica.log);
         self.serve_parts(cx);
-        self.paced_ranges.tick(cx, &replica.log.file, self.spare_rate.bytes_per_s());
         self.unpin_absent(cx, peers);
-        self.unpin_for_space(cx, replica, Witnessed::by_members(configuration, peers));
+        self.unpin_for_space(
+            cx,
+            replica,
+            Witnessed::by_members(configuration, peers),
+            configuration.split_recruits(),
+        );
         self.unpin_for_disk(cx, replica);
         self.followers.listen(configuration, peers);
         // A joiner has the first claim to the room, and ends the need for a witness.
@@ -155,13 +153,9 @@ impl Source {
         let uncommitted = log.tail().iter().rev().take_while(|it| it.point.slot > log.committed().slot);
         let slots = uncommitted.last().map_or(0, |oldest| log.end().slot.0 - oldest.point.slot.0);
         let wait = cx.timing.slot * u32::try_from(slots).unwrap_or(u32::MAX);
-        let copied =
-            self.pinned_checkpoints().map(|checkpoint| checkpoint.bytes()).reduce(u64::saturating_add);
-        let is_followed = self.pins.keys().any(|&joiner| self.split_recruits.contains(joiner));
-        match copied.or(is_followed.then_some(0)) {
+        match self.pinned_checkpoints().map(|checkpoint| checkpoint.bytes()).reduce(u64::saturating_add) {
             Some(bytes) => {
-                let is_the_limit = !self.wanted.is_empty() || !self.paced_ranges.is_empty();
-                self.spare_rate.adjust((&cx.timing, &cx.config.tuning), wait, bytes, is_the_limit)
+                self.spare_rate.adjust((&cx.timing, &cx.config.tuning), wait, bytes, !self.wanted.is_empty())
             }
             None => self.spare_rate.observe(&cx.timing, wait),
         }
@@ -202,7 +196,13 @@ impl Source {
     /// A joiner can always start again, so it is let go before the log stops for its sake. If a witness is bound to keep its
     /// entries, or it is a split's recruit, it is let go before the shard even slows down.
     /// It keeps its checkpoint while a witness has what follows that.
-    fn unpin_for_space(&mut self, cx: &mut Context, replica: &Replica, witnessed: Witnessed) {
+    fn unpin_for_space(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        witnessed: Witnessed,
+        split_recruits: ReplicaSet,
+    ) {
         let (log, backlog) = (&replica.log, &self.backlog);
         let is_stalled =
             log.is_out_of_space() && log.stalled_for(cx) > cx.timing.settle.min(cx.timing.hung / 2);
@@ -215,8 +215,7 @@ impl Source {
                 let slows_shard = log.file.share_after(position) > THROTTLE_FROM;
                 position < replica.checkpoints.replay_from()
                     && (is_stalled
-                        || slows_shard
-                            && (witnessed.keeps(pin.after) || self.split_recruits.contains(joiner)))
+                        || slows_shard && (witnessed.keeps(pin.after) || split_recruits.contains(joiner)))
             };
             if !backlog.position_for(&log.file, pin.after).is_none_or(is_in_the_way) {
                 return true;
@@ -294,8 +293,8 @@ impl Source {
                     self.pins.insert(from, Pin::new(cx, if has < log_from { after } else { has }, None));
                 }
                 return match after < copy.log_from() {
-                    true => self.serve_backlog(cx, copy.log(), (from, call), after),
-                    false => self.serve_log(cx, copy.log(), (from, call), after),
+                    true => self.serve_backlog(cx, copy.log(), call, after),
+                    false => self.serve_log(cx, copy.log(), call, after),
                 };
             }
             _ => TransferReply::NotNow,
@@ -303,13 +302,7 @@ impl Source {
         cx.act(Action::Reply { call, reply });
     }
 
-    fn serve_log(
-        &mut self,
-        cx: &mut Context,
-        log: &ShardLog,
-        (from, call): (ReplicaId, CallId),
-        after: Slot,
-    ) {
+    fn serve_log(&mut self, cx: &mut Context, log: &ShardLog, call: CallId, after: Slot) {
         let read = log.file.plan_read(after, cx.log_range_bytes());
         let Some((read, position)) = read.zip(log.file.position_after(after)) else {
             return cx.act(Action::Reply { call, reply: TransferReply::Gone });
@@ -322,21 +315,14 @@ impl Source {
         if read.is_empty() || !log_range.entries.is_empty() {
             return cx.act(Action::Reply { call, reply: TransferReply::Entries(log_range) });
         }
-        self.reading.insert(call, (from, after, log_range));
+        self.reading.insert(call, (after, log_range));
         cx.run(Job::ReadLog { reader: call.0, read });
     }
 
-    fn serve_backlog(
-        &mut self,
-        cx: &mut Context,
-        log: &ShardLog,
-        (from, call): (ReplicaId, CallId),
-        after: Slot,
-    ) {
+    fn serve_backlog(&mut self, cx: &mut Context, log: &ShardLog, call: CallId, after: Slot) {
         let piece = *self.backlog.pieces_after(after).next().expect("the ring continues the backlog");
         let ends = self.backlog.pieces_after(after).map(|piece| piece.file.through);
-        self.reading
-            .insert(call, (from, after, empty_range(cx, log, (piece.position, piece.ring_bytes), ends)));
+        self.reading.insert(call, (after, empty_range(cx, log, (piece.position, piece.ring_bytes), ends)));
         cx.run(Job::ReadBacklog { reader: call.0, file: piece.file, after });
     }
 
@@ -351,7 +337,7 @@ impl Source {
         call: CallId,
         entries: Option<Vec<Entry>>,
     ) {
-        let (from, after, log_range) = self.reading.remove(&call).expect("a read follows a call");
+        let (after, log_range) = self.reading.remove(&call).expect("a read follows a call");
         // What comes before the checkpoint or the base may simply have been overwritten.
         match copy.filter(|_| entries.is_none()) {
             Some(LocalCopy::Replica(replica)) if after >= replica.checkpoints.fingerprint().slot => {
@@ -362,15 +348,9 @@ impl Source {
             }
             _ => {}
         }
-        match entries.map(|entries| LogRange { entries, ..log_range }) {
-            Some(range) if self.split_recruits.contains(from) && PacedRanges::takes(cx, &range) => {
-                self.paced_ranges.push(call, range)
-            }
-            range => cx.act(Action::Reply {
-                call,
-                reply: range.map_or(TransferReply::Gone, TransferReply::Entries),
-            }),
-        }
+        let reply = entries
+            .map_or(TransferReply::Gone, |entries| TransferReply::Entries(LogRange { entries, ..log_range }));
+        cx.act(Action::Reply { call, reply });
     }
 }
 
