@@ -42,7 +42,32 @@ impl<'a> Plan<'a> {
             }
             groups.iter().try_for_each(|&group| plan.expect_child_to_outlast_failures(shard, group))?;
         }
+        cluster
+            .grid
+            .spare_ids()
+            .iter()
+            .try_for_each(|it| plan.expect_room_for_witnesses(it, groups.len()))?;
         Ok(plan)
+    }
+
+    /// A spare reserves a log for each child that it stands by for. If that filled its disk, its other witnesses would stop too.
+    fn expect_room_for_witnesses(&self, spare: NodeId, groups: usize) -> anyhow::Result<()> {
+        let Some(space) = self.resources.space.get(&spare).filter(|_| self.cluster.reserve_disk) else {
+            return Ok(());
+        };
+        // Children get consecutive numbers, and each pool of those goes to the next group of spares.
+        let (children, pool) = (self.resources.parents.len(), usize::from(Grid::POOL_SHARDS));
+        let served = children.min(children.div_ceil(pool * groups) * pool);
+        let copy = self.chosen.get(&spare).map_or(0, |it| self.copy_of(self.resources.parents[it]).1);
+        let needed = self.cluster.tuning.witness_bytes.saturating_mul(served as u64).saturating_add(copy);
+        ensure!(
+            needed <= space.free_disk,
+            "{} would need {} of free disk with the new shards' witnesses, and has {}; free some, or lower witness_bytes",
+            self.cluster.grid.name(spare),
+            size(needed),
+            size(space.free_disk)
+        );
+        Ok(())
     }
 
     pub fn spares_for(&self, parent: ShardId) -> NodeSet {
@@ -285,6 +310,14 @@ mod tests {
     fn copies_on_one_host_need_room_together() {
         assert_eq!(doubling(&cluster(1, "a b c", false), 2_000), "spare0,spare1");
         assert_refused(&cluster(1, "a b c", false), 1_999, "of free disk");
+    }
+
+    #[test]
+    fn every_standby_needs_room_for_the_childrens_witnesses() {
+        let mut cluster = Cluster { reserve_disk: true, ..cluster(2, "a b c d e", false) };
+        (cluster.tuning.log_bytes, cluster.tuning.witness_bytes) = (0, 50_000);
+        assert_eq!(doubling(&cluster, 101_000), "spare0,spare1 spare2,spare3");
+        assert_refused(&cluster, 100_999, "with the new shards' witnesses");
     }
 
     #[test]
