@@ -19,6 +19,7 @@ pub struct Layout {
     pub(crate) voters: u8,
     pub(crate) has_configuration: bool,
     /// Only for a cluster that another release's `dev` makes. It then keeps its feed for an archiver, and stops when that is full.
+    #[cfg(feature = "rigs")]
     pub(crate) may_archive: bool,
     pub(crate) hash_key: HashKey,
     pub(crate) overrides: Vec<Override>,
@@ -185,6 +186,7 @@ impl Layout {
             grid,
             voters: config::fewest_voters(grid.replicas),
             has_configuration: true,
+            #[cfg(feature = "rigs")]
             may_archive: true,
             hash_key: HashKey::new(rand::random()),
             overrides: Vec::new(),

@@ -31,6 +31,7 @@ static USES_SETPRIV: OnceLock<bool> = OnceLock::new();
 
 /// Setting the signal here takes a fork, which stops all threads for tens of milliseconds in a process with a large load, and then
 /// has each page fault once. A benchmark would count that against the cluster. So from now on `setpriv` sets it, if it is installed.
+#[cfg(feature = "rigs")]
 pub(crate) fn avoid_forks() -> bool {
     *USES_SETPRIV.get_or_init(|| by_setpriv("true".as_ref()).output().is_ok_and(|it| it.status.success()))
 }
