@@ -9,6 +9,8 @@ use types::Moment;
 const STEPS_IN_A_SLOT: u32 = 1_000;
 /// It grows by so many steps after one that does not, and so settles where one read in twenty is late.
 const STEPS_WHEN_LATE: u32 = 19;
+/// After a long read the answers get as long, but at most so many slots: the thread may only have been paused.
+const MOST_SLOTS_FOR_ANSWERS: u32 = 16;
 
 #[derive(Debug)]
 pub struct ReadTimer {
@@ -50,7 +52,8 @@ impl ReadTimer {
             // The core's times move a little, which must not make one intake look like the next.
             let next = served.map_or(span.end, |aim| aim + self.slot / 2);
             // A flood may not take all of the time from the answers.
-            let earliest = next.max(span.end + self.lead + (span.end - span.start).saturating_sub(self.slot));
+            let overrun = (span.end - span.start).saturating_sub(self.slot);
+            let earliest = next.max(span.end + self.lead + overrun.min(self.slot * MOST_SLOTS_FOR_ANSWERS));
             let slot = self.slot.as_nanos() as u64;
             earliest + Duration::from_nanos((intake.0 % slot + slot - earliest.0 % slot) % slot)
         });
@@ -88,6 +91,13 @@ mod tests {
         assert_eq!(timer.due(), Some(at(6_636)));
         timer.note_read(at(6_640)..at(6_650), false, INTAKE);
         assert_eq!(timer.due(), None);
+    }
+
+    #[test]
+    fn a_pause_in_the_middle_of_a_read_is_not_followed_by_another() {
+        let mut timer = busy();
+        timer.note_read(at(5_630)..at(6_000_000), true, INTAKE);
+        assert!(timer.is_due(at(6_020_000)), "{timer:?}");
     }
 
     #[test]
