@@ -3,8 +3,8 @@
 //! A survivor needs twice the threads that it needed before, and needs them within milliseconds. But each thread at work
 //! costs about a fourteenth of a core, since it wakes in every slot to a cold cache. So the connections are divided into as many
 //! groups as there are threads, and the first few threads share the groups. All are put to work when a surge is seen to come.
-//! Otherwise their number doubles only when a thread has long found no rest, as a short burst or a stall of the host looks the
-//! same at first. It halves again when all agree that half would do.
+//! Otherwise a thread that finds no rest doubles their number.
+//! It halves again when all agree that half would do.
 
 use std::io;
 use std::ops::Range;
@@ -17,12 +17,12 @@ use types::Moment;
 
 /// The crew grows when a thread has been this busy for this long.
 const GROW_AT_PERCENT: usize = 95;
-const GROW_AFTER: Duration = Duration::from_millis(16);
+const GROW_AFTER: Duration = Duration::from_millis(4);
 /// It shrinks when, over this long, no thread of the smaller crew would have been this busy.
 const SHRINK_BELOW_PERCENT: usize = 80;
 const SHRINK_AFTER: Duration = Duration::from_millis(25);
 /// About so much of a thread's time does not depend on how many groups it has.
-const OVERHEAD_PERCENT: usize = 20;
+const OVERHEAD_PERCENT: usize = 10;
 
 #[derive(Debug)]
 pub struct Crew {
@@ -147,8 +147,8 @@ mod tests {
     fn it_grows_and_shrinks_step_by_step_unless_it_is_mustered() {
         let crew = Crew::new(8).unwrap();
         assert_eq!(sizes(&crew, 0, [50; 8]), [(0, 1)]);
-        assert_eq!(sizes(&crew, 1, [260; 8]), [(0, 1), (16, 2), (32, 4)]);
-        assert_eq!(sizes(&crew, 2, [520; 8]), [(0, 4), (16, 8)]);
+        assert_eq!(sizes(&crew, 1, [260; 8]), [(0, 1), (4, 2), (8, 4)]);
+        assert_eq!(sizes(&crew, 2, [520; 8]), [(0, 4), (4, 8)]);
         let falling: Vec<_> = sizes(&crew, 3, [50; 8]).into_iter().map(|(_, size)| size).collect();
         assert_eq!(falling, [8, 4, 2, 1]);
         crew.muster(Moment(0) + SLOT * 4_000);
