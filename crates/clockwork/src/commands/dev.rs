@@ -94,7 +94,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             }
             say!("{ending}");
         }
-        let is_edge_late = || local.pid(Process::Edge).is_some() && !is_listening(&http);
+        let is_edge_late =
+            || local.pid(Process::Edge).is_some() && !(is_listening(&http) && is_listening(&iso8583));
         if !has_served
             && local.is_serving(local.cluster().grid.processes())
             && !is_edge_late()
