@@ -107,6 +107,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [edge-speed](edge-speed.md), [fast-import](fast-import.md) | The other interfaces. |
 | [peers](peers.md) | Raft, etcd and PostgreSQL on the same job. |
 | [core-thread](core-thread.md) | What should the core thread do itself, and where does the peak's time go? |
+| [quick-crew](quick-crew.md) | Should the crew of I/O threads grow slowly? |
 | [datagram-budget](datagram-budget.md) | How do routers and spares keep from drowning a small machine? |
 | [gentle-splits](gentle-splits.md) | Why did a split hurt payments? |
 | [grown-load](grown-load.md) | Why did opening accounts evict healthy replicas, and why does it take 30 s? |
