@@ -1,5 +1,7 @@
 # What should the core thread do itself, and where does the peak's time go?
 
+The slow growth of the crew was later [taken back](quick-crew.md), as it doubled the p99 at lower rates.
+
 **Answer.** The core thread lends its ledger to another thread for bursts and backlogs, reviews a calm epoch once in a slot, and has fewer I/O threads beside it. At 3 million a second the median fell from 6.4 ms, in one run on another machine of the same kind, to 5.1–5.5,
 and the cores from 10.2 to 9.6. **p99 stayed at about 12 ms, so the targets of 10 ms and of 5 cores are missed.** Lending from 16 KiB, one shard carries 3 million at a p99 of 16 ms, and two carry 5 million at 18.
 **Date:** 2027-01-08. **Status:** stands. It follows up the next steps of [whole-cluster-speed.md](whole-cluster-speed.md).

@@ -1,5 +1,7 @@
 # What does release 0.3 do at the peak?
 
+The slow growth of the crew was later [taken back](quick-crew.md), as it doubled the p99 at lower rates.
+
 **Answer.** It decides 3 million a second for ten minutes, with no eviction and no refusal after the warm-up, at a p99 of 13.6 ms on 10.3 cores. That is twice the floor in both, so **the targets for latency and cores are missed.**
 Against `c86cc828`, p99 is 22% lower and the cores are 7% fewer. **No rate that we tried held 10 ms, not even 500,000 a second.** The rerun of the peers failed, and gave no figure.
 
