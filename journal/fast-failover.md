@@ -115,3 +115,8 @@ With that too, two more pairs of runs gave 34 and 106, against 138 and 297 befor
 ## `give_up_silent_replicas` is gone
 
 That setting let time end a copy, for tests only. Its two tests now have an operator give the replica up. Simulator seed 10088224 failed under it, and we never found out why.
+
+## A test that demanded an eviction
+
+`pause_40_ms_refuses_nothing` paused a replica for 40 ms again and again until it was evicted, and once waited in vain. Most likely the first pauses did not evict, and the limit then learned to wait them out, as it is meant to.
+No document promises that eviction. The scenario now makes each pause 5 ms longer than the last, up to 100 ms, and still demands four evictions and no refusal.

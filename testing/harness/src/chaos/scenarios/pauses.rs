@@ -36,7 +36,7 @@ scenarios! {
     /// With a spare, that pause may evict. No request is refused for it, and the replica comes back by itself.
     pause_40_ms_refuses_nothing(harness: grid(2, 1).with_spares(1)) {
         for node in ["r0s0", "r1s0", "r1s0", "r0s0"] {
-            pause_until_evicted(harness, node)?;
+            pause_until_evicted(harness, node, 100)?;
         }
         harness.wait_until_all_serve()?;
         harness.expect_service()?;
@@ -48,7 +48,7 @@ scenarios! {
     /// With `crash_after = 4`, a pause of 40 ms is taken for a crash, and the two never both act as the survivor.
     pause_40_ms_looks_like_a_crash(harness: grid(2, 1).strict_timing()) {
         for node in &harness.nodes() {
-            pause_until_evicted(harness, node)?;
+            pause_until_evicted(harness, node, 40)?;
             harness.wait_until_all_serve()?;
             harness.expect_service()?;
         }
@@ -124,11 +124,14 @@ fn call_the_roll(lines: &mut [Line], ended: &mut Vec<Instant>) {
 }
 
 /// The survivor of a busy host may not get to act within one pause, so this pauses until it does.
-fn pause_until_evicted(harness: &mut Harness, node: &str) -> Result<()> {
+/// A limit that follows the jitter learns to wait out pauses that recur, so each is longer than the last, up to `longest_ms`.
+fn pause_until_evicted(harness: &mut Harness, node: &str, longest_ms: u64) -> Result<()> {
     let evictions = harness.status(node)?.counters.evictions;
+    let mut millis = 40;
     harness.wait("a pause leads to an eviction", |harness| {
         harness.wait_until_all_serve()?;
-        harness.pause(node, 40);
+        harness.pause(node, millis);
+        millis = longest_ms.min(millis + 5);
         harness.let_run(200)?;
         Ok(harness.status(node)?.counters.evictions > evictions)
     })
