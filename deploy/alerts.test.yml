@@ -49,7 +49,7 @@ tests:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
               summary: "No router takes requests"
-              runbook: docs/runbook.md#clockworknotserving
+              runbook: docs/operating/runbook.md#clockworknotserving
 
   - name: fires for a shard that no router reaches, but not for one that some do
     interval: 15s
@@ -72,7 +72,7 @@ tests:
           - exp_labels: { job: clockwork, shard: "0", severity: critical }
             exp_annotations:
               summary: "Shard 0 does not serve"
-              runbook: docs/runbook.md#clockworkshardnotserving
+              runbook: docs/operating/runbook.md#clockworkshardnotserving
 
   - name: fires for a router that alone misses a shard, but not for a shard that all miss
     interval: 15s
@@ -95,7 +95,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a cannot reach a shard that others reach"
-              runbook: docs/runbook.md#clockworkroutercutoff
+              runbook: docs/operating/runbook.md#clockworkroutercutoff
 
   - name: fires when a node has diverged
     interval: 15s
@@ -116,7 +116,7 @@ tests:
           - exp_labels: { job: clockwork, shard: "0", severity: critical }
             exp_annotations:
               summary: "Replicas of shard 0 disagree, and it answers nothing more"
-              runbook: docs/runbook.md#clockworkreplicasdisagree
+              runbook: docs/operating/runbook.md#clockworkreplicasdisagree
 
   - name: fires when a node is stuck for longer than a moment
     interval: 15s
@@ -135,7 +135,7 @@ tests:
           - exp_labels: { job: clockwork, shard: "0", severity: critical }
             exp_annotations:
               summary: "No next epoch of shard 0 can begin"
-              runbook: docs/runbook.md#clockworkepochstuck
+              runbook: docs/operating/runbook.md#clockworkepochstuck
 
   - name: fires when 2% are overloaded, but not for declines or for 0.5%
     interval: 15s
@@ -156,7 +156,7 @@ tests:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
               summary: "Over 1% of requests are turned away or left unknown"
-              runbook: docs/runbook.md#clockworkrequestsfailing
+              runbook: docs/operating/runbook.md#clockworkrequestsfailing
 
   - name: fires when one node cannot read the configuration
     interval: 15s
@@ -173,7 +173,7 @@ tests:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
               summary: "Nodes reach no quorum of voters, so a shard that lacks a replica stops"
-              runbook: docs/runbook.md#clockworkarbiterdown
+              runbook: docs/operating/runbook.md#clockworkarbiterdown
 
   - name: fires for one voter down of three, but not for one of five
     interval: 15s
@@ -218,7 +218,7 @@ tests:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
               summary: "So many voters are down that one more would end the quorum"
-              runbook: docs/runbook.md#clockworkvotersfew
+              runbook: docs/operating/runbook.md#clockworkvotersfew
 
   - name: fires for a voter that stays unnamed, but not for one that has just restarted
     interval: 15s
@@ -239,7 +239,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a has yet to be named in every record, so it counts for less"
-              runbook: docs/runbook.md#clockworkvoternotnamed
+              runbook: docs/operating/runbook.md#clockworkvoternotnamed
 
   - name: fires when a node stays down, but not for a quick restart or another job
     interval: 15s
@@ -258,7 +258,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a does not answer"
-              runbook: docs/runbook.md#clockworknodedown
+              runbook: docs/operating/runbook.md#clockworknodedown
 
   - name: fires when nobody hears all the replicas of a shard
     interval: 15s
@@ -279,7 +279,7 @@ tests:
           - exp_labels: { job: clockwork, shard: "0", severity: warning }
             exp_annotations:
               summary: "Shard 0 has fewer replicas than it should"
-              runbook: docs/runbook.md#clockworkshardshortofreplicas
+              runbook: docs/operating/runbook.md#clockworkshardshortofreplicas
 
   - name: fires for a shard that has given up a replica, even if a joiner does not know
     interval: 15s
@@ -298,7 +298,7 @@ tests:
           - exp_labels: { job: clockwork, shard: "0", severity: critical }
             exp_annotations:
               summary: "Shard 0 has given up a replica, so its older state has a copy fewer"
-              runbook: docs/runbook.md#clockworkreplicalost
+              runbook: docs/operating/runbook.md#clockworkreplicalost
 
   - name: fires for a site that has all the copies, a voter too many, or the last router
     interval: 15s
@@ -332,22 +332,22 @@ tests:
           - exp_labels: { job: clockwork, site: east, harm: lose answers, severity: critical }
             exp_annotations:
               summary: Losing site east would now lose answers
-              runbook: docs/runbook.md#clockworksitevital
+              runbook: docs/operating/runbook.md#clockworksitevital
           - exp_labels: { job: clockwork, site: north, harm: stop payments, severity: critical }
             exp_annotations:
               summary: Losing site north would now stop payments
-              runbook: docs/runbook.md#clockworksitevital
+              runbook: docs/operating/runbook.md#clockworksitevital
           - exp_labels: { job: clockwork, site: west, harm: stop payments, severity: critical }
             exp_annotations:
               summary: Losing site west would now stop payments
-              runbook: docs/runbook.md#clockworksitevital
+              runbook: docs/operating/runbook.md#clockworksitevital
       - alertname: ClockworkPathPoor
         eval_time: 2m
         exp_alerts:
           - exp_labels: { job: clockwork, instance: a, peer: r1s0, severity: warning }
             exp_annotations:
               summary: The path between a and r1s0 is poor
-              runbook: docs/runbook.md#clockworkpathpoor
+              runbook: docs/operating/runbook.md#clockworkpathpoor
 
   - name: fires for a shard that hears no spare, but not for a joiner's view or in a cluster that does without
     interval: 15s
@@ -372,7 +372,7 @@ tests:
           - exp_labels: { job: clockwork, shard: "0", severity: critical }
             exp_annotations:
               summary: "No spare stands by for shard 0, so the next failure stops it"
-              runbook: docs/runbook.md#clockworknospareleft
+              runbook: docs/operating/runbook.md#clockworknospareleft
 
   - name: fires for a spare that only one of the replicas that serve can hear
     interval: 15s
@@ -394,7 +394,7 @@ tests:
           - exp_labels: { job: clockwork, shard: "0", severity: critical }
             exp_annotations:
               summary: "No spare stands by for shard 0, so the next failure stops it"
-              runbook: docs/runbook.md#clockworknospareleft
+              runbook: docs/operating/runbook.md#clockworknospareleft
 
   - name: fires for a witness that is nearly full
     interval: 15s
@@ -411,7 +411,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: critical }
             exp_annotations:
               summary: "A witness's log on a is over 70% full"
-              runbook: docs/runbook.md#clockworkwitnessfilling
+              runbook: docs/operating/runbook.md#clockworkwitnessfilling
 
   - name: fires when a node is still joining, but not one that has joined
     interval: 15s
@@ -428,7 +428,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, state: joining, severity: warning }
             exp_annotations:
               summary: "a has been joining for 15 minutes"
-              runbook: docs/runbook.md#clockworkrejoinslow
+              runbook: docs/operating/runbook.md#clockworkrejoinslow
 
   - name: fires when a node stays unhealthy
     interval: 15s
@@ -445,7 +445,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, reason: disk, severity: warning }
             exp_annotations:
               summary: "a is unhealthy: disk"
-              runbook: docs/runbook.md#clockworknodeunhealthy
+              runbook: docs/operating/runbook.md#clockworknodeunhealthy
 
   - name: fires when epochs change four times a minute, but not for a few failovers
     interval: 15s
@@ -466,7 +466,7 @@ tests:
           - exp_labels: { job: clockwork, shard: "0", severity: warning }
             exp_annotations:
               summary: "The members of shard 0 keep changing"
-              runbook: docs/runbook.md#clockworkepochsflapping
+              runbook: docs/operating/runbook.md#clockworkepochsflapping
 
   - name: fires when 2% of answers are slow, but not for 0.5%
     interval: 15s
@@ -491,7 +491,7 @@ tests:
           - exp_labels: { job: clockwork, severity: warning }
             exp_annotations:
               summary: "The p99 of answers is over 10 ms"
-              runbook: docs/runbook.md#clockworkanswersslow
+              runbook: docs/operating/runbook.md#clockworkanswersslow
 
   - name: fires when 2% of syncs are slow, but not for 0.5%
     interval: 15s
@@ -516,7 +516,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "The p99 of syncs on a is over 8 ms"
-              runbook: docs/runbook.md#clockworksyncsslow
+              runbook: docs/operating/runbook.md#clockworksyncsslow
 
   - name: fires when 6% of slots are late, but not for 4%
     interval: 15s
@@ -537,7 +537,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a closes over 5% of its slots late"
-              runbook: docs/runbook.md#clockworkslotslate
+              runbook: docs/operating/runbook.md#clockworkslotslate
 
   - name: fires when a clock is behind by more than the bound, but not within it
     interval: 15s
@@ -558,7 +558,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a sees a slot clock outside the skew bound"
-              runbook: docs/runbook.md#clockworkclockskewed
+              runbook: docs/operating/runbook.md#clockworkclockskewed
 
   - name: fires when ledger time is far from a wall clock either way, but not for a second or for a moment
     interval: 15s
@@ -577,11 +577,11 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "ledger time is over 2 s from the wall clock of a"
-              runbook: docs/runbook.md#clockworkledgertimeoff
+              runbook: docs/operating/runbook.md#clockworkledgertimeoff
           - exp_labels: { job: clockwork, instance: b, severity: warning }
             exp_annotations:
               summary: "ledger time is over 2 s from the wall clock of b"
-              runbook: docs/runbook.md#clockworkledgertimeoff
+              runbook: docs/operating/runbook.md#clockworkledgertimeoff
 
   - name: fires when losses go on, but not for one burst
     interval: 15s
@@ -598,7 +598,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a keeps losing runs of frames"
-              runbook: docs/runbook.md#clockworklossesbeyondbound
+              runbook: docs/operating/runbook.md#clockworklossesbeyondbound
 
   - name: fires when IDs are forgotten just after the window, but not while none is
     interval: 15s
@@ -619,7 +619,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a has barely the memory for one retry window"
-              runbook: docs/runbook.md#clockworkidmemoryshort
+              runbook: docs/operating/runbook.md#clockworkidmemoryshort
 
   - name: fires when a full memory forgets nothing and refuses requests, but not for other refusals or earlier ones
     interval: 30s
@@ -649,11 +649,11 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a has barely the memory for one retry window"
-              runbook: docs/runbook.md#clockworkidmemoryshort
+              runbook: docs/operating/runbook.md#clockworkidmemoryshort
           - exp_labels: { job: clockwork, instance: b, severity: warning }
             exp_annotations:
               summary: "b has barely the memory for one retry window"
-              runbook: docs/runbook.md#clockworkidmemoryshort
+              runbook: docs/operating/runbook.md#clockworkidmemoryshort
 
   - name: fires when 91% is used, but not for 89%
     interval: 15s
@@ -674,7 +674,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a has used over 90% of account_memory"
-              runbook: docs/runbook.md#clockworkaccountmemoryshort
+              runbook: docs/operating/runbook.md#clockworkaccountmemoryshort
 
   - name: fires when the log is 75% full, but not for 65%
     interval: 15s
@@ -691,7 +691,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "The log of a is over 70% full"
-              runbook: docs/runbook.md#clockworklogfilling
+              runbook: docs/operating/runbook.md#clockworklogfilling
 
   - name: fires when 9% is left, but not for 11%
     interval: 15s
@@ -712,7 +712,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "The disk of a is over 90% full"
-              runbook: docs/runbook.md#clockworkdiskfilling
+              runbook: docs/operating/runbook.md#clockworkdiskfilling
 
   - name: fires when corruption is found, but not for corruption of long ago
     interval: 15s
@@ -729,7 +729,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a found corruption on its disk"
-              runbook: docs/runbook.md#clockworkcorruptionfound
+              runbook: docs/operating/runbook.md#clockworkcorruptionfound
 
   - name: fires when a gap in the feed stays, but not for one that is filled
     interval: 15s
@@ -746,7 +746,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "Changes are missing from the feed of a"
-              runbook: docs/runbook.md#clockworkfeedhasgap
+              runbook: docs/operating/runbook.md#clockworkfeedhasgap
 
   - name: fires early when the archive falls behind, but not for the newest files
     interval: 15s
@@ -763,7 +763,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: critical }
             exp_annotations:
               summary: "a will refuse payments unless the archive catches up"
-              runbook: docs/runbook.md#clockworkfeedunarchived
+              runbook: docs/operating/runbook.md#clockworkfeedunarchived
 
   - name: fires while a member lacks a part of the feed, but not for a moment's lack
     interval: 15s
@@ -780,7 +780,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a lacks a part of the feed, so its shard is short of a copy"
-              runbook: docs/runbook.md#clockworkfeedisshort
+              runbook: docs/operating/runbook.md#clockworkfeedisshort
 
   - name: fires when every archiver is down, but not while one runs
     interval: 15s
@@ -805,7 +805,7 @@ tests:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
               summary: "No archiver runs, so payments stop once the feed is full"
-              runbook: docs/runbook.md#clockworknoarchiver
+              runbook: docs/operating/runbook.md#clockworknoarchiver
 
   - name: fires when the archive stands still, but not while it follows
     interval: 15s
@@ -822,7 +822,7 @@ tests:
           - exp_labels: { job: clockwork, severity: warning }
             exp_annotations:
               summary: "The archive is over two minutes behind, or cannot be read"
-              runbook: docs/runbook.md#clockworkarchivebehind
+              runbook: docs/operating/runbook.md#clockworkarchivebehind
 
   - name: fires when every edge is down or not ready, but not while one is ready
     interval: 15s
@@ -851,7 +851,7 @@ tests:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
               summary: "No edge takes callers"
-              runbook: docs/runbook.md#clockworknoedgeready
+              runbook: docs/operating/runbook.md#clockworknoedgeready
 
   - name: fires for an edge that stays unready, but not for one that drains
     interval: 15s
@@ -868,7 +868,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "The edge a is not ready"
-              runbook: docs/runbook.md#clockworkedgenotready
+              runbook: docs/operating/runbook.md#clockworkedgenotready
 
   - name: fires when an edge cannot decide, but not for declines
     interval: 15s
@@ -887,7 +887,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: critical }
             exp_annotations:
               summary: "The edge a cannot decide over 1% of its requests"
-              runbook: docs/runbook.md#clockworkedgefailing
+              runbook: docs/operating/runbook.md#clockworkedgefailing
 
   - name: fires after a new exception, but not for old ones
     interval: 15s
@@ -904,7 +904,7 @@ tests:
           - exp_labels: { job: clockwork, severity: warning }
             exp_annotations:
               summary: "Messages or clearing rows could not be matched to purchases, and wait for a person"
-              runbook: docs/runbook.md#clockworkexceptionswaiting
+              runbook: docs/operating/runbook.md#clockworkexceptionswaiting
 
   - name: fires when 30 days are left, but not for a year
     interval: 15s
@@ -921,7 +921,7 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "The certificate of a has less than 30 days left"
-              runbook: docs/runbook.md#clockworkcertificateexpiring
+              runbook: docs/operating/runbook.md#clockworkcertificateexpiring
 
   - name: fires for an edge's certificate too
     interval: 15s
@@ -935,7 +935,7 @@ tests:
           - exp_labels: { job: clockwork-edge, instance: a, severity: warning }
             exp_annotations:
               summary: "The certificate of a has less than 30 days left"
-              runbook: docs/runbook.md#clockworkcertificateexpiring
+              runbook: docs/operating/runbook.md#clockworkcertificateexpiring
 
   - name: fires when faults stay, but not for a short drill
     interval: 15s
@@ -952,4 +952,4 @@ tests:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
               summary: "a is injecting faults"
-              runbook: docs/runbook.md#clockworkfaultsinjected
+              runbook: docs/operating/runbook.md#clockworkfaultsinjected

@@ -19,7 +19,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No router takes requests"
-          runbook: docs/runbook.md#clockworknotserving
+          runbook: docs/operating/runbook.md#clockworknotserving
 
       - alert: ClockworkShardNotServing
         # A shard whose nodes are all down reports nothing, so this goes by the routers: none of them reaches it.
@@ -30,7 +30,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Shard {{ $labels.shard }} does not serve"
-          runbook: docs/runbook.md#clockworkshardnotserving
+          runbook: docs/operating/runbook.md#clockworkshardnotserving
 
       - alert: ClockworkRouterCutOff
         expr: |
@@ -45,14 +45,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot reach a shard that others reach"
-          runbook: docs/runbook.md#clockworkroutercutoff
+          runbook: docs/operating/runbook.md#clockworkroutercutoff
 
       - alert: ClockworkReplicasDisagree
         expr: count by (job, shard) (clockwork_node_info and on (job, instance) clockwork_state{state="diverged"} == 1)
         labels: { severity: critical }
         annotations:
           summary: "Replicas of shard {{ $labels.shard }} disagree, and it answers nothing more"
-          runbook: docs/runbook.md#clockworkreplicasdisagree
+          runbook: docs/operating/runbook.md#clockworkreplicasdisagree
 
       - alert: ClockworkEpochStuck
         expr: count by (job, shard) (clockwork_node_info and on (job, instance) clockwork_stuck == 1)
@@ -60,7 +60,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No next epoch of shard {{ $labels.shard }} can begin"
-          runbook: docs/runbook.md#clockworkepochstuck
+          runbook: docs/operating/runbook.md#clockworkepochstuck
 
       - alert: ClockworkRequestsFailing
         expr: |
@@ -70,7 +70,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Over 1% of requests are turned away or left unknown"
-          runbook: docs/runbook.md#clockworkrequestsfailing
+          runbook: docs/operating/runbook.md#clockworkrequestsfailing
 
       - alert: ClockworkArbiterDown
         expr: count by (job) (clockwork_arbiter_up == 0)
@@ -78,7 +78,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Nodes reach no quorum of voters, so a shard that lacks a replica stops"
-          runbook: docs/runbook.md#clockworkarbiterdown
+          runbook: docs/operating/runbook.md#clockworkarbiterdown
 
       - alert: ClockworkVotersFew
         # A voter that is down exports nothing, so the voters are counted by what they exported in the last day.
@@ -89,7 +89,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "So many voters are down that one more would end the quorum"
-          runbook: docs/runbook.md#clockworkvotersfew
+          runbook: docs/operating/runbook.md#clockworkvotersfew
 
       - alert: ClockworkVoterNotNamed
         expr: clockwork_voter_chains_named < clockwork_voter_chains or clockwork_voter_chains == 0
@@ -97,7 +97,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has yet to be named in every record, so it counts for less"
-          runbook: docs/runbook.md#clockworkvoternotnamed
+          runbook: docs/operating/runbook.md#clockworkvoternotnamed
 
       - alert: ClockworkNodeDown
         expr: up{job=~"clockwork.*"} == 0
@@ -105,7 +105,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook: docs/runbook.md#clockworknodedown
+          runbook: docs/operating/runbook.md#clockworknodedown
 
       - alert: ClockworkShardShortOfReplicas
         expr: max by (job, shard) (clockwork_shard_replicas) < on (job) group_left max by (job) (clockwork_replicas)
@@ -113,7 +113,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Shard {{ $labels.shard }} has fewer replicas than it should"
-          runbook: docs/runbook.md#clockworkshardshortofreplicas
+          runbook: docs/operating/runbook.md#clockworkshardshortofreplicas
 
       - alert: ClockworkReplicaLost
         expr: max by (job, shard) (clockwork_shard_lost_replicas) > 0
@@ -121,7 +121,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Shard {{ $labels.shard }} has given up a replica, so its older state has a copy fewer"
-          runbook: docs/runbook.md#clockworkreplicalost
+          runbook: docs/operating/runbook.md#clockworkreplicalost
 
       - alert: ClockworkSiteVital
         # A shard needs the site, or too few voters run elsewhere, or no router serves elsewhere.
@@ -137,7 +137,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Losing site {{ $labels.site }} would now {{ $labels.harm }}"
-          runbook: docs/runbook.md#clockworksitevital
+          runbook: docs/operating/runbook.md#clockworksitevital
 
       - alert: ClockworkPathPoor
         expr: clockwork_path_poor == 1
@@ -145,7 +145,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The path between {{ $labels.instance }} and {{ $labels.peer }} is poor"
-          runbook: docs/runbook.md#clockworkpathpoor
+          runbook: docs/operating/runbook.md#clockworkpathpoor
 
       - alert: ClockworkNoSpareLeft
         expr: >
@@ -156,7 +156,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No spare stands by for shard {{ $labels.shard }}, so the next failure stops it"
-          runbook: docs/runbook.md#clockworknospareleft
+          runbook: docs/operating/runbook.md#clockworknospareleft
 
       - alert: ClockworkWitnessFilling
         expr: clockwork_witness_log_fullness_ratio > 0.7
@@ -164,7 +164,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A witness's log on {{ $labels.instance }} is over 70% full"
-          runbook: docs/runbook.md#clockworkwitnessfilling
+          runbook: docs/operating/runbook.md#clockworkwitnessfilling
 
       - alert: ClockworkRejoinSlow
         expr: clockwork_state{state="joining"} == 1
@@ -172,7 +172,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has been joining for 15 minutes"
-          runbook: docs/runbook.md#clockworkrejoinslow
+          runbook: docs/operating/runbook.md#clockworkrejoinslow
 
       - alert: ClockworkNodeUnhealthy
         expr: clockwork_unhealthy == 1
@@ -180,14 +180,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is unhealthy: {{ $labels.reason }}"
-          runbook: docs/runbook.md#clockworknodeunhealthy
+          runbook: docs/operating/runbook.md#clockworknodeunhealthy
 
       - alert: ClockworkEpochsFlapping
         expr: count by (job, shard) (clockwork_node_info and on (job, instance) increase(clockwork_seals_total[10m]) > 20)
         labels: { severity: warning }
         annotations:
           summary: "The members of shard {{ $labels.shard }} keep changing"
-          runbook: docs/runbook.md#clockworkepochsflapping
+          runbook: docs/operating/runbook.md#clockworkepochsflapping
 
       - alert: ClockworkAnswersSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(clockwork_answer_seconds_bucket[1m]))) > 0.01
@@ -195,7 +195,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The p99 of answers is over 10 ms"
-          runbook: docs/runbook.md#clockworkanswersslow
+          runbook: docs/operating/runbook.md#clockworkanswersslow
 
       - alert: ClockworkSyncsSlow
         expr: histogram_quantile(0.99, rate(clockwork_sync_seconds_bucket[1m])) > 0.008
@@ -203,7 +203,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The p99 of syncs on {{ $labels.instance }} is over 8 ms"
-          runbook: docs/runbook.md#clockworksyncsslow
+          runbook: docs/operating/runbook.md#clockworksyncsslow
 
       - alert: ClockworkSlotsLate
         expr: rate(clockwork_slots_late_total[1m]) > 0.05 * rate(clockwork_slots_closed_total[1m])
@@ -211,7 +211,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} closes over 5% of its slots late"
-          runbook: docs/runbook.md#clockworkslotslate
+          runbook: docs/operating/runbook.md#clockworkslotslate
 
       - alert: ClockworkClockSkewed
         expr: abs(clockwork_skew_seconds) > clockwork_skew_bound_seconds
@@ -219,7 +219,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} sees a slot clock outside the skew bound"
-          runbook: docs/runbook.md#clockworkclockskewed
+          runbook: docs/operating/runbook.md#clockworkclockskewed
 
       - alert: ClockworkLedgerTimeOff
         expr: abs(clockwork_ledger_time_lead_seconds) > 2
@@ -227,7 +227,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "ledger time is over 2 s from the wall clock of {{ $labels.instance }}"
-          runbook: docs/runbook.md#clockworkledgertimeoff
+          runbook: docs/operating/runbook.md#clockworkledgertimeoff
 
       - alert: ClockworkLossesBeyondBound
         expr: rate(clockwork_losses_beyond_bound_total[1m]) > 0
@@ -235,7 +235,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} keeps losing runs of frames"
-          runbook: docs/runbook.md#clockworklossesbeyondbound
+          runbook: docs/operating/runbook.md#clockworklossesbeyondbound
 
       - alert: ClockworkIdMemoryShort
         # A memory that fills within one retry window, as a new cluster's can, may forget nothing until that is over.
@@ -247,7 +247,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has barely the memory for one retry window"
-          runbook: docs/runbook.md#clockworkidmemoryshort
+          runbook: docs/operating/runbook.md#clockworkidmemoryshort
 
       - alert: ClockworkAccountMemoryShort
         expr: clockwork_account_memory_bytes > 0.9 * clockwork_account_memory_limit_bytes
@@ -255,7 +255,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has used over 90% of account_memory"
-          runbook: docs/runbook.md#clockworkaccountmemoryshort
+          runbook: docs/operating/runbook.md#clockworkaccountmemoryshort
 
       - alert: ClockworkLogFilling
         expr: clockwork_log_fullness_ratio > 0.7
@@ -263,7 +263,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The log of {{ $labels.instance }} is over 70% full"
-          runbook: docs/runbook.md#clockworklogfilling
+          runbook: docs/operating/runbook.md#clockworklogfilling
 
       - alert: ClockworkDiskFilling
         expr: clockwork_disk_available_bytes < 0.1 * clockwork_disk_size_bytes
@@ -271,14 +271,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 90% full"
-          runbook: docs/runbook.md#clockworkdiskfilling
+          runbook: docs/operating/runbook.md#clockworkdiskfilling
 
       - alert: ClockworkCorruptionFound
         expr: increase(clockwork_corruption_found_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found corruption on its disk"
-          runbook: docs/runbook.md#clockworkcorruptionfound
+          runbook: docs/operating/runbook.md#clockworkcorruptionfound
 
       - alert: ClockworkFeedHasGap
         expr: clockwork_feed_has_gap == 1
@@ -286,7 +286,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Changes are missing from the feed of {{ $labels.instance }}"
-          runbook: docs/runbook.md#clockworkfeedhasgap
+          runbook: docs/operating/runbook.md#clockworkfeedhasgap
 
       - alert: ClockworkFeedUnarchived
         expr: clockwork_feed_unarchived_ratio > 0.25
@@ -294,7 +294,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} will refuse payments unless the archive catches up"
-          runbook: docs/runbook.md#clockworkfeedunarchived
+          runbook: docs/operating/runbook.md#clockworkfeedunarchived
 
       - alert: ClockworkFeedIsShort
         expr: clockwork_feed_is_short == 1
@@ -302,7 +302,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks a part of the feed, so its shard is short of a copy"
-          runbook: docs/runbook.md#clockworkfeedisshort
+          runbook: docs/operating/runbook.md#clockworkfeedisshort
 
       - alert: ClockworkNoArchiver
         expr: count by (job) (last_over_time(clockwork_archive_complete_timestamp_seconds[1d]) and on (job, instance) up) unless count by (job) (clockwork_archive_complete_timestamp_seconds)
@@ -310,7 +310,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No archiver runs, so payments stop once the feed is full"
-          runbook: docs/runbook.md#clockworknoarchiver
+          runbook: docs/operating/runbook.md#clockworknoarchiver
 
       - alert: ClockworkArchiveBehind
         expr: time() - max by (job) (clockwork_archive_complete_timestamp_seconds) > 120
@@ -318,7 +318,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The archive is over two minutes behind, or cannot be read"
-          runbook: docs/runbook.md#clockworkarchivebehind
+          runbook: docs/operating/runbook.md#clockworkarchivebehind
 
       - alert: ClockworkNoEdgeReady
         expr: count by (job) (last_over_time(clockwork_edge_ready[1d]) and on (job, instance) up) unless count by (job) (clockwork_edge_ready == 1)
@@ -326,7 +326,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No edge takes callers"
-          runbook: docs/runbook.md#clockworknoedgeready
+          runbook: docs/operating/runbook.md#clockworknoedgeready
 
       - alert: ClockworkEdgeNotReady
         expr: clockwork_edge_ready == 0
@@ -334,7 +334,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The edge {{ $labels.instance }} is not ready"
-          runbook: docs/runbook.md#clockworkedgenotready
+          runbook: docs/operating/runbook.md#clockworkedgenotready
 
       - alert: ClockworkEdgeFailing
         expr: |
@@ -344,14 +344,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The edge {{ $labels.instance }} cannot decide over 1% of its requests"
-          runbook: docs/runbook.md#clockworkedgefailing
+          runbook: docs/operating/runbook.md#clockworkedgefailing
 
       - alert: ClockworkExceptionsWaiting
         expr: sum by (job) (increase(clockwork_archive_exceptions_total[1h])) > 0
         labels: { severity: warning }
         annotations:
           summary: "Messages or clearing rows could not be matched to purchases, and wait for a person"
-          runbook: docs/runbook.md#clockworkexceptionswaiting
+          runbook: docs/operating/runbook.md#clockworkexceptionswaiting
 
       - alert: ClockworkCertificateExpiring
         expr: |
@@ -362,7 +362,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} has less than 30 days left"
-          runbook: docs/runbook.md#clockworkcertificateexpiring
+          runbook: docs/operating/runbook.md#clockworkcertificateexpiring
 
       - alert: ClockworkFaultsInjected
         expr: clockwork_faults_injected == 1
@@ -370,4 +370,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is injecting faults"
-          runbook: docs/runbook.md#clockworkfaultsinjected
+          runbook: docs/operating/runbook.md#clockworkfaultsinjected

@@ -1,8 +1,8 @@
 # The journal
 
 One file for each decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses. Entries tell
-what was true when they were written; [docs/](../docs/) says what is true now. For a first look, read [independent-shards](independent-shards.md), [arbiter](arbiter.md),
-[peak](peak.md) and [bugs](bugs.md). [main-job](main-job.md) says what "the peak" and "Kestrel" are. A grid of 2x4 is two replicas of four shards.
+what was true when they were written; [docs/](../docs/) says what is true now. For a first look, read [independent-shards](decisions/independent-shards.md), [arbiter](decisions/arbiter.md),
+[peak](runs/peak.md) and [bugs](bugs/early-bugs.md). [main-job](decisions/main-job.md) says what "the peak" and "Kestrel" are. A grid of 2x4 is two replicas of four shards.
 Older entries use [older words and paths](#old-words-and-paths).
 
 A figure with no commit beside it is from the code as it stood when the figure was written down, which `git blame` shows. Where both
@@ -12,157 +12,157 @@ sides of a trade-off were committed, the entry names the commit that has both an
 
 | | |
 | --- | --- |
-| [main-job](main-job.md) | What is measured, and what each word of it rules out. |
-| [prior-work](prior-work.md) | Watchmaker and its relatives, and what we took from each. |
-| [slot-schedule](slot-schedule.md) | One order without a leader or a vote, whatever the clocks do. |
-| [independent-shards](independent-shards.md) | The second design: why no shard waits for another, what that costs, and its two trade-offs. |
-| [arbiter](arbiter.md) | Why two replicas need a third process. |
-| [voters](voters.md) | An arbiter that forgets: what failed, the quorum rule that replaced it, and its cost in availability. [Every run](data/voters.md). |
-| [leases](leases.md) | The shards on a replicated arbiter: who needs a lease, the model and the campaign. |
-| [process-identity](process-identity.md) | Why the processes were not renumbered for splits. |
-| [recover](recover.md) | The operator's two dangerous steps, under the model and without a sleep. |
-| [witnesses](witnesses.md) | Why a false eviction costs no copy, and where the design's rules had to change. |
-| [failover](failover.md) | Power cuts, destroyed machines, the slowest request, replacement, and waiting for a slow replica against standing in. |
-| [running-spares](running-spares.md) | Finding a shard once a name no longer says what a process is. |
-| [etcd](etcd.md) | Keeping the configuration where it outlives a machine. The voters have replaced it. |
-| [loss-handling](loss-handling.md) | What happens at the fourth lost packet. |
-| [masking-losses](masking-losses.md) | Retransmission on request, against repeats ahead of need. |
-| [when-to-apply](when-to-apply.md) | After the commit, against on arrival with undo. |
-| [pauses](pauses.md) | Waiting out 40 ms, against evicting at once. The next entry has replaced it. |
-| [fast-failover](fast-failover.md) | A count of missed frames that follows the jitter. [Every run](data/fast-failover.md). |
-| [sites](sites.md), [sick-sites](sick-sites.md) | Surviving the loss of a site, and leaving one that is sick. |
-| [remaining-stalls](remaining-stalls.md) | Which of the known stalls can be fixed. |
-| [rolling-upgrades](rolling-upgrades.md) | One version for a cluster, and finalizing it safely. |
-| [slot-length](slot-length.md) | Short slots and send windows, against long ones. |
-| [news-at-once](news-at-once.md) | What need not wait for a slot boundary. |
-| [cheap-epochs](cheap-epochs.md) | Where does a change of epoch spend its time under load, and what can be removed? |
-| [live-splits](live-splits.md) | How does a shard give half of its accounts to new machines without stopping? |
-| [stalls-without-room](stalls-without-room.md) | What should become of the two stalls that need a disk without room? |
-| [tree-of-pacers](tree-of-pacers.md) | Whom should a node ask for the time in a large cluster? |
+| [main-job](decisions/main-job.md) | What is measured, and what each word of it rules out. |
+| [prior-work](decisions/prior-work.md) | Watchmaker and its relatives, and what we took from each. |
+| [slot-schedule](decisions/slot-schedule.md) | One order without a leader or a vote, whatever the clocks do. |
+| [independent-shards](decisions/independent-shards.md) | The second design: why no shard waits for another, what that costs, and its two trade-offs. |
+| [arbiter](decisions/arbiter.md) | Why two replicas need a third process. |
+| [voters](decisions/voters.md) | An arbiter that forgets: what failed, the quorum rule that replaced it, and its cost in availability. [Every run](data/voters.md). |
+| [leases](decisions/leases.md) | The shards on a replicated arbiter: who needs a lease, the model and the campaign. |
+| [process-identity](decisions/process-identity.md) | Why the processes were not renumbered for splits. |
+| [recover](decisions/recover.md) | The operator's two dangerous steps, under the model and without a sleep. |
+| [witnesses](decisions/witnesses.md) | Why a false eviction costs no copy, and where the design's rules had to change. |
+| [failover](decisions/failover.md) | Power cuts, destroyed machines, the slowest request, replacement, and waiting for a slow replica against standing in. |
+| [running-spares](decisions/running-spares.md) | Finding a shard once a name no longer says what a process is. |
+| [etcd](decisions/etcd.md) | Keeping the configuration where it outlives a machine. The voters have replaced it. |
+| [loss-handling](decisions/loss-handling.md) | What happens at the fourth lost packet. |
+| [masking-losses](decisions/masking-losses.md) | Retransmission on request, against repeats ahead of need. |
+| [when-to-apply](decisions/when-to-apply.md) | After the commit, against on arrival with undo. |
+| [pauses](decisions/pauses.md) | Waiting out 40 ms, against evicting at once. The next entry has replaced it. |
+| [fast-failover](decisions/fast-failover.md) | A count of missed frames that follows the jitter. [Every run](data/fast-failover.md). |
+| [sites](decisions/sites.md), [sick-sites](decisions/sick-sites.md) | Surviving the loss of a site, and leaving one that is sick. |
+| [remaining-stalls](decisions/remaining-stalls.md) | Which of the known stalls can be fixed. |
+| [rolling-upgrades](decisions/rolling-upgrades.md) | One version for a cluster, and finalizing it safely. |
+| [slot-length](decisions/slot-length.md) | Short slots and send windows, against long ones. |
+| [news-at-once](decisions/news-at-once.md) | What need not wait for a slot boundary. |
+| [cheap-epochs](decisions/cheap-epochs.md) | Where does a change of epoch spend its time under load, and what can be removed? |
+| [live-splits](decisions/live-splits.md) | How does a shard give half of its accounts to new machines without stopping? |
+| [stalls-without-room](decisions/stalls-without-room.md) | What should become of the two stalls that need a disk without room? |
+| [tree-of-pacers](decisions/tree-of-pacers.md) | Whom should a node ask for the time in a large cluster? |
 
 ## State
 
 | | |
 | --- | --- |
-| [remembering-requests](remembering-requests.md) | 360 million IDs in bounded memory. |
-| [id-table](id-table.md) | An ID in 30 bytes. It replaces the index of the entry above. |
-| [each-request-once](each-request-once.md) | Pages of IDs that rest on the log. |
-| [accounts-by-bucket](accounts-by-bucket.md) | Rows inside their hash table, and one applying thread against several. |
-| [keyed-hashes](keyed-hashes.md) | Why callers cannot choose IDs or accounts that collide. |
-| [ids-from-the-future](ids-from-the-future.md) | How one fast clock filled a shard. |
-| [ledger-time](ledger-time.md) | Why no one machine's clocks can move ledger time, and why an epoch that is learned of late does not begin in the past. |
-| [one-time-for-all-shards](one-time-for-all-shards.md) | Keeping slot clocks within the skew bound across shards. |
-| [holds](holds.md) | Holds and card controls, at no cost to the main job. |
-| [postings](postings.md) | Money that cannot be declined, references and cards, at no cost to the main job. |
-| [purchases](purchases.md) | One ID and one record for each purchase, what the guessing cost, and the model. |
-| [late-requests](late-requests.md) | Giving money back exactly once, after its ID has been forgotten. |
-| [log-format](log-format.md) | Telling a torn tail from corruption. |
-| [checkpoint-snapshots](checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |
-| [coming-back](coming-back.md) | Copying a shard under load. |
-| [pacing-copies](pacing-copies.md) | A copy that goes as fast as commits allow. |
-| [catching-up](catching-up.md) | Replaying the log over a real network. |
-| [readers-through-splits](readers-through-splits.md) | How do the feed, the archive and backups learn of a child before they pass its cut? |
-| [splitting-a-ledger](splitting-a-ledger.md) | How does a ledger lose half of its accounts while it serves, and how do routers follow? |
+| [remembering-requests](decisions/remembering-requests.md) | 360 million IDs in bounded memory. |
+| [id-table](decisions/id-table.md) | An ID in 30 bytes. It replaces the index of the entry above. |
+| [each-request-once](decisions/each-request-once.md) | Pages of IDs that rest on the log. |
+| [accounts-by-bucket](decisions/accounts-by-bucket.md) | Rows inside their hash table, and one applying thread against several. |
+| [keyed-hashes](decisions/keyed-hashes.md) | Why callers cannot choose IDs or accounts that collide. |
+| [ids-from-the-future](decisions/ids-from-the-future.md) | How one fast clock filled a shard. |
+| [ledger-time](decisions/ledger-time.md) | Why no one machine's clocks can move ledger time, and why an epoch that is learned of late does not begin in the past. |
+| [one-time-for-all-shards](decisions/one-time-for-all-shards.md) | Keeping slot clocks within the skew bound across shards. |
+| [holds](decisions/holds.md) | Holds and card controls, at no cost to the main job. |
+| [postings](decisions/postings.md) | Money that cannot be declined, references and cards, at no cost to the main job. |
+| [purchases](decisions/purchases.md) | One ID and one record for each purchase, what the guessing cost, and the model. |
+| [late-requests](decisions/late-requests.md) | Giving money back exactly once, after its ID has been forgotten. |
+| [log-format](decisions/log-format.md) | Telling a torn tail from corruption. |
+| [checkpoint-snapshots](decisions/checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |
+| [coming-back](decisions/coming-back.md) | Copying a shard under load. |
+| [pacing-copies](decisions/pacing-copies.md) | A copy that goes as fast as commits allow. |
+| [catching-up](decisions/catching-up.md) | Replaying the log over a real network. |
+| [readers-through-splits](decisions/readers-through-splits.md) | How do the feed, the archive and backups learn of a child before they pass its cut? |
+| [splitting-a-ledger](decisions/splitting-a-ledger.md) | How does a ledger lose half of its accounts while it serves, and how do routers follow? |
 
 ## Gateways
 
 | | |
 | --- | --- |
-| [gateway-link](gateway-link.md) | Batches, send windows and standbys. |
-| [gateway-datagrams](gateway-datagrams.md) | Datagrams beside the stream. |
-| [rations](rations.md) | Fair refusals, and one slow shard. |
-| [surges](surges.md) | Sharing an overload from its start. |
-| [bursts](bursts.md) | A cost for each request, and a time limit on the work between two frames. |
-| [slow-home](slow-home.md) | Leaving a node that is slow but not silent. |
-| [two-of-three](two-of-three.md) | Losing two replicas at once. |
-| [encryption](encryption.md) | TLS and encrypted frames, and their cost. |
-| [edge](edge.md) | HTTP and ISO 8583. |
-| [card-networks](card-networks.md) | Holds, advices and partial reversals over ISO 8583, from an edge that keeps nothing. Life-cycle IDs have replaced its matching. |
-| [card-key](card-key.md) | Keeping card numbers out of the ledger, and changing the key. |
-| [python](python.md) | Wrapping the client. |
+| [gateway-link](decisions/gateway-link.md) | Batches, send windows and standbys. |
+| [gateway-datagrams](decisions/gateway-datagrams.md) | Datagrams beside the stream. |
+| [rations](decisions/rations.md) | Fair refusals, and one slow shard. |
+| [surges](decisions/surges.md) | Sharing an overload from its start. |
+| [bursts](decisions/bursts.md) | A cost for each request, and a time limit on the work between two frames. |
+| [slow-home](decisions/slow-home.md) | Leaving a node that is slow but not silent. |
+| [two-of-three](decisions/two-of-three.md) | Losing two replicas at once. |
+| [encryption](decisions/encryption.md) | TLS and encrypted frames, and their cost. |
+| [edge](decisions/edge.md) | HTTP and ISO 8583. |
+| [card-networks](decisions/card-networks.md) | Holds, advices and partial reversals over ISO 8583, from an edge that keeps nothing. Life-cycle IDs have replaced its matching. |
+| [card-key](decisions/card-key.md) | Keeping card numbers out of the ledger, and changing the key. |
+| [python](decisions/python.md) | Wrapping the client. |
 
 ## Speed
 
 | | |
 | --- | --- |
-| [baseline](baseline.md) | The first whole version. |
-| [peak](peak.md) | The bottleneck as it moved, and every long run on one machine. |
-| [node-threads](node-threads.md) | What the core thread may wait for. |
-| [speed](speed.md) | The second design on one machine: what made it faster, datagrams against TLS, and what is left. [Every run](data/speed.md). |
-| [apply-speed](apply-speed.md) | How fast one shard applies. |
-| [disk-tails](disk-tails.md) | Where the slow syncs come from. |
-| [peak-faults](peak-faults.md) | Failover, a hot account and overload at the peak. |
-| [separate-machines](separate-machines.md) | What broke only at scale. |
+| [baseline](runs/baseline.md) | The first whole version. |
+| [peak](runs/peak.md) | The bottleneck as it moved, and every long run on one machine. |
+| [node-threads](decisions/node-threads.md) | What the core thread may wait for. |
+| [speed](decisions/speed.md) | The second design on one machine: what made it faster, datagrams against TLS, and what is left. [Every run](data/speed.md). |
+| [apply-speed](decisions/apply-speed.md) | How fast one shard applies. |
+| [disk-tails](decisions/disk-tails.md) | Where the slow syncs come from. |
+| [peak-faults](runs/peak-faults.md) | Failover, a hot account and overload at the peak. |
+| [separate-machines](runs/separate-machines.md) | What broke only at scale. |
 | [second-design-machines](data/second-design-machines.md) | Every run of the second design on separate machines, beside 0.1. |
 | [second-design-one-machine](data/second-design-one-machine.md) | Every run of the second design on one machine, beside 0.1, and four changes that were not kept. |
 | [alternating-machines](data/alternating-machines.md) | Three alternating runs against 0.1 on separate machines, tries at doing better, and storms. |
-| [congestion](congestion.md) | Why bulk loads evicted live replicas, and a window that follows delay. |
-| [overloaded-links](overloaded-links.md) | Why a shard that was offered too much did less. |
-| [floor](floor.md) | Telling the host's noise from ours, and a load tool for 8 million a second. |
-| [parcels](parcels.md) | From the socket to the log, without handling requests one by one. |
-| [io-threads](io-threads.md), [send-windows](send-windows.md) | Which threads serve gateways, the kernel's cost, and AF_XDP. |
-| [whole-cluster-speed](whole-cluster-speed.md) | Why those gains hardly show in a whole cluster, and what to try next. |
-| [long-syncs](long-syncs.md) | What makes a sync long, and a second one in flight. |
-| [overload-evictions](overload-evictions.md) | Telling an overloaded shard from a slow peer. |
-| [edge-speed](edge-speed.md), [fast-import](fast-import.md) | The other interfaces. |
-| [peers](peers.md) | Raft, etcd and PostgreSQL on the same job. |
-| [core-thread](core-thread.md) | What should the core thread do itself, and where does the peak's time go? |
-| [quick-crew](quick-crew.md) | Should the crew of I/O threads grow slowly? |
-| [datagram-budget](datagram-budget.md) | How do routers and spares keep from drowning a small machine? |
-| [gentle-splits](gentle-splits.md) | Why did a split hurt payments? |
-| [grown-load](grown-load.md) | Why did opening accounts evict healthy replicas, and why does it take 30 s? |
-| [steady-peak](steady-peak.md) | Why did the peak not hold for ten minutes? |
+| [congestion](decisions/congestion.md) | Why bulk loads evicted live replicas, and a window that follows delay. |
+| [overloaded-links](decisions/overloaded-links.md) | Why a shard that was offered too much did less. |
+| [floor](decisions/floor.md) | Telling the host's noise from ours, and a load tool for 8 million a second. |
+| [parcels](decisions/parcels.md) | From the socket to the log, without handling requests one by one. |
+| [io-threads](decisions/io-threads.md), [send-windows](decisions/send-windows.md) | Which threads serve gateways, the kernel's cost, and AF_XDP. |
+| [whole-cluster-speed](decisions/whole-cluster-speed.md) | Why those gains hardly show in a whole cluster, and what to try next. |
+| [long-syncs](decisions/long-syncs.md) | What makes a sync long, and a second one in flight. |
+| [overload-evictions](decisions/overload-evictions.md) | Telling an overloaded shard from a slow peer. |
+| [edge-speed](decisions/edge-speed.md), [fast-import](decisions/fast-import.md) | The other interfaces. |
+| [peers](runs/peers.md) | Raft, etcd and PostgreSQL on the same job. |
+| [core-thread](decisions/core-thread.md) | What should the core thread do itself, and where does the peak's time go? |
+| [quick-crew](decisions/quick-crew.md) | Should the crew of I/O threads grow slowly? |
+| [datagram-budget](decisions/datagram-budget.md) | How do routers and spares keep from drowning a small machine? |
+| [gentle-splits](decisions/gentle-splits.md) | Why did a split hurt payments? |
+| [grown-load](decisions/grown-load.md) | Why did opening accounts evict healthy replicas, and why does it take 30 s? |
+| [steady-peak](decisions/steady-peak.md) | Why did the peak not hold for ten minutes? |
 
 ## Operating
 
 | | |
 | --- | --- |
-| [monitoring](monitoring.md) | Metrics, alerts and the status page. |
-| [doctor](doctor.md) | Examining a host. |
-| [backup](backup.md) | One slot across shards, and restoring to other shards. |
-| [feed](feed.md) | Where settlement's outcomes come from. |
-| [feed-across-shards](feed-across-shards.md) | How the feed and backups learn how far an independent shard has got. |
-| [archive](archive.md) | Parquet files that can also answer a lookup, and a late reversal. |
-| [archive-index](archive-index.md) | A lookup by ID when half of all changes come late. |
-| [several-archivers](several-archivers.md) | Progress for each shard, and archivers that take over from each other. |
-| [buckets](buckets.md) | What a writer may assume of a bucket or a shared folder. |
-| [feed-for-an-outage](feed-for-an-outage.md) | How long the archive may be away, and why `init` makes the operator choose. |
-| [running-voters](running-voters.md) | Placing, beginning and changing the voters. |
-| [migration](migration.md) | Bringing a stopped cluster of the previous release over, with a frozen reader. |
-| [feed-integrity](feed-integrity.md) | Where the feed ends, whose a position is, and corruption in its files. |
-| [changing](changing.md) | Drains, moves and the number of replicas. |
-| [import](import.md) | Resuming after IDs are forgotten. |
-| [clearing](clearing.md) | Posting a file exactly once, with its progress kept in the ledger. The next entry has replaced it. |
-| [clearing-by-events](clearing-by-events.md) | A `clear` that keeps no state, and exceptions. |
-| [settings](settings.md) | Which settings an operator sees, what `dev` takes, and the production build. |
-| [shipping](shipping.md) | The units, under a real systemd. |
-| [runbook](runbook.md) | Every alert and procedure, followed by a newcomer. |
-| [scaling](scaling.md) | What broke at each size, up to 256 shards. |
-| [new-user](new-user.md) | The README and every guide, followed by another. |
-| [ordering-a-split](ordering-a-split.md) | Ordering a split |
+| [monitoring](decisions/monitoring.md) | Metrics, alerts and the status page. |
+| [doctor](decisions/doctor.md) | Examining a host. |
+| [backup](decisions/backup.md) | One slot across shards, and restoring to other shards. |
+| [feed](decisions/feed.md) | Where settlement's outcomes come from. |
+| [feed-across-shards](decisions/feed-across-shards.md) | How the feed and backups learn how far an independent shard has got. |
+| [archive](decisions/archive.md) | Parquet files that can also answer a lookup, and a late reversal. |
+| [archive-index](decisions/archive-index.md) | A lookup by ID when half of all changes come late. |
+| [several-archivers](decisions/several-archivers.md) | Progress for each shard, and archivers that take over from each other. |
+| [buckets](decisions/buckets.md) | What a writer may assume of a bucket or a shared folder. |
+| [feed-for-an-outage](decisions/feed-for-an-outage.md) | How long the archive may be away, and why `init` makes the operator choose. |
+| [running-voters](decisions/running-voters.md) | Placing, beginning and changing the voters. |
+| [migration](decisions/migration.md) | Bringing a stopped cluster of the previous release over, with a frozen reader. |
+| [feed-integrity](decisions/feed-integrity.md) | Where the feed ends, whose a position is, and corruption in its files. |
+| [changing](decisions/changing.md) | Drains, moves and the number of replicas. |
+| [import](decisions/import.md) | Resuming after IDs are forgotten. |
+| [clearing](decisions/clearing.md) | Posting a file exactly once, with its progress kept in the ledger. The next entry has replaced it. |
+| [clearing-by-events](decisions/clearing-by-events.md) | A `clear` that keeps no state, and exceptions. |
+| [settings](decisions/settings.md) | Which settings an operator sees, what `dev` takes, and the production build. |
+| [shipping](decisions/shipping.md) | The units, under a real systemd. |
+| [runbook](runs/runbook.md) | Every alert and procedure, followed by a newcomer. |
+| [scaling](runs/scaling.md) | What broke at each size, up to 256 shards. |
+| [new-user](runs/new-user.md) | The README and every guide, followed by another. |
+| [ordering-a-split](decisions/ordering-a-split.md) | Ordering a split |
 
 ## Evidence
 
 | | |
 | --- | --- |
-| [bugs](bugs.md) | Every real bug up to e3b3163, and how it was found. |
+| [bugs](bugs/early-bugs.md) | Every real bug up to e3b3163, and how it was found. |
 | [bugs/](bugs/README.md) | The bugs since then, one file for each, by severity. |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | The main job before and after those were fixed. |
-| [audit](audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
-| [promise-checks](promise-checks.md) | Each run against the list of promises, and a verdict for every one. |
-| [release-0.1](release-0.1.md) | Which commit it is, and what it passed. |
-| [production-timing](production-timing.md) | Chaos scenarios that stay true through false evictions, and a timeout for every test. |
-| [one-harness](one-harness.md) | One way for chaos runs, benchmarks and tests to start a real cluster. |
-| [campaigns](campaigns.md) | The long runs of the simulator, chaos and the fuzzer. |
-| [scripted-scenarios](scripted-scenarios.md) | Why past bugs are scripts and not seeds. |
-| [deterministic-router](deterministic-router.md) | How the real request path came under the simulator, and what that cost. |
-| [simulator](simulator.md), [model-check](model-check.md), [chaos](chaos.md), [fuzzing](fuzzing.md) | How each of those was made able to fail. |
-| [assertions](assertions.md) | Invariants and overflow checks in release builds, and their cost. |
-| [checker](checker.md) | Checking a history with none of the ledger's code. |
-| [load-tool](load-tool.md), [many-machines-load](many-machines-load.md), [benchmark-tool](benchmark-tool.md) | Load that does not flatter the cluster. |
-| [billion-accounts](billion-accounts.md) | Can three sites carry a billion accounts through an upgrade, a doubling and the loss of a site? |
-| [thousand-machines](thousand-machines.md) | Does Clockwork work on 1,000 small machines? |
-| [thousand-processes](thousand-processes.md) | A thousand processes on one machine |
+| [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job before and after those were fixed. |
+| [audit](runs/audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
+| [promise-checks](runs/promise-checks.md) | Each run against the list of promises, and a verdict for every one. |
+| [release-0.1](runs/release-0.1.md) | Which commit it is, and what it passed. |
+| [production-timing](decisions/production-timing.md) | Chaos scenarios that stay true through false evictions, and a timeout for every test. |
+| [one-harness](decisions/one-harness.md) | One way for chaos runs, benchmarks and tests to start a real cluster. |
+| [campaigns](runs/campaigns.md) | The long runs of the simulator, chaos and the fuzzer. |
+| [scripted-scenarios](decisions/scripted-scenarios.md) | Why past bugs are scripts and not seeds. |
+| [deterministic-router](decisions/deterministic-router.md) | How the real request path came under the simulator, and what that cost. |
+| [simulator](decisions/simulator.md), [model-check](decisions/model-check.md), [chaos](decisions/chaos.md), [fuzzing](decisions/fuzzing.md) | How each of those was made able to fail. |
+| [assertions](decisions/assertions.md) | Invariants and overflow checks in release builds, and their cost. |
+| [checker](decisions/checker.md) | Checking a history with none of the ledger's code. |
+| [load-tool](decisions/load-tool.md), [many-machines-load](decisions/many-machines-load.md), [benchmark-tool](decisions/benchmark-tool.md) | Load that does not flatter the cluster. |
+| [billion-accounts](runs/billion-accounts.md) | Can three sites carry a billion accounts through an upgrade, a doubling and the loss of a site? |
+| [thousand-machines](runs/thousand-machines.md) | Does Clockwork work on 1,000 small machines? |
+| [thousand-processes](runs/thousand-processes.md) | A thousand processes on one machine |
 
 ## Old words and paths
 

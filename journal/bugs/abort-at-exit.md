@@ -2,7 +2,7 @@
 
 Severity: false report. Status: fixed.
 
-**How it showed.** By reading, after [a command had done so](../bugs.md#a-command-printed-its-answer-and-then-aborted). It was not seen in a node or an edge.
+**How it showed.** By reading, after [a command had done so](early-bugs.md#a-command-printed-its-answer-and-then-aborted). It was not seen in a node or an edge.
 
 **Cause.** AWS-LC wipes its random state at exit, and aborts if a thread then asks for random bytes for its first time. The earlier fix covered only the client's thread.
 

@@ -2,7 +2,7 @@
 
 Severity: wrong answer. Status: closed on 2027-01-08.
 
-**Closed by [the replicated arbiter](../leases.md).** Only a quorum of the voters renews a lease, so the old members stop however few the others seem. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** Only a quorum of the voters renews a lease, so the old members stop however few the others seem. The rest of this entry describes the old arbiter.
 
 A replica and the only spare are cut off from the retired replica, the arbiter and the operator, but not from their gateways. The operator runs `recover accept-loss` without turning them off,
 and then adds a spare or lowers `min_copies` so that the shard can answer. Both sides answer until the old members reach the arbiter again.

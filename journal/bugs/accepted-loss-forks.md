@@ -2,7 +2,7 @@
 
 Severity: wrong answer. Status: fixed.
 
-**Since 2027-01-08** only a quorum of the voters renews the lease, and only a shard with a replica away needs one. See [the replicated arbiter](../leases.md).
+**Since 2027-01-08** only a quorum of the voters renews the lease, and only a shard with a replica away needs one. See [the replicated arbiter](../decisions/leases.md).
 
 A replica and its witness were cut off and frozen. The operator ran `recover accept-loss`, and the retired replica paid out an account's 1,000. The old
 members woke and paid the same 1,000 again, and both sides went on for good.

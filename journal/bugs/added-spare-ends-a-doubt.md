@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed.
 
-**How it showed.** [The model](../model-check.md) found it, and the simulator confirmed it. A cluster has no spare. One replica is cut off with a first spare that no epoch has listed, and the other goes on with a second.
+**How it showed.** [The model](../decisions/model-check.md) found it, and the simulator confirmed it. A cluster has no spare. One replica is cut off with a first spare that no epoch has listed, and the other goes on with a second.
 The first two then catch an old arbiter up, without knowing of the second spare.
 
 **Cause.** A process becomes eligible if the *eligible* ones that do not know of it are too few to end a doubt. But [the doubt](too-few-end-a-doubt.md) counted all that vouched.

@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed.
 
-**How it showed.** Only in [the model](../model-check.md), where a configuration lists one cut instead of 32. A replica went silent with answered entries that neither it nor its peer had marked as committed, and the peer had one more entry.
+**How it showed.** Only in [the model](../decisions/model-check.md), where a configuration lists one cut instead of 32. A replica went silent with answered entries that neither it nor its peer had marked as committed, and the peer had one more entry.
 No witness could stand in, and the peer went through 32 epochs that answer nothing, as it would in a crash loop. The first replica returned, and trimmed those entries in order to fetch them again. If the peer was destroyed before it had,
 they were on no disk.
 

@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: closed on 2027-01-08.
 
-**Closed by [the replicated arbiter](../leases.md).** One voter that goes back is outvoted, and only an operator's command begins a cluster. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** One voter that goes back is outvoted, and only an operator's command begins a cluster. The rest of this entry describes the old arbiter.
 
 **How it showed.** A spare had taken a replica's place. The machine of the arbiter and the other replica went back to an image from before the first epoch, and the replaced machine came back blank.
 The two began a new ledger at once, although the spare had every answer and every link worked. It also showed with the arbiter on a machine of its own, after both replicas had been replaced.

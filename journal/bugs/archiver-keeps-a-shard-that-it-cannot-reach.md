@@ -2,7 +2,7 @@
 
 Severity: stall. Status: fixed on 2027-01-08.
 
-**Closed:** [each archiver now lists the shards that it cannot reach](../remaining-stalls.md). The rest of this entry describes the bug as it was found, by reading.
+**Closed:** [each archiver now lists the shards that it cannot reach](../decisions/remaining-stalls.md). The rest of this entry describes the bug as it was found, by reading.
 
 **What happens.** An archiver falls silent only if no shard answers it, and the shards are divided by rank alone. So one that reaches the archive and some shard keeps a shard that it cannot reach, although another archiver could.
 

@@ -12,4 +12,4 @@ Severity: wrong money. Status: fixed.
 
 **Cost.** Two more rounds of reads for each batch, one read to each shard, and so every shard must serve. Under skew each step waits for the slowest
 clock. Up to 16 batches then share a wait, and a kill can leave that many in doubt. With the other new markers, one file's top speed
-[fell](../clearing.md#measured) from about 67,000 rows a second to 25,000.
+[fell](../decisions/clearing.md#measured) from about 67,000 rows a second to 25,000.

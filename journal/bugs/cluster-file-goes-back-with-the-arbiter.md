@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed.
 
-**How it showed.** [The model](../model-check.md) found it, and the simulator confirmed it. The third replica and the only spare are cut off, the operator removes that replica, and the other two answer. One of those
+**How it showed.** [The model](../decisions/model-check.md) found it, and the simulator confirmed it. The third replica and the only spare are cut off, the operator removes that replica, and the other two answer. One of those
 goes back to a snapshot with the old cluster file, and so does the arbiter. It vouches with the two that were cut off, and by all their files one silent machine cannot have answered.
 
 **Cause.** A doubt must hear some process that knows of each change of the cluster file. It took a process whose disk may have gone back for one that knows.

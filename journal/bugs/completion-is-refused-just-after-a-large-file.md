@@ -1,6 +1,6 @@
 # Without an archive, completions of open holds are refused just after a large file
 
-**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_a_completion_that_arrives_while_its_file_is_being_cleared_is_posted_once`. What follows describes the old design.
+**Closed on 2027-01-08** by [clearing by events](../decisions/clearing-by-events.md). The test is `test_a_completion_that_arrives_while_its_file_is_being_cleared_is_posted_once`. What follows describes the old design.
 
 Severity: stall. Status: closed.
 

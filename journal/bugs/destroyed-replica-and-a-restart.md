@@ -1,6 +1,6 @@
 # One destroyed member and a restart of the other wait for an operator
 
-**What is left of this is now [a stated limit](../remaining-stalls.md),** as it takes more than f failures.
+**What is left of this is now [a stated limit](../decisions/remaining-stalls.md),** as it takes more than f failures.
 
 Severity: stall. Status: open.
 

@@ -2,7 +2,7 @@
 
 Severity: wrong answer. Status: fixed.
 
-**How it showed.** [The model](../model-check.md) found it, and the simulator confirmed it. A spare is cut off while a home node takes its place back, and so keeps its folder. Both replicas are then cut off, and run on.
+**How it showed.** [The model](../decisions/model-check.md) found it, and the simulator confirmed it. A spare is cut off while a home node takes its place back, and so keeps its folder. Both replicas are then cut off, and run on.
 The operator accepts their loss, and the shard goes on from that folder with the other spare. Both sides serve.
 
 **Cause.** Members need no arbiter while those that they miss have no replica. Once every place was back with its home node, they took that to be true of all spares.

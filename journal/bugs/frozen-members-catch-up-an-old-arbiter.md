@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed.
 
-**How it showed.** [The model](../model-check.md) found it, and the simulator confirmed it. The members are frozen, the operator accepts their loss, and the shard answers without them. The arbiter comes back with a disk from
+**How it showed.** [The model](../decisions/model-check.md) found it, and the simulator confirmed it. The members are frozen, the operator accepts their loss, and the shard answers without them. The arbiter comes back with a disk from
 before that. They wake, and catch it up to their epoch.
 
 **Cause.** A doubt ended at once if all members of the newest epoch were still open. An accepted loss ends an epoch without any of them.

@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: closed on 2027-01-08.
 
-**Closed by [the replicated arbiter](../leases.md).** Nodes no longer catch the arbiter up, and every quorum of the voters remembers the later epoch. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** Nodes no longer catch the arbiter up, and every quorum of the voters remembers the later epoch. The rest of this entry describes the old arbiter.
 
 **How it shows.** A replica and the only spare are cut off, and run on. The operator runs `recover give-up` for that replica without turning them off, as the command says to, and adds a spare, with which the shard goes on.
 The arbiter then comes back with a disk from before that, and is reached only by the first two. They catch it up to an epoch after which another has answered, and can go on from there. It was staged in the simulator.

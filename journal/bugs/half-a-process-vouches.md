@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed.
 
-**How it showed.** Only in [the model](../model-check.md). A node is a recruit and also the member witness of its shard. It answers as that witness, and restarts before its replica has synced the epoch's configuration.
+**How it showed.** Only in [the model](../decisions/model-check.md). A node is a recruit and also the member witness of its shard. It answers as that witness, and restarts before its replica has synced the epoch's configuration.
 The replica is heard before the witness, and its word lets an old arbiter be caught up to the epoch before.
 
 **Cause.** The replica and the witness of one process each have a configuration. A doubt did without the word of either if the other had the part that the newest configuration expected.

@@ -1,6 +1,6 @@
 # A hold stays if its row may be another purchase's, or one shipment's
 
-**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_a_purchase_stands_at_its_rows_amount_and_holds_nothing_in_any_order`. What follows describes the old design.
+**Closed on 2027-01-08** by [clearing by events](../decisions/clearing-by-events.md). The test is `test_a_purchase_stands_at_its_rows_amount_and_holds_nothing_in_any_order`. What follows describes the old design.
 
 Severity: wrong money. Status: closed.
 

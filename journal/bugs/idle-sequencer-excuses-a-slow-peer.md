@@ -14,7 +14,7 @@ replica began to lose its core for up to 30 ms at a time. With seed 0 it was sti
     repeat 2500 send 150 ; run 1ms
     await members r1s0 spare0 --within 1ms
 
-**Cause.** [A grown load](../grown-load.md) excuses a late member, and a replica learned the usual load only from its own prompt answers. With no
+**Cause.** [A grown load](../decisions/grown-load.md) excuses a late member, and a replica learned the usual load only from its own prompt answers. With no
 requests of its own, it took any load over 4 KiB a slot for a grown one, for ever.
 
 **Fix.** Such a replica learns the usual load while no member has been late for a second.

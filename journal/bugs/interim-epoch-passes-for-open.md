@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed.
 
-**How it showed.** [The model](../model-check.md) found it, and the simulator confirmed it. Of three replicas, one is left in an interim epoch with the spare. The operator removes that replica, and the other two go on
+**How it showed.** [The model](../decisions/model-check.md) found it, and the simulator confirmed it. Of three replicas, one is left in an interim epoch with the spare. The operator removes that replica, and the other two go on
 without the interim members. The arbiter comes back with an old disk, and those members catch it up to their epoch, after which another has answered.
 
 **Cause.** An epoch whose members are all still open has no successor, unless it is an interim one. The test for that went by the lowest `min_copies` in any cluster file, by which two members were enough.

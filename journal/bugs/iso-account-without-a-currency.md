@@ -1,6 +1,6 @@
 # An account without a currency takes any at face value
 
-> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_an_account_without_a_currency_takes_no_message_until_it_has_one` in `testing/end_to_end/test_ambiguities.py` shows it.
+> Closed on 2027-01-08 by [the life-cycle ID](../decisions/purchases.md). `test_an_account_without_a_currency_takes_no_message_until_it_has_one` in `testing/end_to_end/test_ambiguities.py` shows it.
 
 Severity: wrong money. Status: closed.
 

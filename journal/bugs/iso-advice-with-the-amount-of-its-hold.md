@@ -1,6 +1,6 @@
 # The advice of a lost increment is taken for its hold's, if it has the hold's amount
 
-> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_advices_are_told_apart_by_their_steps_and_not_by_their_amounts` in `testing/end_to_end/test_ambiguities.py` shows it.
+> Closed on 2027-01-08 by [the life-cycle ID](../decisions/purchases.md). `test_advices_are_told_apart_by_their_steps_and_not_by_their_amounts` in `testing/end_to_end/test_ambiguities.py` shows it.
 
 Severity: wrong money. Status: closed.
 

@@ -1,6 +1,6 @@
 # Purchases that share both a trace number and a retrieval number are taken for one after a lost message
 
-> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_trace_number_that_is_used_again_names_no_earlier_purchase` in `testing/end_to_end/test_ambiguities.py` shows it.
+> Closed on 2027-01-08 by [the life-cycle ID](../decisions/purchases.md). `test_a_trace_number_that_is_used_again_names_no_earlier_purchase` in `testing/end_to_end/test_ambiguities.py` shows it.
 
 Severity: wrong money. Status: closed.
 

@@ -1,6 +1,6 @@
 # What needs half a year of a large archive is refused at its first tries
 
-> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). A message is now looked up by its ID alone, so no search spans half a year. `test_a_repeat_with_a_new_time_is_debited_once_however_late` in `testing/end_to_end/test_ambiguities.py` shows it.
+> Closed on 2027-01-08 by [the life-cycle ID](../decisions/purchases.md). A message is now looked up by its ID alone, so no search spans half a year. `test_a_repeat_with_a_new_time_is_debited_once_however_late` in `testing/end_to_end/test_ambiguities.py` shows it.
 
 Severity: stall. Status: closed.
 

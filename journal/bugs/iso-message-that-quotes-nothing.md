@@ -1,6 +1,6 @@
 # A completion that does not quote its hold leaves it standing
 
-> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_completion_ends_all_of_its_hold_whatever_was_lost_or_comes_later` in `testing/end_to_end/test_ambiguities.py` shows it.
+> Closed on 2027-01-08 by [the life-cycle ID](../decisions/purchases.md). `test_a_completion_ends_all_of_its_hold_whatever_was_lost_or_comes_later` in `testing/end_to_end/test_ambiguities.py` shows it.
 
 Severity: wrong money. Status: closed.
 

@@ -1,6 +1,6 @@
 # The repeat of a lost refund is credited beside its advice, if that has another amount and comes first
 
-> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_refund_whose_repeat_follows_its_advice_is_credited_once` in `testing/end_to_end/test_ambiguities.py` shows it.
+> Closed on 2027-01-08 by [the life-cycle ID](../decisions/purchases.md). `test_a_refund_whose_repeat_follows_its_advice_is_credited_once` in `testing/end_to_end/test_ambiguities.py` shows it.
 
 Severity: wrong money. Status: closed.
 

@@ -1,6 +1,6 @@
 # Without an archive, a repeat with a new time that is held up is posted after a row whose name is dropped
 
-> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_message_that_comes_after_its_row_is_not_posted_again` in `testing/end_to_end/test_ambiguities.py` shows it.
+> Closed on 2027-01-08 by [the life-cycle ID](../decisions/purchases.md). `test_a_message_that_comes_after_its_row_is_not_posted_again` in `testing/end_to_end/test_ambiguities.py` shows it.
 
 Severity: wrong money. Status: closed.
 

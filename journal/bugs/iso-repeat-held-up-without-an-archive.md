@@ -1,6 +1,6 @@
 # A repeat with a new time can be debited again where nothing has a record of its original
 
-> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_an_edge_without_an_archive_refuses_a_forgotten_repeat_and_shows_a_forgotten_advice_to_a_person` in `testing/end_to_end/test_ambiguities.py` shows it.
+> Closed on 2027-01-08 by [the life-cycle ID](../decisions/purchases.md). `test_an_edge_without_an_archive_refuses_a_forgotten_repeat_and_shows_a_forgotten_advice_to_a_person` in `testing/end_to_end/test_ambiguities.py` shows it.
 
 Severity: wrong money. Status: closed.
 

@@ -1,6 +1,6 @@
 # An offline sale ends the hold of another purchase with its retrieval number
 
-> Closed on 2027-01-08 by [the life-cycle ID](../purchases.md). `test_a_retrieval_number_that_is_used_again_ends_no_other_hold` in `testing/end_to_end/test_ambiguities.py` shows it.
+> Closed on 2027-01-08 by [the life-cycle ID](../decisions/purchases.md). `test_a_retrieval_number_that_is_used_again_ends_no_other_hold` in `testing/end_to_end/test_ambiguities.py` shows it.
 
 Severity: wrong money. Status: closed.
 

@@ -6,7 +6,7 @@ With two spares, one replica and one spare were cut off and paused, and the shar
 
 **Cause.** The arbiter granted any swap that followed what its disk had, and peers compared only the numbers of their epochs.
 
-**Fix.** [Rule 21](../../docs/protocol.md#an-arbiter-that-forgets). The built-in arbiter is in doubt after each start. etcd can forget a write only by electing a leader that lacks it, so each value names the term in which it is sure.
+**Fix.** [Rule 21](../../docs/internals/protocol.md#an-arbiter-that-forgets). The built-in arbiter is in doubt after each start. etcd can forget a write only by electing a leader that lacks it, so each value names the term in which it is sure.
 Members that are all restored from a snapshot may reach that term again, so a caller that [cannot rule that out](restored-etcd-forks-the-shard.md) writes its swap in doubt. Configurations carry the fingerprints of their predecessors.
 
 **Tests.** The scenarios `rule-21-*`, the unit tests in `membership/vouching/tests.rs`, two tests of both backends in `crates/clockwork/tests/command_line/arbiters.rs`, the fault `arbiter_forgets` in random runs, and the model in `doubts.rs`. On real processes, `arbiter_with_old_folder_forks_the_shard.py` and `etcd_member_with_an_old_folder_forks_the_shard.py`.

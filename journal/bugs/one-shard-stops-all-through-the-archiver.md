@@ -1,6 +1,6 @@
 # One shard that is down stops all the others, once their feeds are full
 
-> Closed on 2027-01-08 by [a track for each shard](../several-archivers.md). The script holds, and `test_a_shard_that_is_down_stops_neither_the_payments_nor_the_lookups_nor_the_late_requests_of_another` in `testing/end_to_end/test_archivers.py` shows it.
+> Closed on 2027-01-08 by [a track for each shard](../decisions/several-archivers.md). The script holds, and `test_a_shard_that_is_down_stops_neither_the_payments_nor_the_lookups_nor_the_late_requests_of_another` in `testing/end_to_end/test_archivers.py` shows it.
 
 Severity: stall. Status: closed on 2027-01-08.
 

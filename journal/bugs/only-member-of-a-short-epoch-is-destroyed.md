@@ -1,6 +1,6 @@
 # A shard waits although its retired replicas have every answer
 
-**What is left of this is now [a stated limit](../remaining-stalls.md),** as it takes more than f failures.
+**What is left of this is now [a stated limit](../decisions/remaining-stalls.md),** as it takes more than f failures.
 
 Severity: stall. Status: fixed in part.
 

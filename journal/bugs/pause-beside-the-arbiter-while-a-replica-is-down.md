@@ -2,7 +2,7 @@
 
 Severity: stall. Status: closed on 2027-01-08.
 
-**Closed by [the replicated arbiter](../leases.md).** Pauses no longer matter. With only 2f+1 voters the shard still waits if the absent machine has a voter that has not been dropped. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** Pauses no longer matter. With only 2f+1 voters the shard still waits if the absent machine has a voter that has not been dropped. The rest of this entry describes the old arbiter.
 
 **How it shows.** Two replicas and a spare. The arbiter is down, `r0s0` and the spare are paused for 2 s, and `r1s0` dies. The arbiter restarts with its own disk, and the two wake. The shard waits until `r1s0` is back, or for
 `clockwork recover rebuild-configuration`. That breaks P23 and P31. Random faults found it. Staged on real processes, it serves at 422b011c, and also if only the spare was paused.

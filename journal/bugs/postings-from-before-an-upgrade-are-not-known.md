@@ -1,6 +1,6 @@
 # Some purchases that span an upgrade from e3b3163 are posted twice
 
-**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). Such purchases now reach a person, whose choice still has the doubt. The test is `test_rows_from_before_the_upgrade_reach_a_person_and_the_plain_ones_are_settled_by_rule`. What follows describes the old design.
+**Closed on 2027-01-08** by [clearing by events](../decisions/clearing-by-events.md). Such purchases now reach a person, whose choice still has the doubt. The test is `test_rows_from_before_the_upgrade_reach_a_person_and_the_plain_ones_are_settled_by_rule`. What follows describes the old design.
 
 Severity: wrong money. Status: closed.
 

@@ -2,7 +2,7 @@
 
 Severity: stall. Status: closed on 2027-01-08 for 4f voters or more.
 
-**Closed by [the replicated arbiter](../leases.md).** No standby is listed any more. With three voters the shard still waits if the machine that stays away has one of them. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** No standby is listed any more. With three voters the shard still waits if the machine that stays away has one of them. The rest of this entry describes the old arbiter.
 
 **How it shows.** A spare has taken the place of a node, which has returned as a standby. Everything loses power, and all but that standby come back with sound disks. The shard waits for it, or for `clockwork recover rebuild-configuration`.
 So it does if the standby had died less than `replace_after` before, or cannot reach the arbiter. That breaks P27. It was staged in the simulator, where 422b011c resumes.

@@ -2,7 +2,7 @@
 
 Severity: stall. Status: closed on 2027-01-08.
 
-**Closed by [the replicated arbiter](../leases.md).** The voters need no word of any node. With only 2f+1 voters the shard still waits if the absent machine has a voter that has not been dropped. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** The voters need no word of any node. With only 2f+1 voters the shard still waits if the absent machine has a voter that has not been dropped. The rest of this entry describes the old arbiter.
 
 **How it shows.** A node is dead, and a spare stands in for it as a witness, or has its place and shares the arbiter's machine. Everything then loses power, and all the last members come back with intact disks. The arbiter stays in doubt until that node
 is back, or until `recover rebuild-configuration`, as `status` says. Both cases were seen on real processes. Before [Rule 21](old-arbiter-forks-the-shard.md) the shard resumed by itself, as P27 promises.

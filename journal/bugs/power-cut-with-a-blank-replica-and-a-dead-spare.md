@@ -2,7 +2,7 @@
 
 Severity: stall. Status: closed on 2027-01-08.
 
-**Closed by [the replicated arbiter](../leases.md).** The voters need no word of any node. With only 2f+1 voters the shard still waits if the absent machine has a voter that has not been dropped. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** The voters need no word of any node. With only 2f+1 voters the shard still waits if the absent machine has a voter that has not been dropped. The rest of this entry describes the old arbiter.
 
 **How it shows.** Three replicas and two spares, of which one is dead. The power fails, and one replica comes back blank. The arbiter stays in doubt until that spare is back, or until `recover rebuild-configuration`. It was staged in the simulator,
 where 422b011c resumes. That breaks P27.

@@ -1,6 +1,6 @@
 # A joiner whose source has no spare disk gets in only when the load falls
 
-**What was left of this is now [a stated limit](../stalls-without-room.md), with an alarm and a scenario that passes.**
+**What was left of this is now [a stated limit](../decisions/stalls-without-room.md), with an alarm and a scenario that passes.**
 
 Severity: stall. Status: open.
 

@@ -1,11 +1,11 @@
 # A refund is credited by its row and by its 0220, if that quotes the purchase
 
-**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_a_purchase_stands_at_its_rows_amount_and_holds_nothing_in_any_order`. What follows describes the old design.
+**Closed on 2027-01-08** by [clearing by events](../decisions/clearing-by-events.md). The test is `test_a_purchase_stands_at_its_rows_amount_and_holds_nothing_in_any_order`. What follows describes the old design.
 
 Severity: wrong money. Status: closed.
 
 **How it shows.** A purchase of 10.00 has a refund of 3.00. The refund's 0100 and its 0220 both quote the purchase in field 90, and have its retrieval number. The row names the refund's 0100.
-The row and the 0220 each credit 3.00, in either order, with no fault and no lost message. The 0220 gets `00`, and `clear` exits with 0. It is credited once if the 0220 quotes the refund's 0100, as [iso8583.md](../../docs/iso8583.md#messages) asks.
+The row and the 0220 each credit 3.00, in either order, with no fault and no lost message. The 0220 gets `00`, and `clear` exits with 0. It is credited once if the 0220 quotes the refund's 0100, as [iso8583.md](../../docs/gateways/iso8583.md#messages) asks.
 A tester who tried to break the fixes for wrong money found it on real processes. d9d9461a has it too.
 
 **Cause.** Only the retrieval number and the amount link the 0220 to the row. `has_refund_by_reference`, in `crates/ledger/src/live_account/other_names.rs`, does not compare them if the 0220 quotes a purchase that is known.

@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed.
 
-**How it showed.** [The model](../model-check.md) found it, and the simulator confirmed it. Two of three replicas are cut off, and the third, which was retired, answers with both spares. The operator removes it from the files
+**How it showed.** [The model](../decisions/model-check.md) found it, and the simulator confirmed it. Two of three replicas are cut off, and the third, which was retired, answers with both spares. The operator removes it from the files
 of the two. They then catch an old arbiter up, since by their files only spares are silent.
 
 **Cause.** A doubt counted as replicas only the members, and those with a place in some file that it heard of.

@@ -2,7 +2,7 @@
 
 Severity: stall. Status: fixed.
 
-**How it showed.** [One failover in 15 at the peak](../failover.md) collapsed into refusals, and 9 in 15 with a patience of 30 ms. In a model with 48 real gateways and two routers that are three quarters busy, one stall of 40 ms
+**How it showed.** [One failover in 15 at the peak](../decisions/failover.md) collapsed into refusals, and 9 in 15 with a patience of 30 ms. In a model with 48 real gateways and two routers that are three quarters busy, one stall of 40 ms
 left the routers saturated for as long as the run lasted, with 1.33 attempts for each request.
 
 **Cause.** A router with a backlog takes longer to get round its connections than a gateway's patience. The gateway then repeated all its requests on the standby, which made that router's round longer in turn. Nothing damped this.

@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: closed on 2027-01-08.
 
-**Closed by [the replicated arbiter](../leases.md).** Every quorum of the voters remembers the later epoch, so a cold start waits for its true members. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** Every quorum of the voters remembers the later epoch, so a cold start waits for its true members. The rest of this entry describes the old arbiter.
 
 **How it shows.** A spare has taken the place of a node. That node returns as a standby only while the other replica is out of reach, and the spare answers with it as its witness. Then the spare's disk and the arbiter's go back, and the witness is
 out of reach in turn. The other replica and the spare catch the arbiter up to the old epoch. It was staged in the simulator. A node of another shard that stands in can play the same part, if the other replica restarts.

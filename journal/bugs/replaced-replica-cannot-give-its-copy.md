@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed in part.
 
-**Since 2027-01-08** such a copy can be used only if one of the members is known to have stopped. That is the price of [a whole shard that needs no lease](../leases.md#what-it-costs).
+**Since 2027-01-08** such a copy can be used only if one of the members is known to have stopped. That is the price of [a whole shard that needs no lease](../decisions/leases.md#what-it-costs).
 
 A replica was replaced while it was away, and both members then lost their disks. The old machine came back intact, but `accept-loss` said that there was nothing to go on from.
 

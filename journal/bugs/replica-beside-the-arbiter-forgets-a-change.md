@@ -2,7 +2,7 @@
 
 Severity: lost data. Status: fixed.
 
-**How it showed.** [The model](../model-check.md) found it, and the simulator confirmed it. A cluster has no spare, and one replica is cut off. The other shares the arbiter's machine, and answers with a spare that is added.
+**How it showed.** [The model](../decisions/model-check.md) found it, and the simulator confirmed it. A cluster has no spare, and one replica is cut off. The other shares the arbiter's machine, and answers with a spare that is added.
 That machine goes back to a snapshot with the old cluster file. Both replicas vouch, and neither has heard of the spare.
 
 **Cause.** A process became eligible, and `min_copies` fell, if those that did not know of it were too few for an epoch. One that knows can forget.

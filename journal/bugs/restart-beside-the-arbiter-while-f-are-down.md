@@ -1,10 +1,10 @@
 # A shard that has lost f machines waits if another process restarts together with the arbiter
 
-**What is left of this is now [a stated limit](../remaining-stalls.md),** as it takes more than f failures.
+**What is left of this is now [a stated limit](../decisions/remaining-stalls.md),** as it takes more than f failures.
 
 Severity: stall. Status: closed on 2027-01-08 for 4f voters or more.
 
-**Closed by [the replicated arbiter](../leases.md).** The proof below still applies to 2f+1 voters, of which f are down, and not yet dropped, when another restarts. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** The proof below still applies to 2f+1 voters, of which f are down, and not yet dropped, when another restarts. The rest of this entry describes the old arbiter.
 
 **How it shows.** Three replicas, two spares and etcd. `r2s0` and `spare1` are down. `r1s0` restarts while etcd elects a leader. `r0s0` has kept running, but the shard waits until one of the two is back, or for
 `clockwork recover rebuild-configuration`, which then loses nothing. That breaks P23. It served at e3b3163, and came with Rule 21. With two replicas the same happens if one is down, and the spare restarts with the arbiter.

@@ -2,7 +2,7 @@
 
 Severity: wrong answer. Status: fixed.
 
-**How it showed.** [The model](../model-check.md) found it, and the simulator confirmed it. After an accepted loss the old members run on, and stop when their lease ends. A new member restarts where they can hear it,
+**How it showed.** [The model](../decisions/model-check.md) found it, and the simulator confirmed it. After an accepted loss the old members run on, and stop when their lease ends. A new member restarts where they can hear it,
 while the arbiter is out of reach. They serve again.
 
 **Cause.** A process renews a lease by saying that it knows of no later epoch. One that is blank, or has yet to read its disk, says epoch 0.

@@ -1,6 +1,6 @@
 # A retired witness could not stand in again
 
-**What was left of this is now [a stated limit](../stalls-without-room.md), with an alarm and a scenario that passes.**
+**What was left of this is now [a stated limit](../decisions/stalls-without-room.md), with an alarm and a scenario that passes.**
 
 Severity: stall. Status: fixed in part.
 

@@ -1,6 +1,6 @@
 # A few rows that are copied out of a large clearing file are posted again
 
-**Closed on 2027-01-08** by [clearing by events](../clearing-by-events.md). The test is `test_rows_are_posted_once_however_their_file_is_copied_sorted_or_respelled`. What follows describes the old design.
+**Closed on 2027-01-08** by [clearing by events](../decisions/clearing-by-events.md). The test is `test_rows_are_posted_once_however_their_file_is_copied_sorted_or_respelled`. What follows describes the old design.
 
 Severity: wrong money. Status: closed.
 

@@ -2,10 +2,10 @@
 
 Severity: lost data. Status: closed on 2027-01-08.
 
-**Closed by [the replicated arbiter](../leases.md).** Nodes no longer catch the arbiter up, and the old members get no lease. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** Nodes no longer catch the arbiter up, and the old members get no lease. The rest of this entry describes the old arbiter.
 
 **How it shows.** The members are cut off, and run on. The operator accepts their loss without turning them off, as the command says to, and the shard answers without them. The arbiter then comes back with a disk from before that, and
-only the old members reach it. They are still open in its epoch, so they catch it up, and have a lease again. [The model](../model-check.md) found it, and the simulator confirmed it.
+only the old members reach it. They are still open in its epoch, so they catch it up, and have a lease again. [The model](../decisions/model-check.md) found it, and the simulator confirmed it.
 
 **What was tried.** Members that were frozen can tell, and [do wait](frozen-members-catch-up-an-old-arbiter.md). These could wait whenever their lease has run out, but that breaks run A below.
 

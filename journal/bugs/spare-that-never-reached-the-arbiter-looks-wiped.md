@@ -2,7 +2,7 @@
 
 Severity: stall. Status: closed on 2027-01-08.
 
-**Closed by [the replicated arbiter](../leases.md).** Spares have no say in what the arbiter remembers. The rest of this entry describes the old arbiter.
+**Closed by [the replicated arbiter](../decisions/leases.md).** Spares have no say in what the arbiter remembers. The rest of this entry describes the old arbiter.
 
 **How it shows.** A campaign of the simulator found it, with seed 960000556 of `old-arbiter` at d9d9461a, and a developer traced it. A spare on the arbiter's machine had a place, and that machine came back blank. Another spare had been cut off since
 the cluster's first 80 ms, and had never been shown a configuration. The shard stayed stopped although every process ran, and it had lost one machine and no answer.

@@ -6,7 +6,7 @@ Severity: wrong money. Status: fixed.
 
 **Cause.** Rule 5 went by the majority alone.
 
-**Fix.** A leap of over 10 s takes every clock that is heard, unless that clock is behind the ledger ([Rule 5](../../docs/protocol.md#time)). The shard refuses meanwhile, and `status` and the log
+**Fix.** A leap of over 10 s takes every clock that is heard, unless that clock is behind the ledger ([Rule 5](../../docs/internals/protocol.md#time)). The shard refuses meanwhile, and `status` and the log
 name the clock.
 
 **What failed.** Measuring a leap from the last commit is wrong both ways. Steps of a few seconds each leave the right clock behind the last commit, and so take away its say. And an idle shard's

@@ -2,7 +2,7 @@
 
 Severity: stall. Status: partly fixed, and not run again at that size. Date: 2027-01-08.
 
-[A cluster of 393 shards](../thousand-machines.md) lost a zone under load. Its 64 spares ran two to a machine of four cores. Epochs kept changing at about 30 a second until the load ended.
+[A cluster of 393 shards](../runs/thousand-machines.md) lost a zone under load. Its 64 spares ran two to a machine of four cores. Epochs kept changing at about 30 a second until the load ended.
 
 ## What the logs show
 

@@ -27,7 +27,7 @@ Latencies are in milliseconds, and steal in percent of one core.
 | At most 1.25 times the floor (short runs, below) | 1.22 | 1.37 | p50 met, p99 **missed** |
 | p99 of 10 ms | | 21 to 26 | **Missed** |
 
-[congestion.md](../congestion.md#what-is-left) has the times and evictions of the openings.
+[congestion.md](../decisions/congestion.md#what-is-left) has the times and evictions of the openings.
 
 **The floor gave no figure beside these runs.** We ran it for 10 s after each of the second design's. Twice it fell behind (8.6 / 174 and 21.2 / over 200), and once it failed to start on some machine. We do not know why it falls behind.
 At 07:04 we ran it for 3 s, twice, and it gave 11.1 / 22.6 and 10.6 / 21.1. Just before and after, the real system with 4 million accounts gave 13.2 / 30.0 and 13.2 / 29.8, with three starved nodes. The floor has one hop fewer, and no bursts.
@@ -51,7 +51,7 @@ These runs have 4 million accounts without profiles, last 5 or 6 s, and took tur
 | Both of those | later 9.8/22, 10.0/24, 10.6/25 |
 | Both, with batches of 2 ms | later 10.0/24, 10.4/24, 10.2/23 |
 
-**The starved routers set the p99.** Each load machine's gateways share a router, and the median load machine had a p99 of 15 to 20 ms with the defaults. A gateway leaves a router only if it is [60 ms late](../slow-home.md).
+**The starved routers set the p99.** Each load machine's gateways share a router, and the median load machine had a p99 of 15 to 20 ms with the defaults. A gateway leaves a router only if it is [60 ms late](../decisions/slow-home.md).
 Leaving one that is 10 ms slower than the standby is the next thing to try. We did not try other numbers of shards or routers again.
 
 ## Storms
@@ -63,7 +63,7 @@ over 20 ms: about 250 million attempts. In the *flood* they offer it 4.8 million
 | --- | --- | --- | --- | --- | --- |
 | One account takes half | No congestion window | 55 | 0 | 0, 0 | 0 |
 | | `82ca5a4`, twice | 135; 32 | 0 | 0, 0 | 0 |
-| | With [surges](../surges.md) | 41 | 0 | 0, 0 | 0 |
+| | With [surges](../decisions/surges.md) | 41 | 0 | 0, 0 | 0 |
 | Retry storm | No congestion window | 1,325, and one second of refusals | 40,211 | 2,260, 0 | 0 |
 | | `82ca5a4`, twice | 667; 747 | 963; 613 | 183, 0; 41, 0 | 0 |
 | | With surges | 445 | 192 | 43, 0 | 0 |

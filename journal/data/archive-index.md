@@ -1,4 +1,4 @@
-# Raw results of archive_speed, for [the index](../archive-index.md)
+# Raw results of archive_speed, for [the index](../decisions/archive-index.md)
 
 Four cores of a shared 32-core machine, with the archives in `/dev/shm`. The lines that begin with a time are `uptime`. Each part writes 30 and 300 million changes, and then times each three times more.
 

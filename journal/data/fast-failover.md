@@ -1,4 +1,4 @@
-# Raw results for [fast-failover.md](../fast-failover.md)
+# Raw results for [fast-failover.md](../decisions/fast-failover.md)
 
 The builds were steps toward the commit "Give up a silent member after eight frames, if a standby is ready". `v1` has only the new count and the gateways' timing,
 `v3` also dials in advance and picks the moment of a rejoin, and `v4` has nearly all. The machine was shared and very busy. Every run was

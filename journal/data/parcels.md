@@ -1,4 +1,4 @@
-# Raw results for [parcels](../parcels.md) and [overload](../overload-evictions.md)
+# Raw results for [parcels](../decisions/parcels.md) and [overload](../decisions/overload-evictions.md)
 
 One shared and very busy virtual machine, 2027-01-08. Each run had 12 of its 32 cores.
 

@@ -1,6 +1,6 @@
 # The output of the model of purchases
 
-[purchases.md](../purchases.md) has the commands. The searches:
+[purchases.md](../decisions/purchases.md) has the commands. The searches:
 
     one purchase: 804 stories, 804 finished, 11345480 states, 211069878 steps, 0 wrong
     one refund: 676 stories, 453 finished, 2471458 states, 41045252 steps, 0 wrong

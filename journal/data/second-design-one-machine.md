@@ -1,6 +1,6 @@
 # The second design on one machine: every run
 
-At the peak on one machine we could not tell the [second design](../independent-shards.md) from release 0.1 (`a2ba552`): over five
+At the peak on one machine we could not tell the [second design](../decisions/independent-shards.md) from release 0.1 (`a2ba552`): over five
 alternating runs each, the median p99 was 25.3 ms against 25.7 ms, on 10.9 cores each. Runs of one build differ by more than a factor of
 two, so this shows no large loss and cannot exclude a small one, and neither build held p99 within 10 ms. On a quieter host with fewer
 accounts the second design was about 0.6 ms slower at the median; we tried four changes to win that back, and kept none.

@@ -1,6 +1,6 @@
 # Raw results on sites
 
-For [sites.md](../sites.md) and [sick-sites.md](../sick-sites.md). All are of 2027-01-08, on one machine of 32 cores that nine builds shared.
+For [sites.md](../decisions/sites.md) and [sick-sites.md](../decisions/sick-sites.md). All are of 2027-01-08, on one machine of 32 cores that nine builds shared.
 
 ## Each change alone, in the simulator
 

@@ -1,6 +1,6 @@
 # Speed on one machine: every run
 
-These are the runs behind [speed.md](../speed.md). Each series had a fresh virtual machine with 32 AMD EPYC cores, which ran nothing else, on a shared host. Unless a row says otherwise the load was 3 million authorizations a second
+These are the runs behind [speed.md](../decisions/speed.md). Each series had a fresh virtual machine with 32 AMD EPYC cores, which ran nothing else, on a shared host. Unless a row says otherwise the load was 3 million authorizations a second
 from 2,000 gateways on 2x2 nodes, with a fresh seed. Every answer of 2 to 10% of the accounts was checked and every balance audited, and all checks were clean. A cell is p50 / p99 in ms, then the nodes' cores, then in brackets the
 *steal* if it was over 1 s: the seconds for which the machine's cores waited for the host during the whole run.
 

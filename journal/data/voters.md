@@ -1,6 +1,6 @@
 # The voters: raw results
 
-For [voters.md](../voters.md). One 32-core machine that nine builds shared, at a load average of 80 to 120. Each command had three cores, and the `dev` profile (optimization level 2, with assertions).
+For [voters.md](../decisions/voters.md). One 32-core machine that nine builds shared, at a load average of 80 to 120. Each command had three cores, and the `dev` profile (optimization level 2, with assertions).
 
 ## The model, at c5652fb1
 

@@ -1,4 +1,4 @@
-"""One account, as docs/gateways.md describes it, and the search for a ledger time that explains it.
+"""One account, as docs/gateways/gateways.md describes it, and the search for a ledger time that explains it.
 
 Ledger time cannot be seen from outside, and expiry and midnight depend on it. So each answer is tried
 at every moment that would make a difference, and all the states that explain it are kept.

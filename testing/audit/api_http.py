@@ -1,4 +1,4 @@
-"""One edge's HTTP API, written from docs/http.md and /openapi.json. It sends single calls and batches."""
+"""One edge's HTTP API, written from docs/gateways/http.md and /openapi.json. It sends single calls and batches."""
 
 import asyncio
 import json

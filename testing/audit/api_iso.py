@@ -1,4 +1,4 @@
-"""One edge's ISO 8583 API, written from docs/iso8583.md."""
+"""One edge's ISO 8583 API, written from docs/gateways/iso8583.md."""
 
 import asyncio
 import itertools

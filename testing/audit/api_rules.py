@@ -1,4 +1,4 @@
-"""Single sentences of docs/http.md, docs/iso8583.md and SECURITY.md, each tried on an account outside the record."""
+"""Single sentences of docs/gateways/http.md, docs/gateways/iso8583.md and SECURITY.md, each tried on an account outside the record."""
 
 import asyncio
 import json

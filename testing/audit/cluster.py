@@ -93,7 +93,7 @@ class Cluster:
         self.running = {process["name"]: os.pidfd_open(process["pid"]) for process in processes}
 
     async def create_by_hand(self, settings):
-        """As docs/deploy.md says to. Each process has a loopback address of its own for a host."""
+        """As docs/operating/deploy.md says to. Each process has a loopback address of its own for a host."""
         settings = {**settings, "allow_faults": "true", "touch_id_memory": "false"}
         if "spares" in settings:
             settings["spares"] = ",".join(loopback(100 + number) for number in range(settings["spares"]))
@@ -113,7 +113,7 @@ class Cluster:
         self.start(self.nodes + self.spares)
 
     async def add_edges(self):
-        """As docs/http.md says to, with TLS. Each has a loopback address of its own."""
+        """As docs/gateways/http.md says to, with TLS. Each has a loopback address of its own."""
         self.edges = {name: loopback(200 + number) for number, name in enumerate(EDGES)}
         for name, host in self.edges.items():
             await self.run(f"certificate issue {name} --role issuer --host {host}")

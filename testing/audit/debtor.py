@@ -1,4 +1,4 @@
-"""An account that takes postings, refunds and partial reversals, as docs/gateways.md describes them.
+"""An account that takes postings, refunds and partial reversals, as docs/gateways/gateways.md describes them.
 
 Its holds last a week and it has no caps, so time plays no part, and each answer has one explanation.
 """

@@ -1,4 +1,4 @@
-"""Readers of the feed in its three forms, written from docs/feed.md and docs/archive.md."""
+"""Readers of the feed in its three forms, written from docs/gateways/feed.md and docs/operating/archive.md."""
 
 import asyncio
 import json

@@ -13,7 +13,7 @@ from upkeep_promises import UPKEEP_CHECKS
 
 # The probe and the load tool each tie their own clock to Unix time.
 CLOCK_ERROR = 2 * MILLISECOND
-# How late an expiry may be, by docs/load.md.
+# How late an expiry may be, by docs/reference/load.md.
 LEDGER_LAG = 5 * SECOND
 GATEWAY_KINDS = {AUTHORIZE, REDUCE_HOLD, *range(READ, READ_SUMMARY + 1)}
 MEMORIES = "approved", "reversed"

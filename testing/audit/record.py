@@ -32,7 +32,7 @@ APIS = RUST, HTTP, ISO = "rust", "http", "iso8583"
 LARGEST, NO_CAP = 2**63 - 1, 2**64 - 1
 MILLISECOND = 10**6
 SECOND = 10**9
-# How far one machine's clocks may carry ledger time ahead, by docs/guarantees.md.
+# How far one machine's clocks may carry ledger time ahead, by docs/concepts/guarantees.md.
 MOST_LEAD = 5 * SECOND
 
 # The load tool opens accounts 1 to ACCOUNTS. The probe opens the sparse ones.

@@ -126,7 +126,7 @@ async def evictions_then_destruction(trial):
     random, failures = trial.random, trial.cluster.file["replicas"] - 1
     for _ in range(5):
         await trial.expect_everybody()
-        # The feed is read afterwards, so docs/feed.md asks for this before a second disk is destroyed.
+        # The feed is read afterwards, so docs/gateways/feed.md asks for this before a second disk is destroyed.
         if {"upkeep", "purchases"} & set(trial.extras):
             await trial.cluster.run("wait --seconds 30")
         frozen = await pause_at_random(trial, trial.machines(), random.randint(4, 14))
@@ -302,7 +302,7 @@ async def spares_replace_every_node(trial):
         await trial.destroy(node)
         await replacement_of(trial, [node])
         trial.start(node)
-        # The older feed is fetched later, so docs/feed.md asks for this before a second disk is destroyed.
+        # The older feed is fetched later, so docs/gateways/feed.md asks for this before a second disk is destroyed.
         await trial.cluster.run("wait --seconds 30")
     await trial.upkeep.back_up("2x1")
 

@@ -1,4 +1,4 @@
-"""One connection to one node or router, written from docs/wire.md. It never retries and never gives up."""
+"""One connection to one node or router, written from docs/reference/wire.md. It never retries and never gives up."""
 
 import asyncio
 import itertools

@@ -74,11 +74,11 @@ def test_every_metric_and_label_in_a_rule_is_exported(metrics, other_metrics):
 
 
 def test_every_alert_has_its_entry_in_the_runbook():
-    entries = re.findall(r"^### (Clockwork\w+)$", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE)
+    entries = re.findall(r"^### (Clockwork\w+)$", (ROOT / "docs/operating/runbook.md").read_text(), re.MULTILINE)
     assert entries == ALERTS
-    assert re.findall(r"runbook: docs/runbook.md#(\w+)", RULES) == [alert.lower() for alert in ALERTS]
+    assert re.findall(r"runbook: docs/operating/runbook.md#(\w+)", RULES) == [alert.lower() for alert in ALERTS]
 
 
 def test_every_metric_is_documented(metrics):
-    documented = re.findall(r"`(\w+)[`{]", (ROOT / "docs/monitoring.md").read_text())
+    documented = re.findall(r"`(\w+)[`{]", (ROOT / "docs/operating/monitoring.md").read_text())
     assert set(re.findall(r"^# TYPE clockwork_(\w+)", metrics, re.MULTILINE)) <= set(documented)

@@ -140,10 +140,10 @@ def test_after_a_restore_that_names_the_archive_neither_a_query_nor_python_shows
 
 
 def test_the_guide_shows_what_happens(cluster):
-    assert_session_works(cluster, blocks("archive.md", "console").replace("ledger/", "").replace("http://127.0.0.1:8080", cluster.http))
-    python = blocks("archive.md", "python").replace("ledger/", "")
+    assert_session_works(cluster, blocks("operating/archive.md", "console").replace("ledger/", "").replace("http://127.0.0.1:8080", cluster.http))
+    python = blocks("operating/archive.md", "python").replace("ledger/", "")
     assert_shows(run(cluster, sys.executable, "-c", python), re.findall(r"(?m)^ *print.*  # (.*)$", python))
-    sql = blocks("archive.md", "sql").replace("ledger/", f"{cluster.folder}/")
+    sql = blocks("operating/archive.md", "sql").replace("ledger/", f"{cluster.folder}/")
     eventually("a file", lambda: any(cluster.folder.glob("archive/changes/*/*.parquet")))
     eventually("the merchant", lambda: ("BAKERY", 1250) in duckdb.sql(sql).fetchall())
 

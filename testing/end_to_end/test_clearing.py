@@ -471,7 +471,7 @@ def test_the_settlement_query_gives_each_merchant_what_stands_also_across_days(t
         published = f"'{tmp_path}/archive/changes/*/*.parquet'"
         eventually("the files", lambda: list(tmp_path.glob("archive/changes/*/*.parquet")) and duckdb.sql(f"FROM {published} WHERE kind = 'exception'").fetchall())
 
-    sql = blocks("archive.md", "sql").split(";")[0]
+    sql = blocks("operating/archive.md", "sql").split(";")[0]
     with pytest.raises(duckdb.Error, match="select the currency too"):
         duckdb.sql(sql.replace("ledger/", f"{tmp_path}/")).fetchall()
 

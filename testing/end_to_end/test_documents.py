@@ -30,7 +30,7 @@ def assert_session_works(cluster, session):
 
 
 def test_the_http_guide_shows_what_happens(cluster):
-    assert_session_works(cluster, blocks("http.md", "console").replace("http://127.0.0.1:8080", cluster.http))
+    assert_session_works(cluster, blocks("gateways/http.md", "console").replace("http://127.0.0.1:8080", cluster.http))
 
 
 def as_dev_starts_it(folder):
@@ -39,11 +39,11 @@ def as_dev_starts_it(folder):
 
 def test_the_guide_to_cards_shows_what_happens(tmp_path):
     with as_dev_starts_it(tmp_path) as cluster:
-        assert_session_works(cluster, blocks("cards.md", "console"))
+        assert_session_works(cluster, blocks("gateways/cards.md", "console"))
 
 
 def test_the_tls_example_works(cluster):
-    issue, serve, *call = blocks("http.md", "sh").replace("edge.example.com", "localhost").splitlines()
+    issue, serve, *call = blocks("gateways/http.md", "sh").replace("edge.example.com", "localhost").splitlines()
     run(cluster, "bash", "-ec", issue)
     edge = cluster.start(serve.removeprefix("clockwork ").replace("0.0.0.0:8443", "127.0.0.1:0"))
     port = edge.wait_for(r"https://.*:(\d+)\n")[1]
@@ -52,15 +52,15 @@ def test_the_tls_example_works(cluster):
 
 def test_the_iso8583_guide_shows_what_happens(tmp_path):
     with as_dev_starts_it(tmp_path) as cluster:
-        assert_session_works(cluster, blocks("iso8583.md", "console"))
-        script = blocks("iso8583.md", "python").replace("8583))", cluster.iso8583.split(":")[1] + "))")
+        assert_session_works(cluster, blocks("gateways/iso8583.md", "console"))
+        script = blocks("gateways/iso8583.md", "python").replace("8583))", cluster.iso8583.split(":")[1] + "))")
         assert_shows(run(cluster, sys.executable, "-c", script), re.findall(r"(?m)^print.*  # (.*)$", script))
 
 
 def test_the_guide_to_a_purchase_shows_what_happens(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options="--archive --set card_key=card.key") as cluster:
-        setup, serve, rest = re.split(r"(?m)^\$ clockwork (.*) &\n", blocks("purchase.md", "console"))
+        setup, serve, rest = re.split(r"(?m)^\$ clockwork (.*) &\n", blocks("gateways/purchase.md", "console"))
         assert_session_works(cluster, setup)
         port = cluster.start(re.sub(r":\d+", ":0", serve)).wait_for(r"ISO 8583 at \S+:(\d+)\n")[1]
-        (tmp_path / "till.py").write_text(blocks("purchase.md", "python").replace("8583))", f"{port}))"))
+        (tmp_path / "till.py").write_text(blocks("gateways/purchase.md", "python").replace("8583))", f"{port}))"))
         assert_session_works(cluster, rest)

@@ -8,7 +8,7 @@ import subprocess
 import duckdb
 from processes import BINARY, ROOT, Cluster, eventually
 
-GUIDE = (ROOT / "docs/feed.md").read_text()
+GUIDE = (ROOT / "docs/gateways/feed.md").read_text()
 FILES = "changes/*/*.parquet"
 NUMBERS = "slot place time_micros account amount available_change posted_change balance".split()
 PARQUET = "archive --to out --file-records 1500 --file-seconds 1"

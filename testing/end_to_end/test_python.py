@@ -161,7 +161,7 @@ def test_a_refusal_is_raised_with_its_outcome(cluster, client, card):
 
 
 def test_the_outcomes_are_the_documented_ones_and_a_newer_one_is_kept():
-    documented = re.findall(r"(?m)^\| (\d+) \| `(\w+)` \|", (ROOT / "docs/gateways.md").read_text())
+    documented = re.findall(r"(?m)^\| (\d+) \| `(\w+)` \|", (ROOT / "docs/gateways/gateways.md").read_text())
     assert [(str(outcome.value), str(outcome)) for outcome in Outcome] == documented
     assert str(Outcome(63)) == "outcome_63" and Outcome(63) is Outcome(63)
 
@@ -229,7 +229,7 @@ def test_a_client_in_the_wrong_place_raises_instead_of_hanging(cluster, client, 
 
 def test_the_guide_shows_what_happens_and_type_checks(cluster, tmp_path):
     cluster.run("certificate issue frankfurt-17")
-    script = blocks("python.md", "python")
+    script = blocks("gateways/python.md", "python")
     here = {"ledger/": "", "/etc/clockwork/": ""}
     here |= {'[["ledger-a:7401"], ["ledger-b:7401"]]': str(endpoints_of(cluster).addresses)}
     here |= {"connect(endpoints)": f"connect(endpoints, clockwork.Options(timeout={TIMEOUT}))"}

@@ -1,4 +1,4 @@
-//! Links the cards of a CSV file to their accounts: `docs/cards.md`.
+//! Links the cards of a CSV file to their accounts: `docs/gateways/cards.md`.
 //!
 //! A link is made once and never changes, so the file can be sent again at any time, and needs no bookmark.
 

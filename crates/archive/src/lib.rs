@@ -1,4 +1,4 @@
-//! The archive: the feed in Parquet files, and lookups in them. `docs/archive.md` is the guide.
+//! The archive: the feed in Parquet files, and lookups in them. `docs/operating/archive.md` is the guide.
 //!
 //! ```text
 //!                             /--> changes/date=DAY/*.parquet  --> DuckDB, Spark, an account's transactions

@@ -11,8 +11,8 @@
 //! 4. The hold is the sum of the authorizations less the posted amount, until something ends it for good.
 //! 5. Only a request can be declined. It is, if its step already has an event, or if it would add to a hold that has ended.
 //!
-//! Rules 6 and 7 say where the whole record comes from, and are the ledger's. So are funds and controls. `docs/gateways.md` has all
-//! seven, and `journal/purchases.md` the reasons.
+//! Rules 6 and 7 say where the whole record comes from, and are the ledger's. So are funds and controls. `docs/gateways/gateways.md` has all
+//! seven, and `journal/decisions/purchases.md` the reasons.
 
 mod admission;
 mod captures;

@@ -1,4 +1,4 @@
-//! What a gateway links to talk to a Clockwork cluster. `docs/gateways.md` says how to act on its replies.
+//! What a gateway links to talk to a Clockwork cluster. `docs/gateways/gateways.md` says how to act on its replies.
 //!
 //! There are three levels, each built on the one before:
 //!

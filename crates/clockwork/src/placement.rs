@@ -51,7 +51,7 @@ impl Weakness {
                 "the routers are on too few machines, so put them on as many as there are replicas"
             }
             Self::StopsWithSite | Self::CopiesShareSite => {
-                "a site cannot be done without, so see docs/sites.md"
+                "a site cannot be done without, so see docs/operating/sites.md"
             }
         }
     }

@@ -21,7 +21,7 @@ const OPENING: &str = "\
 ";
 
 const TESTING: &str = "
-# ---- For tests and experiments: see docs/operating.md ----
+# ---- For tests and experiments: see docs/operating/operating.md ----
 
 ";
 

@@ -128,7 +128,7 @@ keys! {
         /// within one site when it must, and losing that site then loses answers.
         min_sites: Option<u8> = None,
         // This lets an operator rearrange a cluster, as after a site has gone for good. It is off because the cluster then no
-        // longer survives what its sites are for. There is no figure, as the gain is not one of speed. See journal/sites.md.
+        // longer survives what its sites are for. There is no figure, as the gain is not one of speed. See journal/decisions/sites.md.
         /// Whether to accept a layout in which the loss of one site stops payments.
         stops_with_site: bool = false,
         /// How far two slot clocks may differ.
@@ -140,7 +140,7 @@ keys! {
         // The feed gives settlement and the archive every change. It is off unless the file sizes it, as it writes 43%
         // more to the disk, which is the bottleneck. In one run each at 3 million requests a second, p99 was 8.0 ms
         // with it and 7.7 ms without. Turn it on wherever anybody reads changes, as `init` and `dev` do. See
-        // journal/feed.md.
+        // journal/decisions/feed.md.
         /// Each node's disk for the feed of changes, besides disk_budget: allow 25 bytes for each change in a shard,
         /// for as long as a reader may be away. With 0 there is no feed.
         feed_bytes: Size = Size(0),
@@ -191,7 +191,7 @@ keys! {
         router_threads: Option<usize> = None,
         // This lets tests inject faults into the very program that is deployed. It is off because it also allows
         // settings that can lose acknowledged answers. There is no figure, as the gain is not one of speed. Turn it on
-        // only in a cluster whose data may be lost, as `dev` does. See journal/settings.md.
+        // only in a cluster whose data may be lost, as `dev` does. See journal/decisions/settings.md.
         /// Whether this is a test cluster, which may use `clockwork fault`, the nodes' `faults` tables, and settings that risk
         /// acknowledged answers. Leave it off in production.
         allow_faults: bool = false,
@@ -203,7 +203,7 @@ keys! {
         reserve_disk: bool = true,
         // With this, a developer meets `too_old` as early as production may give it. That gain was not measured. It is
         // off because a deployed cluster would lose the first answers that it keeps through an outage of over two
-        // minutes. Turn it on to develop a gateway, as `dev` does. See journal/settings.md.
+        // minutes. Turn it on to develop a gateway, as `dev` does. See journal/decisions/settings.md.
         /// Whether every ID that is older than the retry window is refused, as it would be once `id_memory` is full.
         enforce_retry_window: bool = Tuning::default().enforce_retry_window,
     }
@@ -223,7 +223,7 @@ pub(crate) struct NodeTable {
     pub site: Option<String>,
     // This lets a spare run on a machine without a replica's memory and disk. The saving was not measured. It is off
     // because such a spare never replaces a lost replica, so its log can fill and stop the shard. Turn it on for a
-    // small machine, best beside a spare that has room. See journal/witnesses.md, and docs/spares.md for the sizes.
+    // small machine, best beside a spare that has room. See journal/decisions/witnesses.md, and docs/operating/spares.md for the sizes.
     #[serde(default)]
     pub witness_only: bool,
     #[serde(default)]

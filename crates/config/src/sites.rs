@@ -253,6 +253,6 @@ pub(crate) fn check(cluster: &Cluster, may_stop: bool) -> Result<(), Mistake> {
     let risks = cluster.risks_of_layout();
     match risks.iter().find(|it| it.harm.loses_answers() || !may_stop) {
         None => Ok(()),
-        Some(risk) => Err(Mistake(format!("{risk}; {}. See docs/sites.md", risk.harm.remedy()))),
+        Some(risk) => Err(Mistake(format!("{risk}; {}. See docs/operating/sites.md", risk.harm.remedy()))),
     }
 }

@@ -1,4 +1,4 @@
-//! The datagram transport: datagrams beside a gateway's stream. `docs/wire.md` spells out the bytes.
+//! The datagram transport: datagrams beside a gateway's stream. `docs/reference/wire.md` spells out the bytes.
 //!
 //! A small message costs the kernel twice as much by TCP as by UDP, and brings an acknowledgment of its own.
 //! So batches of requests and answers go by datagram when they can. All else stays on the stream: greetings,

@@ -1,4 +1,4 @@
-//! The listeners for programs that do not link the client: `docs/http.md` and `docs/iso8583.md`.
+//! The listeners for programs that do not link the client: `docs/gateways/http.md` and `docs/gateways/iso8583.md`.
 //!
 //! ```text
 //!   port --Stream--> http or iso8583 --Order--> Caller --> Client --> the cluster

@@ -98,7 +98,7 @@ impl fmt::Display for Mismatch {
             None => write!(
                 f,
                 "the other end speaks only {theirs}, and this program only {own}; use the cluster's release, and see \
-                 docs/upgrading.md"
+                 docs/operating/upgrading.md"
             ),
         }
     }

@@ -1,7 +1,7 @@
 //! One shard: slots, epochs and recovery, with no I/O.
 //!
 //! **The clock decides the order and the pace; only evidence decides what is acknowledged.** Bad timing can
-//! then cost time, never a right answer. `docs/protocol.md` states the protocol and its numbered rules.
+//! then cost time, never a right answer. `docs/internals/protocol.md` states the protocol and its numbered rules.
 //!
 //! A [`Node`] has no sockets, disks, threads, clocks or randomness of its own. The real process and the
 //! simulator drive the same code.

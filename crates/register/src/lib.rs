@@ -1,7 +1,7 @@
 //! The arbiter's register: chains of records that a few voters keep, although their disks may go back or be wiped.
 //!
 //! The voters of record k choose record k+1 by single-decree Paxos. Plain Paxos trusts every disk. Here a record also names
-//! the life of each voter, so a proposer can tell who has restarted since, and then asks for more voters. `docs/voters.md`
+//! the life of each voter, so a proposer can tell who has restarted since, and then asks for more voters. `docs/operating/voters.md`
 //! has the rules, V1 to V7.
 //!
 //! Nothing here does I/O. A [`Voter`] answers requests, a [`Proposer`] makes one read or swap out of them, and a [`Steward`]

@@ -161,7 +161,7 @@ fn disk_needed(cluster: &Cluster, me: NodeId, existing: &[MemberId]) -> u64 {
 }
 
 /// Touching gigabytes at once delays every process of a machine. So where others on it may be serving, a replica that comes
-/// back or is recruited takes its memory as it grows, on one thread (journal/gentle-splits.md).
+/// back or is recruited takes its memory as it grows, on one thread (journal/decisions/gentle-splits.md).
 fn may_disturb_others(me: NodeId, machine: Machine, existing: &[MemberId]) -> bool {
     machine.is_shared() && (me.is_spare() || !existing.is_empty())
 }

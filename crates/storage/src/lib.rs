@@ -5,7 +5,7 @@
 //!
 //! What goes wrong falls in two classes (Rule 11). A write or a sync that fails is a [`StoreError`], and
 //! the process must stop. Damage found by reading is an ordinary result, which the protocol repairs from
-//! another replica. `docs/storage.md` describes the files.
+//! another replica. `docs/internals/storage.md` describes the files.
 
 mod backlog;
 mod buffer;

@@ -2,7 +2,7 @@
 //!
 //! Whoever can predict a hash can pick thousands of inputs that collide, and make every lookup walk past them all.
 //! SipHash-1-3 is a pseudorandom function, so without the key its values cannot be predicted, even by a caller who
-//! has learned some of them from the answers' positions or timing. journal/keyed-hashes.md has the alternatives.
+//! has learned some of them from the answers' positions or timing. journal/decisions/keyed-hashes.md has the alternatives.
 
 use std::fmt;
 use std::hash::Hasher;

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a
-/// request that has [`Kind::LATE`] added to its kind. `docs/wire.md` has its fields.
+/// request that has [`Kind::LATE`] added to its kind. `docs/reference/wire.md` has its fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Late {
     /// The archive has every change from before this Unix millisecond of ledger time.

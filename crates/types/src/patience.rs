@@ -2,7 +2,7 @@
 //!
 //! A fixed limit is either slow on a quiet host or wrong on a busy one. So the limit follows the silences that have lately
 //! ended by themselves, between two bounds. The few longest are left out: a pause now and then is what the limit is there to
-//! catch, and must not make the next one dearer. journal/fast-failover.md has the alternatives.
+//! catch, and must not make the next one dearer. journal/decisions/fast-failover.md has the alternatives.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

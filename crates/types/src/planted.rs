@@ -4,7 +4,7 @@
 //! Without the `planted-bugs` feature [`Bug::is_planted`] is the constant `false`, and the code that it
 //! guards is not compiled in. Only the simulator and the model ask for the feature.
 
-/// A way to break one numbered rule of `docs/protocol.md` or the feed, or to revert a fix in `journal/bugs.md`.
+/// A way to break one numbered rule of `docs/internals/protocol.md` or the feed, or to revert a fix in `journal/bugs/early-bugs.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "planted-bugs", derive(strum::EnumString))]
 pub enum Bug {

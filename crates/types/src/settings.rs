@@ -118,7 +118,7 @@ pub struct Tuning {
     /// How fast the files are read again in search of corruption.
     pub scrub_bytes_per_s: u64,
     // The cluster file's key of this name says what the feed gains, why it is off and when to turn it on. See also
-    // journal/feed.md.
+    // journal/decisions/feed.md.
     /// The space for the feed's files. With none, the node keeps no feed.
     pub feed_bytes: u64,
     // The cluster file's key `archiver` turns this on, and says what it gains, why it is off and when to use it. See
@@ -126,7 +126,7 @@ pub struct Tuning {
     /// Whether the feed keeps what the archiver has not confirmed, and refuses payments rather than outgrow that space.
     pub feed_awaits_archiver: bool,
     // The cluster file's key of this name says what it gains, why it is off and when to turn it on. See also
-    // journal/settings.md.
+    // journal/decisions/settings.md.
     /// Whether a sequencer refuses every ID that is older than the retry window, even if the horizon has not passed it.
     pub enforce_retry_window: bool,
 }

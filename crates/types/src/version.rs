@@ -2,7 +2,7 @@
 //!
 //! One number covers all that processes say to each other and keep on their disks, and the ledger's rules. A release speaks its own
 //! version and the previous release's. It uses nothing of the newer one until the cluster's record has that as the version in use,
-//! so until then any process can go back. `docs/upgrading.md` has the rules, U1 to U4.
+//! so until then any process can go back. `docs/operating/upgrading.md` has the rules, U1 to U4.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! The gateway link's bytes, as `docs/wire.md` gives them.
+//! The gateway link's bytes, as `docs/reference/wire.md` gives them.
 
 use std::time::Duration;
 
@@ -27,8 +27,9 @@ fn split(stream: &[u8], piece: usize) -> Result<Vec<Vec<u8>>, Malformed> {
 
 /// The bytes of the document's example that go in the direction of `arrow`.
 fn documented(arrow: &str) -> Vec<u8> {
-    let lines =
-        include_str!("../../../docs/wire.md").lines().filter_map(|line| line.trim().strip_prefix(arrow));
+    let lines = include_str!("../../../docs/reference/wire.md")
+        .lines()
+        .filter_map(|line| line.trim().strip_prefix(arrow));
     let digits: String = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace()).collect();
     (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(&digits[at..at + 2], 16).unwrap()).collect()
 }

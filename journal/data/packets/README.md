@@ -1,6 +1,6 @@
 # Raw results for the routers' threads, the send windows and the edge
 
-For [io-threads.md](../../io-threads.md), [send-windows.md](../../send-windows.md) and [edge-speed.md](../../edge-speed.md). Latencies are in milliseconds.
+For [io-threads.md](../../decisions/io-threads.md), [send-windows.md](../../decisions/send-windows.md) and [edge-speed.md](../../decisions/edge-speed.md). Latencies are in milliseconds.
 
 ## First series: 32 virtual cores that ran nothing else
 

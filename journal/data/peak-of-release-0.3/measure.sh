@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One part of the measurements in journal/peak-of-release-0.3.md, which also says what to build first.
+# One part of the measurements in journal/runs/peak-of-release-0.3.md, which also says what to build first.
 # Usage, from the repository's root: measure.sh peak | pair OLD_CLOCKWORK | rates | peers
 # Nothing runs past $UNTIL, in seconds since 1970.
 new=target/release/clockwork

@@ -1,4 +1,4 @@
-# Raw results of [splitting-a-ledger.md](../../splitting-a-ledger.md)
+# Raw results of [splitting-a-ledger.md](../../decisions/splitting-a-ledger.md)
 
 `ledger_speed` is `cargo run --release -p clockwork-ledger --example ledger_speed --`. `old` has `crates/ledger` of commit 084a165d. The machine was shared and busy.
 

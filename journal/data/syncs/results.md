@@ -1,4 +1,4 @@
-# Raw results for [long syncs](../../long-syncs.md)
+# Raw results for [long syncs](../../decisions/long-syncs.md)
 
 A line of the probe is `p50 p90 p99 longest|MB/s|logs feeds`. The times are the milliseconds from a slot until both replicas have it durably, and the last two figures are
 hundredths of a core.

@@ -57,7 +57,7 @@ pub struct Record {
     /// Why it was sent: [`Record::LOAD`], [`Record::SETTLING`], [`Record::FINAL_READ`] or [`Record::FIRST_READ`]. The
     /// top four bits say what else it carried, and are the constants from [`Record::IN_EUROS`] on.
     pub phase: u8,
-    /// One figure of the answer's payload, up to 2^32-1: the amount that it names, unless docs/load.md gives another.
+    /// One figure of the answer's payload, up to 2^32-1: the amount that it names, unless docs/reference/load.md gives another.
     pub moved: u32,
 }
 

@@ -1,4 +1,4 @@
-//! Edits to a data folder that its checksums do not give away. `docs/storage.md` has the layouts.
+//! Edits to a data folder that its checksums do not give away. `docs/internals/storage.md` has the layouts.
 
 use arbitrary::Arbitrary;
 use storage::{Access, Disk, DiskFile, MemoryDisk};

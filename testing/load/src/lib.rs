@@ -1,4 +1,4 @@
-//! Drives a cluster as its gateways would, and reports what they saw. `docs/load.md` is the guide.
+//! Drives a cluster as its gateways would, and reports what they saw. `docs/reference/load.md` is the guide.
 //!
 //! ```text
 //!   trace or traffic -> dispatcher -> senders (each with its own gateways) -> figures -> recorder -> history file

@@ -142,7 +142,7 @@ pub enum TraceError {
     Read(#[from] io::Error),
     #[error("the trace ends {bytes} bytes into record {record}; every record has 48 bytes")]
     Partial { record: u64, bytes: usize },
-    #[error("trace record {record} is malformed: {}; docs/load.md gives the format", .reason.0)]
+    #[error("trace record {record} is malformed: {}; docs/reference/load.md gives the format", .reason.0)]
     Malformed { record: u64, reason: Malformed },
     #[error(
         "trace record {record} is due at {at_ns} ns, before the one ahead of it; sort the trace by at_ns"

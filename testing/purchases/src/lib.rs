@@ -6,7 +6,7 @@
 //! a hold, or drop a hold's copy of its record. A sender may read the archive, and use what it has read at any later time.
 //!
 //! It steps back with the ledger's own undo. Two states count as one if they differ only in positions, times and the order of
-//! their events. `journal/purchases.md` has the results.
+//! their events. `journal/decisions/purchases.md` has the results.
 
 mod bank;
 mod promises;

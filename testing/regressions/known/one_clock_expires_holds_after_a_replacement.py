@@ -1,6 +1,6 @@
 """One machine's clock must not carry ledger time more than 5 s ahead (Rule 5).
 
-There are three machines: two replicas, and one with the arbiter and the spare, which docs/spares.md allows. A replica dies, and
+There are three machines: two replicas, and one with the arbiter and the spare, which docs/operating/spares.md allows. A replica dies, and
 the spare takes its place. The old machine returns as a spare, so the cluster is whole. Then the wall clock of the arbiter's
 machine jumps eight days ahead, and is set right again. The promise is that a hold of seven days still keeps its money, and that
 the shard serves afterward. The script needs root, `unshare`, `ip` and libfaketime. It makes a network namespace of its own,

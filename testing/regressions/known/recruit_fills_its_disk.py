@@ -1,4 +1,4 @@
-"""A spare that finds out only as it copies that it has no room for a replica must stay a witness, and its shards must go on serving (docs/spares.md).
+"""A spare that finds out only as it copies that it has no room for a replica must stay a witness, and its shards must go on serving (docs/operating/spares.md).
 
 Two shards each lose one replica, which is within f. The one spare is the witness of both. Its disk has room for both witnesses and
 a replica's log, but not for a shard's accounts. The script restarts the spare whenever it ends, as the systemd unit does. The promise

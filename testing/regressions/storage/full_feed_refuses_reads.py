@@ -1,4 +1,4 @@
-"""While the unarchived feed is full, nodes "refuse all but reads" (docs/feed.md). Reads must then be answered although payments keep coming.
+"""While the unarchived feed is full, nodes "refuse all but reads" (docs/gateways/feed.md). Reads must then be answered although payments keep coming.
 With the argument `control`, the payments stop before the reads are sent."""
 import collections, sys, threading, time
 from lib import *

@@ -9,7 +9,7 @@
 //! The `parameters` are what the seed decides beforehand. The `random_scenarios` say what is done to the cluster and what is
 //! demanded of it. The `world` stands in for the node's threads, sockets and clocks, and decides nothing that
 //! the node would. The `checker` watches from outside. A `script` takes the place of both parameters and scenario, and
-//! spells out its faults. `docs/simulator.md` says how to use it.
+//! spells out its faults. `docs/internals/simulator.md` says how to use it.
 
 mod campaign;
 mod checker;

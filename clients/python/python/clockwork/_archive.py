@@ -20,7 +20,7 @@ _MICROSECOND = timedelta(microseconds=1)
 
 @dataclass(frozen=True, slots=True)
 class Transaction:
-    """One change to an account. The fields are those of a record in docs/feed.md."""
+    """One change to an account. The fields are those of a record in docs/gateways/feed.md."""
 
     id: UUID
     kind: str

@@ -19,7 +19,7 @@ _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 
 
 class Outcome(enum.Enum):
-    """Why a request was approved, declined or refused. The value is its stable code, as in docs/gateways.md."""
+    """Why a request was approved, declined or refused. The value is its stable code, as in docs/gateways/gateways.md."""
 
     OK = 1
     INSUFFICIENT_FUNDS = 2
@@ -207,7 +207,7 @@ class Refused(Error):
         self.method, self.id, self.outcome = method, id, outcome
 
     def __str__(self) -> str:
-        advice = _ADVICE.get(self.outcome, "see docs/gateways.md")
+        advice = _ADVICE.get(self.outcome, "see docs/gateways/gateways.md")
         return f"{self.method} was refused as {self.outcome}: {advice}"
 
 

@@ -139,7 +139,7 @@ class Requests(ABC, Generic[Result]):
         keep_hold: bool = False,
         digest: str = "",
     ) -> Result:
-        """Adds a message or a clearing row to a purchase, where it counts once. See docs/http.md for the arguments.
+        """Adds a message or a clearing row to a purchase, where it counts once. See docs/gateways/http.md for the arguments.
 
         The client must have a currency from `with_annotations`. Rows, and a refund's presentments, need an issuer.
         """

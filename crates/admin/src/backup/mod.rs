@@ -5,7 +5,7 @@
 //! files is written last, and without it they are no backup.
 //!
 //! Verifying and restoring both rebuild every shard's ledger from the files, with the same code and the same
-//! checks. `docs/backup.md` is the operator's guide.
+//! checks. `docs/operating/backup.md` is the operator's guide.
 
 mod error;
 mod files;

@@ -1,4 +1,4 @@
-//! Posts a clearing file: `docs/clearing.md`.
+//! Posts a clearing file: `docs/operating/clearing.md`.
 //!
 //! Each row is one event in its purchase's record, and the ledger counts an event once. So nothing is kept between runs, and the rows
 //! may go in any order. The file is read twice: the first pass checks every row, and the second sends them, several batches at a time.

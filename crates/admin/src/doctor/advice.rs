@@ -1,4 +1,4 @@
-//! From findings to settings, with the reasons in words. `journal/doctor.md` has the trials behind the rules.
+//! From findings to settings, with the reasons in words. `journal/decisions/doctor.md` has the trials behind the rules.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! What could not be applied, and what a person does about it: `docs/clearing.md`.
+//! What could not be applied, and what a person does about it: `docs/operating/clearing.md`.
 //!
 //! An exception is only a record in the feed, so the archive is the list. A person's choice is a *resolution*, which the ledger keeps
 //! for good and lets nobody change. It is written before any money moves, and says under which ID that moves. So whoever carries it

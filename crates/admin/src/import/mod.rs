@@ -1,4 +1,4 @@
-//! Opens the accounts of a CSV file: `docs/import.md`.
+//! Opens the accounts of a CSV file: `docs/operating/import.md`.
 //!
 //! Repeating an import can do no harm, at any time: opening an account that exists changes nothing, and no account is
 //! ever removed. So safety needs neither the idempotency table nor a file of ours. What is hard is to *tell*, after a crash,

@@ -1,4 +1,4 @@
-//! The columns, each with the part of a change that it holds. `docs/archive.md` lists them.
+//! The columns, each with the part of a change that it holds. `docs/operating/archive.md` lists them.
 
 use std::io::Write;
 

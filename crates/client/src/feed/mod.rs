@@ -1,4 +1,4 @@
-//! Reading every decided change, in the one total order. `docs/feed.md` says what is promised.
+//! Reading every decided change, in the one total order. `docs/gateways/feed.md` says what is promised.
 //!
 //! ```no_run
 //! use std::time::Duration;
@@ -65,7 +65,7 @@ pub enum FeedError {
     #[error(
         "the feed no longer reaches back that far: shard {shard} has it only from slot {oldest} on; \
          the changes in between are gone: start again from the oldest position at once, work out their net for each \
-         account from the balances, and raise feed_bytes (\"A reader has fallen behind the feed\" in docs/runbook.md)"
+         account from the balances, and raise feed_bytes (\"A reader has fallen behind the feed\" in docs/operating/runbook.md)"
     )]
     Behind {
         /// The first shard of which this was found.

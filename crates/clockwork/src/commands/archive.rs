@@ -29,7 +29,7 @@ const PATIENCE_UNTIL_NOW: Duration = Duration::from_secs(60);
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "Kill it at any time: the same command resumes it. Run it on several hosts, and they divide the shards. \
-                  docs/archive.md is the guide.",
+                  docs/operating/archive.md is the guide.",
     args_conflicts_with_subcommands = true
 )]
 pub struct Args {
@@ -54,7 +54,7 @@ pub struct Args {
     metrics: Option<SocketAddr>,
     // This lets archiving go on when the nodes no longer have the next changes. It is off because the gap stays for
     // good. Nothing was measured. Turn it on for one start, once no replica has those changes, or when the feed began
-    // after the cluster did. See journal/archive.md and journal/bugs/another-archive-lets-the-feed-go.md.
+    // after the cluster did. See journal/decisions/archive.md and journal/bugs/another-archive-lets-the-feed-go.md.
     /// Go on although the feed no longer reaches back to where the archive ends
     #[arg(long)]
     accept_gap: bool,

@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long)]
     dry_run: bool,
     // This keeps a few bad rows from holding up a whole file. Nothing was measured. It is off because the file is then
-    // posted only in part. Turn it on after reading the errors of a run without it. See journal/clearing-by-events.md.
+    // posted only in part. Turn it on after reading the errors of a run without it. See journal/decisions/clearing-by-events.md.
     /// Post the lines that are right even if others are malformed
     #[arg(long)]
     skip_errors: bool,

@@ -47,7 +47,7 @@ pub struct Args {
     crash_after: Option<u32>,
     // This saves the archive's disk, which grows by about 65 bytes a payment, and about 1 ms of the median at the peak. It
     // is off because lookups, late requests and `clear` need an archive. Turn it on for a long load test. See
-    // journal/archive.md.
+    // journal/decisions/archive.md.
     /// Start no archiver. Otherwise the feed is archived in DIR/archive, or where the cluster file says, and that grows for ever
     #[arg(long, overrides_with = "archive")]
     no_archive: bool,
@@ -247,7 +247,7 @@ fn suggest_curl(cluster: &Cluster, http: &Address, iso8583: &Address) {
   curl {account}/authorizations {} -d '{{"amount":"1250"}}'
   curl {account}
 
-These idempotency keys are good for {window} s, the retry window. Later requests need new ones: see docs/http.md.
+These idempotency keys are good for {window} s, the retry window. Later requests need new ones: see docs/gateways/http.md.
 "#,
         headers(),
         headers()

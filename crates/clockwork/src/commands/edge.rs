@@ -39,7 +39,7 @@ pub struct Args {
     metrics: Option<SocketAddr>,
     // This lets callers on other machines in, each with its own role. It is off so that a caller on the same machine
     // needs no certificate. TLS costs about 0.9 ms for a handshake and 0.8 µs for a short message, measured without an
-    // edge. Turn it on for any address but loopback. See journal/edge.md and journal/encryption.md.
+    // edge. Turn it on for any address but loopback. See journal/decisions/edge.md and journal/decisions/encryption.md.
     /// Speak TLS, and limit each caller to the role in its certificate. Without it, only loopback addresses are
     /// allowed, and callers have the edge's own role
     #[arg(long)]
@@ -70,7 +70,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     server::check_version(&cluster, &credentials)?;
     net::host::raise_descriptor_limit();
     let mut edge = Edge::new(credentials.clone())?;
-    // A test may do without the card key, which saves a round trip for each message, or the archive. See journal/card-key.md.
+    // A test may do without the card key, which saves a round trip for each message, or the archive. See journal/decisions/card-key.md.
     let needs_both = args.iso8583.is_some() && !cluster.allow_faults;
     let cards = match args.key.path(&cluster) {
         Ok(file) => Some(Arc::new(read_key(file, Cards::load)?)),

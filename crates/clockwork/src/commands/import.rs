@@ -28,7 +28,7 @@ pub struct Args {
     dry_run: bool,
     // This keeps a few bad lines from holding up a whole file. Nothing was measured. It is off because their accounts
     // are then missing. Turn it on after reading the errors of a run without it, and import the corrected lines apart.
-    // See journal/import.md.
+    // See journal/decisions/import.md.
     /// Import the lines that are right even if others are wrong
     #[arg(long)]
     skip_errors: bool,

@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "hosts")]
     spares: Vec<String>,
     // This sets each spare's `witness_only`. Its comment in crates/config/src/file.rs says what it gains, why it is off
-    // and when to turn it on. See also journal/witnesses.md.
+    // and when to turn it on. See also journal/decisions/witnesses.md.
     /// The spares' machines are small: they stand in for a replica as witnesses, but never replace it
     #[arg(long, requires = "spares")]
     witness_only: bool,
@@ -54,7 +54,7 @@ pub struct Args {
     /// The hosts of one zone, which may fail together [default: a zone for each replica set, and one for the spares]
     #[arg(long = "zone", value_name = "NAME=HOST,...", requires = "hosts")]
     zones: Vec<Zone>,
-    /// The hosts of one site, whose loss the cluster must survive. Give it for each site, with every host in one: see docs/sites.md
+    /// The hosts of one site, whose loss the cluster must survive. Give it for each site, with every host in one: see docs/operating/sites.md
     #[arg(long = "site", value_name = "NAME=HOST,...", requires = "hosts", conflicts_with = "zones")]
     sites: Vec<Zone>,
     /// A host for each voter: at least 2f+1 for f+1 replicas [default: up to 4f+1 of the other hosts, evenly from every zone]
@@ -89,7 +89,7 @@ pub struct Args {
     #[arg(long)]
     no_configuration: bool,
     // This lets a company's own authority issue the certificates. It is off because the cluster cannot start until that
-    // has done so. Nothing was measured. Turn it on where such an authority is the rule. See journal/new-user.md, which
+    // has done so. Nothing was measured. Turn it on where such an authority is the rule. See journal/runs/new-user.md, which
     // tried it with OpenSSL.
     /// Make no certificates, because they will come from an authority of your own (see SECURITY.md)
     #[arg(long, conflicts_with = "configuration")]

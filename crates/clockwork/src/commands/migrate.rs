@@ -33,7 +33,7 @@ On several, copy or mount each node's and spare's folder as DIR/r0s0, DIR/spare0
   clockwork migrate --cluster cluster.toml --gathered DIR
 and then give each host its folders and the new cluster file.
 
-It can be interrupted, and run again. See docs/migrating.md.";
+It can be interrupted, and run again. See docs/operating/migrating.md.";
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = WAYS)]

@@ -63,7 +63,7 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     let node = Node::start(0);
     assert_eq!(Raw::connect_as("operator", &node).goodbye(), Reason::WRONG_ROLE);
     let mut gateway = Raw::greet_as("gateway", &node);
-    // As docs/wire.md lists them.
+    // As docs/reference/wire.md lists them.
     let is_allowed = |kind: Kind| matches!(kind.0, 1 | 3..=15 | 40..=45 | 56 | 57);
     let late = Late::default();
     let mut allowed = Vec::new();

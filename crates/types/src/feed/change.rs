@@ -168,7 +168,7 @@ impl Change {
         self.outcome.name().unwrap_or("declined")
     }
 
-    /// The binary form, for programs that read a pipe. `docs/feed.md` lists its fields.
+    /// The binary form, for programs that read a pipe. `docs/gateways/feed.md` lists its fields.
     #[inline]
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let (id, hold) = (self.id.0, self.named_hold().unwrap_or_default().0);

@@ -1,4 +1,4 @@
-//! The feed: what the ledger decided, as nodes keep it and as readers fetch it. `docs/feed.md` describes it.
+//! The feed: what the ledger decided, as nodes keep it and as readers fetch it. `docs/gateways/feed.md` describes it.
 
 mod block;
 mod call;

@@ -1,4 +1,4 @@
-//! What a gateway and a node say to each other over one stream. `docs/wire.md` spells out the bytes.
+//! What a gateway and a node say to each other over one stream. `docs/reference/wire.md` spells out the bytes.
 //!
 //! Each end writes into an [`Outbox`] and reads through an [`Inbox`]. Neither allocates once it has grown to
 //! the size of its traffic.

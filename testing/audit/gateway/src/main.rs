@@ -1,9 +1,9 @@
-//! A gateway written from docs/gateways.md, through which the audit calls the Rust client.
+//! A gateway written from docs/gateways/gateways.md, through which the audit calls the Rust client.
 //!
 //!     audit-gateway CERTIFICATES NUMBER BALLAST REPLICAS ADDRESS...
 //!
 //! Each line of input is a call, `tag kind account id amount payload`, and each line of output its reply,
-//! `tag nanoseconds class outcome slot place balance payload`. Kinds and payloads are those of docs/wire.md,
+//! `tag nanoseconds class outcome slot place balance payload`. Kinds and payloads are those of docs/reference/wire.md,
 //! in hexadecimal after an `x`. The same client also carries BALLAST payments a second: see [`ballast`].
 
 mod ballast;

@@ -1,4 +1,4 @@
-//! Measures a cluster of real processes on this machine. `docs/benchmarks.md` says what each figure means.
+//! Measures a cluster of real processes on this machine. `docs/reference/benchmarks.md` says what each figure means.
 //!
 //! The flags and the machine make a `setup`. A `measurement` starts the cluster and one unbroken load, and takes a
 //! `sample` of the processes now and then. The `scenario` meanwhile brings its fault about, and notes when. Only

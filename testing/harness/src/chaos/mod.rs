@@ -1,4 +1,4 @@
-//! Runs real processes under load and faults, and checks every answer. `docs/chaos.md` is the guide.
+//! Runs real processes under load and faults, and checks every answer. `docs/internals/chaos.md` is the guide.
 //!
 //! A [`Scenario`] is a setup and a few steps, which [`Harness::run_scenario`] takes on a cluster under load.
 //!

@@ -274,7 +274,7 @@ fn expect_whole(cluster: &Cluster, survey: &FeedSurvey) -> anyhow::Result<()> {
         ensure!(
             !survey.has_gap(*node),
             "every node serves, but {name} has a gap in its feed before slot {}; erase no disk yet, and if no other \
-             replica can fill it, see ClockworkFeedHasGap in docs/runbook.md",
+             replica can fill it, see ClockworkFeedHasGap in docs/operating/runbook.md",
             reach.oldest
         );
         for other in survey.among(survey.replicas_with(*node)) {

@@ -25,7 +25,7 @@ const SETTLED_AFTER: Duration = CALLER_REMEMBERED_FOR.saturating_add(Duration::f
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "Run it with the new release, once `clockwork restart` has put that on every process. Until --finalize \
-    has succeeded, any process can go back to the previous release. See docs/upgrading.md."
+    has succeeded, any process can go back to the previous release. See docs/operating/upgrading.md."
 )]
 pub struct Args {
     #[command(flatten)]

@@ -96,11 +96,11 @@ fn expect_nothing_to_cure(cluster: &Cluster) -> anyhow::Result<()> {
         if cluster.tuning.spans_sites()
             && let Some(risk) = Lineup::site_risks(cluster, &status).iter().find(|it| it.harm.loses_answers())
         {
-            anyhow::bail!("{risk}; see ClockworkSiteVital in docs/runbook.md");
+            anyhow::bail!("{risk}; see ClockworkSiteVital in docs/operating/runbook.md");
         }
         ensure!(
             !status.refuses_payments(),
-            "{} refuses payments until the archive catches up; see ClockworkFeedUnarchived in docs/runbook.md",
+            "{} refuses payments until the archive catches up; see ClockworkFeedUnarchived in docs/operating/runbook.md",
             cluster.grid.name(node)
         );
     }

@@ -36,7 +36,7 @@ pub struct Args {
     /// End once everything that had been answered at the start is written, instead of following for ever
     #[arg(long)]
     until_now: bool,
-    /// How to write the records. docs/feed.md describes each. For Parquet files, run `clockwork archive`
+    /// How to write the records. docs/gateways/feed.md describes each. For Parquet files, run `clockwork archive`
     #[arg(long, value_enum, default_value_t)]
     format: Format,
     /// Give up when a shard has had no serving replica for this long
@@ -50,7 +50,7 @@ pub struct Args {
     give_up_through: Option<u64>,
     // This saves reading the whole feed, which takes 7 minutes for 50 GiB at the set rate. It is off because damage
     // that nobody has read yet then goes unseen. Turn it on for a quick look, but never before a disk is erased. See
-    // journal/feed-integrity.md.
+    // journal/decisions/feed-integrity.md.
     /// With --reach, answer at once, from the damage that the nodes already know of
     #[arg(long, requires = "reach")]
     no_scrub: bool,

@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',')]
     shard: Vec<u16>,
     // This ends a stall that nothing else can end. It is off because acknowledged answers may be lost. Nothing was
-    // measured. Turn it on only if the awaited disk is gone for good and its machine stays off. See journal/recover.md.
+    // measured. Turn it on only if the awaited disk is gone for good and its machine stays off. See journal/decisions/recover.md.
     /// Go ahead. Without this, the command only says what may be lost
     #[arg(long, requires = "shard")]
     lose_acknowledged_answers: bool,

@@ -418,11 +418,11 @@ impl<'a> Overview<'a> {
             stuck.map(|stuck| format!("no epoch can begin: {stuck}")),
             drain.map(|stage| stage.to_string()),
             status.feed_is_short.then(|| "it has yet to fetch the older feed, so its shard is short of a copy; erase no disk".into()),
-            status.feed_has_gap.then(|| "its feed has a gap; see ClockworkFeedHasGap in docs/runbook.md".into()),
+            status.feed_has_gap.then(|| "its feed has a gap; see ClockworkFeedHasGap in docs/operating/runbook.md".into()),
             status.can_remake_feed.then(|| "it can make a part of its feed again; if this lasts, restart it".into()),
             (status.feed_unarchived > 0.25).then(|| {
                 let when = if status.refuses_payments() { "refuses" } else { "will come to refuse" };
-                format!("the archive is behind, so it {when} payments; see ClockworkFeedUnarchived in docs/runbook.md")
+                format!("the archive is behind, so it {when} payments; see ClockworkFeedUnarchived in docs/operating/runbook.md")
             }),
             status.keeps_feed_for_members.then(|| "it has lost its place, and keeps its disk until the members have its feed".into()),
             (replicas != self.cluster.grid.replicas)
@@ -442,7 +442,7 @@ impl<'a> Overview<'a> {
             (state == State::Stalled && !unheard.is_empty())
                 .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
             (state == State::Diverged)
-                .then(|| "replicas disagree; follow \"Replicas disagree\" in docs/runbook.md".into()),
+                .then(|| "replicas disagree; follow \"Replicas disagree\" in docs/operating/runbook.md".into()),
             (!forked.is_empty()).then(|| {
                 let forked = names(self.cluster, forked);
                 format!("its log differs from that of {forked} at the same slot; stop the cluster at once")

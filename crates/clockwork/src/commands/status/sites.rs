@@ -43,7 +43,7 @@ impl Overview<'_> {
                 self.status_of(node).map(|it| it.poor_paths).filter(|it| !it.is_empty())?,
             );
             Some(format!(
-                "{}: its path to {peers} is poor; see ClockworkPathPoor in docs/runbook.md",
+                "{}: its path to {peers} is poor; see ClockworkPathPoor in docs/operating/runbook.md",
                 self.cluster.grid.name(node)
             ))
         });

@@ -48,7 +48,7 @@ impl Overview<'_> {
             // It names each voter's trouble.
             Err(error) => return vec![
 format!("no shard can fail over: {error}"),
-"if too many voters have lost their disks or are gone for good, follow \"The quorum is lost\" in docs/runbook.md".into()],
+"if too many voters have lost their disks or are gone for good, follow \"The quorum is lost\" in docs/operating/runbook.md".into()],
             Ok(_) if self.has_quorum() => {}
             Ok(_) => {
                 return vec![

@@ -1,6 +1,6 @@
 //! Runs a cluster of very many processes on this machine: idle, under load, and through faults.
 //!
-//! It counts what each kind of process does, and says which share of the requests each fault touched. `docs/benchmarks.md` is
+//! It counts what each kind of process does, and says which share of the requests each fault touched. `docs/reference/benchmarks.md` is
 //! the guide.
 
 mod costs;
