@@ -3,15 +3,20 @@
 use types::{Event, Kind, Request};
 
 /// What the texts of a reference must be.
-pub const REFERENCE_RULE: &str =
-    "a retrieval number is up to 12 printable ASCII characters, and a merchant up to 15";
+pub const REFERENCE_RULE: &str = "a retrieval number is up to 12 printable ASCII characters, and a merchant up to 15; a merchant's name is up to 120 \
+     bytes of UTF-8, without control characters";
 
 /// Why a request that was refused as `invalid` was so, and what to do about it.
 pub fn why_invalid(request: &Request<'_>) -> String {
-    let Some((request, _)) = request.split() else { return REFERENCE_RULE.into() };
+    let Some((request, annotations)) = request.split() else { return REFERENCE_RULE.into() };
     let amount = request.amount.cast_signed();
     let limit = request.payload.first_chunk().map(|&limit| i64::from_le_bytes(limit));
     match (request.kind, limit) {
+        _ if request.is_valid() && annotations.has_description() => {
+            "the time in its ID is over 60 s ahead of the ledger's, or it has a card or a merchant's name, which need \
+             `clockwork upgrade --finalize`"
+                .into()
+        }
         _ if request.is_valid() => {
             "the time in its ID is over 60 s ahead of the ledger's; check the sender's clock".into()
         }

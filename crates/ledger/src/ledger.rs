@@ -343,6 +343,7 @@ impl Ledger {
             self.tidy();
         }
         self.state.lineage = self.newest().lineage_with(entry);
+        self.state.rules = entry.rules;
         self.state.begin_entry(entry.time.millis());
         let results = Vec::with_capacity(Request::cost_within(entry.body.len()) * USUAL_RESULT_BYTES);
         self.unfinished = Some(Progress {

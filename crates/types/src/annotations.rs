@@ -1,14 +1,14 @@
 //! What a request may say besides what it asks for: its currency, a reference, and who made it.
 //!
 //! A request that says any of this has [`Kind::ANNOTATED`] added to its kind, and its payload begins with
-//! `present u8 | [currency u16] | [category u16] | [retrieval number] | [merchant] | [on behalf of] | [author]`.
-//! `present` has a bit for each of those, from the lowest, then one for a blocked card, and one for a retry only. A text is its length in one byte
-//! and its ASCII.
+//! `present u8 | [currency u16] | [category u16] | [retrieval number] | [merchant] | [on behalf of] | [author] | [card u128] | [merchant's name]`.
+//! `present` has a bit for each of the first six, from the lowest, then one for a blocked card, and one for a retry only. The bits for the last
+//! two are in the currency. A text is its length in one byte and its UTF-8.
 //! A request that says none of it is as short as ever.
 
 use std::fmt;
 
-use crate::{Event, Kind, Malformed, Reader, Request};
+use crate::{CardId, Event, Kind, Malformed, Reader, Request};
 
 /// A currency, by its number in ISO 4217.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,6 +45,10 @@ pub struct Annotations<'a> {
     pub retrieval_number: &'a str,
     /// The merchant's ID.
     pub merchant: &'a str,
+    /// The merchant's name as a cardholder should see it, in any script.
+    pub merchant_name: &'a str,
+    /// The card that paid. The ledger takes the sender's word for it.
+    pub card: Option<CardId>,
     /// Whom the author says that it speaks for. An edge names its own caller's certificate here.
     pub on_behalf_of: &'a str,
     /// The name in the sender's certificate. The router writes it, over whatever the sender has put here. An edge puts its
@@ -71,8 +75,11 @@ const IS_REPEAT: u16 = 1 << 11;
 /// Likewise.
 const IS_ROW: u16 = 1 << 10;
 const IS_VOUCHED: u16 = 1 << 12;
+const HAS_CARD: u16 = 1 << 13;
+const HAS_MERCHANT_NAME: u16 = 1 << 14;
 const CARD_IS_BLOCKED: u8 = 1 << (NUMBERS + MOST_TEXT_BYTES.len());
 const RETRY_ONLY: u8 = CARD_IS_BLOCKED << 1;
+const WRONG: Malformed = Malformed("a request's annotations make no sense");
 /// A currency of zero.
 const NOT_VALID: [u8; 3] = [1, 0, 0];
 /// How long each text may be, in the order of [`Annotations::texts`].
@@ -90,7 +97,9 @@ impl<'a> Annotations<'a> {
     pub const MAX_MERCHANT_BYTES: usize = 15;
     /// The longest name that a certificate can have.
     pub const MAX_NAME_BYTES: usize = 63;
-    /// The longest encoding.
+    /// Enough for the 40 characters of field 43 in any script that is in common use.
+    pub const MAX_MERCHANT_NAME_BYTES: usize = 120;
+    /// The longest encoding without a [description](Self::has_description).
     pub const MAX_BYTES: usize = 1
         + NUMBERS * size_of::<u16>()
         + MOST_TEXT_BYTES.len()
@@ -107,13 +116,21 @@ impl<'a> Annotations<'a> {
         *self == Self::default()
     }
 
-    /// Whether every text is printable ASCII, and short enough.
+    /// Whether they name the card or the merchant for a cardholder, as those of the first rules cannot.
+    #[inline]
+    pub fn has_description(&self) -> bool {
+        self.card.is_some() || !self.merchant_name.is_empty()
+    }
+
+    /// Whether every text is printable and short enough. All but the merchant's name must be ASCII.
     #[inline]
     pub fn is_valid(&self) -> bool {
         let fits = |(text, most): (&str, usize)| {
             text.len() <= most && text.bytes().all(|byte| (b' '..=b'~').contains(&byte))
         };
         self.texts().into_iter().zip(MOST_TEXT_BYTES).all(fits)
+            && self.merchant_name.len() <= Self::MAX_MERCHANT_NAME_BYTES
+            && !self.merchant_name.contains(char::is_control)
     }
 
     /// Appends them to `out`. Those that are not valid are written so that they do not decode.
@@ -127,7 +144,9 @@ impl<'a> Annotations<'a> {
         );
         let flags = (IS_REPEAT * u16::from(self.is_repeat))
             | (IS_ROW * u16::from(self.is_row))
-            | (IS_VOUCHED * u16::from(self.is_vouched));
+            | (IS_VOUCHED * u16::from(self.is_vouched))
+            | (HAS_CARD * u16::from(self.card.is_some()))
+            | (HAS_MERCHANT_NAME * u16::from(!self.merchant_name.is_empty()));
         let currency = self.currency.map_or(0, Currency::code) | flags;
         if currency != 0 {
             out[start] |= 1;
@@ -139,26 +158,29 @@ impl<'a> Annotations<'a> {
         }
         for (bit, text) in (NUMBERS..).zip(self.texts()).filter(|(_, text)| !text.is_empty()) {
             out[start] |= 1 << bit;
-            out.push(text.len() as u8);
-            out.extend(text.as_bytes());
+            put_text(text, out);
+        }
+        self.card.inspect(|card| out.extend(card.0.to_le_bytes()));
+        if !self.merchant_name.is_empty() {
+            put_text(self.merchant_name, out);
         }
     }
 
     /// Takes what `encode` wrote.
     #[inline(always)]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        const WRONG: Malformed = Malformed("a request's annotations make no sense");
         let present = reader.u8()?;
         let code = (present & 1 == 1).then(|| reader.u16()).transpose()?;
-        let flags = code.unwrap_or(0) & (IS_REPEAT | IS_ROW | IS_VOUCHED);
+        let flags = code.unwrap_or(0) & (IS_REPEAT | IS_ROW | IS_VOUCHED | HAS_CARD | HAS_MERCHANT_NAME);
         let code = code.map(|code| code & !flags).filter(|&code| code != 0 || flags == 0);
         let currency = code.map(|code| Currency::new(code).ok_or(WRONG)).transpose()?;
         let category = (present >> 1 & 1 == 1).then(|| reader.u16()).transpose()?;
         let mut texts = [""; MOST_TEXT_BYTES.len()];
         for (_, text) in (NUMBERS..).zip(&mut texts).filter(|(bit, _)| present >> bit & 1 == 1) {
-            let length = reader.u8()?;
-            *text = str::from_utf8(reader.bytes(length.into())?).or(Err(WRONG))?;
+            *text = take_text(reader)?;
         }
+        let card = (flags & HAS_CARD != 0).then(|| reader.u128().map(CardId)).transpose()?;
+        let merchant_name = if flags & HAS_MERCHANT_NAME == 0 { "" } else { take_text(reader)? };
         let [retrieval_number, merchant, on_behalf_of, author] = texts;
         let (is_card_blocked, is_retry_only) = (present & CARD_IS_BLOCKED != 0, present & RETRY_ONLY != 0);
         let annotations = Self {
@@ -166,6 +188,8 @@ impl<'a> Annotations<'a> {
             category,
             retrieval_number,
             merchant,
+            merchant_name,
+            card,
             on_behalf_of,
             author,
             is_card_blocked,
@@ -176,6 +200,17 @@ impl<'a> Annotations<'a> {
         };
         if annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
     }
+}
+
+fn put_text(text: &str, out: &mut Vec<u8>) {
+    out.push(text.len() as u8);
+    out.extend(text.as_bytes());
+}
+
+#[inline(always)]
+fn take_text<'a>(reader: &mut Reader<'a>) -> Result<&'a str, Malformed> {
+    let length = reader.u8()?;
+    str::from_utf8(reader.bytes(length.into())?).or(Err(WRONG))
 }
 
 /// Annotations that own their bytes. Empty ones take no memory of their own.
@@ -292,6 +327,12 @@ impl<'a> Request<'a> {
         plain.annotate(&Annotations { is_retry_only: true, ..own }, buffer)
     }
 
+    /// The same request without its [description](Annotations::has_description), if it has one.
+    pub fn undescribed(self, buffer: &'a mut Vec<u8>) -> Option<Self> {
+        let (plain, own) = self.split().filter(|(_, own)| own.has_description())?;
+        Some(plain.annotate(&Annotations { card: None, merchant_name: "", ..own }, buffer))
+    }
+
     #[inline(never)]
     fn sent_by_in_general(self, sender: &str, buffer: &'a mut Vec<u8>) -> Self {
         let author = if self.kind.records_author() { sender } else { "" };
@@ -307,7 +348,7 @@ impl<'a> Request<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{AccountId, RequestId};
+    use crate::{AccountId, RequestId, RulesVersion};
 
     fn request(kind: Kind) -> Request<'static> {
         Request { kind, id: RequestId(7), account: AccountId(1), amount: 5, payload: &[] }
@@ -328,6 +369,7 @@ mod tests {
             is_repeat: true,
             is_row: true,
             is_vouched: true,
+            ..Annotations::default()
         };
         let (plain, buffer) = (request(Kind::AUTHORIZE), &mut Vec::new());
         let annotated = plain.annotate(&longest, buffer);
@@ -336,6 +378,24 @@ mod tests {
         assert_eq!(annotated.split(), Some((plain, longest)));
         for merchant in ["CAFE ON THE WAYS", "CAFÉ", "TWO\nLINES"] {
             assert!(!plain.annotate(&Annotations { merchant, ..longest }, buffer).is_valid(), "{merchant}");
+        }
+    }
+
+    #[test]
+    fn a_description_comes_back_in_any_script_and_is_invalid_under_the_first_rules() {
+        let (plain, buffer, longest) = (request(Kind::AUTHORIZE), &mut Vec::new(), "寿".repeat(40));
+        for (card, merchant_name) in [(Some(CardId(9)), ""), (None, "Café Ünï"), (Some(CardId(0)), &longest)]
+        {
+            let described = Annotations { card, merchant_name, ..Annotations::default() };
+            let annotated = plain.annotate(&described, buffer);
+            assert_eq!(annotated.split(), Some((plain, described)));
+            assert_eq!(annotated.undescribed(&mut Vec::new()), Some(plain));
+            assert!(annotated.is_valid_under(RulesVersion::CURRENT));
+            assert!(!annotated.is_valid_under(RulesVersion::FIRST));
+        }
+        for merchant_name in ["TWO\nLINES", &format!("{longest}.")] {
+            let described = Annotations { merchant_name, ..Annotations::default() };
+            assert!(!plain.annotate(&described, buffer).is_valid());
         }
     }
 

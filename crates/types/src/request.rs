@@ -3,7 +3,7 @@
 
 use crate::{
     Annotations, Applied, CardRequest, Event, Exception, Instruction, Kind, Late, LinkedCard, Malformed,
-    Posting, Reader, Resolution, Statement, Unwrapped,
+    Posting, Reader, Resolution, RulesVersion, Statement, Unwrapped,
 };
 
 /// Any `u64` can number an account.
@@ -51,7 +51,7 @@ impl<'a> Request<'a> {
     pub const HEAD_BYTES: usize = 35;
     /// The longest profile that a ledger can have.
     pub const MAX_PROFILE_BYTES: usize = 4096;
-    /// The longest payload: a limit and a profile, late and with annotations.
+    /// The longest payload: a limit and a profile, late and with annotations. A request with a profile has no description.
     pub const MAX_PAYLOAD_BYTES: usize = Annotations::MAX_BYTES + Late::BYTES + 8 + Self::MAX_PROFILE_BYTES;
     /// The highest [cost](Self::cost) of a valid request.
     pub const MAX_COST: usize = (Self::HEAD_BYTES + Self::MAX_PAYLOAD_BYTES).div_ceil(Self::HEAD_BYTES);
@@ -64,7 +64,13 @@ impl<'a> Request<'a> {
     /// refused wherever it is first seen.
     #[inline(always)]
     pub fn is_valid(&self) -> bool {
-        self.is_plain_authorization() || self.is_valid_in_general()
+        self.is_valid_under(RulesVersion::CURRENT)
+    }
+
+    /// The same for a ledger that decides by these `rules`. What came with later ones is invalid there.
+    #[inline(always)]
+    pub fn is_valid_under(&self, rules: RulesVersion) -> bool {
+        self.is_plain_authorization() || self.is_valid_in_general(rules)
     }
 
     /// Nearly all requests are, so admission and the sequencer settle them without a call.
@@ -74,9 +80,12 @@ impl<'a> Request<'a> {
     }
 
     #[inline(never)]
-    fn is_valid_in_general(self) -> bool {
+    fn is_valid_in_general(self, rules: RulesVersion) -> bool {
         let Some(Unwrapped { request, annotations, .. }) = self.unwrapped() else { return false };
+        let may_be_described =
+            rules > RulesVersion::FIRST && !matches!(request.kind, Kind::OPEN | Kind::WRITE_PROFILE);
         match Event::parse(&request) {
+            _ if annotations.has_description() && !may_be_described => false,
             Some(event) => annotations.currency.is_some() || !event.needs_currency(),
             None => request.is_valid_unwrapped(),
         }

@@ -15,7 +15,7 @@ mod short_way;
 use types::{
     AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, Event, ExceptionKey,
     HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId, Resolution,
-    Scope, Settings, ShardId, Slot, Unwrapped,
+    RulesVersion, Scope, Settings, ShardId, Slot, Unwrapped,
 };
 
 use self::beside_events::Beside;
@@ -138,6 +138,8 @@ pub struct State {
     pub upgraded_millis: u64,
     /// As of the entry that is being applied. It is set as each begins, and so needs no undoing.
     pub lineage: Lineage,
+    /// Likewise.
+    pub rules: RulesVersion,
     /// Lent to the latest answer.
     payload: Vec<u8>,
 }
@@ -166,6 +168,7 @@ impl State {
             notes: None,
             upgraded_millis: 0,
             lineage: Lineage::default(),
+            rules: RulesVersion::CURRENT,
             payload: Vec::new(),
         };
         state.share_out_budgets();
@@ -211,6 +214,7 @@ impl State {
             notes: _,
             upgraded_millis: _,
             lineage: _,
+            rules: _,
             payload: _,
         } = self;
         accounts.undo_step(undo_step);
@@ -350,7 +354,8 @@ impl State {
         if self.accounts.is_own(command.account) || command.request.kind == Kind::RAISE_BUDGETS {
             return self.execute_any(&command, framed, now_millis, results);
         }
-        let refusal = if command.request.is_valid() { Outcome::MOVED } else { Outcome::INVALID };
+        let refusal =
+            if command.request.is_valid_under(self.rules) { Outcome::MOVED } else { Outcome::INVALID };
         Answer::undecided(refusal).encode_result(self.position(framed), results);
     }
 
@@ -383,7 +388,7 @@ impl State {
         self.payload.clear();
         let position = self.position(framed);
         let carried_out = Answer { outcome: Outcome::OK, position, balance: 0, payload: &[] };
-        if !command.request.is_valid() {
+        if !command.request.is_valid_under(self.rules) {
             return Answer::undecided(Outcome::INVALID);
         } else if command.request.kind.is_read() {
             return self.read(command, position, now_millis);

@@ -97,6 +97,8 @@ impl Ask {
             category: Some(dice as u16),
             retrieval_number: &format!("{:012}", self.id.0 % 1_000_000_000_000),
             merchant: "CAFE ON THE WAY",
+            merchant_name: "",
+            card: None,
             on_behalf_of: "",
             author: if dice.is_multiple_of(7) { "somebody-else" } else { "" },
             is_card_blocked: dice < 4,

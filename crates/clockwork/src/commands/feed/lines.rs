@@ -35,6 +35,10 @@ struct Line<'a> {
     retrieval_number: &'a str,
     #[serde(skip_serializing_if = "str::is_empty")]
     merchant: &'a str,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    merchant_name: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    card: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     category: Option<u16>,
     #[serde(skip_serializing_if = "str::is_empty")]
@@ -53,8 +57,17 @@ struct Line<'a> {
 
 pub fn write(change: &Change, bookmark: Option<Bookmark>, out: &mut impl Write) -> io::Result<()> {
     let (mut id, mut hold) = ([0; 32], [0; 32]);
-    let Annotations { currency, category, retrieval_number, merchant, on_behalf_of, author, .. } =
-        change.annotations();
+    let Annotations {
+        currency,
+        category,
+        retrieval_number,
+        merchant,
+        merchant_name,
+        card,
+        on_behalf_of,
+        author,
+        ..
+    } = change.annotations();
     let bookmark = bookmark.map(|it| it.to_string());
     let line = Line {
         position: bookmark.clone().unwrap_or_else(|| change.position.to_string()),
@@ -75,6 +88,8 @@ pub fn write(change: &Change, bookmark: Option<Bookmark>, out: &mut impl Write) 
         currency: currency.map(Currency::code),
         retrieval_number,
         merchant,
+        merchant_name,
+        card: card.map(|card| format!("{:032x}", card.0)),
         category,
         author,
         on_behalf_of,
