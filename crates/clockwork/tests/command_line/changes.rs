@@ -102,6 +102,14 @@ fn a_node_names_both_formats_when_its_folder_is_of_another_release() {
 }
 
 #[test]
+fn a_restart_waits_for_the_nodes_own_shard_and_no_other() {
+    let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)));
+    harness.kill("r1s1");
+    harness.run("restart s0 --seconds 60").exits(0).says("r1s0 serves again");
+    harness.run("restart r0s1 --seconds 1").fails_with("no node was restarted");
+}
+
+#[test]
 fn a_running_edge_finds_nodes_that_have_all_moved() {
     let mut harness = Harness::serving();
     let edge = LocalEdge::new().unwrap();

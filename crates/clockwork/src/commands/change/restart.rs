@@ -14,7 +14,7 @@ use super::feed::OlderFeed;
 use super::last_router::wait_for_another_router;
 use super::output_mode::OutputMode;
 use super::voters;
-use super::wait::{Timeout, expect_whole};
+use super::wait::{Timeout, expect_whole_around};
 use crate::cluster_file::{ClusterFile, select_processes};
 
 #[derive(Debug, clap::Args)]
@@ -50,9 +50,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if of_voters.contains(&"voters") || others.contains(&"all") {
         chosen = cluster.voters.iter().collect();
     }
-    if !nodes.is_empty() && expect_whole(&cluster).is_err() {
-        args.output_mode.say("Waiting until every node serves.");
-        args.timeout.until_whole(&cluster).context("no node was restarted")?;
+    if let Some(first) = nodes.iter().next()
+        && let Err(obstacle) = expect_whole_around(&cluster, first)
+    {
+        args.output_mode.say(format!("Waiting, as {obstacle}."));
+        args.timeout.until(|| expect_whole_around(&cluster, first)).context("no node was restarted")?;
     }
     for voter in chosen {
         voters::restart(&cluster, voter, args.timeout, args.output_mode)
@@ -71,11 +73,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout, older_feed: OlderFeed) -> anyhow::Result<()> {
+    let until_whole = || timeout.until(|| expect_whole_around(cluster, node));
+    until_whole()?;
     if node.is_router() {
         wait_for_another_router(cluster, NodeSet::only(node))?;
         admin::drain(cluster, node, AfterDrain::Restart)?;
         // The old process drains until it ends, so the cluster is whole only with the new one.
-        return timeout.until_whole(cluster);
+        return until_whole();
     }
     expect_dispensable(cluster, NodeSet::only(node))?;
     older_feed.wait_for_another_source(cluster, NodeSet::only(node), timeout)?;
@@ -91,5 +95,5 @@ fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout, older_feed: OlderF
         );
         Ok(())
     })?;
-    timeout.until_whole(cluster)
+    until_whole()
 }

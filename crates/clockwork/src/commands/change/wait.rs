@@ -8,6 +8,7 @@ use config::Cluster;
 use protocol::State;
 use serde_json::json;
 use server::admin::{self, AdminError, Lineup, ProcessReport, Shards};
+use types::{NodeId, NodeSet};
 
 use super::feed::OlderFeed;
 use super::output_mode::{OutputMode, name_list};
@@ -110,11 +111,29 @@ fn expect_nothing_to_cure(cluster: &Cluster) -> anyhow::Result<()> {
 /// Whether every node and router serves and means to go on, every node is a member, every spare stands by, and gateways can reach every shard
 /// wherever they connect.
 pub fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
+    expect_whole_among(cluster, cluster.grid.processes())
+}
+
+/// The same of `process` and of those that do its work while it is away: a replica's peers, or the other routers. A spare
+/// without a replica stands in for any shard, so it needs the whole cluster.
+pub fn expect_whole_around(cluster: &Cluster, process: NodeId) -> anyhow::Result<()> {
+    let grid = cluster.grid;
+    let around = match admin::process_status(cluster, process)?.status {
+        Some(status) => status.roster | NodeSet::only(process),
+        None if process.is_router() => grid.router_ids(),
+        None => grid.processes(),
+    };
+    expect_whole_among(cluster, around)
+}
+
+fn expect_whole_among(cluster: &Cluster, among: NodeSet) -> anyhow::Result<()> {
     let grid = cluster.grid;
     let reports = survey(grid.processes(), |process| admin::process_status(cluster, process));
-    let reports: Vec<_> =
-        reports.into_iter().map(|(id, it)| Ok((id, it?))).collect::<Result<_, AdminError>>()?;
-    for (process, report) in &reports {
+    let reports = reports.into_iter().filter(|(id, it)| among.contains(*id) || it.is_ok());
+    let reports: Vec<_> = reports.map(|(id, it)| Ok((id, it?))).collect::<Result<_, AdminError>>()?;
+    let inside = || reports.iter().filter(|(process, _)| among.contains(*process));
+    let shards: Vec<_> = inside().filter_map(|(_, it)| Some(it.status.as_ref()?.shard)).collect();
+    for (process, report) in inside() {
         let (name, state) = (grid.name(*process), report.state_name());
         let replicas = report.status.as_ref().map_or(grid.replicas, |status| status.replicas);
         ensure!(replicas == grid.replicas, "{name} has {replicas} replicas in its file");
@@ -124,8 +143,9 @@ pub fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
             "{name} is {state}; see `clockwork status`"
         );
     }
-    for (process, ProcessReport { status, forwarder, .. }) in &reports {
-        if let Some(status) = status {
+    for (process, ProcessReport { status, forwarder, is_serving, .. }) in &reports {
+        let is_inside = among.contains(*process);
+        if let Some(status) = status.as_ref().filter(|_| is_inside) {
             let missing = status.roster - Lineup::known_to(status).replicas();
             ensure!(missing.is_empty(), "{} has yet to be admitted", names(cluster, missing));
             ensure!(
@@ -143,14 +163,18 @@ pub fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
             ensure!(!lacks_spare, "no spare stands by for shard {}", status.shard.0);
         }
         let takes_gateways = grid.is_entry_point(*process) && (status.is_some() || !process.is_spare());
-        if let Some(shard) = forwarder.unreachable_shards.first().filter(|_| takes_gateways) {
+        if !takes_gateways || !(is_inside || *is_serving) {
+            continue;
+        }
+        if let Some(shard) = forwarder.unreachable_shards.iter().find(|it| is_inside || shards.contains(it)) {
             anyhow::bail!("{} does not reach shard {}", grid.name(*process), shard.0);
         }
+        let unheard = forwarder.unheard_replicas & among;
         ensure!(
-            forwarder.unheard_replicas.is_empty() || !takes_gateways,
+            unheard.is_empty(),
             "{} does not reach {}; check its cluster file and the network",
             grid.name(*process),
-            names(cluster, forwarder.unheard_replicas & grid.with_disks())
+            names(cluster, unheard)
         );
     }
     Ok(())
