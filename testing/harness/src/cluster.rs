@@ -145,6 +145,11 @@ impl LocalCluster {
         self.edge = Some(edge);
     }
 
+    /// Whether the edge runs and does not listen yet. It may be ready later than the nodes.
+    pub fn is_edge_starting(&self) -> bool {
+        self.pid(Process::Edge).is_some() && self.edge.as_ref().is_some_and(|edge| !edge.is_listening())
+    }
+
     /// Those, every node, router and spare, and any edge and archiver, running or not.
     pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
         let nodes = self.cluster.grid.processes().iter().map(Process::Node);

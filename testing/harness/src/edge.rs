@@ -1,5 +1,6 @@
 //! The edge that a local cluster can have.
 
+use std::net::TcpStream;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -43,6 +44,11 @@ impl LocalEdge {
             begins_archive_late: false,
             _ports: ports,
         })
+    }
+
+    /// Whether both listeners take connections.
+    pub(crate) fn is_listening(&self) -> bool {
+        [&self.http, &self.iso8583].iter().all(|it| TcpStream::connect((it.host(), it.port())).is_ok())
     }
 
     pub(crate) fn command(&self, binary: &Path) -> Command {

@@ -1,6 +1,5 @@
 //! `clockwork dev`.
 
-use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
@@ -94,11 +93,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             }
             say!("{ending}");
         }
-        let is_edge_late =
-            || local.pid(Process::Edge).is_some() && !(is_listening(&http) && is_listening(&iso8583));
         if !has_served
             && local.is_serving(local.cluster().grid.processes())
-            && !is_edge_late()
+            && !local.is_edge_starting()
             && !local.has_joining_voter()
         {
             has_served = true;
@@ -225,10 +222,6 @@ fn suggest_page(cluster: &Cluster) {
     let url = |node| format!("http://{}/", cluster.node(node).metrics);
     let urls: Vec<_> = cluster.grid.home_nodes(ShardId(0)).iter().map(url).collect();
     say!("The status page is at {}\n", urls.join(" and at "));
-}
-
-fn is_listening(address: &Address) -> bool {
-    TcpStream::connect((address.host(), address.port())).is_ok()
 }
 
 /// The keys are spelled out, so that a line run twice shows a retry. After the retry window they are `too_old`.

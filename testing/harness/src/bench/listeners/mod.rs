@@ -80,6 +80,7 @@ pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
     harness.add_edge(edge);
     harness.start_all()?;
     harness.wait_until_in_service(GRID.nodes())?;
+    harness.wait("the edge listens", |harness| Ok(!harness.local().is_edge_starting()))?;
 
     let issuer = harness.cluster().credentials_for(Role::Issuer)?;
     let nodes = harness.cluster().nodes.iter().map(|node| &node.gateways);
