@@ -10,9 +10,11 @@ mod regressions;
 mod seaweedfs;
 mod tally;
 mod test;
+mod tools;
 
 use std::path::Path;
 use std::process::{Command, ExitCode};
+use std::thread::ScopedJoinHandle;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
@@ -101,6 +103,11 @@ fn cargo() -> Command {
     let mut command = Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
     command.current_dir(root());
     command
+}
+
+/// What the thread returns.
+fn joined<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Runs `command` to its end, and fails if it does.

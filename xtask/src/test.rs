@@ -1,11 +1,11 @@
 //! `cargo xtask test`.
 
-use std::env;
 use std::process::Command;
+use std::{env, thread};
 
-use crate::python::Python;
 use crate::tally::Tally;
-use crate::{cargo, debian, finish, previous_release, regressions, root, seaweedfs};
+use crate::tools::Tools;
+use crate::{cargo, finish, joined, regressions, root};
 
 /// The package whose tests start real processes.
 const BINARY: &str = "clockwork";
@@ -13,8 +13,7 @@ const BINARY: &str = "clockwork";
 /// Every other package with Rust tests. They are built apart, or the simulator's planted bugs would get into the binary.
 const LIBRARIES: &[&str] = &["--workspace", "--exclude", BINARY, "--exclude", "clockwork-python"];
 
-/// Names the S3 server for the tests of backups. It comes with the Python packages.
-const RCLONE_VARIABLE: &str = "CLOCKWORK_RCLONE";
+const CORES_FOR_TWO_SUITES: usize = 16;
 
 /// Nextest cannot run doc tests, so they share one timeout, which includes their compilation.
 const DOC_TESTS_TIMEOUT: &str = "20m";
@@ -43,24 +42,52 @@ fn run_fast(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     tally.run(nextest(args)?.args(LIBRARIES).args(["--profile", "fast"]))
 }
 
+/// Everything is fetched and built before the first cluster starts, since compilers and simulations take every core.
 fn run_all(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
-    let programs = [debian::SYSTEMD_ANALYZE.obtain()?];
-    let previous = previous_release::obtain()?.map(|program| (previous_release::VARIABLE, program));
-    let python = Python::obtain()?;
-    for packages in [LIBRARIES, &["--package", BINARY]] {
-        let mut command = python.surround(nextest(args)?)?;
-        command.envs(previous.clone());
-        tally.run(
-            command.args(packages).env(RCLONE_VARIABLE, python.program("rclone")).envs(programs.clone()),
-        )?;
+    let tools = thread::scope(|scope| {
+        let tools = scope.spawn(Tools::obtain);
+        for packages in [LIBRARIES, &["--package", BINARY]] {
+            finish(nextest(args)?.args(packages).arg("--no-run"))?;
+        }
+        joined(tools)
+    })?;
+    let test_rust =
+        |packages: &[&str], tally: &mut Tally| tally.run(tools.surround(nextest(args)?)?.args(packages));
+    side_by_side(tally, |tally| test_rust(LIBRARIES, tally), |tally| test_docs(args, tally))?;
+    side_by_side(
+        tally,
+        |tally| test_rust(&["--package", BINARY], tally),
+        |tally| {
+            test_end_to_end(&tools, args.filter.as_deref(), tally)?;
+            regressions::show_open_bugs(args.filter.as_deref(), tally)
+        },
+    )
+}
+
+/// Runs two suites at once, or in turn on a small machine.
+fn side_by_side(
+    tally: &mut Tally,
+    first: impl FnOnce(&mut Tally) -> anyhow::Result<()>,
+    second: impl FnOnce(&mut Tally) -> anyhow::Result<()> + Send,
+) -> anyhow::Result<()> {
+    if thread::available_parallelism()?.get() < CORES_FOR_TWO_SUITES {
+        return first(tally).and_then(|()| second(tally));
     }
+    let mut apart = Tally::default();
+    let outcome = thread::scope(|scope| {
+        let second = scope.spawn(|| second(&mut apart));
+        first(tally).and(joined(second))
+    });
+    *tally += apart;
+    outcome
+}
+
+fn test_docs(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     let mut doc_tests = Command::new("timeout");
     doc_tests.arg(DOC_TESTS_TIMEOUT).arg(cargo().get_program()).current_dir(root());
     tally.run(
         doc_tests.args(["test", "--doc", "--no-fail-fast", "--quiet"]).args(LIBRARIES).args(&args.filter),
-    )?;
-    test_end_to_end(&python, args.filter.as_deref(), tally)?;
-    regressions::show_open_bugs(args.filter.as_deref(), tally)
+    )
 }
 
 /// Runs each test in a process of its own, with the timeouts in `.config/nextest.toml`. A machine that lacks nextest
@@ -85,17 +112,14 @@ fn nextest(args: &Args) -> anyhow::Result<Command> {
 
 /// Drives the edge with curl, schemathesis and pyiso8583, the cluster with the Python package, and the nodes'
 /// metrics with promtool and Chromium. The binary's own tests have just built it.
-fn test_end_to_end(python: &Python, filter: Option<&str>, tally: &mut Tally) -> anyhow::Result<()> {
+fn test_end_to_end(tools: &Tools, filter: Option<&str>, tally: &mut Tally) -> anyhow::Result<()> {
     const NO_TEST_MATCHED: i32 = 5;
-    python.install_package()?;
-    let mut pytest = python.command()?;
+    let mut pytest = tools.python()?;
     // A filter may be a Rust path, which is no expression to pytest.
     let keyword = filter.unwrap_or_default().replace("::", " and ");
     pytest
         .args(["-m", "pytest", "-k", keyword.trim_end_matches(" and ")])
         .current_dir(root().join("testing/end_to_end"));
     pytest.env("CLOCKWORK_BINARY", env::current_exe()?.with_file_name(BINARY));
-    pytest.envs([debian::PROMTOOL.obtain()?, debian::CHROMIUM.obtain()?]);
-    pytest.envs(seaweedfs::obtain()?);
     tally.run_excusing(pytest.env("PYTHONDONTWRITEBYTECODE", "1"), filter.map(|_| NO_TEST_MATCHED))
 }
