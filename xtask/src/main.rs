@@ -47,7 +47,7 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         args: Vec<String>,
     },
-    /// Builds the release that testing/previous-release names, and prints its path.
+    /// Builds the releases that testing/previous-releases names, and prints the path of the newest.
     PreviousRelease,
     /// Writes the samples of this release's version in testing/formats. Never run it for a version that has been released.
     Samples,

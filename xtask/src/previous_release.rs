@@ -1,57 +1,51 @@
-//! `cargo xtask previous-release`: the program that this one must be able to serve beside.
+//! `cargo xtask previous-release`: the programs that this one must be able to serve beside.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 
 use crate::{cargo, finish, root};
 
-/// Has the release's commit. Without it, no release can serve beside this one.
-const FILE: &str = "testing/previous-release";
+/// Each line has the variable that names a release's program to the tests, and its commit. The newest comes last.
+const FILE: &str = "testing/previous-releases";
 
-/// Names that program to the tests.
-pub const VARIABLE: &str = "CLOCKWORK_PREVIOUS";
+/// The same for the release from which a cluster is migrated. Only regression scripts run it.
+pub const MIGRATED: (&str, &str) = ("CLOCKWORK_C86CC828", "c86cc8286b0d7708344d4372b109237a53d2661c");
 
 pub fn run() -> anyhow::Result<()> {
-    let program =
-        obtain()?.with_context(|| format!("there is no {FILE}, so no release can serve beside this one"))?;
+    let (_, program) = obtain()?.pop().with_context(|| format!("{FILE} names no release"))?;
     println!("{}", program.display());
     Ok(())
 }
 
-/// Builds it under `target`, unless that has been done.
-pub fn obtain() -> anyhow::Result<Option<PathBuf>> {
-    let text = match fs::read_to_string(root().join(FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        read => read.with_context(|| format!("cannot read {FILE}"))?,
+/// Each release's variable and program.
+pub fn obtain() -> anyhow::Result<Vec<(String, PathBuf)>> {
+    let text = fs::read_to_string(root().join(FILE)).with_context(|| format!("cannot read {FILE}"))?;
+    let release = |line: &str| {
+        let (variable, commit) = line.split_once(' ').with_context(|| format!("{FILE} lacks a commit"))?;
+        Ok((variable.to_owned(), build(commit)?))
     };
-    let commit = text.trim();
-    ensure!(
-        !commit.is_empty() && commit.bytes().all(|it| it.is_ascii_hexdigit()),
-        "{FILE} must have one commit's hash"
-    );
+    text.lines().map(release).collect()
+}
+
+/// Builds the program of `commit` under `target`, unless that has been done. The releases share their compiled libraries.
+pub fn build(commit: &str) -> anyhow::Result<PathBuf> {
     let home = root().join("target/previous-release");
     let (program, source) = (home.join(format!("clockwork-{commit}")), home.join("source"));
     if !program.exists() {
-        _ = fs::remove_dir_all(&home);
+        _ = fs::remove_dir_all(&source);
         fs::create_dir_all(&source)?;
         let packed = source.join("source.tar");
         finish(Command::new("git").current_dir(root()).args(["archive", commit, "--output"]).arg(&packed))
-            .context("the previous release is not in this checkout; fetch the whole history")?;
-        finish(Command::new("tar").current_dir(&source).arg("-xf").arg(&packed))?;
-        finish(cargo().current_dir(&source).args([
-            "build",
-            "--locked",
-            "--package",
-            "clockwork",
-            "--target-dir",
-            "target",
-        ]))?;
-        fs::rename(source.join("target/debug/clockwork"), &program)?;
+            .context("a previous release is not in this checkout; fetch the whole history")?;
+        // With the commit's own times, Cargo would take another release's files for these.
+        finish(Command::new("tar").current_dir(&source).args(["--touch", "-xf"]).arg(&packed))?;
+        let build = ["build", "--locked", "--package", "clockwork", "--target-dir", "../target"];
+        finish(cargo().current_dir(&source).env("CARGO_INCREMENTAL", "0").args(build))?;
+        fs::rename(home.join("target/debug/clockwork"), &program)?;
         fs::remove_dir_all(&source)?;
     }
-    Ok(Some(program))
+    Ok(program)
 }

@@ -13,7 +13,7 @@ const RCLONE_VARIABLE: &str = "CLOCKWORK_RCLONE";
 pub struct Tools {
     python: Python,
     /// What names the other programs to the tests.
-    variables: Vec<(&'static str, OsString)>,
+    variables: Vec<(String, OsString)>,
 }
 
 impl Tools {
@@ -30,8 +30,9 @@ impl Tools {
             let mut variables = joined(packaged).into_iter().collect::<anyhow::Result<Vec<_>>>()?;
             variables.push((RCLONE_VARIABLE, python.program("rclone").into()));
             variables.extend(joined(weed)?);
-            variables.extend(joined(previous)?.map(|program| (previous_release::VARIABLE, program.into())));
-            Ok(Self { python, variables })
+            let variables = variables.into_iter().map(|(name, value)| (name.to_owned(), value));
+            let releases = joined(previous)?.into_iter().map(|(name, program)| (name, program.into()));
+            Ok(Self { python, variables: variables.chain(releases).collect() })
         })
     }
 

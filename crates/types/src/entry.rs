@@ -54,8 +54,10 @@ impl RulesVersion {
     pub const FIRST: Self = Self(7);
     /// The first under which a ledger has a range of buckets.
     pub const SPLITS: Self = Self(8);
+    /// The first after those of release 0.3, whose wrong decisions it mends.
+    pub const CHECKED: Self = Self(9);
     /// The newest that this program knows, and that of a new cluster.
-    pub const CURRENT: Self = Self::SPLITS;
+    pub const CURRENT: Self = Self::CHECKED;
 
     /// Whether this program can decide an entry by these rules.
     pub fn is_known(self) -> bool {
@@ -82,7 +84,7 @@ pub struct Entry {
     pub time: UnixTime,
     /// The rules that decide its commands.
     pub rules: RulesVersion,
-    /// For each sequencer that had commands, lowest first: `sequencer u8 | length u32 | commands`. Under rules 8 the entry's
+    /// For each sequencer that had commands, lowest first: `sequencer u8 | length u32 | commands`. From rules 8 on, the entry's
     /// [`Scope`] follows in the same form, with 255 for the sequencer.
     pub body: Bytes,
 }

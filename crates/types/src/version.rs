@@ -1,7 +1,7 @@
 //! Versions, and which programs may take part in a cluster.
 //!
 //! One number covers all that processes say to each other and keep on their disks, and the ledger's rules. A release speaks its own
-//! version and the previous release's. It uses nothing of the newer one until the cluster's record has that as the version in use,
+//! version and those back to [`Version::OLDEST`]. It uses nothing of a version until the cluster's record has that as the version in use,
 //! so until then any process can go back. `docs/operating/upgrading.md` has the rules, U1 to U4.
 
 use std::fmt;
@@ -16,22 +16,30 @@ pub struct Version(pub u16);
 
 impl Version {
     /// This release's own, with which a new cluster begins.
-    pub const CURRENT: Self = Self(15);
+    pub const CURRENT: Self = Self::CHECKED;
     /// The previous release's.
-    pub const PREVIOUS: Self = Self(14);
+    pub const PREVIOUS: Self = Self::SPLITS;
+    /// The oldest that this release speaks. A cluster of the previous release may never have been finalized.
+    pub const OLDEST: Self = Self(14);
     /// The first under which a shard can be split.
     pub const SPLITS: Self = Self(15);
+    /// The first whose entries are decided by [`RulesVersion::CHECKED`].
+    pub const CHECKED: Self = Self(16);
 
     /// The rules that decide a shard's entries under this version.
     pub fn rules(self) -> RulesVersion {
-        if self < Self::SPLITS { RulesVersion::FIRST } else { RulesVersion::SPLITS }
+        match self {
+            _ if self < Self::SPLITS => RulesVersion::FIRST,
+            _ if self < Self::CHECKED => RulesVersion::SPLITS,
+            _ => RulesVersion::CHECKED,
+        }
     }
 }
 
 /// What a process uses until it has learned the version in use.
 impl Default for Version {
     fn default() -> Self {
-        Self::PREVIOUS
+        Self::OLDEST
     }
 }
 
@@ -44,7 +52,7 @@ impl fmt::Display for Version {
 /// The versions that a program speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Versions {
-    /// That of the release before it.
+    /// That of the oldest release beside which it can serve.
     pub oldest: Version,
     /// Its own.
     pub newest: Version,
@@ -52,9 +60,9 @@ pub struct Versions {
 
 impl Versions {
     /// This release's.
-    pub const CURRENT: Self = Self { oldest: Version::PREVIOUS, newest: Version::CURRENT };
+    pub const CURRENT: Self = Self { oldest: Version::OLDEST, newest: Version::CURRENT };
     /// The previous release's.
-    pub const PREVIOUS: Self = Self { oldest: Version::PREVIOUS, newest: Version::PREVIOUS };
+    pub const PREVIOUS: Self = Self { oldest: Version::OLDEST, newest: Version::PREVIOUS };
 
     /// The name of this program's release, such as `0.2.0`.
     pub fn release() -> &'static str {
@@ -83,7 +91,7 @@ impl fmt::Display for Versions {
         if oldest == newest {
             write!(f, "version {newest}")
         } else {
-            write!(f, "versions {oldest} and {newest}")
+            write!(f, "versions {oldest} to {newest}")
         }
     }
 }
@@ -213,7 +221,7 @@ mod tests {
 
     #[test]
     fn a_program_that_skips_a_release_is_refused() {
-        let (speaks, in_use) = (Versions::CURRENT, Version(OLD.0 - 1));
+        let (speaks, in_use) = (Versions::CURRENT, Version(Version::OLDEST.0 - 1));
         let refusal = Admission::new(speaks).check(VersionState::first(in_use));
         assert_eq!(refusal, Err(WrongRelease::TooNew { speaks, in_use }));
     }

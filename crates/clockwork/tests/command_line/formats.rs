@@ -80,7 +80,7 @@ fn a_stopped_cluster_of_each_version_goes_on_with_its_answers_feed_archive_and_b
     if is_writing() {
         write_cluster();
     }
-    for version in BTreeSet::from([Version::PREVIOUS, Version::CURRENT]) {
+    for version in (Version::OLDEST.0..=Version::CURRENT.0).map(Version) {
         let (folder, expected) = unpack(&folder_of(version).join("cluster.tar.xz"));
         clockwork(folder.path(), "backup --verify backup").exits(0);
         assert_eq!(look_up(folder.path()), expected["archive"]);

@@ -1,4 +1,4 @@
-//! An operator who upgrades from the previous release during a storm, takes processes back, and tries to finalize all the while.
+//! An operator who upgrades from an earlier release during a storm, takes processes back, and tries to finalize all the while.
 //!
 //! Every process here runs the same code. One of the old release differs in what its driver lets through, and the checks demand
 //! that it never gets anything of the new version. The cluster's record is one register, as the voters have checks of their own.
@@ -18,6 +18,8 @@ use crate::fault::Fault;
 use crate::probe::Probe;
 
 pub struct Upgrade {
+    /// What the old release speaks.
+    old_speaks: Versions,
     record: VersionState,
     /// The hosts whose next start is with the new release.
     installed: NodeSet,
@@ -34,7 +36,8 @@ pub struct Upgrade {
 impl Upgrade {
     pub fn new(first: Version) -> Self {
         let (installed, marked, old, cuts) = Default::default();
-        Self { record: VersionState::first(first), installed, marked, old, survey: None, cuts }
+        let old_speaks = Versions { newest: first, ..Versions::CURRENT };
+        Self { old_speaks, record: VersionState::first(first), installed, marked, old, survey: None, cuts }
     }
 }
 
@@ -104,7 +107,7 @@ impl World {
     pub(super) fn choose_release(&mut self, node: NodeId) {
         self.upgrade.old.remove(&node);
         if self.is_upgraded && !(self.upgrade.installed | self.upgrade.marked).contains(node) {
-            self.upgrade.old.insert(node, Admission::new(Versions::PREVIOUS));
+            self.upgrade.old.insert(node, Admission::new(self.upgrade.old_speaks));
         }
     }
 
@@ -127,7 +130,8 @@ impl World {
     pub(super) fn can_read(&self, node: NodeId, datagram: &[u8]) -> bool {
         !self.upgrade.old.contains_key(&node)
             || self.upgrade.marked.is_empty()
-            || Header::decode(datagram).is_ok_and(|(header, _)| header.version() < Version::CURRENT)
+            || Header::decode(datagram)
+                .is_ok_and(|(header, _)| self.upgrade.old_speaks.contains(header.version()))
     }
 
     /// Rule U3.
