@@ -1,6 +1,6 @@
 //! An answer has space only for an outcome's number, so the reason for `invalid` is worked out from the request.
 
-use types::{Event, Kind, Request};
+use types::{Event, Kind, Request, RulesVersion};
 
 /// What the texts of a reference must be.
 pub const REFERENCE_RULE: &str = "a retrieval number is up to 12 printable ASCII characters, and a merchant up to 15; a merchant's name is up to 120 \
@@ -12,12 +12,12 @@ pub fn why_invalid(request: &Request<'_>) -> String {
     let amount = request.amount.cast_signed();
     let limit = request.payload.first_chunk().map(|&limit| i64::from_le_bytes(limit));
     match (request.kind, limit) {
-        _ if request.is_valid() && annotations.has_description() => {
+        _ if request.is_valid_under(RulesVersion::CURRENT) && annotations.has_description() => {
             "the time in its ID is over 60 s ahead of the ledger's, or it has a card or a merchant's name, which need \
              `clockwork upgrade --finalize`"
                 .into()
         }
-        _ if request.is_valid() => {
+        _ if request.is_valid_under(RulesVersion::CURRENT) => {
             "the time in its ID is over 60 s ahead of the ledger's; check the sender's clock".into()
         }
         (Kind::EVENT, _) if let Some(why) = why_senseless(&request) => why.into(),
@@ -26,7 +26,7 @@ pub fn why_invalid(request: &Request<'_>) -> String {
              a credit line of {size} is a limit of -{size}",
             size = limit.unsigned_abs()
         ),
-        _ if Request { amount: 1, ..request }.is_valid() => {
+        _ if Request { amount: 1, ..request }.is_valid_under(RulesVersion::CURRENT) => {
             format!("the amount must be from 1 to {} minor units", i64::MAX)
         }
         _ => "its kind is unknown, or a value other than its amount is out of range".into(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use types::gateway::{Batch, Tag};
-use types::{Grid, Kind, Moment, Outcome, Request, ShardId, ShardMap};
+use types::{Grid, Kind, Moment, Outcome, Request, RulesVersion, ShardId, ShardMap, Version};
 
 use crate::connection_limits::Permissions;
 use crate::holder::Holder;
@@ -26,6 +26,8 @@ pub struct Intake<'a, Q> {
     packer: &'a mut Packer,
     period: Period,
     ledger_millis: u64,
+    /// Those of the version in use, once that is known.
+    rules: Option<RulesVersion>,
     /// `None` unless the node serves.
     shard_map: Option<ShardMap>,
 }
@@ -41,6 +43,7 @@ impl<'a, Q: CoreQueues> Intake<'a, Q> {
             packer,
             period: Period::at(now, &shared.config),
             ledger_millis: shared.ledger_millis.get(),
+            rules: shared.version_in_use().map(Version::rules),
         }
     }
 
@@ -149,7 +152,7 @@ impl Admission {
         caller: &str,
         intake: &mut Intake<'_, impl CoreQueues>,
     ) -> Result<(), Outcome> {
-        let checked = self.shard_for(&request, intake.shard_map.as_ref());
+        let checked = self.shard_for(&request, intake);
         let shard = checked.inspect_err(|&outcome| intake.core.note_refusal(&request, outcome))?;
         if !request.takes_id_memory() {
             return self.pack(group, tag, shard, request, intake);
@@ -170,12 +173,22 @@ impl Admission {
     }
 
     #[inline(always)]
-    fn shard_for(&self, request: &Request<'_>, shard_map: Option<&ShardMap>) -> Result<ShardId, Outcome> {
+    fn shard_for(
+        &self,
+        request: &Request<'_>,
+        intake: &Intake<'_, impl CoreQueues>,
+    ) -> Result<ShardId, Outcome> {
         if !self.permissions.allow(request.kind_to_permit()) {
             return Err(Outcome::FORBIDDEN);
         }
-        let shard_map = shard_map.ok_or(Outcome::UNAVAILABLE)?;
-        if request.is_valid() { Ok(shard_map.shard_for(request.account)) } else { Err(Outcome::INVALID) }
+        let shard_map = intake.shard_map.as_ref().ok_or(Outcome::UNAVAILABLE)?;
+        if request.is_admissible_under(intake.rules.unwrap_or(RulesVersion::FIRST)) {
+            Ok(shard_map.shard_for(request.account))
+        } else if intake.rules.is_none() && request.is_admissible_under(RulesVersion::CURRENT) {
+            Err(Outcome::UNAVAILABLE)
+        } else {
+            Err(Outcome::INVALID)
+        }
     }
 
     /// Judging a claim reads dozens of counters of every thread. So a holder whose own share has space for a whole parcel

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use types::{Moment, ShardId, ShardMap, TopSenders};
+use types::{Moment, ShardId, ShardMap, TopSenders, Version};
 
 use crate::Shared;
 use crate::id_share::{Crowd, Period};
@@ -65,6 +65,11 @@ impl Controller {
         if self.shared.ledger_millis.get() != rounded {
             self.shared.ledger_millis.set(rounded);
         }
+    }
+
+    /// Takes up news of the version in use, by whose rules requests are admitted.
+    pub fn learn_version(&self, version: Version) {
+        self.shared.raise_version_in_use(version);
     }
 
     /// Who has sent most to the next crowded shard, if that is due. One that is no longer crowded is told of nobody.

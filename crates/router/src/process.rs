@@ -7,7 +7,7 @@ use protocol::{Action, CallId, Config, Node, Now, PeerRequest};
 use types::planted::Bug;
 use types::{
     AccountId, BucketId, Buckets, Grid, Kind, Malformed, MemberId, Moment, NodeId, Request, RequestId,
-    ShardId, ShardMap, Ticket,
+    ShardId, ShardMap, Ticket, Version,
 };
 
 use crate::members::{Aftermath, Members};
@@ -89,8 +89,10 @@ impl Process {
     }
 
     /// Tells the half of the router that faces the gateways what has been heard of the shards' memory for IDs, and
-    /// hears from it who sends most.
-    pub fn inform(&mut self, controller: &mut Controller) {
+    /// hears from it who sends most. `in_use` is the cluster's version, if the driver has learned that.
+    pub fn inform(&mut self, controller: &mut Controller, in_use: Option<Version>) {
+        let of_shard = self.replica().and_then(Node::configuration).map(|it| it.version);
+        in_use.max(of_shard).into_iter().for_each(|version| controller.learn_version(version));
         // Every process has a router, whether or not gateways are meant to use it.
         let Grid { routers, spares, .. } = self.config.grid;
         let routers = self.config.grid.size() + usize::from(routers) + usize::from(spares);

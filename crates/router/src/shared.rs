@@ -2,12 +2,12 @@
 
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use types::histogram::{Histogram, SharedHistogram};
-use types::{Grid, Moment, Outcome, ShardMap};
+use types::{Grid, Moment, Outcome, ShardMap, Version};
 
 use crate::holder::Holders;
 use crate::id_share::Crowding;
@@ -176,6 +176,8 @@ pub struct Shared {
     heartbeat: AtomicU64,
     period_micros: AtomicU64,
     is_serving: AtomicBool,
+    /// Zero until it is known.
+    version_in_use: AtomicU16,
     /// Set before the node first serves.
     shard_map: Mutex<Option<ShardMap>>,
     /// How many shards that has. It only grows, so this tells a thread whether its copy is old.
@@ -209,6 +211,7 @@ impl Shared {
             heartbeat: AtomicU64::new(0),
             period_micros: AtomicU64::new(0),
             is_serving: AtomicBool::new(false),
+            version_in_use: AtomicU16::new(0),
             shard_map: Mutex::new(None),
             known_shards: AtomicU64::new(0),
             shard_limit: AtomicU64::new(config.grid.shards.into()),
@@ -243,6 +246,16 @@ impl Shared {
 
     pub(crate) fn is_serving(&self) -> bool {
         self.is_serving.load(SeqCst)
+    }
+
+    pub(crate) fn version_in_use(&self) -> Option<Version> {
+        Some(Version(self.version_in_use.load(Relaxed))).filter(|it| it.0 != 0)
+    }
+
+    pub(crate) fn raise_version_in_use(&self, version: Version) {
+        if self.version_in_use() < Some(version) {
+            self.version_in_use.store(version.0, Relaxed);
+        }
     }
 
     /// The shard map, if it is newer than the one that is `known`.

@@ -23,7 +23,9 @@ const MARK: &str = "version";
 
 /// How often a router or an edge greets one node. The nodes must not forget an edge if one greeting fails.
 const GREET_EVERY: Duration = Duration::from_secs(2);
-/// How long that may take.
+/// The same until it has learned the version in use, without which a router admits only what every version has.
+const GREET_AT_FIRST_EVERY: Duration = Duration::from_millis(250);
+/// How long a greeting may take.
 const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
 /// So many are greeted at once by a program that starts, as some may be down.
 const GREETED_AT_START: usize = 3;
@@ -92,7 +94,7 @@ pub(crate) fn start_watch(cluster: Cluster, credentials: Credentials, inbox: Inb
 pub fn watch_version(cluster: &Cluster, credentials: &Credentials) -> WrongRelease {
     let mut follower = cluster.follow();
     loop {
-        thread::sleep(GREET_EVERY);
+        thread::sleep(if net::versions::in_use().is_some() { GREET_EVERY } else { GREET_AT_FIRST_EVERY });
         if let Err(why) = greet_some(1, follower.look(), credentials) {
             return why;
         }

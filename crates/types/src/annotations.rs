@@ -271,6 +271,7 @@ impl<'a> Request<'a> {
             return self;
         };
         buffer.clear();
+        buffer.reserve(Annotations::MAX_BYTES + plain.payload.len());
         write(buffer);
         buffer.extend(plain.payload);
         Self { kind: Kind(plain.kind.0 | Kind::ANNOTATED), payload: buffer, ..plain }
@@ -291,7 +292,9 @@ impl<'a> Request<'a> {
     }
 
     /// The request as a router passes it on. It names `sender` as its author if its kind
-    /// [records one](Kind::records_author), and otherwise nobody. An invalid request stays as it is.
+    /// [records one](Kind::records_author), and otherwise nobody. An invalid request stays invalid.
+    ///
+    /// Its annotations are written anew, so a log has only the one encoding on which all releases agree.
     #[inline(always)]
     pub fn sent_by(self, sender: &str, buffer: &'a mut Vec<u8>) -> Self {
         if self.kind == Kind::AUTHORIZE { self } else { self.sent_by_in_general(sender, buffer) }
@@ -327,20 +330,12 @@ impl<'a> Request<'a> {
         plain.annotate(&Annotations { is_retry_only: true, ..own }, buffer)
     }
 
-    /// The same request without its [description](Annotations::has_description), if it has one.
-    pub fn undescribed(self, buffer: &'a mut Vec<u8>) -> Option<Self> {
-        let (plain, own) = self.split().filter(|(_, own)| own.has_description())?;
-        Some(plain.annotate(&Annotations { card: None, merchant_name: "", ..own }, buffer))
-    }
-
     #[inline(never)]
     fn sent_by_in_general(self, sender: &str, buffer: &'a mut Vec<u8>) -> Self {
         let author = if self.kind.records_author() { sender } else { "" };
-        match self.split() {
-            Some((plain, claimed)) if claimed.author != author && self.is_valid() => {
-                plain.annotate(&Annotations { author, ..claimed }, buffer)
-            }
-            _ => self,
+        match self.split().filter(|_| !self.kind.base().is_read()) {
+            Some((plain, claimed)) => plain.annotate(&Annotations { author, ..claimed }, buffer),
+            None => self,
         }
     }
 }
@@ -373,11 +368,16 @@ mod tests {
         };
         let (plain, buffer) = (request(Kind::AUTHORIZE), &mut Vec::new());
         let annotated = plain.annotate(&longest, buffer);
-        assert!(annotated.is_valid());
+        assert!(annotated.is_valid_under(RulesVersion::CURRENT));
         assert_eq!(annotated.payload.len(), Annotations::MAX_BYTES);
         assert_eq!(annotated.split(), Some((plain, longest)));
         for merchant in ["CAFE ON THE WAYS", "CAFÉ", "TWO\nLINES"] {
-            assert!(!plain.annotate(&Annotations { merchant, ..longest }, buffer).is_valid(), "{merchant}");
+            assert!(
+                !plain
+                    .annotate(&Annotations { merchant, ..longest }, buffer)
+                    .is_valid_under(RulesVersion::CURRENT),
+                "{merchant}"
+            );
         }
     }
 
@@ -389,13 +389,12 @@ mod tests {
             let described = Annotations { card, merchant_name, ..Annotations::default() };
             let annotated = plain.annotate(&described, buffer);
             assert_eq!(annotated.split(), Some((plain, described)));
-            assert_eq!(annotated.undescribed(&mut Vec::new()), Some(plain));
             assert!(annotated.is_valid_under(RulesVersion::CURRENT));
             assert!(!annotated.is_valid_under(RulesVersion::FIRST));
         }
         for merchant_name in ["TWO\nLINES", &format!("{longest}.")] {
             let described = Annotations { merchant_name, ..Annotations::default() };
-            assert!(!plain.annotate(&described, buffer).is_valid());
+            assert!(!plain.annotate(&described, buffer).is_valid_under(RulesVersion::CURRENT));
         }
     }
 

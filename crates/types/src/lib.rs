@@ -31,6 +31,7 @@ mod patience;
 pub mod planted;
 mod profile_key;
 mod request;
+mod rules;
 mod scope;
 mod sets;
 mod settings;

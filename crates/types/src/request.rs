@@ -2,8 +2,7 @@
 //! is called a command.
 
 use crate::{
-    Annotations, Applied, CardRequest, Event, Exception, Instruction, Kind, Late, LinkedCard, Malformed,
-    Posting, Reader, Resolution, RulesVersion, Statement, Unwrapped,
+    Annotations, Applied, Instruction, Kind, Late, LinkedCard, Malformed, Posting, Reader, Statement,
 };
 
 /// Any `u64` can number an account.
@@ -52,6 +51,8 @@ impl<'a> Request<'a> {
     /// The longest profile that a ledger can have.
     pub const MAX_PROFILE_BYTES: usize = 4096;
     /// The longest payload: a limit and a profile, late and with annotations. A request with a profile has no description.
+    ///
+    /// It must never grow: a replica of an earlier release would take a longer request for the end of its frame.
     pub const MAX_PAYLOAD_BYTES: usize = Annotations::MAX_BYTES + Late::BYTES + 8 + Self::MAX_PROFILE_BYTES;
     /// The highest [cost](Self::cost) of a valid request.
     pub const MAX_COST: usize = (Self::HEAD_BYTES + Self::MAX_PAYLOAD_BYTES).div_ceil(Self::HEAD_BYTES);
@@ -60,54 +61,10 @@ impl<'a> Request<'a> {
     /// A late request may search the idempotency table this many times.
     const LATE_COST: usize = 32;
 
-    /// Whether its kind, amount and payload make sense. That takes no ledger to tell, so an invalid request can be
-    /// refused wherever it is first seen.
-    #[inline(always)]
-    pub fn is_valid(&self) -> bool {
-        self.is_valid_under(RulesVersion::CURRENT)
-    }
-
-    /// The same for a ledger that decides by these `rules`. What came with later ones is invalid there.
-    #[inline(always)]
-    pub fn is_valid_under(&self, rules: RulesVersion) -> bool {
-        self.is_plain_authorization() || self.is_valid_in_general(rules)
-    }
-
     /// Nearly all requests are, so admission and the sequencer settle them without a call.
     #[inline(always)]
     pub fn is_plain_authorization(&self) -> bool {
         self.kind == Kind::AUTHORIZE && self.payload.is_empty() && self.amount.cast_signed() > 0
-    }
-
-    #[inline(never)]
-    fn is_valid_in_general(self, rules: RulesVersion) -> bool {
-        let Some(Unwrapped { request, annotations, .. }) = self.unwrapped() else { return false };
-        let may_be_described =
-            rules > RulesVersion::FIRST && !matches!(request.kind, Kind::OPEN | Kind::WRITE_PROFILE);
-        match Event::parse(&request) {
-            _ if annotations.has_description() && !may_be_described => false,
-            Some(event) => annotations.currency.is_some() || !event.needs_currency(),
-            None => request.is_valid_unwrapped(),
-        }
-    }
-
-    fn is_valid_unwrapped(self) -> bool {
-        let amount = self.amount.cast_signed();
-        match self.kind {
-            Kind::AUTHORIZE | Kind::CREDIT => self.payload.is_empty() && amount > 0,
-            Kind::LINK_CARD | Kind::BLOCK_CARD | Kind::UNBLOCK_CARD | Kind::READ_CARD => {
-                CardRequest::parse(&self).is_some()
-            }
-            kind if kind.is_read() || kind == Kind::REVERSE => self.payload.is_empty(),
-            Kind::RAISE_BUDGETS => crate::Budgets::parse(&self).is_some(),
-            Kind::EXCEPTION => Exception::parse(&self).is_some(),
-            Kind::RESOLVE => Resolution::parse(&self).is_some(),
-            Kind::OPEN => self.payload.split_first_chunk().is_some_and(|(&limit, profile)| {
-                amount >= i64::from_le_bytes(limit) && profile.len() <= Self::MAX_PROFILE_BYTES
-            }),
-            Kind::WRITE_PROFILE => (1..=Self::MAX_PROFILE_BYTES).contains(&self.payload.len()),
-            _ => Instruction::parse(&self).is_some(),
-        }
     }
 
     /// What it takes to serve the request, counted in plain authorizations: its own bytes and the longest payload that

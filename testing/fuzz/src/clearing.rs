@@ -6,7 +6,7 @@ use arbitrary::Arbitrary;
 use types::{
     AccountId, Annotations, Applied, Approval, Branch, Capture, Choice, Currency, Entry, Epoch, Event,
     EventClass, Exception, ExceptionKey, Fact, Facts, Kind, Late, Lineage, LinkedCard, Outcome, Point,
-    Posting, ReplicaId, Request, RequestId, Requests, Resolution, Statement, Step,
+    Posting, ReplicaId, Request, RequestId, Requests, Resolution, RulesVersion, Statement, Step,
 };
 
 use crate::cluster::START;
@@ -191,10 +191,14 @@ pub fn payloads(input: &[u8]) {
         Lineage::decode(input),
     );
     let longest = "n".repeat(Annotations::MAX_NAME_BYTES);
-    for request in Requests::new(input).filter(|request| request.is_valid()) {
+    for request in Requests::new(input).filter(|request| request.is_valid_under(RulesVersion::CURRENT)) {
         let buffer = &mut Vec::new();
         let passed_on = request.sent_by(&longest, buffer);
-        assert!(passed_on.is_valid() && passed_on.cost() <= Request::MAX_COST, "{passed_on:?}");
+        assert!(passed_on.is_valid_under(RulesVersion::CURRENT), "{passed_on:?}");
+        if passed_on.is_admissible_under(RulesVersion::CURRENT) {
+            assert!(passed_on.cost() <= Request::MAX_COST, "{passed_on:?}");
+            passed_on.for_retry_only(&mut Vec::new()).encode(&mut Vec::new());
+        }
         let [sent, got] = [request, passed_on].map(|request| request.unwrapped().expect("it is valid"));
         assert_eq!((sent.request, &sent.late), (got.request, &got.late));
         let author = if request.kind.records_author() { &longest } else { "" };

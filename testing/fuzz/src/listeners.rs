@@ -4,7 +4,7 @@ use client::{Decision, Reply};
 use edge::Order;
 use edge::http::{Batch, Key};
 use edge::iso8583::{Field, Handling, Message, receive};
-use types::{AccountId, Applied, Kind, LinkedCard, NodeId, Outcome, Position, RequestId, Slot};
+use types::{AccountId, Applied, Kind, LinkedCard, NodeId, Outcome, Position, RequestId, RulesVersion, Slot};
 
 /// An ISO 8583 message. It must read back as it was written, and so must every response that it can get.
 pub fn iso8583(input: &[u8]) {
@@ -16,7 +16,7 @@ pub fn iso8583(input: &[u8]) {
             Handling::Ask(task, draft) => {
                 let order =
                     task.order(LinkedCard { account: AccountId(1), is_blocked: false }, || RequestId(1));
-                assert!(order.request().is_valid(), "{order:?}");
+                assert!(order.request().is_valid_under(RulesVersion::CURRENT), "{order:?}");
                 draft.complete(&reply.into())
             }
             Handling::Respond(response) | Handling::Object(response) => response,
@@ -45,7 +45,11 @@ fn read_back(message: &Message) {
 fn assert_valid(order: &Order) {
     let request = order.request();
     // No schema can say that an opening balance is below its limit, or that an event's fields do not go together.
-    assert!(request.is_valid() || matches!(request.kind.base(), Kind::OPEN | Kind::EVENT), "{request:?}");
+    assert!(
+        request.is_valid_under(RulesVersion::CURRENT)
+            || matches!(request.kind.base(), Kind::OPEN | Kind::EVENT),
+        "{request:?}"
+    );
 }
 
 fn replies() -> [Reply; 7] {

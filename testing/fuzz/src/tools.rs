@@ -6,7 +6,7 @@ use admin::bulk::Line;
 use admin::doctor::Link;
 use admin::import::Rows;
 use client::feed::FeedPosition;
-use types::{AccountId, Request, UnixTime};
+use types::{AccountId, Request, RulesVersion, UnixTime};
 
 pub fn accounts(input: &[u8]) {
     let Ok(mut rows) = Rows::new(input) else { return };
@@ -24,7 +24,10 @@ pub fn accounts(input: &[u8]) {
 pub fn clearing_file(input: &[u8]) {
     let Ok(mut rows) = admin::clear::Rows::new(input, UnixTime(1_830_297_599_000_000_000)) else { return };
     while let Ok(Some((_, row))) = rows.read() {
-        assert!(row.ok().is_none_or(|row| row.order(AccountId(1)).request().is_valid()));
+        assert!(
+            row.ok()
+                .is_none_or(|row| row.order(AccountId(1)).request().is_valid_under(RulesVersion::CURRENT))
+        );
     }
 }
 

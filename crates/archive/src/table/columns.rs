@@ -223,7 +223,7 @@ pub fn blank() -> Change {
 
 #[cfg(test)]
 mod tests {
-    use types::Exception;
+    use types::{Exception, RulesVersion};
 
     use super::*;
 
@@ -232,7 +232,9 @@ mod tests {
     fn the_outcome_of_every_valid_exception_is_read_back() {
         let is_valid = |&reason: &Outcome| {
             let exception = Exception::new(Event::of_plain(Kind::AUTHORIZE, 1).unwrap(), reason);
-            exception.request(AccountId(1), RequestId(1), &mut Vec::new()).is_valid()
+            exception
+                .request(AccountId(1), RequestId(1), &mut Vec::new())
+                .is_valid_under(RulesVersion::CURRENT)
         };
         assert!(is_valid(&Outcome::UNKNOWN));
         for outcome in (0..=u8::MAX).map(Outcome).filter(is_valid) {

@@ -15,7 +15,7 @@ use proptest::sample::{Index, select};
 use types::feed::Change;
 use types::{
     AccountId, CardId, CardRequest, Class, Currency, Digest, Entry, Instruction, Kind, LateStep, LinkedCard,
-    Outcome, Position, Posting, ReplicaId, RequestId, Settings, UnixTime,
+    Outcome, Position, Posting, ReplicaId, RequestId, RulesVersion, Settings, UnixTime,
 };
 
 use crate::naive_account::{Decided, NaiveAccount};
@@ -598,7 +598,7 @@ impl World {
         let horizon = self.steady.ledger.stats().horizon_millis;
         let forgotten = self.sent.iter().rev().filter(|ask| ask.id.millis() < horizon && !ask.kind.is_read());
         let forgotten: Vec<_> = forgotten
-            .filter(|ask| ask.request().is_valid())
+            .filter(|ask| ask.request().is_valid_under(RulesVersion::CURRENT))
             .take(if lag_millis.is_multiple_of(2) { 2 } else { 200 })
             .collect();
         if forgotten.is_empty() {

@@ -10,8 +10,8 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use types::feed::Change;
 use types::{
     AccountId, CardId, CardRequest, Choice, Class, Digest, Entry, Event, EventClass, Exception, ExceptionKey,
-    Instruction, Kind, LateStep, Outcome, Position, RequestId, Resolution, Settings, ShardId, Slot, Step,
-    UnixTime,
+    Instruction, Kind, LateStep, Outcome, Position, RequestId, Resolution, RulesVersion, Settings, ShardId,
+    Slot, Step, UnixTime,
 };
 
 use crate::model::traffic;
@@ -181,7 +181,7 @@ impl Cluster {
             for ((ask, reply), owners) in asks.iter().zip(replies).zip(&mut owners) {
                 assert_eq!(
                     reply.outcome == Outcome::MOVED,
-                    !shard.steady.has(ask.account) && ask.request().is_valid(),
+                    !shard.steady.has(ask.account) && ask.request().is_valid_under(RulesVersion::CURRENT),
                     "{ask:?}"
                 );
                 *owners = Some(reply).filter(|it| it.outcome != Outcome::MOVED).or(owners.take());

@@ -182,7 +182,10 @@ impl Shard {
                 let types::Answer { outcome, position, balance, payload } = results.take().unwrap();
                 // Admission goes by these two, without asking a ledger.
                 assert!(request.encoded_len() + payload.len() <= request.cost() * Request::HEAD_BYTES);
-                assert!(request.is_valid() || outcome == Outcome::INVALID, "{request:?} got {outcome}");
+                assert!(
+                    request.is_valid_under(entry.rules) || outcome == Outcome::INVALID,
+                    "{request:?} got {outcome}"
+                );
                 replies.push(Reply { outcome, position, balance, payload: payload.to_vec() });
             }
             assert!(results.take().is_err(), "there is one result for each command");

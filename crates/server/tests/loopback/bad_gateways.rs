@@ -8,7 +8,7 @@ use clockwork_server::gateways::Limits;
 use net::HandshakeQueueLimits;
 use router::ConnectionLimits;
 use types::gateway::{Outbox, Reason, Tag, ToNode, VERSION};
-use types::{Annotations, ClusterId, Kind, Late, Outcome, Request};
+use types::{Annotations, ClusterId, Kind, Late, Outcome, Request, RulesVersion};
 
 use crate::harness::{CLUSTER, LONG, Node, Raw, eventually, request};
 
@@ -84,7 +84,7 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
         let plain = shapes
             .into_iter()
             .chain(events)
-            .find(|it| it.kind == kind && it.is_valid())
+            .find(|it| it.kind == kind && it.is_valid_under(RulesVersion::CURRENT))
             .unwrap_or(request(kind, 0));
         let [first, second, third] = &mut [const { Vec::new() }; 3];
         let annotated = plain.annotate(&Annotations { merchant: "CAFE", ..Annotations::default() }, first);
@@ -226,6 +226,16 @@ fn invalid_requests_are_refused_before_they_take_any_of_the_in_flight_limit() {
         assert_eq!(gateway.answers(20), [(Outcome::INVALID, 0); 20]);
     }
     assert_eq!((node.stats().invalid, node.stats().in_flight), (100, 0));
+    assert!(node.core().seen.is_empty());
+}
+
+#[test]
+fn a_router_that_has_yet_to_learn_the_version_in_use_passes_on_only_what_every_version_has() {
+    let (node, buffer) = (Node::start(0), &mut Vec::new());
+    let mut gateway = Raw::greet(&node);
+    let named = Annotations { merchant_name: "Café", ..Annotations::default() };
+    gateway.send(1, request(Kind::AUTHORIZE, 1).annotate(&named, buffer)).unwrap();
+    assert_eq!(gateway.answers(1), [(Outcome::UNAVAILABLE, 0)]);
     assert!(node.core().seen.is_empty());
 }
 

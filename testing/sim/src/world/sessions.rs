@@ -271,6 +271,8 @@ impl World {
 
     pub(super) fn give_answers(&mut self, pid: Pid) -> Step {
         let (node, monotonic) = (pid.node, self.hosts[pid.node].clock.monotonic(self.now));
+        // During an upgrade it has only its replica's word, which lags the most.
+        let in_use = (!self.is_upgraded).then_some(types::Version::CURRENT);
         let process = self.hosts[node].process.as_mut().expect("it is this process's iteration");
         let (mut numbers, mut step) = (Vec::new(), Ok(()));
         let (router, history, now) = (&mut process.router, &mut self.checker.at_nodes, self.now);
@@ -300,7 +302,7 @@ impl World {
         });
         step?;
         let serving = process.core.shard_map().filter(|_| process.core.is_serving());
-        process.core.inform(&mut router.controller);
+        process.core.inform(&mut router.controller, in_use);
         if router.controller.advance(monotonic, serving) || !numbers.is_empty() {
             router.due = Duration::ZERO;
         }

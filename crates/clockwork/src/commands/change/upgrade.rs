@@ -211,11 +211,9 @@ impl Upgrade<'_> {
                 );
             }
             // A process that has yet to learn any version is starting, and marks its folder before it joins.
-            let is_behind = |it: &&Program| {
-                it.kind != Kind::Router && it.version_in_use.is_some_and(|it| it < self.target)
-            };
+            let is_behind = |it: &&Program| it.version_in_use.is_some_and(|it| it < self.target);
             if let Some(behind) = found.programs.iter().find(is_behind) {
-                bail!("{} has yet to learn of it; see that it reaches the voters", behind.name);
+                bail!("{} has yet to learn of it; see that it reaches the voters and the nodes", behind.name);
             }
             self.report(state, &found, &[]);
             Ok(())
