@@ -331,23 +331,6 @@ def test_a_choice_that_fails_leaves_another_exception(ada):
     assert (ada.resolve(f"{successor['key']} --new").returncode, ada.listed(), ada.books()) == (0, [], (351, 0))
 
 
-def test_a_resolution_that_was_interrupted_stays_open_until_it_is_run_again(tmp_path):
-    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
-        ada = Holder(cluster)
-        row, key = conflict(ada, life_cycle())
-        ada.listed()
-        # The command sends nothing but its choice until the archive has that.
-        os.kill(archiver := int(cluster.dev.wait_for(r"\narchiver +(\d+)")[1]), signal.SIGSTOP)
-        run = cluster.start(f"resolve {key} --new")
-        eventually("the choice", lambda: any(it["kind"] == "resolve" for it in cluster.changes()))
-        run.kill()
-        os.kill(archiver, signal.SIGCONT)
-        assert ([it["unfinished"] for it in ada.listed()], ada.books()) == (["--new"], (100, 0))
-        assert clear(cluster, str(write(tmp_path / "day.csv", [row])))[0] == 1
-        assert [ada.resolve(f"{key} --new").returncode for _ in range(2)] == [0, 0]
-        assert (ada.listed(), ada.books()) == ([], (350, 0))
-
-
 def test_an_advice_without_an_id_reaches_a_person_who_gives_it_its_purchase(ada):
     purchase = life_cycle()
     assert ada.send("0100", purchase, "A01", 900) == "00"

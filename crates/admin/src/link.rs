@@ -11,6 +11,7 @@ use client::{AccountId, CardId, CardKey, Client, FoundCard, Outcome, wait_for};
 use serde::Serialize;
 
 use crate::bulk::{Columns, Line, Observer, Pass, ROUNDED, Records, Sender, Settled, Source};
+use crate::exceptions::UnknownCards;
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 const BATCH_ROWS: usize = 16_384;
@@ -37,6 +38,7 @@ struct Link {
 
 struct Linker<'a, O> {
     key: &'a CardKey,
+    unknown_cards: &'a UnknownCards,
     sender: Sender,
     observer: O,
     tally: Tally,
@@ -85,6 +87,7 @@ fn key_error(refusal: Outcome) -> anyhow::Error {
 pub fn link_cards(
     file: &Path,
     key: &CardKey,
+    unknown_cards: &UnknownCards,
     sender: Sender,
     mut observer: impl Observer,
 ) -> anyhow::Result<Tally> {
@@ -92,7 +95,8 @@ pub fn link_cards(
     let mut records = Records::new(source.open()?, &COLUMNS)?;
     observer.passed_over(records.remarks());
     register_key(sender.client(), key)?;
-    let (mut linker, mut batch) = (Linker { key, sender, observer, tally: Tally::default() }, Vec::new());
+    let (mut linker, mut batch) =
+        (Linker { key, unknown_cards, sender, observer, tally: Tally::default() }, Vec::new());
     while let Some(line) = records.advance()? {
         linker.tally.rows += 1;
         match records.parse("card").zip(records.parse("account")).filter(|_| records.miscount().is_none()) {
@@ -151,7 +155,7 @@ impl<O: Observer> Linker<'_, O> {
                 Some(_) => self.tally.done_before += 1,
             }
         }
-        Ok(())
+        self.unknown_cards.forward(&mut self.sender, self.key, numbers)
     }
 
     fn report(&mut self, line: Line, why: &str) {

@@ -172,6 +172,7 @@ impl View<'_> {
         let open = || IndexFile::open(&self.archive.place, file).map(|it| (it.memory_bytes(), it));
         with_open(&self.archive.index_files, file, open, |opened| {
             found.clear();
+            let mut read = 0;
             opened.find(keys, &sieve, self.deadline, |first, change| {
                 let same_key =
                     indexes[first..].iter().zip(&keys[first..]).take_while(|it| *it.1 == keys[first]);
@@ -180,11 +181,8 @@ impl View<'_> {
                         && index::ids_of(&change).any(|id| id == wanted[index].1)
                 });
                 found.extend(takers.map(|index| (index, change.clone())));
-                if found.len() > MOST_NAMESAKES + 64 * keys.len() {
-                    Err(ArchiveError::TooMany)
-                } else {
-                    Ok(())
-                }
+                read += 1;
+                if read > MOST_NAMESAKES + 64 * keys.len() { Err(ArchiveError::TooMany) } else { Ok(()) }
             })
         })?;
         Ok(found)

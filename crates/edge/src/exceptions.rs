@@ -41,8 +41,16 @@ pub(crate) fn send(caller: &Caller, order: Order) -> impl Future<Output = (Order
 
 /// Returns the refusal that its sender is to get. That is `reason` only once the exception is in the feed, and until then
 /// one that has the sender try again.
+///
+/// A caller that may not send the event may record only that it was `forbidden` to.
 pub(crate) async fn record(caller: &Caller, exception: &Order, reason: Outcome) -> Reply {
-    Reply::Refused(match caller.send(exception.request()).await.outcome() {
+    let (outcome, reason) = match caller.send(exception.request()).await.outcome() {
+        Outcome::FORBIDDEN => {
+            (caller.send(as_forbidden(exception).request()).await.outcome(), Outcome::FORBIDDEN)
+        }
+        outcome => (outcome, reason),
+    };
+    Reply::Refused(match outcome {
         Outcome::OK => {
             caller.metrics().exceptions.increment();
             reason
@@ -50,4 +58,12 @@ pub(crate) async fn record(caller: &Caller, exception: &Order, reason: Outcome) 
         Outcome::FORBIDDEN => Outcome::FORBIDDEN,
         _ => Outcome::UNAVAILABLE,
     })
+}
+
+fn as_forbidden(order: &Order) -> Order {
+    let changed = order.request().split().and_then(|(request, annotations)| {
+        let exception = Exception { reason: Outcome::FORBIDDEN, ..Exception::parse(&request)? };
+        Some(Order::exception(request.account, request.id, &exception).annotated(&annotations))
+    });
+    changed.unwrap_or_else(|| order.clone())
 }

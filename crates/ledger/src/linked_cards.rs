@@ -12,9 +12,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::accounts::{Account, Row, Status};
 use crate::rules::{Command, State};
 
-/// Stands in the place of a hash's high half in the row of an exception's choice.
-const RESOLVED: u64 = u64::from_le_bytes(*b"resolved");
-
 impl State {
     /// The card's row, and what that says.
     pub fn find_card(&self, command: &Command, card: CardId) -> Result<(Row, LinkedCard), Outcome> {
@@ -47,7 +44,7 @@ impl State {
 
     /// Keeps a choice for good, unless its exception has had another.
     pub fn resolve(&mut self, command: &Command, key: ExceptionKey) -> Result<(), Outcome> {
-        let marker = CardId(u128::from(RESOLVED) << 64 | u128::from(key.0));
+        let marker = key.card();
         let choice = AccountId(xxh3_64(command.request.payload));
         match self.find_card(command, marker) {
             Ok((_, first)) if first.account == choice => Ok(()),

@@ -306,14 +306,15 @@ impl<'a> Request<'a> {
         self.split().map_or("", |(_, annotations)| annotations.author)
     }
 
-    /// The kind for which its sender needs permission. An event that [needs an issuer](Event::needs_an_issuer) counts as late.
+    /// The kind for which its sender needs permission. An event or an exception that [needs an issuer](Event::needs_an_issuer)
+    /// counts as late.
     #[inline(always)]
     pub fn kind_to_permit(self) -> Kind {
-        let needs_an_issuer = self.kind.base() == Kind::EVENT
-            && self
-                .split()
-                .and_then(|(plain, _)| Event::parse(&plain))
-                .is_some_and(|it| it.needs_an_issuer());
+        let needs_an_issuer = matches!(self.kind.base(), Kind::EVENT | Kind::EXCEPTION)
+            && self.split().is_some_and(|(plain, _)| {
+                Event::parse(&plain).is_some_and(|it| it.needs_an_issuer())
+                    || crate::Exception::parse(&plain).is_some_and(|it| it.needs_an_issuer())
+            });
         if needs_an_issuer { Kind(self.kind.0 | Kind::LATE) } else { self.kind }
     }
 

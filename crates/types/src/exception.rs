@@ -50,6 +50,12 @@ impl Exception {
         whole_payload(request, Kind::EXCEPTION, Self::decode).filter(|it| it.reason.name().is_some())
     }
 
+    /// Whether only an issuer may record it. An operator may apply what an exception says, so it takes the permission of its event,
+    /// unless all that it claims is that its sender lacked that permission.
+    pub fn needs_an_issuer(&self) -> bool {
+        self.event.needs_an_issuer() && self.reason != Outcome::FORBIDDEN
+    }
+
     /// What all its copies have in common, whatever their reasons.
     pub fn key(&self, account: AccountId, purchase: RequestId, currency: Option<Currency>) -> ExceptionKey {
         let mut bytes = Vec::from(account.0.to_le_bytes());
@@ -85,6 +91,13 @@ impl Exception {
 /// Names an exception by its content. It is written as 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ExceptionKey(pub u64);
+
+impl ExceptionKey {
+    /// The made-up card whose link is the [digest](Resolution::digest) of the choice that is kept under this key.
+    pub fn card(self) -> CardId {
+        CardId(u128::from(u64::from_le_bytes(*b"resolved")) << 64 | u128::from(self.0))
+    }
+}
 
 impl fmt::Display for ExceptionKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -140,6 +153,13 @@ impl Resolution {
         Request { kind: Kind::RESOLVE, id, account, amount: 0, payload: buffer }
     }
 
+    /// What the ledger keeps of it under its key.
+    pub fn digest(&self) -> u64 {
+        let mut bytes = Vec::new();
+        self.encode(&mut bytes);
+        xxh3_64(&bytes)
+    }
+
     /// The resolution that a request without annotations carries. `None` if it is of another kind, or invalid.
     pub fn parse(request: &Request) -> Option<Self> {
         whole_payload(request, Kind::RESOLVE, Self::decode)
@@ -184,4 +204,21 @@ fn whole_payload<T>(
 ) -> Option<T> {
     let mut reader = (request.kind == kind && request.amount == 0).then(|| Reader::new(request.payload))?;
     decode(&mut reader).ok().filter(|_| reader.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::EventClass;
+
+    #[test]
+    fn a_gateway_may_record_only_what_it_may_send_or_that_it_was_forbidden() {
+        let is_for_gateways = |class, reason| {
+            let exception = Exception::new(Event::new(Step::P01, class, 5), reason);
+            exception.request(AccountId(1), RequestId(2), &mut Vec::new()).kind_to_permit().is_for_gateways()
+        };
+        assert!(!is_for_gateways(EventClass::Row, Outcome::BEFORE_UPGRADE));
+        assert!(is_for_gateways(EventClass::Row, Outcome::FORBIDDEN));
+        assert!(is_for_gateways(EventClass::Advice, Outcome::TOO_OLD));
+    }
 }

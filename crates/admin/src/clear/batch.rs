@@ -1,19 +1,19 @@
 //! Sending one batch of rows.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use anyhow::{Context, bail};
 use archive::Archive;
 use client::{CardKey, Reply};
-use types::{AccountId, CardId, Exception, ExceptionKey, Outcome};
+use types::{AccountId, CardId, Choice, Exception, ExceptionKey, Outcome, Resolution};
 
 use super::Row;
 use super::passes::BATCHES_IN_FLIGHT;
 use super::present::{Present, Probes};
 use super::report::{Answer, Entry, Verdict};
 use crate::bulk::{Sender, deliver};
-use crate::exceptions::{self, Sent};
+use crate::exceptions::{self, Sent, UnknownCards};
 use crate::link::find_cards;
 
 /// What the batches of one run share.
@@ -24,9 +24,10 @@ pub struct Poster<'a> {
     probes: Probes,
     /// Only if the file names cards.
     card_key: Option<&'a CardKey>,
-    /// A row that a person has posted elsewhere, or dismissed, must not be posted when its file is run again.
-    resolved: HashSet<ExceptionKey>,
-    /// The rows that were left out for that.
+    unknown_cards: UnknownCards,
+    /// The archive's choices. It has the copy of one that a loss has taken from the shard of its key.
+    archived: BTreeMap<ExceptionKey, Choice>,
+    /// The rows that were left out because a person has chosen to post them elsewhere.
     left_out: Mutex<Vec<Sent>>,
 }
 
@@ -43,13 +44,15 @@ impl<'a> Poster<'a> {
         archive: &'a Archive,
         card_key: Option<&'a CardKey>,
     ) -> anyhow::Result<Self> {
-        let resolved = exceptions::resolved_keys(archive)?;
+        let unknown_cards =
+            card_key.map(|key| UnknownCards::read(archive, key)).transpose()?.unwrap_or_default();
         Ok(Self {
             probes: Probes::find(&mut sender)?,
             sender,
             archive,
             card_key,
-            resolved,
+            unknown_cards,
+            archived: exceptions::resolutions(archive)?,
             left_out: Mutex::default(),
         })
     }
@@ -64,12 +67,16 @@ impl<'a> Poster<'a> {
     pub(super) fn post(&self, entries: &mut [Entry], is_dry_run: bool) -> anyhow::Result<()> {
         let sender = &mut self.sender.one_of(BATCHES_IN_FLIGHT);
         let mut jobs = self.find_accounts(entries, sender)?;
-        jobs.iter_mut().for_each(|job| self.screen(job));
+        self.leave_out_resolved(&mut jobs, sender)?;
+        jobs.iter_mut().filter(|job| job.entry.verdict == Verdict::Ready).for_each(Job::screen);
         let mut ready: Vec<_> = jobs.iter_mut().filter(|job| job.entry.verdict == Verdict::Ready).collect();
         if is_dry_run {
             return rehearse(&mut ready, sender);
         }
         self.send(&mut ready, sender)?;
+        if let Some(key) = self.card_key {
+            self.unknown_cards.forward(sender, key, jobs.iter().map(|job| job.row().holder))?;
+        }
         let unrecorded = jobs.iter_mut().filter_map(|job| match job.entry.verdict {
             Verdict::Exception(reason) if job.entry.exception.is_none() => {
                 let sent = job.as_exception(Outcome(reason), job.unknown_card);
@@ -100,26 +107,30 @@ impl<'a> Poster<'a> {
         Ok(jobs)
     }
 
-    /// The row's exception, if that is resolved. Its card may have been unknown then, and the card key may have changed since.
-    fn as_resolved(&self, job: &Job) -> Option<Sent> {
-        if self.resolved.is_empty() {
-            return None;
+    /// A row that a person has posted elsewhere, or dismissed, must not be posted when its file is run again. The archive may lack
+    /// the choice, so the ledger is asked. The row's card may have been unknown then, and the card key may have changed since.
+    fn leave_out_resolved(&self, jobs: &mut [Job], sender: &mut Sender) -> anyhow::Result<()> {
+        let (mut forms, mut keys) = (Vec::new(), Vec::new());
+        for (index, job) in jobs.iter().enumerate() {
+            let cards = self.card_key.into_iter().flat_map(|key| key.card_ids(job.row().holder));
+            for card in cards.map(Some).chain([None]) {
+                forms.push((index, card));
+                keys.push(job.as_exception(Outcome::UNKNOWN, card).key());
+            }
         }
-        let cards = self.card_key.into_iter().flat_map(|key| key.card_ids(job.row().holder));
-        let mut forms = cards.map(Some).chain([None]).map(|card| job.as_exception(Outcome::UNKNOWN, card));
-        forms.find(|sent| self.resolved.contains(&sent.key()))
-    }
-
-    /// Judges the rows that are not for the ledger to decide.
-    fn screen(&self, job: &mut Job) {
-        if let Some(sent) = self.as_resolved(job) {
-            (job.entry.verdict, job.entry.exception) = (Verdict::Resolved, Some(sent.key()));
-            self.left_out.lock().expect("a batch's panic has ended the run").push(sent);
-        } else if job.row().quote.is_some() {
-            job.entry.verdict = Verdict::Exception(Outcome::NO_PURCHASE_ID.0);
-        } else if job.entry.account.is_none() {
-            job.entry.verdict = Verdict::Exception(Outcome::UNKNOWN_CARD.0);
+        let digests = exceptions::digests_by_key(sender, &keys)?;
+        for (((index, card), key), digest) in forms.into_iter().zip(keys).zip(digests) {
+            if digest.is_none() && !self.archived.contains_key(&key) {
+                continue;
+            }
+            let job = &mut jobs[index];
+            (job.entry.verdict, job.entry.exception) = (Verdict::Resolved, Some(key));
+            if digest != Some(Resolution { key, choice: Choice::Dismiss }.digest()) {
+                let sent = job.as_exception(Outcome::UNKNOWN, card);
+                self.left_out.lock().expect("a batch's panic has ended the run").push(sent);
+            }
         }
+        Ok(())
     }
 
     fn send(&self, jobs: &mut [&mut Job], sender: &mut Sender) -> anyhow::Result<()> {
@@ -146,6 +157,15 @@ fn rehearse(jobs: &mut [&mut Job], sender: &mut Sender) -> anyhow::Result<()> {
 impl Job<'_> {
     fn row(&self) -> &Row {
         self.entry.row.as_ref().expect("only a sound row has a job")
+    }
+
+    /// Judges a row that is not for the ledger to decide.
+    fn screen(&mut self) {
+        if self.row().quote.is_some() {
+            self.entry.verdict = Verdict::Exception(Outcome::NO_PURCHASE_ID.0);
+        } else if self.entry.account.is_none() {
+            self.entry.verdict = Verdict::Exception(Outcome::UNKNOWN_CARD.0);
+        }
     }
 
     fn account(&self) -> AccountId {

@@ -15,6 +15,7 @@ mod summary;
 
 pub use batch::Poster;
 pub use passes::Clearing;
+pub(crate) use present::find_accounts as account_of_each_shard;
 pub(crate) use quote::Quote;
 pub use rows::{Flaw, Row, RowType, Rows};
 pub use summary::{Summary, Total};

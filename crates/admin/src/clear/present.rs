@@ -52,7 +52,7 @@ impl Probes {
     }
 }
 
-fn find_accounts(sender: &mut Sender) -> anyhow::Result<BTreeMap<ShardId, AccountId>> {
+pub(crate) fn find_accounts(sender: &mut Sender) -> anyhow::Result<BTreeMap<ShardId, AccountId>> {
     let (mut found, mut tried) = (BTreeMap::new(), 0);
     while let enough = TRIES_FOR_A_SHARD * found.len().max(1)
         && tried < enough

@@ -1,11 +1,9 @@
 //! The archive's exceptions, with their copies grouped, and which of them are open.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, BTreeSet};
 
-use archive::Archive;
+use archive::{Archive, ArchiveError};
 use edge::Order;
 use types::feed::{Change, Detail};
 use types::{
@@ -14,18 +12,21 @@ use types::{
 };
 
 use super::Sent;
-use crate::bulk::{Sender, patiently, wall_clock};
+use super::unknown_cards::accounts_of;
+use crate::bulk::{Sender, patiently};
 
-pub(super) const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// How many records are looked up at once.
 pub(super) const BATCH_KEYS: usize = 16_384;
+
+/// An account, and an ID on it.
+pub(super) type Name = (AccountId, RequestId);
 
 /// One exception, with all its copies.
 #[derive(Clone, Debug)]
 pub struct Case {
     /// Its name.
     pub key: ExceptionKey,
-    /// The latest copy.
+    /// The latest copy. One whose sender was not allowed to send it counts only if there is no other.
     pub sent: Sent,
     /// How many there are.
     pub copies: u64,
@@ -39,6 +40,8 @@ pub struct Case {
     pub account: Option<AccountId>,
     /// Whether it still needs a person: to choose, or to finish what was chosen.
     pub is_open: bool,
+    /// The exception that its resolution has become, if that has failed.
+    pub(super) successor: Option<ExceptionKey>,
 }
 
 /// The request that closes a case.
@@ -93,12 +96,12 @@ fn plain_posting(sent: &Sent, hold: Option<RequestId>, is_vouched: bool) -> Orde
         amount if is_refund => Instruction::PostRefund { amount, pending: hold },
         amount => Instruction::Post { amount, hold, is_final: is_final || hold.is_none() },
     };
-    let annotations = Annotations { is_row: hold.is_some(), is_vouched, ..sent.annotations.get() };
+    let annotations = Annotations { is_row: hold.is_some(), is_vouched, ..sent.reference() };
     Order::instruct(sent.account, sent.purchase, instruction).annotated(&annotations)
 }
 
 impl Remedy {
-    fn is_among(&self, changes: &[Change]) -> bool {
+    pub fn is_among(&self, changes: &[Change]) -> bool {
         let request = self.order.request();
         let mut own = changes.iter().filter(|it| it.id == request.id && it.kind == request.kind.base());
         own.any(|change| match change.fact() {
@@ -132,6 +135,12 @@ impl Cases {
         open
     }
 
+    /// Whether the exception is closed, and so is whatever its resolution has become.
+    pub(super) fn is_finished(&self, key: ExceptionKey) -> bool {
+        let chain = std::iter::successors(self.0.get(&key), |case| self.0.get(&case.successor?));
+        chain.take(self.0.len()).last().is_some_and(|last| !last.is_open && last.successor.is_none())
+    }
+
     fn gather(archive: &Archive) -> anyhow::Result<Self> {
         let gather = |view: &archive::View| {
             let mut cases = Self(BTreeMap::new());
@@ -156,10 +165,12 @@ impl Cases {
             resolution: None,
             account: sent.exception.card.is_none().then_some(sent.account),
             is_open: true,
+            successor: None,
         });
         case.copies += 1;
         case.first_seen = case.first_seen.min(time);
-        if time > case.last_seen {
+        let is_allowed = |sent: &Sent| sent.exception.reason != Outcome::FORBIDDEN;
+        if (is_allowed(&sent), time) > (is_allowed(&case.sent), case.last_seen) {
             (case.sent, case.last_seen) = (sent, time);
         }
     }
@@ -170,10 +181,8 @@ impl Cases {
         let (cards, cases): (Vec<CardId>, Vec<_>) =
             cases.filter_map(|it| Some((it.sent.exception.card?, it))).unzip();
         if !cards.is_empty() {
-            let reads = connect()?.settle(&cards, |_| 0, |client, _, &card| client.read_card(card))?;
-            for (case, read) in cases.into_iter().zip(reads) {
-                case.account = read.decision.card().map(|card| card.account);
-            }
+            let accounts = accounts_of(&mut connect()?, &cards)?;
+            cases.into_iter().zip(accounts).for_each(|(case, account)| case.account = account);
         }
         Ok(())
     }
@@ -184,13 +193,13 @@ impl Cases {
         for keys in keys.chunks(BATCH_KEYS) {
             let cases = keys.iter().map(|key| &self.0[key]);
             let remedies = Vec::from_iter(cases.filter_map(|it| Some((it.key, it.remedy(it.resolution)?))));
-            let names = Vec::from_iter(remedies.iter().map(|(_, it)| (it.sent.account, it.sent.purchase)));
-            for ((key, remedy), record) in
-                remedies.iter().zip(patiently(|| archive.read(|it| it.records(&names)))?)
-            {
+            let records = records(archive, remedies.iter().map(|(_, it)| it.sent.name()))?;
+            for (key, remedy) in &remedies {
+                let record = records.get(&remedy.sent.name());
                 let successor = Some(remedy.sent.key()).filter(|it| it != key && self.0.contains_key(it));
                 let case = self.0.get_mut(key).expect("the key is the case's own");
-                case.is_open = successor.is_none() && !remedy.is_among(&record);
+                case.is_open = successor.is_none() && !record.is_some_and(|it| remedy.is_among(it));
+                case.successor = successor;
             }
         }
         let dismissed = self.0.values_mut().filter(|it| matches!(it.resolution, Some(Choice::Dismiss)));
@@ -200,7 +209,7 @@ impl Cases {
 }
 
 /// The choice that stands for each exception that has one: the first that was copied to its account's shard, or else the first.
-pub(super) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<ExceptionKey, Choice>> {
+pub(crate) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<ExceptionKey, Choice>> {
     let gather = |view: &archive::View| {
         let mut found = Vec::new();
         view.for_each_exception(|change| {
@@ -215,19 +224,24 @@ pub(super) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<Exceptio
     Ok(found.into_iter().map(|(.., it)| (it.key, it.choice)).collect())
 }
 
-/// The exceptions for which a person has chosen.
-pub fn resolved_keys(archive: &Archive) -> anyhow::Result<HashSet<ExceptionKey>> {
-    Ok(resolutions(archive)?.into_keys().collect())
-}
-
-/// Waits for the archive to have all that has happened so far. Returns how far it has come, as an error if `patience` ran out first.
-pub fn await_archive(archive: &Archive, patience: Duration) -> anyhow::Result<Result<UnixTime, UnixTime>> {
-    let (began, now) = (Instant::now(), wall_clock());
-    loop {
-        match patiently(|| archive.progress())?.time {
-            through if through >= now => return Ok(Ok(through)),
-            through if began.elapsed() >= patience => return Ok(Err(through)),
-            _ => thread::sleep(BETWEEN_LOOKS),
+/// The archive's record under each name, read once however often it is named. One that is too long to be read is left out, so
+/// that it does not hide the others.
+pub(super) fn records(
+    archive: &Archive,
+    names: impl IntoIterator<Item = Name>,
+) -> Result<BTreeMap<Name, Vec<Change>>, ArchiveError> {
+    let names = Vec::from_iter(BTreeSet::from_iter(names));
+    let (mut records, mut unread) = (BTreeMap::new(), Vec::from_iter(names.chunks(BATCH_KEYS)));
+    while let Some(some) = unread.pop() {
+        let read = || match archive.read(|view| view.records(some)) {
+            Err(ArchiveError::TooMany) => Ok(None),
+            found => found.map(Some),
+        };
+        match patiently(read)? {
+            Some(found) => records.extend(some.iter().copied().zip(found)),
+            None if some.len() > 1 => unread.extend(some.chunks(some.len().div_ceil(2))),
+            None => {}
         }
     }
+    Ok(records)
 }

@@ -10,7 +10,8 @@ use serde::Serialize;
 use types::feed::Change;
 use types::{AccountId, Choice, Event, ExceptionKey, Kind, Outcome, RequestId, Statement, UnixTime};
 
-use super::confirm::catch_up;
+use super::cases::{Name, records};
+use super::catch_up::catch_up;
 use super::{Case, Resolver, obstacle};
 use crate::bulk::patiently;
 use crate::clear::Quote;
@@ -25,8 +26,6 @@ pub struct EarlierTally {
     /// Those that a person must look at.
     pub left: u64,
 }
-
-type Name = (AccountId, RequestId);
 
 impl Resolver<'_> {
     /// Settles all such rows, or `only` one.
@@ -56,21 +55,22 @@ impl Resolver<'_> {
     fn judge(&mut self, rows: &[(AccountId, &Case)]) -> anyhow::Result<Vec<(ExceptionKey, Choice)>> {
         let reads =
             self.sender.settle(rows, |_| 0, |client, _, &(account, _)| client.read_statement(account))?;
-        catch_up(self.archive)?;
+        catch_up(&mut self.sender, self.archive)?;
         let judged =
             rows.iter().zip(reads).zip(self.histories(rows)?).filter_map(|((&(_, case), read), history)| {
                 let statement = read.decision.statement()?;
-                let choice = judge(case, &statement, &history)?;
+                let choice = judge(case, &statement, &history?)?;
                 let may_post = obstacle(&read.decision, case.sent.currency()).is_none();
                 (choice == Choice::Dismiss || may_post).then_some((case.key, choice))
             });
         Ok(judged.collect())
     }
 
-    /// For each row, the changes that have one of its names, those that name one as their hold, and the reversals of those.
+    /// For each row, the changes that have one of its names, those that name one as their hold, and whatever has or names the ID of those.
+    /// `None` if the archive may lack some.
     ///
     /// The files of the last release have no index by hold, so this reads all changes since the oldest of the purchases.
-    fn histories(&self, rows: &[(AccountId, &Case)]) -> anyhow::Result<Vec<Vec<Change>>> {
+    fn histories(&self, rows: &[(AccountId, &Case)]) -> anyhow::Result<Vec<Option<Vec<Change>>>> {
         let mut row_of = HashMap::new();
         for (index, &(account, case)) in rows.iter().enumerate() {
             let (id, quote) = (case.sent.purchase, Quote::in_note(&case.sent.exception.note));
@@ -89,13 +89,25 @@ impl Resolver<'_> {
                     .filter_map(|id| row_of.get(&(change.account, id)));
                 linked.extend(rows.map(|&row| ((change.account, change.id), row)));
             })?;
-            let names = Vec::from_iter(linked.iter().map(|&(name, _)| name));
-            let records = self.archive.read(|view| view.records(&names))?;
-            let mut histories = vec![BTreeMap::new(); rows.len()];
-            for (&(_, row), record) in linked.iter().zip(records) {
-                histories[row].extend(record.into_iter().map(|change| (change.position, change)));
+            let records = records(self.archive, linked.iter().map(|&(name, _)| name))?;
+            let coverage = view.coverage()?;
+            let is_covered = |case: &Case| !coverage.begins_too_late_for(case.sent.purchase);
+            let mut histories = Vec::from_iter(rows.iter().map(|(_, it)| is_covered(it).then(BTreeMap::new)));
+            for &(name, row) in &linked {
+                match (records.get(&name), &mut histories[row]) {
+                    (Some(record), Some(history)) => {
+                        history.extend(record.iter().map(|it| (it.position, it.clone())))
+                    }
+                    (_, history) => *history = None,
+                }
             }
-            Ok(histories.into_iter().map(|history| history.into_values().collect()).collect())
+            view.for_each_change(since..UnixTime(u64::MAX), |change| {
+                let Some(name) = change.hold.map(|hold| (change.account, hold)) else { return };
+                for &(_, row) in linked.range((name, 0)..=(name, usize::MAX)) {
+                    histories[row].iter_mut().for_each(|it| _ = it.insert(change.position, change.clone()));
+                }
+            })?;
+            Ok(histories.into_iter().map(|history| Some(history?.into_values().collect())).collect())
         };
         Ok(patiently(|| self.archive.read(gather))?)
     }
@@ -103,6 +115,10 @@ impl Resolver<'_> {
 
 fn judge(case: &Case, statement: &Statement, history: &[Change]) -> Option<Choice> {
     let (hold, row) = (case.sent.purchase, &case.sent.exception.event);
+    // The last release left such a receipt for a row that it had matched with a posting. So this row may be a second one.
+    if history.iter().any(|it| it.kind == Kind::CLOSE_HOLD && it.outcome != Outcome::OK) {
+        return None;
+    }
     let credited: i128 = history.iter().map(|change| i128::from(change.posted_change)).sum();
     if credited != 0 {
         let has_its_amount = credited == i128::from(if row.is_refund { row.amount } else { -row.amount });
@@ -111,7 +127,10 @@ fn judge(case: &Case, statement: &Statement, history: &[Change]) -> Option<Choic
     // A statement does not list the pending refunds.
     let is_open = match history {
         _ if !row.is_refund => statement.holds.iter().any(|open| open.id == hold && open.captured == 0),
-        [only] => (only.id, only.kind, only.outcome) == (hold, Kind::AUTHORIZE_REFUND, Outcome::OK),
+        [only] => {
+            (only.id, only.kind, only.outcome) == (hold, Kind::AUTHORIZE_REFUND, Outcome::OK)
+                && row.amount <= only.amount
+        }
         _ => false,
     };
     (is_open && row.amount > 0).then_some(Choice::Earlier(case.posting_id()))

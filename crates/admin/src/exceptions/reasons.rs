@@ -25,8 +25,8 @@ pub fn explain(reason: Outcome) -> &'static str {
             "the archive does not reach back to its purchase without a gap, so it may have been posted"
         }
         Outcome::INVALID => "the ledger cannot take it, as when the time in its ID is yet to come",
-        Outcome::FORBIDDEN => "its sender was not allowed to send it",
-        Outcome::UNKNOWN => "it was resolved, but a loss has taken its first record",
+        Outcome::FORBIDDEN => "its sender was not allowed to send it, and may have made it up",
+        Outcome::UNKNOWN => "it was resolved, but the archive no longer has its first record",
         Outcome::UNREADABLE => "its message could not be understood",
         _ => "the ledger has not applied it",
     }
@@ -45,6 +45,12 @@ pub fn may_pass(reason: Outcome) -> bool {
         O::FORBIDDEN,
     ]
     .contains(&reason)
+}
+
+/// Whether the same event can never be applied, whoever sends it again.
+pub fn is_lasting(reason: Outcome) -> bool {
+    use Outcome as O;
+    [O::ID_CONFLICT, O::AFTER_ROW, O::BEFORE_UPGRADE, O::NO_PURCHASE_ID, O::UNREADABLE].contains(&reason)
 }
 
 /// Why the account of this `summary` would take no event in `currency`.

@@ -1,18 +1,16 @@
 //! Making a person's choice, and carrying it out.
 
-use std::thread;
-use std::time::Instant;
-
 use anyhow::{Context, anyhow, bail, ensure};
 use archive::Archive;
 use types::feed::Change;
 use types::{Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Resolution, Step};
 
-use super::cases::{BETWEEN_LOOKS, Remedy, resolutions};
-use super::confirm::catch_up;
-use super::reasons::may_pass;
+use super::by_key::keep_by_key;
+use super::cases::{Remedy, records, resolutions};
+use super::catch_up::catch_up;
+use super::reasons::{is_lasting, may_pass};
 use super::{Case, Cases, explain, obstacle, record};
-use crate::bulk::{Sender, deliver, patiently};
+use crate::bulk::{Sender, deliver};
 
 /// What a person wants done with an exception.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +33,8 @@ pub struct Resolver<'a> {
 
 impl<'a> Resolver<'a> {
     /// Reads the exceptions.
-    pub fn new(sender: Sender, archive: &'a Archive) -> anyhow::Result<Self> {
+    pub fn new(mut sender: Sender, archive: &'a Archive) -> anyhow::Result<Self> {
+        catch_up(&mut sender, archive)?;
         Ok(Self { cases: Cases::read(archive, || Ok(sender.clone()))?, sender, archive })
     }
 
@@ -84,7 +83,8 @@ impl<'a> Resolver<'a> {
             "its sender was told that it failed, so it can only be dismissed"
         );
         ensure!(
-            reason != Outcome::UNREADABLE,
+            reason != Outcome::UNREADABLE
+                && (reason != Outcome::FORBIDDEN || case.sent.exception.note.is_empty()),
             "its message could not be understood, so it can only be dismissed"
         );
         let is_new = matches!(choice, Choice::New(_));
@@ -92,8 +92,12 @@ impl<'a> Resolver<'a> {
             !is_new || event.class == EventClass::Row,
             "only a row can be --new; give --purchase and --step"
         );
-        let remedy = case.remedy(Some(choice));
-        let Remedy { sent, .. } = remedy.with_context(|| refusal(Outcome::UNKNOWN_CARD))?;
+        let remedy = case.remedy(Some(choice)).with_context(|| refusal(Outcome::UNKNOWN_CARD))?;
+        let sent = &remedy.sent;
+        ensure!(
+            event.needs_an_issuer() || !sent.exception.event.needs_an_issuer(),
+            "nothing was done, since it is only about a pending refund; give a step from A01 to A99"
+        );
         sent.exception.event.check().map_err(|why| anyhow!("nothing was done, since {why}"))?;
         let summary = self.sender.settle([&sent.account], |_| 0, |client, _, &it| client.read_summary(it))?;
         if let Some(reason) = obstacle(&summary[0].decision, sent.currency()) {
@@ -111,14 +115,23 @@ impl<'a> Resolver<'a> {
             );
             return Ok(true);
         }
+        let own = (sent.account, case.sent.purchase);
+        let records = records(self.archive, [own, sent.name()])?;
         if is_new && !case.is_earlier_row() {
-            let name = [(sent.account, case.sent.purchase)];
             ensure!(
-                !takes_captures(&patiently(|| self.archive.read(|view| view.records(&name)))?[0]),
+                !records.get(&own).is_none_or(|it| takes_captures(it)),
                 "nothing was done, since a gateway may still capture this payment from the row's hold, and it would be posted twice; \
                  give that hold as --purchase with a free --step, after reversing any capture that is this payment, or clearing the row of any that is not"
             );
         }
+        ensure!(
+            is_lasting(reason) || case.sent.purchase == RequestId(0),
+            "nothing was done, since it may yet be applied under its own ID and step; give those, or --dismiss"
+        );
+        ensure!(
+            !records.get(&sent.name()).is_some_and(|it| remedy.is_among(it)),
+            "nothing was done, since that step has just such an event already; give a free step, or --dismiss if this is its copy"
+        );
         ensure!(
             !self.cases.0.contains_key(&sent.key()),
             "nothing was done, since that would be exception {}",
@@ -128,33 +141,16 @@ impl<'a> Resolver<'a> {
     }
 
     /// Writes these choices where none has been made, and returns the cases with whichever stand.
-    ///
-    /// It waits until the archive has them, since that is where `clear` learns which rows to leave out.
     pub(super) fn choose(&mut self, choices: &[(ExceptionKey, Choice)]) -> anyhow::Result<Vec<Case>> {
-        let answers = self.sender.settle(
-            choices,
-            |_| 0,
-            |client, id, &(key, choice)| client.resolve(id, Resolution { key, choice }),
-        )?;
-        for outcome in answers.iter().map(|answer| answer.decision.outcome) {
-            let stands = [Outcome::OK, Outcome::ALREADY_RESOLVED].contains(&outcome);
-            ensure!(stands, "the ledger cannot keep the choice, as it answers `{outcome}`");
-        }
-        let began = Instant::now();
-        loop {
-            let standing = resolutions(self.archive)?;
-            let case = |(key, _): &(_, _)| {
-                Some(Case { resolution: Some(*standing.get(key)?), ..self.cases.0[key].clone() })
-            };
-            if let Some(cases) = choices.iter().map(case).collect() {
-                return Ok(cases);
-            }
-            ensure!(
-                began.elapsed() < Sender::TIMEOUT,
-                "a choice is made, but the archive lacks it; unless it is from before an `archive expire`, see that `clockwork archive` runs, and run this again"
-            );
-            thread::sleep(BETWEEN_LOOKS);
-        }
+        let wished = Vec::from_iter(choices.iter().map(|&(key, choice)| Resolution { key, choice }));
+        keep_by_key(&mut self.sender, &wished)?;
+        catch_up(&mut self.sender, self.archive)?;
+        let standing = resolutions(self.archive)?;
+        let case = |(key, _): &(_, _)| {
+            Some(Case { resolution: Some(*standing.get(key)?), ..self.cases.0[key].clone() })
+        };
+        let cases: Option<_> = choices.iter().map(case).collect();
+        cases.context("nothing was done, since another choice has been made, which the archive no longer has")
     }
 
     /// Copies each choice to its account's shard, and fails unless it is the first there.
@@ -167,7 +163,7 @@ impl<'a> Resolver<'a> {
             |_| 0,
             |client, id, &(account, it)| client.copy_resolution(account, id, it),
         )?;
-        catch_up(self.archive)?;
+        catch_up(&mut self.sender, self.archive)?;
         let standing = resolutions(self.archive)?;
         ensure!(
             copies.iter().all(|(_, it)| standing.get(&it.key) == Some(&it.choice)),

@@ -7,6 +7,7 @@ use types::{
     AccountId, Annotations, Currency, EncodedAnnotations, Exception, ExceptionKey, Outcome, RequestId,
 };
 
+use super::cases::Name;
 use crate::bulk::Sender;
 
 /// A message or row that was not applied, as it was sent.
@@ -16,7 +17,7 @@ pub struct Sent {
     pub account: AccountId,
     /// Zero if it named none.
     pub purchase: RequestId,
-    /// Its currency and reference.
+    /// Its currency and reference, and its author if it is from the archive.
     pub annotations: EncodedAnnotations,
     /// Its event, and why that was not applied.
     pub exception: Exception,
@@ -25,9 +26,8 @@ pub struct Sent {
 impl Sent {
     pub(super) fn of(change: &Change) -> Option<Self> {
         let Detail::Exception(exception) = change.detail.as_deref()? else { return None };
-        let Annotations { currency, category, retrieval_number, merchant, .. } = change.annotations();
-        let annotations =
-            Annotations { currency, category, retrieval_number, merchant, ..Annotations::default() };
+        let Annotations { on_behalf_of, author, .. } = change.annotations();
+        let annotations = Annotations { on_behalf_of, author, ..reference_of(change.annotations()) };
         Some(Self {
             account: change.account,
             purchase: change.id,
@@ -46,16 +46,30 @@ impl Sent {
         self.annotations.get().currency
     }
 
+    pub(super) fn name(&self) -> Name {
+        (self.account, self.purchase)
+    }
+
+    /// The annotations of a request that an operator makes about it.
+    pub(super) fn reference(&self) -> Annotations<'_> {
+        reference_of(self.annotations.get())
+    }
+
     /// The request that applies its event.
     pub(super) fn order(&self) -> Order {
-        Order::event(self.account, self.purchase, &self.exception.event).annotated(&self.annotations.get())
+        Order::event(self.account, self.purchase, &self.exception.event).annotated(&self.reference())
     }
+}
+
+fn reference_of(annotations: Annotations) -> Annotations {
+    let Annotations { currency, category, retrieval_number, merchant, .. } = annotations;
+    Annotations { currency, category, retrieval_number, merchant, ..Annotations::default() }
 }
 
 /// Writes exceptions to the feed that the ledger has not written by itself.
 pub fn record(sender: &mut Sender, exceptions: &[Sent]) -> anyhow::Result<()> {
     let replies = sender.settle_once(exceptions, |client, sent| {
-        let client = client.with_annotations(&sent.annotations.get());
+        let client = client.with_annotations(&sent.reference());
         client.record_exception(sent.account, sent.purchase, &sent.exception)
     })?;
     for outcome in replies.iter().map(client::Reply::outcome) {

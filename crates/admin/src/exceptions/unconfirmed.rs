@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use archive::{Archive, ArchiveError, View};
 use types::feed::Change;
-use types::{AccountId, EncodedAnnotations, EventClass, RequestId, Step, UnixTime};
+use types::{AccountId, EncodedAnnotations, Event, EventClass, RequestId, Step, UnixTime};
 
-use super::cases::BATCH_KEYS;
+use super::cases::{BATCH_KEYS, records};
 use crate::bulk::patiently;
 
 /// One presentment that stands without its row.
@@ -56,17 +56,16 @@ fn examine(
     names: &[Name],
     found: &mut BTreeMap<Name, Unconfirmed>,
 ) -> Result<(), ArchiveError> {
-    let keys = Vec::from_iter(names.iter().map(|&(account, id, _)| (account, id)));
-    let records = archive.read(|view| view.records(&keys))?;
-    found.extend(
-        names.iter().zip(records).filter_map(|(&name, record)| Some((name, standing(name, &record)?))),
-    );
+    let records = records(archive, names.iter().map(|&(account, id, _)| (account, id)))?;
+    let standing = |name: Name| standing(name, records.get(&(name.0, name.1))?);
+    found.extend(names.iter().filter_map(|&name| Some((name, standing(name)?))));
     Ok(())
 }
 
-/// An event changes the posted balance only by what its own step stands at.
+/// An event changes the posted balance only by what its own step stands at. A plain authorization or reversal counts as one.
 fn standing((account, purchase, step): Name, record: &[Change]) -> Option<Unconfirmed> {
-    let events = record.iter().filter_map(|change| Some((change.fact()?.event, change)));
+    let event_of = |change: &Change| change.fact().map(|fact| fact.event).or(Event::of_plain(change.kind, 0));
+    let events = record.iter().filter(|it| it.id == purchase).filter_map(|it| Some((event_of(it)?, it)));
     let own: Vec<_> = events.filter(|(event, _)| event.step == step).collect();
     let posted_change = own.iter().fold(0_i64, |sum, (_, change)| sum.wrapping_add(change.posted_change));
     let (_, first) = own.iter().find(|(_, change)| change.posted_change != 0)?;

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use admin::backup::Backup;
+use admin::exceptions::prepare_expiry;
 use anyhow::{Context, ensure};
 use archive::{Archive, Limits, Options, Place, Writer, format_time, parse_time};
 use client::feed::Sources;
@@ -16,6 +17,7 @@ use net::http::{self, Response};
 use net::metrics::Exposition;
 use types::{ShardId, UnixTime};
 
+use super::exceptions::{Books, RATE};
 use super::restore::notice_of;
 use crate::cluster_file::ClusterFile;
 use crate::output::say;
@@ -92,6 +94,8 @@ struct Expire {
 impl Args {
     fn expire(&self, Expire { before, archive, file_records }: &Expire) -> anyhow::Result<ExitCode> {
         let place = self.cluster.archive(archive.as_ref(), "--archive")?;
+        let connect = || Books::sender(&self.cluster.load()?, RATE);
+        prepare_expiry(&Archive::at(place.clone()), *before, connect)?;
         let files = archive::expire(place, *before, Limits { records: *file_records, ..Limits::default() })?;
         say!(
             "The archive has nothing from before {} any more. Published files removed: {files}.",

@@ -43,7 +43,7 @@ pub struct Args {
     /// Post the lines that are right even if others are malformed
     #[arg(long)]
     skip_errors: bool,
-    /// Requests a second. A row takes one, two more if it needs the archive, and one more if it names a card
+    /// Requests a second. A row takes two, two more if it needs the archive, and two more if it names a card
     #[arg(long, value_name = "R", default_value = "750000")]
     rate: NonZero<u32>,
     /// Print the totals as one JSON object

@@ -50,7 +50,7 @@ impl Books {
 }
 
 /// Returns up to when the archive is complete.
-pub fn catch_up(archive: &Archive) -> anyhow::Result<UnixTime> {
+fn await_end(archive: &Archive) -> anyhow::Result<UnixTime> {
     let through = await_archive(archive, TIME_TO_CATCH_UP)?;
     Ok(through.unwrap_or_else(|through| {
         tracing::warn!("the archive ends at {}; see that `clockwork archive` runs", format_time(through));
@@ -94,6 +94,8 @@ struct Item<'a> {
     merchant: &'a str,
     retrieval_number: &'a str,
     note: &'a str,
+    /// The name in the certificate of whoever sent it, and of the caller that it says it speaks for.
+    author: String,
     copies: u64,
     /// The options of a `resolve` that was interrupted.
     unfinished: Option<String>,
@@ -110,7 +112,7 @@ struct Total<'a> {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (cluster, archive) = args.books.open()?;
-    let through = catch_up(&archive)?;
+    let through = await_end(&archive)?;
     if let Some(days) = args.unconfirmed {
         let until = UnixTime((through.0 + 1).saturating_sub(u64::from(days) * 86_400_000_000_000));
         let postings = unconfirmed(&archive, args.from.unwrap_or_default()..until)?;
@@ -197,6 +199,7 @@ impl<'a> Item<'a> {
             merchant,
             retrieval_number,
             note,
+            author: author_of(case.sent.annotations.get()),
             copies: case.copies,
             unfinished: case.resolution.map(option),
         }
@@ -219,6 +222,7 @@ impl<'a> Item<'a> {
             merchant,
             retrieval_number,
             note: "",
+            author: author_of(posting.annotations.get()),
             copies: 1,
             unfinished: None,
         }
@@ -228,6 +232,8 @@ impl<'a> Item<'a> {
         let words =
             |words: &[&str]| Vec::from_iter(words.iter().copied().filter(|it| !it.is_empty())).join(" ");
         let unfinished = self.unfinished.as_ref().map(|it| format!("(run `resolve` with {it} again)"));
+        let author =
+            (self.reason == Outcome::FORBIDDEN.to_string()).then(|| format!("(from {})", self.author));
         let account =
             self.account.map(|it| it.to_string()).or(self.card.as_ref().map(|it| format!("card {it}")));
         [
@@ -240,9 +246,19 @@ impl<'a> Item<'a> {
             self.amount.to_string(),
             currency(self.currency),
             self.copies.to_string(),
-            words(&[self.retrieval_number, self.merchant, self.note, &unfinished.unwrap_or_default()]),
+            words(&[
+                self.retrieval_number,
+                self.merchant,
+                self.note,
+                &author.unwrap_or_default(),
+                &unfinished.unwrap_or_default(),
+            ]),
         ]
     }
+}
+
+fn author_of(Annotations { on_behalf_of, author, .. }: Annotations) -> String {
+    if on_behalf_of.is_empty() { author.into() } else { format!("{author} for {on_behalf_of}") }
 }
 
 fn life_cycle(purchase: RequestId) -> Option<String> {

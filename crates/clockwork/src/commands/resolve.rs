@@ -7,7 +7,7 @@ use anyhow::ensure;
 use serde_json::json;
 use types::{Choice, ExceptionKey, RequestId, Step};
 
-use super::exceptions::{Books, RATE, catch_up};
+use super::exceptions::{Books, RATE};
 use super::request::parse_id;
 use crate::output::{count, say};
 
@@ -47,7 +47,6 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (cluster, archive) = args.books.open()?;
     let sender = Books::sender(&cluster, RATE)?;
-    catch_up(&archive)?;
     let mut resolver = Resolver::new(sender, &archive)?;
     let Some(key) = args.key.filter(|_| !args.earlier) else {
         return args.show_earlier(resolver.resolve_earlier(args.key)?);

@@ -7,7 +7,7 @@ use std::{fs, thread};
 use harness::Layout;
 use harness::rig::Harness;
 use rustix::process::Signal;
-use types::{Grid, Lineage, RequestId};
+use types::{Choice, Grid, Lineage, Outcome, RequestId, Resolution};
 
 use crate::backup::SMALL;
 use crate::support::{Background, CommandLine, PAIR, clockwork, eventually};
@@ -205,6 +205,38 @@ fn a_dismissed_row_of_an_unknown_card_is_not_posted_after_a_change_of_key() {
     link(CARDS[0]);
     harness.run("clear day.csv --card-key key").exits(0);
     assert_eq!(taken(&harness, 1), 0);
+}
+
+/// Leaves what a `resolve` leaves that is killed after its first step, on a cluster that is not finalized.
+fn keep_by_key(harness: &Harness, key: &str, choice: Choice) {
+    let client = harness.connect(harness.cluster().credentials_for(tls::Role::Issuer).unwrap()).unwrap();
+    let resolution = Resolution { key: key.parse().unwrap(), choice };
+    eventually("the choice", || {
+        (client.resolve(client.new_id(), resolution).wait().outcome() == Outcome::OK).then_some(())
+    });
+}
+
+#[test]
+fn a_resolution_that_was_interrupted_stays_open_until_it_is_run_again() {
+    let (harness, _archiver) = started(Layout::small(PAIR), 1);
+    let day = sales(0..1, 1, NEW);
+    write(&harness, "day.csv", &day);
+    write(&harness, "other.csv", day.replace(",1,978,", ",10,978,"));
+    harness.run("clear day.csv").exits(0);
+    harness.run("clear other.csv").exits(1);
+    let key = open_keys(&harness).remove(0);
+    keep_by_key(
+        &harness,
+        &key,
+        Choice::New(RequestId::new(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, 7)),
+    );
+    assert_eq!(harness.run("exceptions --json").exits(0).json()["exceptions"][0]["unfinished"], "--new");
+    harness.run("clear other.csv").exits(1);
+    assert_eq!(taken(&harness, 1), 1);
+    for _ in 0..2 {
+        harness.run(&format!("resolve {key} --new")).exits(0);
+    }
+    assert_eq!((open_keys(&harness).len(), taken(&harness, 1)), (0, 11));
 }
 
 /// A resolution is kept on the shard of its key, and its exception and posting on that of its account. So some rows lose each.

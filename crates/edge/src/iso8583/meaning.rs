@@ -83,7 +83,11 @@ pub(super) fn report_of(message: &Message, objection: Objection, garbled: Option
     let lacks_only_its_id = named.is_none() && read.is_some() && currency.is_some();
     let trace = shown.number(Field::TRACE).map(|trace| format!(" with trace number {trace:06}")).ok();
     let time = shown.number(Field::SENT_AT).ok().filter(|_| named.is_none());
-    let name = String::from_iter(trace.into_iter().chain(time.map(|time| format!(", sent at {time:010}"))));
+    let time = time.map(|time| format!(", sent at {time:010}"));
+    // A reversal's event has neither its amount nor a digest of its terminal, and its ID would have stood for those.
+    let origin = read.filter(|it| it.class == EventClass::Reversal && named.is_none());
+    let origin = origin.map(|_| format!(", of {amount}, from {:016x}", digest(shown)));
+    let name = String::from_iter([trace, time, origin].into_iter().flatten());
     let digest = garbled.map_or_else(|| digest(shown), |bytes| SECRET.hash_one(bytes));
     let exception = Exception {
         event: read.unwrap_or(Event { digest, ..Event::new(step, class, amount.cast_signed()) }),

@@ -8,7 +8,7 @@ use admin::bulk::Sender;
 use admin::link::{Tally, link_cards};
 use anyhow::ensure;
 
-use super::cards::KeyFile;
+use super::cards::{KeyFile, unknown_cards};
 use super::connect_for_a_file;
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say};
@@ -38,7 +38,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let client = connect_for_a_file(&cluster)?;
     let sender = Sender::new(client, args.rate, &cluster.settings);
     let tally @ Tally { rows, linked, done_before, errors } =
-        link_cards(&args.file, &key, sender, Progress::new(&args.file))?;
+        link_cards(&args.file, &key, &unknown_cards(&cluster, &key), sender, Progress::new(&args.file))?;
     if args.json {
         say!("{}", serde_json::to_string(&tally)?);
     } else {

@@ -4,8 +4,10 @@ use std::io::{self, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use admin::exceptions::UnknownCards;
 use admin::link::register_key;
 use anyhow::{Context, ensure};
+use archive::{Archive, Place};
 use client::{CardKey, KeyFit, Reply, wait_for};
 use config::Cluster;
 use edge::Order;
@@ -15,6 +17,7 @@ use types::{AccountId, CardId, CardRequest, Kind, Outcome};
 use super::receipt::Receipt;
 use super::{Asking, Connection, EXIT_CODES, Retry, card_import, connect_for_a_file};
 use crate::cluster_file::ClusterFile;
+use crate::commands::exceptions::{Books, RATE};
 use crate::output::say;
 
 /// Far more than one number takes.
@@ -174,9 +177,21 @@ fn find_id(
     }
 }
 
+/// The cards that exceptions name. A card must be linked even while the archive is away.
+pub(super) fn unknown_cards(cluster: &Cluster, key: &CardKey) -> UnknownCards {
+    let read = |name: &String| UnknownCards::read(&Archive::at(Place::at(name)?), key);
+    let found = cluster.archive.as_ref().map(read).transpose().inspect_err(|error| {
+        tracing::warn!(
+            "{error:#}; if a card has exceptions from before a change of key, link it again later"
+        );
+    });
+    found.ok().flatten().unwrap_or_default()
+}
+
 impl Named {
     fn send(&self, retry: &Retry, asked: CardRequest) -> anyhow::Result<ExitCode> {
         let connect = || self.asking.connect(asked.request(CardId(0), retry.id(), &mut [0; 8]).kind);
+        let mut numbered = None;
         let (connection, card) = match self.card {
             Some(Card(card)) => (connect()?, Ok(card)),
             None => {
@@ -187,6 +202,7 @@ impl Named {
                 );
                 let connection = connect()?;
                 let card = find_id(&connection, &key, number, asked);
+                numbered = Some((key, number));
                 (connection, card)
             }
         };
@@ -201,6 +217,15 @@ impl Named {
                 return Ok(self.asking.print(read));
             }
         }
-        Ok(self.asking.print(connection.ask(order)))
+        let receipt = connection.ask(order);
+        let is_linked = [Outcome::OK, Outcome::CARD_EXISTS].contains(&receipt.reply.outcome());
+        if let (CardRequest::Link(_), true, Some((key, number))) = (asked, is_linked, numbered) {
+            let cluster = self.asking.cluster.load()?;
+            let cards = unknown_cards(&cluster, &key);
+            if !cards.is_empty() {
+                cards.forward(&mut Books::sender(&cluster, RATE)?, &key, [number])?;
+            }
+        }
+        Ok(self.asking.print(receipt))
     }
 }

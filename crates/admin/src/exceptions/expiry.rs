@@ -1,0 +1,31 @@
+//! What must be so before old changes leave the archive, which is the only list of exceptions.
+
+use anyhow::{bail, ensure};
+use archive::{Archive, ArchiveError, format_time};
+use types::UnixTime;
+
+use super::Cases;
+use crate::bulk::Sender;
+
+/// Fails if an open exception is from `before` this time.
+pub fn prepare_expiry(
+    archive: &Archive,
+    before: UnixTime,
+    connect: impl Fn() -> anyhow::Result<Sender>,
+) -> anyhow::Result<()> {
+    // Whatever is archived after this look is from later, and so stays.
+    let end = archive.read(|view| view.coverage())?.through.time;
+    ensure!(before <= end, ArchiveError::BeyondTheEnd(format_time(end)));
+    let cases = Cases::read(archive, &connect)?;
+    let mut open = cases.open();
+    open.retain(|case| case.first_seen < before);
+    if let Some(oldest) = open.first() {
+        bail!(
+            "nothing was removed, since {} of the open exceptions would go too; resolve those that `clockwork exceptions` lists, \
+             or give a --before of at most {}",
+            open.len(),
+            format_time(oldest.first_seen)
+        );
+    }
+    Ok(())
+}
