@@ -100,3 +100,9 @@ def test_of_two_backups_that_find_a_prefix_empty_only_one_succeeds(cluster, buck
     may_go.set()
     assert first.process.wait() != 0 and bucket.objects == files
     finish(cluster, bucket, "backup --verify s3://vault/monday")
+
+
+def test_a_folders_marker_is_neither_a_notice_nor_a_backups_file(cluster, bucket):
+    bucket.objects |= {"feed/changes/unconfirmed/": b"", "monday/": b""}
+    for line in ARCHIVE, "lookup --archive s3://vault/feed --account 7", "backup --to s3://vault/monday":
+        finish(cluster, bucket, line)

@@ -3,20 +3,14 @@
 //! Syncing a file saves its contents, but not its name, which belongs to the folder above it. So whoever creates or
 //! renames something must also sync that folder before reporting success.
 
-use std::fs::{DirBuilder, File, Permissions};
+mod folder;
+
+use std::fs::{File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-/// Makes a folder with this `mode`, and any that are missing above it.
-pub fn create_folder(path: &Path, mode: u32) -> io::Result<()> {
-    if path.is_dir() {
-        return Ok(());
-    }
-    create_folder(folder_of(path), mode)?;
-    DirBuilder::new().recursive(true).mode(mode).create(path)?;
-    sync_name(path)
-}
+pub use folder::{create_folder, create_folder_in};
 
 /// Writes a file with this `mode` in one step, so that a reader or a crash finds the old contents or the new.
 pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {

@@ -3,18 +3,21 @@
 //! S3 has many errors that pass, with a status of 200, 400, 409, 500 or 503, or as a reply that breaks off. So no list of them is kept.
 //! Every call here is safe to repeat, and is repeated after any error that is not known to last.
 
-use std::iter;
 use std::ops::Range;
 use std::time::{Duration, Instant};
+use std::{iter, panic, thread};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{ready, try_join_all};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path as Key;
-use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, Result, RetryConfig};
-use tokio::runtime::{Builder, Runtime};
+use object_store::{
+    Error, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, Result, RetryConfig,
+};
+use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::transport::Connector;
 use crate::{Creation, PlaceError, Tail, TooLong, Version};
 
 /// The callers' threads do the hashing and the copying. These only drive the sockets.
@@ -24,7 +27,7 @@ const THREADS: usize = 2;
 const MOST_TRIES: u32 = 12;
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// No try begins later than this. It ends a call to a bucket that hangs.
+/// No third try begins later than this. It ends a call to a bucket that hangs.
 const LONGEST_CALL: Duration = Duration::from_secs(180);
 
 type AnyError = Box<dyn std::error::Error>;
@@ -52,22 +55,31 @@ impl Bucket {
         // Not every store has the call that deletes many objects, and files are removed one at a time anyway.
         let store = AmazonS3Builder::from_env().with_disable_bulk_delete(true).with_retry(no_retries);
         Ok(Self {
-            store: store.with_bucket_name(bucket).build()?,
+            store: store.with_http_connector(Connector).with_bucket_name(bucket).build()?,
             prefix: Key::parse(prefix)?,
             runtime: Some(Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?),
         })
     }
 
     /// Makes `call` until it succeeds, fails for good, or has been tried for long enough.
-    pub fn persist<T>(&self, call: impl AsyncFn(&Self) -> Result<T>) -> Result<T> {
+    pub fn persist<T: Send>(&self, call: impl AsyncFn(&Self) -> Result<T> + Send) -> Result<T> {
+        if Handle::try_current().is_err() {
+            return self.persist_here(call);
+        }
+        // A thread that drives another runtime may not enter this one.
+        thread::scope(|scope| scope.spawn(|| self.persist_here(call)).join())
+            .unwrap_or_else(|it| panic::resume_unwind(it))
+    }
+
+    fn persist_here<T>(&self, call: impl AsyncFn(&Self) -> Result<T>) -> Result<T> {
         let runtime = self.runtime.as_ref().expect("it is there until the drop");
         let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
-        for _ in 1..MOST_TRIES {
+        for tries in 1..MOST_TRIES {
             match runtime.block_on(call(self)) {
-                Err(error) if may_pass(&error) && began.elapsed() < LONGEST_CALL => {}
+                Err(error) if may_pass(&error) && (tries == 1 || began.elapsed() < LONGEST_CALL) => {}
                 ended => return ended,
             }
-            std::thread::sleep(pause.mul_f64(rand::random_range(0.5..1.5)));
+            thread::sleep(pause.mul_f64(rand::random_range(0.5..1.5)));
             pause = LONGEST_PAUSE.min(pause * 2);
         }
         runtime.block_on(call(self))
@@ -78,8 +90,7 @@ impl Bucket {
     }
 
     pub async fn is_empty(&self) -> Result<bool> {
-        let found = self.store.list_with_delimiter(Some(&self.prefix)).await?;
-        Ok(found.objects.is_empty() && found.common_prefixes.is_empty())
+        Ok(!self.store.list(Some(&self.prefix)).try_any(|object| ready(is_file(&object))).await?)
     }
 
     pub async fn write(&self, name: &str, bytes: &Bytes) -> Result<()> {
@@ -142,13 +153,21 @@ impl Bucket {
             None => self.store.list(Some(&prefix)),
         };
         let objects: Vec<_> = objects.try_collect().await?;
-        let keys = objects.iter().filter_map(|object| object.location.prefix_match(&self.prefix));
+        let keys = objects
+            .iter()
+            .filter(|it| is_file(it))
+            .filter_map(|object| object.location.prefix_match(&self.prefix));
         Ok(keys.map(|parts| Key::from_iter(parts).to_string()).collect())
     }
 
     pub async fn remove(&self, name: &str) -> Result<()> {
         if_found(self.store.delete(&self.key(name)).await).map(drop)
     }
+}
+
+/// Other tools mark a folder with an empty object, whose final slash the library drops. No file of ours is empty.
+fn is_file(object: &ObjectMeta) -> bool {
+    object.size > 0
 }
 
 fn may_pass(error: &Error) -> bool {

@@ -3,17 +3,18 @@
 //! Somebody else may be able to write it, and so to choose the names in a manifest, or to plant links. Neither may lead to another file
 //! of this host. So a name is followed one folder at a time, never upward and never through a link.
 
-use std::fs::{self, DirBuilder, File, Metadata};
+use std::collections::HashSet;
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, fchown};
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::os::unix::fs::{FileExt, MetadataExt, fchown};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, RenameFlags, linkat, mkdirat, openat, renameat, renameat_with, unlinkat,
+    AtFlags, CWD, Mode, OFlags, RenameFlags, linkat, openat, renameat, renameat_with, unlinkat,
 };
 use rustix::io::Errno;
 use tempfile::{Builder, NamedTempFile};
@@ -26,6 +27,8 @@ const UNFINISHED: &str = ".unfinished-";
 const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
 /// One sync of a whole large file would delay the log of a node that shares the disk.
 const SYNC_EVERY_BYTES: usize = 4 << 20;
+/// The mode of a folder.
+const PRIVATE: u32 = 0o700;
 /// Opens for reading. It follows no link, and waits for no named pipe.
 const WITHIN: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 
@@ -34,19 +37,23 @@ pub struct Folder {
     pub path: PathBuf,
     /// The device and inode of the folder that a writer began in.
     pinned: Arc<OnceLock<(u64, u64)>>,
+    /// The same of each folder within it whose name this process has synced.
+    synced: Arc<Mutex<HashSet<(u64, u64)>>>,
 }
 
 impl Folder {
     pub fn at(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), pinned: Arc::default() }
+        Self { path: path.into(), pinned: Arc::default(), synced: Arc::default() }
     }
 
     pub fn is_empty(&self) -> io::Result<bool> {
-        Ok(if_found(fs::read_dir(&self.path))?.is_none_or(|mut entries| entries.next().is_none()))
+        let is_of_new_volume =
+            |entry: io::Result<fs::DirEntry>| entry.is_ok_and(|it| it.file_name() == "lost+found");
+        Ok(if_found(fs::read_dir(&self.path))?.is_none_or(|mut entries| entries.all(is_of_new_volume)))
     }
 
     pub fn begin_writing(&self) -> io::Result<()> {
-        create_durably(&self.path)?;
+        durable::create_folder(&self.path, PRIVATE)?;
         _ = self.pinned.set(identity(&self.path.metadata()?));
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
@@ -72,7 +79,7 @@ impl Folder {
         let file = self.write_unfinished(bytes)?;
         let named = match linkat(CWD, file.path(), &folder, leaf, AtFlags::empty()) {
             // The file system has no links, as on many removable disks.
-            Err(Errno::PERM | Errno::NOTSUP) => {
+            Err(Errno::PERM | Errno::NOTSUP | Errno::NOSYS) => {
                 renameat_with(CWD, file.path(), &folder, leaf, RenameFlags::NOREPLACE)
             }
             linked => linked,
@@ -97,12 +104,18 @@ impl Folder {
         Ok(file)
     }
 
-    fn create_subfolder(&self, above: &File, name: &str) -> io::Result<File> {
-        mkdirat(above, name, Mode::RWXU)
-            .or_else(|error| if error == Errno::EXIST { Ok(()) } else { Err(error) })?;
-        let created = File::from(openat(above, name, WITHIN | OFlags::DIRECTORY, Mode::empty())?);
-        self.hand_to_owner(&created)?;
-        above.sync_all().map(|()| created)
+    /// Opens a folder that will outlive a power cut, after making it if need be.
+    fn enter_durably(&self, above: &File, name: &str) -> io::Result<File> {
+        if let Some(found) = if_found(open_in(above, name))?
+            && self.synced.lock().unwrap().contains(&identity(&found.metadata()?))
+        {
+            return Ok(found);
+        }
+        durable::create_folder_in(above, name.as_ref(), PRIVATE)?;
+        let folder = File::from(openat(above, name, WITHIN | OFlags::DIRECTORY, Mode::empty())?);
+        self.hand_to_owner(&folder)?;
+        self.synced.lock().unwrap().insert(identity(&folder.metadata()?));
+        Ok(folder)
     }
 
     /// Gives it the owner of the whole folder. What root had made for itself would lock that owner's writer out.
@@ -174,7 +187,7 @@ impl Folder {
     /// The same, after making the folders that are missing.
     fn make_way_to<'a>(&self, name: &'a str) -> io::Result<(File, &'a str)> {
         match self.pinned.get() {
-            None => create_durably(&self.path)?,
+            None => durable::create_folder(&self.path, PRIVATE)?,
             // What it wrote before is elsewhere by now, so neither part would be whole.
             Some(&pinned) if if_found(self.path.metadata())?.as_ref().map(identity) != Some(pinned) => {
                 return Err(io::Error::other(
@@ -183,9 +196,7 @@ impl Folder {
             }
             Some(_) => {}
         }
-        self.descend(name, |folder, part| {
-            if_found(open_in(folder, part))?.map_or_else(|| self.create_subfolder(folder, part), Ok)
-        })
+        self.descend(name, |folder, part| self.enter_durably(folder, part))
     }
 
     fn descend<'a>(
@@ -216,23 +227,6 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
-}
-
-fn parent(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
-fn create_durably(folder: &Path) -> io::Result<()> {
-    if folder.is_dir() {
-        return Ok(());
-    }
-    create_durably(parent(folder))?;
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    sync(parent(folder))
-}
-
-fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
 }
 
 fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
@@ -300,5 +294,22 @@ mod tests {
         left.as_file().set_modified(std::time::SystemTime::now() - 2 * ABANDONED_AFTER).unwrap();
         folder.begin_writing().unwrap();
         assert_eq!([left.path().exists(), growing.path().exists()], [false, true]);
+    }
+
+    #[test]
+    fn a_folder_that_a_killed_writer_has_made_is_synced_before_it_is_used() {
+        let place = tempfile::tempdir().unwrap();
+        fs::create_dir_all(place.path().join("one/two")).unwrap();
+        let folder = Folder::at(place.path());
+        folder.write("one/two/file", b"text").unwrap();
+        let made = ["one", "one/two"].map(|name| identity(&place.path().join(name).metadata().unwrap()));
+        assert_eq!(*folder.synced.lock().unwrap(), made.into());
+    }
+
+    #[test]
+    fn a_new_volume_is_empty() {
+        let place = tempfile::tempdir().unwrap();
+        fs::create_dir(place.path().join("lost+found")).unwrap();
+        assert!(Folder::at(place.path()).is_empty().unwrap());
     }
 }

@@ -2,8 +2,11 @@
 //! appear whole or not at all. A name may contain slashes.
 
 mod bucket;
+mod faults;
 mod folder;
+mod transport;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,6 +15,7 @@ use std::{fmt, io};
 use bytes::Bytes;
 
 use bucket::Bucket;
+pub use faults::Faults;
 use folder::Folder;
 
 const CLAIM: &str = "claim";
@@ -20,7 +24,7 @@ const CLAIM: &str = "claim";
 #[derive(Debug, thiserror::Error)]
 pub enum PlaceError {
     /// It is neither a folder nor a bucket.
-    #[error("cannot keep files at {0}; give a folder, or s3://BUCKET/PREFIX")]
+    #[error("cannot keep files at {0}; give a folder, or s3://BUCKET/PREFIX with both slashes")]
     UnknownScheme(String),
     /// A file of a folder could not be used.
     #[error("cannot use {0}: {1}")]
@@ -77,6 +81,7 @@ pub struct Tail {
 pub struct Place {
     name: String,
     kind: Kind,
+    faults: Option<Arc<dyn Faults>>,
 }
 
 #[derive(Clone, Debug)]
@@ -100,13 +105,19 @@ impl Place {
     /// A folder's path, or `s3://BUCKET/PREFIX` with the endpoint and keys in the usual `AWS_` variables.
     pub fn at(name: &str) -> Result<Self> {
         let kind = match name.split_once("://") {
-            None => Kind::Folder(Folder::at(name)),
+            None if !name.split('/').any(is_scheme) => Kind::Folder(Folder::at(name)),
             Some(("s3", rest)) => {
                 Kind::Bucket(Arc::new(Bucket::at(rest).map_err(bucket::failed(name, "use"))?))
             }
-            Some(_) => return Err(PlaceError::UnknownScheme(name.into())),
+            _ => return Err(PlaceError::UnknownScheme(name.into())),
         };
-        Ok(Self { name: name.into(), kind })
+        Ok(Self { name: name.into(), kind, faults: None })
+    }
+
+    /// The same place, for a test that has its calls fail.
+    #[must_use]
+    pub fn with_faults(self, faults: Arc<dyn Faults>) -> Self {
+        Self { faults: Some(faults), ..self }
     }
 
     /// Whether `name` is another spelling of this place.
@@ -228,7 +239,13 @@ impl Place {
         )?;
         names.retain(|name| Some(name.as_str()) > after);
         names.sort();
+        self.faults.iter().for_each(|faults| faults.omit(&mut names));
         Ok(names)
+    }
+
+    /// As [`list`](Self::list), for a caller that acts for good on what is absent. One reply that leaves a file out does not hide it.
+    pub fn list_twice(&self, prefix: &str) -> Result<Vec<String>> {
+        Ok(BTreeSet::from_iter([self.list(prefix)?, self.list(prefix)?].concat()).into_iter().collect())
     }
 
     /// Removes a file, if there is one.
@@ -236,19 +253,47 @@ impl Place {
         self.either("delete from", |folder| folder.remove(name), async |bucket| bucket.remove(name).await)
     }
 
-    fn either<T>(
+    fn either<T: Send>(
         &self,
         action: &'static str,
         in_folder: impl FnOnce(&Folder) -> io::Result<T>,
-        in_bucket: impl AsyncFn(&Bucket) -> object_store::Result<T>,
+        in_bucket: impl AsyncFn(&Bucket) -> object_store::Result<T> + Send,
     ) -> Result<T> {
-        match &self.kind {
+        let pass = || match self.faults.as_ref().is_some_and(|faults| faults.fails()) {
+            true => Err(bucket::failed(&self.name, action)("a test fails it".into())),
+            false => Ok(()),
+        };
+        pass()?;
+        let done = match &self.kind {
             Kind::Folder(folder) => {
                 in_folder(folder).map_err(|error| PlaceError::Folder(folder.path.clone(), error))
             }
             Kind::Bucket(bucket) => {
                 bucket.persist(in_bucket).map_err(|error| bucket::failed(&self.name, action)(error.into()))
             }
+        };
+        pass().and(done)
+    }
+}
+
+/// Whether a `part` of a path is what a path library leaves of a URL's beginning. Such files must not stay on this host unawares.
+fn is_scheme(part: &str) -> bool {
+    part.split_once(':').is_some_and(|(scheme, rest)| rest.is_empty() || scheme.eq_ignore_ascii_case("s3"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mistyped_bucket_is_no_folder() {
+        for name in
+            ["s3:/bank/monday", "S3:/bank", "s3:bank/monday", "/home/me/s3:/bank", "gs:/bank", "gs://bank"]
+        {
+            assert!(matches!(Place::at(name), Err(PlaceError::UnknownScheme(_))), "{name}");
+        }
+        for name in ["s3/bank", "/backups/2027-01-05T09:30:00Z", "09:30"] {
+            assert!(matches!(Place::at(name).unwrap().kind, Kind::Folder(_)), "{name}");
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -54,7 +54,7 @@ impl FileDisk {
         let folder = root.display().to_string();
         let failed = |action, cause| StoreError::of(action, folder.clone(), cause);
         for directory in [FEED, PARTS, SCRATCH] {
-            create_directory(&root.join(directory)).map_err(|cause| failed("create", cause))?;
+            durable::create_folder(&root.join(directory), 0o700).map_err(|cause| failed("create", cause))?;
         }
         let lock =
             private_file().create(true).open(root.join("lock")).map_err(|cause| failed("lock", cause))?;
@@ -130,15 +130,6 @@ fn private_file() -> fs::OpenOptions {
     let mut options = File::options();
     options.read(true).write(true).mode(0o600);
     options
-}
-
-/// Makes a private directory, and any missing parents, so that a power cut cannot take them away again.
-fn create_directory(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_directory(parent)?;
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-    File::open(parent)?.sync_all()
 }
 
 impl Disk for FileDisk {
