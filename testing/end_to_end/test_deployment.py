@@ -57,7 +57,7 @@ def test_every_process_of_a_deployed_cluster_is_scraped_and_runs_on(tmp_path, en
     started = []
 
     def run(line):
-        return subprocess.run([*keys, BINARY, *line.split()], cwd=tmp_path, capture_output=True, text=True)
+        return subprocess.run([*keys, BINARY, *line.split()], cwd=tmp_path, capture_output=True, text=True, check=False)
 
     def succeed(line):
         ran = run(line)

@@ -90,6 +90,12 @@ pub enum ArchiveError {
          back; otherwise run `clockwork archive --accept-gap` once"
     )]
     StartIsGone(Slot),
+    /// The place is empty, although the nodes know of an archive.
+    #[error(
+        "this archive is new, but the nodes know of one that reaches slot {0}; mount that, or put it back; if it is lost for good, \
+         run `clockwork archive --accept-gap` once"
+    )]
+    NotTheFirst(Slot),
     /// The writer has yet to learn the ledger's time, at its first start or after a gap or a restore.
     #[error("the archive has only just been started; try again")]
     Starting,

@@ -104,7 +104,7 @@ impl Notice {
 /// Sees to it that each day's folder, and these `further` ones, have a copy of each notice and of nothing else.
 pub(crate) fn spread(place: &Place, further: impl IntoIterator<Item = String>) -> Result<()> {
     // A copy is made after its notice, so in this order none is taken for a stray.
-    let names = place.list(published::FOLDER)?;
+    let names = place.list_twice(published::FOLDER)?;
     let notices = posted(place)?;
     let is_copy = |name: &&String| folder_of(name) != FOLDER && leaf_of(name).starts_with(PREFIX);
     let mut strays: BTreeSet<_> = names.iter().filter(is_copy).cloned().collect();
@@ -137,8 +137,9 @@ fn leaving(cluster: ClusterId) -> String {
     format!("{RESTORE}{cluster}")
 }
 
+/// Other tools may leave files of their own in the folder.
 pub(crate) fn posted(place: &Place) -> Result<Vec<String>> {
-    Ok(place.list(FOLDER)?)
+    Ok(place.list_twice(FOLDER)?.into_iter().filter(|name| leaf_of(name).starts_with(PREFIX)).collect())
 }
 
 pub(crate) fn expect_none(place: &Place) -> Result<()> {

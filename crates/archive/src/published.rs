@@ -41,7 +41,7 @@ pub fn folder_of(name: &str) -> &str {
 
 /// All that the place has, by their first slots.
 pub fn list(place: &Place) -> Result<Vec<Published>> {
-    let mut files: Vec<_> = place.list(FOLDER)?.into_iter().filter_map(parse).collect();
+    let mut files: Vec<_> = place.list_twice(FOLDER)?.into_iter().filter_map(parse).collect();
     files.sort_by_key(|file| file.first);
     // An earlier format's file ends where the next of its generation begins.
     let mut next_first = HashMap::new();

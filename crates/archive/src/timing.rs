@@ -18,7 +18,7 @@ pub const BETWEEN_CONFIRMS_FOR_OTHERS: Duration = Duration::from_secs(3);
 /// How often an archiver tries a shard again that needs `--accept-gap`, and says so.
 pub const BETWEEN_TRIES_WHEN_STUCK: Duration = Duration::from_secs(10);
 /// The longest that a writer waits after a commit, to let others make theirs.
-pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+pub const LONGEST_PAUSE: Duration = Duration::from_millis(1_500);
 /// How often a thread looks whether another has done something.
 pub const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 /// How long a file stays after the manifest has ceased to list it, for the lookups that are under way.

@@ -6,7 +6,7 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
@@ -121,6 +121,7 @@ impl<F: Fn() -> bool> Follower<'_, F> {
                 thread::sleep(BETWEEN_LOOKS);
                 continue;
             }
+            self.writer.is_cut_off.store(false, Ordering::Relaxed);
             self.writer.join(cluster)?;
             let term = self.writer.head().term;
             match self.serve_term(&mut watch) {
@@ -185,30 +186,37 @@ impl<F: Fn() -> bool> Follower<'_, F> {
         }
         let (contact, fail, keeper_ending) = (&*self.contact, &fail, Ending::default());
         let keeper = &Work { is_cancelled: &keeper_ending.0.clone(), ..work.clone() };
+        let uncommitted = &AtomicUsize::new(0);
         thread::scope(|scope| {
             let _endings = (ending, keeper_ending);
             scope.spawn(move || fail(work.watch(watch, contact)));
             if rank == 0 {
                 scope.spawn(move || fail(keeper.keep()));
             }
-            let (queue, queued) = bounded::<ScopedJoinHandle<Result<Staged>>>(QUEUED_BATCHES);
+            let (queue, queued) = bounded(QUEUED_BATCHES);
             let committer = scope.spawn(move || {
-                let committed = queued.into_iter().try_for_each(|staged| work.add(joined(staged.join())?));
-                committed.map_err(fail)
+                let commit = |staged: ScopedJoinHandle<Result<Staged>>| {
+                    work.add(joined(staged.join())?).map(|()| _ = uncommitted.fetch_sub(1, Ordering::Relaxed))
+                };
+                queued.into_iter().try_for_each(commit).map_err(fail)
             });
             // It fails only if the committer has, and that tells why.
-            let submit = move |batch| _ = queue.send(scope.spawn(move || work.next()?.stage(batch)));
-            self.gather(&stepped, &failed, &findings, submit)?;
+            let submit = move |batch| {
+                uncommitted.fetch_add(1, Ordering::Relaxed);
+                _ = queue.send(scope.spawn(move || work.next()?.stage(batch)));
+            };
+            self.gather(&stepped, &failed, &findings, uncommitted, submit)?;
             joined(committer.join()).map_err(|()| failed.recv().unwrap_or(ArchiveError::Overtaken))
         })
     }
 
-    /// Gives `submit` a batch each second, or sooner if it fills a file.
+    /// Gives `submit` a batch each second, or sooner if it fills a file. While earlier ones are `uncommitted` it lets the next grow, as each costs a commit.
     fn gather(
         &self,
         steps: &Receiver<Step>,
         failures: &Receiver<ArchiveError>,
         findings: &Findings,
+        uncommitted: &AtomicUsize,
         submit: impl Fn(Batch),
     ) -> Result<()> {
         let (mut batch, mut flushed_at) = (Batch::default(), Instant::now());
@@ -227,11 +235,11 @@ impl<F: Fn() -> bool> Follower<'_, F> {
                 steps.try_iter().take(QUEUED_STEPS).for_each(|step| batch.add(step));
             }
             let failure = failures.try_recv().ok();
+            let is_ripe = flushed_at.elapsed() >= BETWEEN_FLUSHES || (is_idle && self.end.is_some());
             let is_due = batch.records >= self.writer.limits.records
-                || flushed_at.elapsed() >= BETWEEN_FLUSHES
+                || (is_ripe && uncommitted.load(Ordering::Relaxed) == 0)
                 || batch.is_awaited()
-                || is_stopped
-                || (is_idle && self.end.is_some());
+                || is_stopped;
             if is_due && !batch.is_empty() && failure.is_none() {
                 flushed_at = Instant::now();
                 submit(mem::take(&mut batch));

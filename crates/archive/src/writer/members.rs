@@ -1,6 +1,6 @@
 //! Which archivers run. Their order in the manifest divides the shards among them, and the first is also the keeper.
 //!
-//! Each commits at least every second or two, and takes off the list any other whose last commit stays the same for [`SILENCE`] by its own clock.
+//! Each that reaches the cluster commits at least every second or two, and takes off the list any other whose last commit stays the same for [`SILENCE`] by its own clock.
 //! Being wrong about that is harmless: the other's next commit fails, as the term has changed, and it joins again.
 
 use std::collections::{BTreeSet, HashMap};
@@ -81,19 +81,21 @@ impl Work<'_> {
         let (writer, mut refreshed_at) = (self.writer, Instant::now());
         let mut step = || {
             thread::sleep(BETWEEN_LOOKS);
+            let is_cut_off = contact.is_cut_off();
+            writer.is_cut_off.store(is_cut_off, Ordering::Relaxed);
             if refreshed_at.elapsed() < BETWEEN_REFRESHES {
                 return self.next().map(drop);
             }
             refreshed_at = Instant::now();
             let silent = watch.silent(&writer.refresh()?.archivers, refreshed_at);
-            if contact.is_cut_off() {
+            if is_cut_off {
                 return Ok(());
             }
             self.remove_member(|it| {
                 it.id != writer.id && (silent.contains(&it.last_commit) || has_ended(it))
             })?;
             self.tell_unreached(contact)?;
-            if writer.committed_at.lock().unwrap().elapsed() >= BETWEEN_HEARTBEATS {
+            if writer.rounds.idle_time() >= BETWEEN_HEARTBEATS {
                 self.commit(|_| Ok(true))?;
             }
             Ok(())

@@ -4,6 +4,7 @@
 //! what it relied on is still there. So nothing depends on which archiver does what: dividing the work only keeps it from being done twice.
 
 mod batch;
+mod committing;
 mod expiry;
 mod findings;
 mod follower;
@@ -20,27 +21,23 @@ mod tests;
 mod work;
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use place::Place;
-use types::{ClusterId, Slot, UnixTime};
+use types::{ClusterId, Slot};
 
+use self::committing::Rounds;
 pub use self::expiry::expire;
 pub use self::follower::{Options, follow};
 use self::work::Work;
-use crate::commits::{self, Commits};
+use crate::commits::{self, Attempt, Commits};
 use crate::entry::Role;
 use crate::manifest::{self, Manifest};
 use crate::published::{self, Published};
-use crate::timing::LONGEST_PAUSE;
 use crate::{ArchiveError, Result};
-
-/// A writer that has lost a commit must read the winner's before it tries again, so a busy one would always win. It therefore pauses this often, for
-/// long enough that another gets its turn.
-const COMMITS_IN_A_ROW: u64 = 6;
 
 /// When a file is published.
 #[derive(Clone, Copy, Debug)]
@@ -73,9 +70,10 @@ pub struct Writer {
     commits: Commits,
     /// The latest manifest that it knows of.
     head: Mutex<Arc<Manifest>>,
-    /// When it last committed. Its threads commit one at a time.
-    committed_at: Mutex<Instant>,
-    /// Private files that the manifest has ceased to list, and since when.
+    rounds: Rounds,
+    /// Whether it is an archiver that no shard answers.
+    is_cut_off: AtomicBool,
+    /// Private files that a commit of its own has ceased to list, and since when.
     superseded: Mutex<VecDeque<(Instant, String)>>,
     exceptions: AtomicU64,
 }
@@ -95,17 +93,24 @@ impl Writer {
     ) -> Result<Self> {
         place.begin_writing()?;
         let (commits, id) = (Commits::at(place.clone()), rand::random());
+        let mut seemed_old = None;
         let (is_marked, head) = loop {
             // In this order, whatever a running writer publishes meanwhile is in the manifest.
             let files = published::list(&place)?;
             let head = match commits.latest()? {
                 None if files.is_empty() => Arc::new(Manifest::new(cluster)),
-                head => head.ok_or_else(|| ArchiveError::NoManifest(place.to_string()))?,
+                head => {
+                    commits.last_from(head.ok_or_else(|| ArchiveError::NoManifest(place.to_string()))?)?
+                }
             };
             if head.cluster != cluster {
                 may_cross(&head)?;
             }
             if let Some(file) = files.iter().find(|file| is_later_than(file, &head)) {
+                // A listing may have left the later ones out.
+                if seemed_old.replace(head.number) != Some(head.number) {
+                    continue;
+                }
                 return Err(ArchiveError::OldManifest(file.name.clone()));
             }
             let is_marked = manifest::expect_mark(&place)?;
@@ -115,16 +120,25 @@ impl Writer {
             }
             let mut first = Manifest::clone(&head);
             (first.number, first.writer) = (1, id);
-            if commits.create(&first)? {
+            if let Attempt::Made { .. } = commits.create(&first)? {
                 break (is_marked, Arc::new(first));
             }
         };
         if !is_marked {
             manifest::mark(&place)?;
         }
-        let (head, committed_at) = (Mutex::new(head), Mutex::new(Instant::now()));
-        let (superseded, exceptions) = Default::default();
-        Ok(Self { place, limits, id, commits, head, committed_at, superseded, exceptions })
+        let (rounds, is_cut_off, superseded, exceptions) = Default::default();
+        Ok(Self {
+            place,
+            limits,
+            id,
+            commits,
+            head: Mutex::new(head),
+            rounds,
+            is_cut_off,
+            superseded,
+            exceptions,
+        })
     }
 
     /// How many exceptions this writer has archived.
@@ -146,43 +160,7 @@ impl Writer {
 
     /// Reads what others have committed.
     fn refresh(&self) -> Result<Arc<Manifest>> {
-        let (known, latest) = (self.head().number, self.commits.expect_latest()?);
-        if latest.number < known {
-            return Err(ArchiveError::Missing(commits::name_of(known)));
-        }
-        Ok(self.adopt(latest))
-    }
-
-    /// Commits what `edit` makes of the latest manifest, unless that returns false. It is called again if another writer commits first.
-    ///
-    /// A try that cannot be told to have failed may have been made, so `edit` must refuse a manifest that has its change. Such a refusal proves nothing.
-    fn commit(&self, term: u64, mut edit: impl FnMut(&mut Manifest) -> Result<bool>) -> Result<bool> {
-        let (mut committed_at, mut is_in_doubt) = (self.committed_at.lock().unwrap(), false);
-        loop {
-            let mut next = Manifest::clone(&self.head());
-            if next.term != term {
-                return Err(ArchiveError::Overtaken);
-            }
-            (next.number, next.writer) = (next.number + 1, self.id);
-            if !edit(&mut next)? {
-                return if is_in_doubt { Err(ArchiveError::Overtaken) } else { Ok(false) };
-            }
-            if let Some(member) = next.archivers.iter_mut().find(|member| member.id == self.id) {
-                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-                (member.last_commit, member.seen) = (next.number, UnixTime(0) + now);
-            }
-            let began = Instant::now();
-            if self.commits.create(&next)? {
-                let gives_way = next.archivers.len() > 1 && next.number.is_multiple_of(COMMITS_IN_A_ROW);
-                self.adopt(Arc::new(next));
-                *committed_at = Instant::now();
-                if gives_way {
-                    thread::sleep(LONGEST_PAUSE.min(began.elapsed() * 2));
-                }
-                return Ok(true);
-            }
-            is_in_doubt |= self.refresh()?.number >= next.number + commits::KEPT;
-        }
+        Ok(self.adopt(self.commits.last_from(self.commits.listed_from(self.head().number)?)?))
     }
 
     /// Does `work` on the latest manifest, and again for as long as other writers overtake it.

@@ -32,7 +32,12 @@ impl Work<'_> {
         let (before, shards) = (&self.manifest, sources.first_shards().count());
         let (mut after, mut born) = (Manifest::clone(before), Vec::new());
         if before.is_blank() {
-            let start = Track::starting_at(first_slot(sources, options)?);
+            let first = first_slot(sources, options);
+            // Another archiver may have begun this very archive meanwhile, and confirmed it.
+            if !self.writer.refresh()?.is_blank() {
+                return Err(ArchiveError::Overtaken);
+            }
+            let start = Track::starting_at(first?);
             (after.cluster, after.tracks, after.splits) = (cluster, vec![start], Vec::new());
             let earlier = sources.splits().into_iter().filter(|split| split.cut < start.slot);
             born.extend(earlier.map(|split| (split, start)));
@@ -73,14 +78,17 @@ impl Work<'_> {
 
 /// Where a blank archive begins.
 ///
-/// Nodes that wait for the archiver drop only what it has confirmed. If they lack the start, this place may be an empty mount
-/// point, and confirming more would leave a gap in the real archive.
+/// If the nodes have ever had a confirmation, the cluster has an archive already. This place may then be an empty mount point, and
+/// confirming more would leave a gap in the real archive.
 fn first_slot(sources: &Sources, options: Options) -> Result<Slot> {
     let oldest = sources.oldest()?.slot;
     if options.confirms && !options.accept_gap {
         let before_start = sources.lineage(ShardId(0))?.origin.map_or(Slot(0), |origin| origin.slot);
         if oldest > before_start.next() {
             return Err(ArchiveError::StartIsGone(oldest));
+        }
+        if let confirmed @ Slot(1..) = sources.archived()? {
+            return Err(ArchiveError::NotTheFirst(confirmed));
         }
     }
     if oldest > Slot(1) {

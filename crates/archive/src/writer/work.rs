@@ -63,7 +63,8 @@ impl<'a> Work<'a> {
         self.writer.commit(self.manifest.term, edit)
     }
 
-    /// Puts `new` in the place of `old`, unless another writer has replaced any of those. Whichever files that leaves unlisted are removed in time.
+    /// Puts `new` in the place of `old`, unless another writer has replaced any of those. The files that its commit leaves unlisted are removed in time.
+    /// Without a commit nothing is: the next term's sweep sees whether the new ones are listed.
     pub fn replace(&self, list: List, old: &[Entry], new: &[Entry]) -> Result<bool> {
         self.replace_with(list, old, new, |_, _| {})
     }
@@ -88,7 +89,7 @@ impl<'a> Work<'a> {
             entries[at..at + new.len()].iter_mut().for_each(|entry| finish(entry, number));
             Ok(has_all)
         })?;
-        let unlisted = if is_done { before.difference(&after) } else { after.difference(&before) };
+        let unlisted = before.difference(&after).filter(|_| is_done);
         self.writer.superseded.lock().unwrap().extend(unlisted.map(|name| (Instant::now(), name.clone())));
         Ok(is_done)
     }

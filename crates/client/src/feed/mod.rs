@@ -281,10 +281,19 @@ impl Sources {
         replies.iter().any(|(_, reply)| matches!(reply, Ok(true)))
     }
 
+    /// The latest slot that any replica knows the archiver to have confirmed. It is zero until the first confirmation.
+    pub fn archived(&self) -> Result<Slot, FeedError> {
+        self.latest(|shard| {
+            let mut replicas = Replicas::new(self, shard);
+            let first = replicas.ask(Call::Ranges, open_ranges)?.archived;
+            let all = replicas.ask_each(Call::Ranges, open_ranges).into_iter().flat_map(|(_, ranges)| ranges);
+            Ok(all.map(|ranges| ranges.archived).fold(first, Slot::max))
+        })
+    }
+
     /// Exactly which entries of `shard` the feed of `node` has.
     pub fn ranges(&self, shard: ShardId, node: NodeId) -> Result<Ranges, Refusal> {
-        let open = |reply| if let Reply::Ranges(ranges) = reply { Ok(ranges) } else { Err(UNFITTING) };
-        Replicas::new(self, shard).ask_replica(node, Call::Ranges, open)
+        Replicas::new(self, shard).ask_replica(node, Call::Ranges, open_ranges)
     }
 
     /// Has `node` read every file of its feed of `shard` from its disk, at about `bytes_per_s`. Whatever is damaged then shows in
@@ -373,4 +382,8 @@ impl Sources {
 
 fn open_reach(reply: Reply) -> Result<Reach, Malformed> {
     if let Reply::Reach(reach) = reply { Ok(reach) } else { Err(UNFITTING) }
+}
+
+fn open_ranges(reply: Reply) -> Result<Ranges, Malformed> {
+    if let Reply::Ranges(ranges) = reply { Ok(ranges) } else { Err(UNFITTING) }
 }

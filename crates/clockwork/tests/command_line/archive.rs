@@ -609,10 +609,22 @@ fn neither_a_second_archive_nor_an_emptied_one_lets_the_nodes_drop_what_the_firs
     harness.run(&format!("feed --give-up-through {}", slot - 1)).exits(0);
     assert_eq!(eventually("the confirmation", || confirmed_slot(&harness, "r0s0")), slot - 1);
 
-    let mut archiver = Background::start(harness.path(), "archive --to ./out/");
+    // The nodes cannot tell that from an archive's confirmation.
+    let mut archiver = Background::start(harness.path(), "archive --to ./out/ --accept-gap");
     load_until_the_feed_drops_its_start(&harness);
     archiver.end_with(Signal::KILL);
     std::fs::rename(harness.path().join("out"), harness.path().join("unmounted")).unwrap();
     harness.run("archive --to out --until-now").fails_with("this archive is new");
+    harness.run("archive --to out --until-now --accept-gap").exits(0);
+}
+
+#[test]
+fn no_second_archive_is_begun_in_an_empty_mount_point_although_the_feed_is_whole() {
+    let harness = Harness::started(&Layout::small(PAIR).with_feed().set("archiver", "settlement"));
+    harness.decide("open --account 1 --balance 1").exits(0);
+    harness.run("archive --to out --until-now").exits(0);
+    eventually("the confirmation", || confirmed_slot(&harness, "r0s0").and(confirmed_slot(&harness, "r1s0")));
+    std::fs::rename(harness.path().join("out"), harness.path().join("unmounted")).unwrap();
+    harness.run("archive --to out --until-now").fails_with("the nodes know of one");
     harness.run("archive --to out --until-now --accept-gap").exits(0);
 }

@@ -1,6 +1,7 @@
 //! An archive that is written, interrupted and repaired, against a plain list of what it should have.
 
 mod earlier_formats;
+mod faulty_store;
 mod losses;
 mod several;
 mod splits;
@@ -17,7 +18,7 @@ use tempfile::TempDir;
 use types::feed::Detail;
 use types::{
     AccountId, Annotations, Currency, EncodedAnnotations, Event, EventClass, Exception, Kind, Outcome,
-    Position, ReplicaId, RequestId, ShardId, Step as EventStep,
+    Position, ReplicaId, RequestId, ShardId, Step as EventStep, UnixTime,
 };
 
 use super::batch::{Batch, Staged, Step};

@@ -161,3 +161,55 @@ fn a_frozen_keeper_brings_back_no_file_that_has_expired() {
     assert!(matches!(work.publish_next(), Err(ArchiveError::Overtaken)));
     rig.check_closed();
 }
+
+#[test]
+fn the_upkeep_of_an_archiver_that_is_cut_off_is_no_sign_of_life() {
+    let mut rig = Rig::new(10, 0);
+    rig.add(&SHARDS, 5);
+    let keeper = rig.another_writer();
+    let before = keeper.head();
+    keeper.is_cut_off.store(true, Ordering::Relaxed);
+    keeper.tidy().unwrap();
+    assert!(keeper.head().number > before.number);
+    assert_eq!(keeper.head().archivers[0].last_commit, before.archivers[0].last_commit);
+}
+
+/// Every call waits while it is locked.
+#[derive(Debug, Default)]
+struct Gate(Mutex<()>);
+
+impl place::Faults for Gate {
+    fn fails(&self) -> bool {
+        self.0.lock().is_err()
+    }
+
+    fn omit(&self, _: &mut Vec<String>) {}
+}
+
+#[test]
+fn all_changes_that_wait_for_a_slow_commit_share_the_next() {
+    const THREADS: usize = 8;
+    let (rig, gate) = (Rig::new(10, 0), Arc::new(Gate::default()));
+    let writer = Writer::open(rig.place().with_faults(gate.clone()), CLUSTER, rig.limits).unwrap();
+    let (before, closed) = (writer.head(), gate.0.lock().unwrap());
+    let count = |manifest: &mut Manifest| {
+        manifest.horizon.0 += 1;
+        Ok(true)
+    };
+    thread::scope(|scope| {
+        let mut threads = 0;
+        // The first few may have joined the commit that is held up.
+        while writer.rounds.waiting() < THREADS {
+            scope.spawn(|| writer.commit(before.term, count).unwrap());
+            threads += 1;
+            thread::sleep(Duration::from_millis(2));
+        }
+        drop(closed);
+        while writer.head().horizon.0 < threads {
+            thread::sleep(Duration::from_millis(2));
+        }
+    });
+    let second = commits::name_of(before.number + 2);
+    let second = Manifest::decode(&second, &rig.place().read(&second).unwrap().unwrap()).unwrap();
+    assert!(second.horizon.0 > THREADS as u64);
+}
