@@ -1,12 +1,15 @@
 //! A process's certificate and whom it trusts, kept up to date with their files.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock, Weak};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, RwLock, Weak};
 use std::time::Duration;
 use std::{fmt, thread};
 
+use crate::files::PemFile;
 use crate::peer::PeerRegistry;
 use crate::policy::{Policy, Sources};
+use crate::revocations::Lists;
 use crate::{Certificate, Folder, Identity, TrustError, files};
 
 /// The files are small, and comparing their bytes works on every file system and however they are replaced.
@@ -23,6 +26,9 @@ struct Shared {
     holder: PathBuf,
     identity: Identity,
     policy: RwLock<Arc<Policy>>,
+    /// Whoever reads the files has this lock until the policy is replaced.
+    lists: Mutex<Lists>,
+    lacks_list: AtomicBool,
     roll: PeerRegistry,
 }
 
@@ -31,13 +37,20 @@ impl Credentials {
     ///
     /// That is enough for one call. Whatever runs for longer must also [`watch`](Self::watch).
     pub fn load(folder: &Folder, holder: &Path) -> Result<Self, TrustError> {
-        let policy = Policy::new(Sources::read(folder, holder)?, 0)?;
+        // The holder's file is read first, since a new authority is added before its certificates are issued.
+        let sources =
+            Sources { holder: PemFile::read(holder)?, authorities: PemFile::read(&folder.authorities())? };
+        let mut lists = Lists::default();
+        lists.take_up(PemFile::read(&folder.revoked())?, &sources.authorities)?;
+        let policy = Policy::new(sources, Arc::clone(&lists.known), 0)?;
         files::warn_unless_private(holder);
         Ok(Self(Arc::new(Shared {
             folder: folder.clone(),
             holder: holder.into(),
             identity: policy.own.identity.clone(),
             policy: RwLock::new(Arc::new(policy)),
+            lists: Mutex::new(lists),
+            lacks_list: false.into(),
             roll: PeerRegistry::default(),
         })))
     }
@@ -51,14 +64,14 @@ impl Credentials {
     }
 
     /// Takes up whatever has changed in the files, and dismisses the peers that are no longer trusted.
-    /// After an error the earlier files stay in force.
+    /// For a file that cannot be used, its earlier contents stay in force, and the other files are taken up all the same.
     pub fn refresh(&self) -> Result<(), TrustError> {
-        loop {
-            let reloaded = self.reload();
-            if self.0.roll.review(&self.policy()) {
-                return reloaded;
-            }
-        }
+        self.refresh_each().into_iter().next().map_or(Ok(()), Err)
+    }
+
+    /// Whether `revoked.pem` could not be used when it was last read. A holder that has been revoked may then be let in.
+    pub fn lacks_revocation_list(&self) -> bool {
+        self.0.lacks_list.load(Relaxed)
     }
 
     /// Who this is. No renewal changes that.
@@ -84,13 +97,45 @@ impl Credentials {
         &self.0.roll
     }
 
-    fn reload(&self) -> Result<(), TrustError> {
-        let Shared { folder, holder, identity, .. } = &*self.0;
-        let (sources, current) = (Sources::read(folder, holder)?, self.policy());
-        if sources == current.sources {
+    /// Returns what is wrong with the files.
+    fn refresh_each(&self) -> Vec<TrustError> {
+        loop {
+            let faults = self.reload();
+            if self.0.roll.review(&self.policy()) {
+                return faults;
+            }
+        }
+    }
+
+    fn reload(&self) -> Vec<TrustError> {
+        let Shared { folder, holder, lists, lacks_list, .. } = &*self.0;
+        let mut lists = lists.lock().expect(NEVER_POISONED);
+        let current = self.policy();
+        let old = &current.sources;
+        let listed = PemFile::read(&folder.revoked()).and_then(|file| lists.take_up(file, &old.authorities));
+        lacks_list.store(listed.is_err(), Relaxed);
+        let mut faults = Vec::from_iter(listed.err());
+        let mut read = |path: &Path, old: &PemFile| {
+            let new = PemFile::read(path).map_err(|error| faults.push(error)).ok().filter(|new| new != old);
+            Vec::from_iter(new.into_iter().chain([old.clone()]))
+        };
+        let (holders, authorities) =
+            (read(holder, &old.holder), read(&folder.authorities(), &old.authorities));
+        // Either of the two may be at fault. The last pair is the one in force, which can always take the new revocations.
+        let pairs = authorities.iter().flat_map(|authorities| {
+            holders.iter().map(|holder| Sources { holder: holder.clone(), authorities: authorities.clone() })
+        });
+        let misfits = Vec::from_iter(pairs.map_while(|sources| self.adopt(sources, &lists, &current).err()));
+        faults.extend(misfits.into_iter().next());
+        faults
+    }
+
+    fn adopt(&self, sources: Sources, lists: &Lists, current: &Policy) -> Result<(), TrustError> {
+        let Shared { holder, identity, .. } = &*self.0;
+        if sources == current.sources && Arc::ptr_eq(&lists.known, &current.verifier.revocations) {
             return Ok(());
         }
-        let policy = Policy::new(sources, current.edition + 1)?;
+        let policy = Policy::new(sources, Arc::clone(&lists.known), current.edition + 1)?;
         if policy.own.identity != *identity {
             return Err(TrustError::OtherHolder(holder.clone(), policy.own.identity, identity.clone()));
         }
@@ -102,15 +147,15 @@ impl Credentials {
 }
 
 fn keep_fresh(shared: &Weak<Shared>) {
-    let mut last_complaint = None;
+    let mut last_complaints = Vec::new();
     loop {
         thread::sleep(LOOK_EVERY);
         let Some(credentials) = shared.upgrade().map(Credentials) else { return };
-        let complaint = credentials.refresh().err().map(|error| error.to_string());
-        if let Some(text) = complaint.as_ref().filter(|_| complaint != last_complaint) {
+        let complaints = Vec::from_iter(credentials.refresh_each().iter().map(TrustError::to_string));
+        for text in complaints.iter().filter(|text| !last_complaints.contains(*text)) {
             tracing::warn!("the earlier certificate files stay in force: {text}");
         }
-        last_complaint = complaint;
+        last_complaints = complaints;
     }
 }
 

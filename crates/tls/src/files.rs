@@ -20,7 +20,7 @@ impl Folder {
         self.0.join("authorities.pem")
     }
 
-    /// Their revocation lists. It may be empty but not missing, so that a lost file readmits nobody.
+    /// Their revocation lists. It may not be missing, so that a lost file readmits nobody.
     pub fn revoked(&self) -> PathBuf {
         self.0.join("revoked.pem")
     }
@@ -44,7 +44,7 @@ pub(crate) enum Readers {
 }
 
 /// A file as it was when it was read.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct PemFile {
     path: PathBuf,
     text: Zeroizing<Vec<u8>>,
@@ -62,7 +62,7 @@ impl PemFile {
             .collect::<Result<_, _>>()
             .map_err(|_| self.unusable("its PEM is damaged"))?;
         // The parser skips whatever it does not know, and would take a list in another format for an empty one.
-        if sections.is_empty() && !self.text.trim_ascii().is_empty() {
+        if sections.is_empty() && !self.is_blank() {
             return Err(self.unusable("a PEM section is missing"));
         }
         Ok(sections)
@@ -78,6 +78,14 @@ impl PemFile {
         } else {
             Err(self.unusable(format!("a part of it is no {kind} in PEM that begins on a line of its own")))
         }
+    }
+
+    pub(crate) fn is_blank(&self) -> bool {
+        self.text.trim_ascii().is_empty()
+    }
+
+    pub(crate) fn has_line(&self, line: &str) -> bool {
+        self.text.split(|&byte| byte == b'\n').any(|it| it.trim_ascii() == line.as_bytes())
     }
 
     pub(crate) fn unusable(&self, why: impl ToString) -> TrustError {

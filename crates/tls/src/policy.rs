@@ -1,6 +1,5 @@
 //! One reading of the files: how this process proves itself, and whom it believes.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -21,28 +20,18 @@ use crate::clock::{Validity, unix_time};
 use crate::files::PemFile;
 use crate::revocations::Revocations;
 use crate::verifier::{LongChain, Verifier};
-use crate::{Certificate, Folder, TrustError};
+use crate::{Certificate, TrustError};
 
 pub(crate) const HAS_TLS13: &str = "the provider has TLS 1.3";
 
-/// The three files that a process needs.
+/// The two files that must fit each other.
 #[derive(PartialEq, Eq)]
 pub(crate) struct Sources {
-    holder: PemFile,
-    authorities: PemFile,
-    revoked: PemFile,
+    pub holder: PemFile,
+    pub authorities: PemFile,
 }
 
 impl Sources {
-    /// The holder's file is read first, since a new authority is added before its certificates are issued.
-    pub(crate) fn read(folder: &Folder, holder: &Path) -> Result<Self, TrustError> {
-        Ok(Self {
-            holder: PemFile::read(holder)?,
-            authorities: PemFile::read(&folder.authorities())?,
-            revoked: PemFile::read(&folder.revoked())?,
-        })
-    }
-
     fn own_key(&self, provider: &CryptoProvider) -> Result<CertifiedKey, TrustError> {
         let file = &self.holder;
         let key = file.all::<PrivateKeyDer>()?.pop().ok_or_else(|| file.unusable("it is empty"))?;
@@ -68,10 +57,13 @@ pub(crate) struct Policy {
 impl Policy {
     /// Sessions are never resumed, so each one checks a whole chain against the current lists. An authority
     /// with no list has revoked nothing, and a list does not expire: a late one must not stop payments.
-    pub(crate) fn new(sources: Sources, edition: u64) -> Result<Self, TrustError> {
+    pub(crate) fn new(
+        sources: Sources,
+        revocations: Arc<Revocations>,
+        edition: u64,
+    ) -> Result<Self, TrustError> {
         let provider = Arc::new(provider());
         let key = sources.own_key(&provider)?;
-        let revocations = Arc::new(Revocations::read(&sources.revoked)?);
         let anchors = Anchor::all_in(&sources.authorities, &revocations)?;
         let own = Certificate::parse(&key.cert[0]).zip(Validity::of(&key.cert[0]));
         let (mut own, validity) = own.ok_or_else(|| {

@@ -2,8 +2,12 @@
 //!
 //! The library consults only the first list that names an issuer, so it would miss what a list that was appended revokes. A list
 //! can only shut somebody out, and its file is guarded as the authorities' is. So its signature and dates are not checked.
+//!
+//! A copy that fails leaves a file that is empty, or that ends between two lists, and both look sound. So a process adds what it
+//! reads to what it knows, and never takes anything away.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rustls::pki_types::CertificateRevocationListDer;
 use x509_parser::oid_registry::OID_X509_EXT_ISSUER;
@@ -12,16 +16,60 @@ use x509_parser::x509::ReasonCode;
 use crate::files::PemFile;
 use crate::{Serial, TrustError};
 
-/// Serials by the encoded name of their issuer. Those two identify a certificate (RFC 5280, 4.1.2.2).
-#[derive(Debug, Default)]
-pub(crate) struct Revocations(BTreeMap<Vec<u8>, BTreeSet<Serial>>);
+/// With this line in `authorities.pem`, a process that has just started can tell that an empty list is a damaged one. Readers of
+/// PEM pass over it.
+pub(crate) const NEVER_EMPTY: &str = "# revoked.pem is never empty";
+
+/// What one process has read in `revoked.pem`.
+#[derive(Default)]
+pub(crate) struct Lists {
+    /// Every revocation that it has seen.
+    pub known: Arc<Revocations>,
+    /// The file when it was last sound, and what it had.
+    sound: Option<(PemFile, Revocations)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Revocations {
+    /// Serials by the encoded name of their issuer. Those two identify a certificate (RFC 5280, 4.1.2.2).
+    serials: BTreeMap<Vec<u8>, BTreeSet<Serial>>,
+    /// The date of the newest list.
+    dated: Option<i64>,
+}
+
+impl Lists {
+    /// Adds the revocations of `file`. It fails if the file is not what a restart should find.
+    pub(crate) fn take_up(&mut self, file: PemFile, authorities: &PemFile) -> Result<(), TrustError> {
+        if file.is_blank() && authorities.has_line(NEVER_EMPTY) {
+            return Err(file.unusable("it is empty"));
+        } else if self.sound.as_ref().is_some_and(|(sound, _)| *sound == file) {
+            return Ok(());
+        }
+        let read = Revocations::read(&file)?;
+        for (issuer, serial) in read.each() {
+            if !self.known.has(issuer, serial) {
+                Arc::make_mut(&mut self.known)
+                    .serials
+                    .entry(issuer.into())
+                    .or_default()
+                    .insert(serial.clone());
+            }
+        }
+        if self.sound.as_ref().is_some_and(|(_, before)| read.falls_short_of(before)) {
+            return Err(file.unusable("it lacks revocations that it had, which a restart would forget"));
+        }
+        self.sound = Some((file, read));
+        Ok(())
+    }
+}
 
 impl Revocations {
-    pub(crate) fn read(file: &PemFile) -> Result<Self, TrustError> {
+    fn read(file: &PemFile) -> Result<Self, TrustError> {
         let mut revocations = Self::default();
         for der in file.nothing_but::<CertificateRevocationListDer>("revocation list")? {
             let (_, list) = x509_parser::parse_x509_crl(&der).map_err(|error| file.unusable(error))?;
-            let serials = revocations.0.entry(list.issuer().as_raw().into()).or_default();
+            revocations.dated = revocations.dated.max(Some(list.last_update().timestamp()));
+            let serials = revocations.serials.entry(list.issuer().as_raw().into()).or_default();
             for entry in list.iter_revoked_certificates() {
                 if entry.extensions().iter().any(|extension| extension.oid == OID_X509_EXT_ISSUER) {
                     return Err(file.unusable("one of its lists speaks for another authority than its own"));
@@ -34,8 +82,18 @@ impl Revocations {
         Ok(revocations)
     }
 
+    fn each(&self) -> impl Iterator<Item = (&[u8], &Serial)> {
+        self.serials.iter().flat_map(|(issuer, serials)| serials.iter().map(|serial| (&issuer[..], serial)))
+    }
+
+    /// A newer list may leave out what has expired, and a new authority takes over the serials of one that is retired.
+    fn falls_short_of(&self, before: &Self) -> bool {
+        let serials = BTreeSet::from_iter(self.serials.values().flatten());
+        self.dated <= before.dated && before.each().any(|(_, serial)| !serials.contains(serial))
+    }
+
     pub(crate) fn has(&self, issuer: &[u8], serial: &Serial) -> bool {
-        self.0.get(issuer).is_some_and(|serials| serials.contains(serial))
+        self.serials.get(issuer).is_some_and(|serials| serials.contains(serial))
     }
 
     pub(crate) fn has_certificate(&self, der: &[u8]) -> bool {

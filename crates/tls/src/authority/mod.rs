@@ -1,13 +1,13 @@
 //! The built-in authority: it issues and revokes certificates by writing files, and never runs as a process.
 //!
-//! Its folder contains `signers.pem`, its keys with the newest last, and `issued.pem`, every certificate that it
-//! has made. It has more than one key only while one replaces another. Authorities and lists that an operator
+//! Its folder contains `signers.pem`, its keys with the newest last, `issued.pem`, every certificate that it has made, and
+//! its own `revoked.pem`, in case the shared one is damaged. It has more than one key only while one replaces another. Authorities and lists that an operator
 //! has added to the shared files are left as they are.
 
 mod signer;
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -18,6 +18,7 @@ use types::{ClusterId, Grid};
 use self::signer::{CERTIFICATE, REVOCATION_LIST, Signer};
 use crate::files::{PemFile, Readers, replace, section};
 use crate::identity::DOMAIN;
+use crate::revocations::NEVER_EMPTY;
 use crate::{Certificate, Folder, Identity, Role, Serial, TrustError};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -27,6 +28,7 @@ pub const DEFAULT_LIFETIME: Duration = DAY.saturating_mul(365);
 
 const SIGNERS: &str = "signers.pem";
 const ISSUED: &str = "issued.pem";
+const REVOKED: &str = "revoked.pem";
 
 /// A certificate that the authority has made.
 #[derive(Clone, Debug)]
@@ -71,6 +73,7 @@ impl Authority {
         let mut authority = Self::lock(folder, cluster)?;
         replace(&folder.authorities(), "", Readers::Anyone)?;
         authority.add_signer()?;
+        authority.rule_out_an_empty_list()?;
 
         let nodes = grid.processes().iter().map(|node| Identity::node(cluster, grid, node));
         let others =
@@ -158,6 +161,9 @@ impl Authority {
         let before = self.revoked.len();
         self.revoked.extend(self.issued().into_iter().filter(chosen).map(|issued| issued.certificate.serial));
         self.write_lists()?;
+        if !self.revoked.is_empty() {
+            self.rule_out_an_empty_list()?;
+        }
         Ok(self.revoked.len() - before)
     }
 
@@ -221,7 +227,15 @@ impl Authority {
     }
 
     fn read_lists(&mut self) -> Result<(), TrustError> {
-        let file = PemFile::read(&self.folder.revoked())?;
+        let (shared, own) = (PemFile::read(&self.folder.revoked())?, self.own_file(REVOKED));
+        if own.exists() {
+            self.read_list(&PemFile::read(&own)?)?;
+        }
+        if shared.is_blank() { Ok(()) } else { self.read_list(&shared) }
+    }
+
+    fn read_list(&mut self, file: &PemFile) -> Result<(), TrustError> {
+        self.other_lists.clear();
         for der in file.all::<CertificateRevocationListDer>()? {
             let (_, list) = x509_parser::parse_x509_crl(&der).map_err(|error| file.unusable(error))?;
             if self.signers.iter().any(|signer| signer.name == list.issuer().as_raw()) {
@@ -232,6 +246,16 @@ impl Authority {
             }
         }
         Ok(())
+    }
+
+    /// The hosts of a cluster from an earlier release rightly have an empty list, until something is revoked.
+    fn rule_out_an_empty_list(&self) -> Result<(), TrustError> {
+        let path = self.folder.authorities();
+        let text = fs::read_to_string(&path).map_err(|error| TrustError::Read(path.clone(), error))?;
+        if text.contains(NEVER_EMPTY) {
+            return Ok(());
+        }
+        replace(&path, &format!("{NEVER_EMPTY}\n{text}"), Readers::Anyone)
     }
 
     fn write_signers(&self) -> Result<(), TrustError> {
@@ -248,16 +272,20 @@ impl Authority {
     }
 
     fn write_authorities(&self, trusted: &[CertificateDer<'_>]) -> Result<(), TrustError> {
-        let text: String = trusted.iter().map(|der| section(CERTIFICATE, der)).collect();
-        replace(&self.folder.authorities(), &text, Readers::Anyone)
+        let path = self.folder.authorities();
+        let note = PemFile::read(&path)?.has_line(NEVER_EMPTY).then(|| format!("{NEVER_EMPTY}\n"));
+        let text =
+            String::from_iter(note.into_iter().chain(trusted.iter().map(|der| section(CERTIFICATE, der))));
+        replace(&path, &text, Readers::Anyone)
     }
 
-    /// Serials are random, so every key can sign the same list. An empty one would only slow each handshake.
+    /// Serials are random, so every key can sign the same list.
     fn write_lists(&self) -> Result<(), TrustError> {
         let mut text = self.other_lists.clone();
-        for signer in self.signers.iter().filter(|_| !self.revoked.is_empty()) {
+        for signer in &self.signers {
             text += &signer.list(&self.revoked)?;
         }
+        replace(&self.own_file(REVOKED), &text, Readers::Anyone)?;
         replace(&self.folder.revoked(), &text, Readers::Anyone)
     }
 }

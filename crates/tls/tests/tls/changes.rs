@@ -93,6 +93,69 @@ fn a_mistake_in_the_files_is_reported_and_changes_nothing() {
     assert!(matches!(Credentials::load(&folder, &folder.holder("r0s0")), Err(TrustError::Read(..))));
 }
 
+fn revoke(fixture: &Fixture, name: &str) {
+    fixture.authority().revoke(|issued| issued.certificate.identity.name() == name).unwrap();
+}
+
+#[test]
+fn a_revocation_counts_while_another_file_is_damaged_or_missing() {
+    for (is_own, is_missing) in [(true, true), (true, false), (false, true), (false, false)] {
+        let fixture = Fixture::default();
+        let (node, gateway) = (fixture.credentials("r0s0"), fixture.credentials("gateway"));
+        let [_, server] = pair(&gateway, &node).unwrap();
+        revoke(&fixture, "gateway");
+        let path = if is_own { fixture.folder().holder("r0s0") } else { fixture.folder().authorities() };
+        if is_missing { fs::remove_file(path) } else { fs::write(path, "-----BEG") }.unwrap();
+        assert!(node.refresh().is_err() && !node.lacks_revocation_list());
+        assert!(server.peer().is_dismissed() && objection(&gateway, &node).contains("revoked"));
+    }
+}
+
+#[test]
+fn a_renewal_counts_while_the_other_files_are_damaged() {
+    let fixture = Fixture::default();
+    let node = fixture.credentials("r0s0");
+    let before = node.certificate().serial;
+    renew(&fixture, "r0s0", DEFAULT_LIFETIME);
+    for path in [fixture.folder().authorities(), fixture.folder().revoked()] {
+        fs::write(path, "-----BEG").unwrap();
+    }
+    assert!(node.refresh().is_err() && node.lacks_revocation_list());
+    assert_ne!(node.certificate().serial, before);
+}
+
+#[test]
+fn a_list_that_is_emptied_or_goes_back_readmits_nobody_and_is_reported() {
+    let fixture = Fixture::default();
+    let (node, gateway) = (fixture.credentials("r0s0"), fixture.credentials("gateway"));
+    let (folder, first) = (fixture.folder(), fs::read(fixture.folder().revoked()).unwrap());
+    revoke(&fixture, "gateway");
+    node.refresh().unwrap();
+    for mistake in [first, Vec::new()] {
+        fs::write(folder.revoked(), mistake).unwrap();
+        assert!(node.refresh().is_err() && node.lacks_revocation_list());
+        assert!(objection(&gateway, &node).contains("revoked"));
+    }
+    assert!(Credentials::load(&folder, &folder.holder("r0s0")).unwrap_err().to_string().contains("is empty"));
+    revoke(&fixture, "issuer");
+    assert!(node.refresh().is_ok() && !node.lacks_revocation_list());
+    assert!(objection(&gateway, &fixture.credentials("r0s0")).contains("revoked"));
+}
+
+#[test]
+fn the_lists_of_a_retired_authority_are_not_missed() {
+    let fixture = Fixture::default();
+    revoke(&fixture, "gateway");
+    let (node, mut authority) = (fixture.credentials("r0s0"), fixture.authority());
+    let current = authority.issued().into_iter().filter(|it| it.is_current());
+    let holders = Vec::from_iter(current.map(|it| it.certificate.identity));
+    authority.add_signer().unwrap();
+    authority.issue(&holders, SystemTime::now() + DEFAULT_LIFETIME).unwrap();
+    node.refresh().unwrap();
+    authority.retire_old_signers().unwrap();
+    node.refresh().unwrap();
+}
+
 #[test]
 fn an_authority_is_not_retired_while_a_holder_depends_on_it() {
     let fixture = Fixture::default();
