@@ -46,8 +46,12 @@ impl Header {
         self.places.iter().map(|&(_, place)| place)
     }
 
-    /// The named columns that no reader uses.
-    pub fn others(&self) -> impl Iterator<Item = &str> {
+    /// The named columns that no reader uses, as a message may show them.
+    pub fn unused(&self) -> Vec<String> {
+        self.others().map(quoted).collect()
+    }
+
+    fn others(&self) -> impl Iterator<Item = &str> {
         let is_other = |&(name, place): &(&String, _)| {
             !name.is_empty() && self.known_places().all(|known| known != place)
         };
@@ -68,8 +72,8 @@ impl Header {
                 1 => {}
                 0 => {
                     let near = group.iter().find_map(|column| lookalike(column));
-                    let advice =
-                        near.map_or(String::new(), |name| format!("; if `{name}` is that, rename it"));
+                    let advice = near
+                        .map_or(String::new(), |name| format!("; if {} is that, rename it", quoted(name)));
                     return Some(format!("has no column `{wanted}`{advice}"));
                 }
                 _ => return Some(format!("may have the column `{wanted}`, but not both; remove one")),
@@ -78,9 +82,15 @@ impl Header {
         let mut absent = columns.weighty.iter().filter(|column| self.place_of(column).is_none());
         let (column, name) = absent.find_map(|column| Some((column, lookalike(column)?)))?;
         Some(format!(
-            "has a column `{name}`, which looks like `{column}`; rename it if it is that, and otherwise remove it"
+            "has a column {}, which looks like `{column}`; rename it if it is that, and otherwise remove it",
+            quoted(name)
         ))
     }
+}
+
+/// A line that is taken for the header may have run into the rows, so no message repeats its digits.
+fn quoted(name: &str) -> String {
+    format!("`{}`", name.replace(char::is_numeric, "#").escape_debug())
 }
 
 /// `Life cycle`, `life-cycle` and `LifeCycle` are one name.

@@ -66,8 +66,7 @@ impl<R: Read> Records<R> {
         }
         ensure!(records.fields.split(&records.text), "line {} does not end", header_line.0);
         records.header_text = records.text.trim_ascii().into();
-        let others: Vec<_> =
-            records.header.others().map(|name| format!("`{}`", name.escape_debug())).collect();
+        let others = records.header.unused();
         if !others.is_empty() {
             records.remarks.push((header_line, format!("these columns are not used: {}", others.join(", "))));
         }
@@ -328,6 +327,20 @@ mod tests {
             Records::new(&b"Monday\n\naccount,town,amount,currency,old currency\n"[..], &COLUMNS).unwrap();
         let [(Line(1), title), (Line(3), columns)] = records.remarks() else { panic!("{records:?}") };
         assert!(title.contains("title") && columns.ends_with("`town`, `old currency`"));
+    }
+
+    #[test]
+    fn no_message_has_a_number_from_a_row_that_has_run_into_the_header() {
+        for text in [
+            "amount,account\r4111111111111111,1001\n",
+            "amount,account4111111111111111,1001\n",
+            "card,amount,currency4111111111111111,1001\n",
+            "card,amount,4111 1111 1111 1111,1001\n",
+        ] {
+            let records = Records::new(text.as_bytes(), &COLUMNS);
+            let said = records.map_or_else(|error| error.to_string(), |it| it.remarks()[0].1.clone());
+            assert!(said.contains('#') && !said.contains("111") && !said.contains("1001"), "{said}");
+        }
     }
 
     #[test]
