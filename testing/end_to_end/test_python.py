@@ -259,3 +259,19 @@ def test_routers_are_found_in_the_cluster_file_or_given_by_hand(tmp_path):
             with Client.connect(endpoints, Options(timeout=TIMEOUT)) as client:
                 decision = client.balance(1)
                 assert decision.outcome == Outcome.UNKNOWN_ACCOUNT and decision.node in (1024, 1025)
+
+
+def test_a_batch_is_sent_whole_although_the_client_is_closed_meanwhile(cluster, client, card):
+    closing = connect(cluster)
+
+    class ClosesWhenSent(uuid.UUID):
+        def __getattribute__(self, name):
+            if name == "int" and sys._getframe(1).f_code.co_name == "_send":
+                closing.close()
+            return super().__getattribute__(name)
+
+    ids = new_id(), ClosesWhenSent(int=new_id().int), new_id()
+    assert all(closing.authorize_many([(card, id, 1) for id in ids]))
+    with pytest.raises(RuntimeError, match="closed"):
+        closing.authorize_many([(card, new_id(), 1)])
+    assert client.balance(card).balance == 9_997

@@ -110,18 +110,28 @@ impl Gateway {
         arguments: &Bound<'_, PyTuple>,
         terms: &Terms,
     ) -> PyResult<Pending> {
-        if self.process != process::id() {
-            return Err(PyRuntimeError::new_err("a client does not survive a fork; connect in each process"));
-        }
-        let client = lock(&self.client).as_ref().map(|client| client.with_timeout(terms.timeout));
-        let client = client.ok_or_else(|| PyRuntimeError::new_err("the client is closed"))?;
+        let client = self.if_open(|client| client.with_timeout(terms.timeout))?;
         let client = client.with_annotations(&terms.annotations.get());
         call(&client, method, AccountId(account), RequestId(id), arguments).map(Pending::new)
+    }
+
+    /// Another handle on the same connections, which stays open when this one is closed.
+    fn kept_open(&self) -> PyResult<Self> {
+        Ok(Self { client: Mutex::new(Some(self.if_open(Client::clone)?)), process: self.process })
     }
 
     /// The connections close once the requests in flight have ended.
     fn close(&self) {
         lock(&self.client).take();
+    }
+}
+
+impl Gateway {
+    fn if_open(&self, copy: impl FnOnce(&Client) -> Client) -> PyResult<Client> {
+        if self.process != process::id() {
+            return Err(PyRuntimeError::new_err("a client does not survive a fork; connect in each process"));
+        }
+        lock(&self.client).as_ref().map(copy).ok_or_else(|| PyRuntimeError::new_err("the client is closed"))
     }
 }
 

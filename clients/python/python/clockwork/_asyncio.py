@@ -36,7 +36,7 @@ class AsyncClient(Requests[Coroutine[Any, Any, Decision]]):
         """Sends up to 1,000 of `(account, id, amount)` at once. Each is decided by itself, and has its own result."""
         self._check_loop()
         calls = calls_of(payments)
-        sent = iter(list(map(self._send, calls)))
+        sent = iter(self._send_all(calls))
         try:
             replies = [pending.take() or await self._waiters.expect(pending) for pending in sent]
         finally:

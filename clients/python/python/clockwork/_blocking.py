@@ -23,7 +23,7 @@ class Client(Requests[Decision]):
     def authorize_many(self, payments: Iterable[Payment]) -> list[Decision | Undecided]:
         """Sends up to 1,000 of `(account, id, amount)` at once. Each is decided by itself, and has its own result."""
         calls = calls_of(payments)
-        sent = list(map(self._send, calls))
+        sent = self._send_all(calls)
         return [result_of(call, pending.wait()) for call, pending in zip(calls, sent)]
 
     def close(self) -> None:

@@ -242,9 +242,14 @@ class Requests(ABC, Generic[Result]):
     def _read(self, method: str, account: int) -> Result:
         return self._ask((method, check.account(account), None, ()))
 
-    def _send(self, call: Call) -> Pending:
+    def _send(self, call: Call, gateway: Gateway | None = None) -> Pending:
         method, account, id, arguments = call
-        return self._gateway.send(method, account, 0 if id is None else id.int, arguments, self._terms)
+        return (gateway or self._gateway).send(method, account, 0 if id is None else id.int, arguments, self._terms)
+
+    def _send_all(self, calls: Sequence[Call]) -> list[Pending]:
+        """Sends all or none, even if another thread closes the client meanwhile."""
+        gateway = self._gateway.kept_open()
+        return [self._send(call, gateway) for call in calls]
 
     @abstractmethod
     def _ask(self, call: Call) -> Result:
