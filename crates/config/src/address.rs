@@ -1,9 +1,8 @@
 //! A host and a port, resolved when they are used and not before.
 
-use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::str::FromStr;
-use std::{fmt, iter};
+use std::{fmt, io, iter};
 
 use serde::Deserialize;
 
@@ -54,22 +53,20 @@ impl Address {
         self.resolve().is_ok_and(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
     }
 
-    /// Where to send. IPv4 comes first, so that every machine makes the same choice. It may block.
+    /// Where to send. It may block.
     pub fn resolve(&self) -> io::Result<SocketAddr> {
-        let unknown = |reason: &dyn fmt::Display| {
-            io::Error::new(ErrorKind::NotFound, format!("cannot find the host {}: {reason}", self.host))
-        };
-        let found = (self.host.as_str(), self.port).to_socket_addrs().map_err(|error| unknown(&error))?;
-        found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| unknown(&"it has no address"))
+        net::names::look_up(&self.to_string())
     }
 
     /// Where to listen. A machine often knows its own name as a loopback address that others cannot reach, or
-    /// starts before its name is published, so a name other than `localhost` means every interface.
+    /// starts before its name is published, so a name other than `localhost` means every interface. Until the
+    /// name resolves, nothing tells whether peers will come by IPv4 or IPv6, so it then means both.
     pub fn listen_on(&self) -> io::Result<SocketAddr> {
         if self.host == "localhost" || self.host.parse::<IpAddr>().is_ok() {
             return self.resolve();
         }
-        let is_ipv6 = self.resolve().is_ok_and(|address| address.is_ipv6());
+        let is_ipv6 =
+            self.resolve().map_or_else(|_| net::host::has_dual_stack(), |address| address.is_ipv6());
         let any: IpAddr = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
         Ok((any, self.port).into())
     }
@@ -124,6 +121,13 @@ mod tests {
         for text in ["host", ":70", "host:0", "host:70000", "0.0.0.0:70", "two words:70"] {
             assert!(text.parse::<Address>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_name_that_does_not_resolve_listens_for_both_kinds_of_address() {
+        // No name server is asked about an empty label.
+        let any = "late..invalid:70".parse::<Address>().unwrap().listen_on().unwrap();
+        assert_eq!((any.ip().is_unspecified(), any.is_ipv6()), (true, net::host::has_dual_stack()));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A connection that is kept between calls, and made again when it has gone stale.
 
-use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::io;
+use std::net::SocketAddr;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,10 +10,22 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tls::{Credentials, Identity};
 
-use crate::{Connection, NetError, Terms};
+use crate::{Connection, NetError, Terms, names};
 
 /// Those of TCP, TLS and the greeting.
 const ROUND_TRIPS_TO_CONNECT: u32 = 3;
+
+/// Where a link leads.
+pub trait Destination {
+    /// Its `host:port` just now.
+    fn address(&self) -> io::Result<String>;
+}
+
+impl<T: ToString> Destination for T {
+    fn address(&self) -> io::Result<String> {
+        Ok(self.to_string())
+    }
+}
 
 /// Calls to one address. A request may arrive twice, so it must be safe to repeat.
 #[derive(Debug)]
@@ -26,7 +38,7 @@ pub struct Link<A> {
     added_round_trip: Duration,
 }
 
-impl<A: ToSocketAddrs> Link<A> {
+impl<A: Destination> Link<A> {
     /// Connects at the first call. `address` is resolved again for every new connection.
     pub fn new(address: A, server: Identity, terms: Terms, credentials: Credentials) -> Self {
         Self { address, server, terms, credentials, kept: None, added_round_trip: Duration::ZERO }
@@ -38,7 +50,7 @@ impl<A: ToSocketAddrs> Link<A> {
         Self { added_round_trip: round_trip, ..self }
     }
 
-    /// Sends `request` and waits for the reply. One timeout covers connecting too.
+    /// Sends `request` and waits for the reply. One timeout covers connecting too, but not the first lookup of a name.
     pub fn call<R: DeserializeOwned>(&mut self, request: &impl Serialize) -> Result<R, NetError> {
         let deadline = Instant::now() + self.terms.timeout;
         if let Some(kept) = self.kept.take() {
@@ -48,14 +60,16 @@ impl<A: ToSocketAddrs> Link<A> {
                 outcome => return outcome,
             }
         }
-        let fresh = self.dial(deadline)?;
+        let left = deadline.saturating_duration_since(Instant::now());
+        let (address, deadline) = (self.look_up()?, Instant::now() + left);
+        let fresh = self.dial(address, deadline)?;
         self.call_on(fresh, deadline, request)
     }
 
     /// Connects now unless it has a connection, so that the next call need not.
     pub fn connect(&mut self) -> Result<(), NetError> {
         if self.kept.is_none() {
-            self.kept = Some(self.dial(Instant::now() + self.terms.timeout)?);
+            self.kept = Some(self.dial(self.look_up()?, Instant::now() + self.terms.timeout)?);
         }
         Ok(())
     }
@@ -65,8 +79,11 @@ impl<A: ToSocketAddrs> Link<A> {
         self.kept = None;
     }
 
-    fn dial(&self, deadline: Instant) -> Result<Connection, NetError> {
-        let address = look_up(&self.address)?;
+    fn look_up(&self) -> io::Result<SocketAddr> {
+        names::look_up(&self.address.address()?)
+    }
+
+    fn dial(&self, address: SocketAddr, deadline: Instant) -> Result<Connection, NetError> {
         thread::sleep(self.added_round_trip * ROUND_TRIPS_TO_CONNECT);
         Connection::dial_by(deadline, address, &self.server, self.terms, &self.credentials)
     }
@@ -99,9 +116,4 @@ pub fn first_answer<T: Send + 'static>(
     }
     drop(answers);
     answer.recv_timeout(timeout).ok()
-}
-
-/// Where to dial `name`. If it has addresses of both kinds, as `localhost` does, a node listens on IPv4.
-pub fn look_up(name: impl ToSocketAddrs) -> io::Result<SocketAddr> {
-    name.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| ErrorKind::NotFound.into())
 }

@@ -1,7 +1,7 @@
 //! Calls over real loopback sockets.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Ipv6Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -94,14 +94,6 @@ fn a_reader_may_get_a_long_reply_but_not_send_a_long_request() {
     thread::spawn(|| server.run(|_, text: String| Some(text.repeat(100))));
     let long: String = link.call(&"a".repeat(1_000)).unwrap();
     assert!(link.call::<String>(&long).is_err());
-}
-
-#[test]
-fn a_name_with_addresses_of_both_kinds_is_dialled_by_ipv4() {
-    let server = Echo::start(1);
-    let both = [SocketAddr::from((Ipv6Addr::LOCALHOST, server.address.port())), server.address];
-    let mut link = Link::new(&both[..], arbiter(), TERMS, server.fixture.credentials("r0s0"));
-    assert_eq!(link.call::<String>(&"hello").unwrap(), "hello");
 }
 
 #[test]

@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use std::{io, net, thread};
+use std::{io, thread};
 
-use ::net::host::Priority;
 use config::{Address, Cluster, NodeConfig};
+use net::host::Priority;
 use types::{Grid, NodeId};
 
 use crate::inbox::{Inbox, Input};
@@ -78,13 +78,11 @@ fn processes(cluster: &Cluster) -> impl Iterator<Item = (NodeId, NodeConfig)> {
 /// A peer's transfer port, wherever that is when it is dialled.
 pub(crate) struct TransferPort(pub(crate) Directory, pub(crate) NodeId);
 
-impl net::ToSocketAddrs for TransferPort {
-    type Iter = <Address as net::ToSocketAddrs>::Iter;
-
-    fn to_socket_addrs(&self) -> io::Result<Self::Iter> {
+impl net::Destination for TransferPort {
+    fn address(&self) -> io::Result<String> {
         // A configuration may name a spare that has yet to be added to the file on this host.
-        let address = self.0.lock().nodes.get(&self.1).map(|node| node.transfer.clone());
-        address.ok_or_else(|| io::Error::other("it is not in the cluster file"))?.to_socket_addrs()
+        let address = self.0.lock().nodes.get(&self.1).map(|node| node.transfer.to_string());
+        address.ok_or_else(|| io::Error::other("it is not in the cluster file"))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Where a cluster's routers listen for gateways, and what to show them.
 //!
 //! Routers move, come and go. A thread keeps up with that, so that a slow file or resolver cannot hold
-//! up payments. It looks a name up again only after a gateway has dialled it, so a calm cluster costs no look-ups.
+//! up payments. A name is looked up again only when a gateway dials it, so a calm cluster costs no look-ups.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
+use net::names;
 use tls::{Credentials, Identity, Session, SessionError};
 use types::{ClusterId, EntryPoints, Grid, NodeId, NodeSet};
 
@@ -33,15 +34,8 @@ struct Directory {
     changes: AtomicU32,
     /// The grid, and the entry points in the gateways' own site.
     layout: Mutex<(Grid, NodeSet)>,
-    /// Every entry point that there has been.
-    places: Mutex<BTreeMap<NodeId, Place>>,
-}
-
-#[derive(Debug)]
-struct Place {
-    name: String,
-    address: SocketAddr,
-    was_dialled: bool,
+    /// The `host:port` of every entry point that there has been.
+    places: Mutex<BTreeMap<NodeId, String>>,
 }
 
 impl Endpoints {
@@ -67,6 +61,7 @@ impl Endpoints {
         let layout = Mutex::new((first.grid, first.near));
         let directory = Arc::new(Directory { changes: 0.into(), layout, places: Mutex::default() });
         directory.update(first)?;
+        directory.check()?;
         let followed = Arc::downgrade(&directory);
         thread::Builder::new().name("endpoints".into()).spawn(move || {
             let mut is_failing = false;
@@ -105,53 +100,57 @@ impl Endpoints {
         Session::connect(&self.credentials, &Identity::node(self.cluster(), self.grid(), node))
     }
 
-    /// Where to dial `node`.
-    pub(super) fn address(&self, node: NodeId) -> SocketAddr {
-        let mut places = self.directory.places();
-        let place = places.get_mut(&node).expect("a grid counts once it has every address");
-        place.was_dialled = true;
-        place.address
+    /// The `host:port` of `node`.
+    pub(super) fn place(&self, node: NodeId) -> String {
+        self.directory.places()[&node].clone()
+    }
+
+    /// Where to dial `node`. It never waits.
+    pub(super) fn address(&self, node: NodeId) -> io::Result<SocketAddr> {
+        names::last_known(&self.place(node))
     }
 }
 
 impl Directory {
-    /// A name that does not resolve keeps its last address, and holds up no other. A new grid counts once all
-    /// its names have resolved.
-    fn update(&self, EntryPoints { grid, addresses: names, near }: EntryPoints) -> Result<(), Error> {
+    fn update(&self, EntryPoints { grid, addresses, near }: EntryPoints) -> Result<(), Error> {
         let grid = Grid { shards: self.layout().0.shards, ..grid };
         let entry_points =
             if grid.routers == 0 { grid.size() + usize::from(grid.spares) } else { grid.routers.into() };
-        Error::check_address_count(grid, entry_points, names.len())?;
-        let mut outcome = Ok(());
-        for (node, name) in grid.entry_points().iter().zip(names) {
-            let refreshed = self.refresh(node, &name);
-            outcome = outcome.and(refreshed.map_err(|cause| Error::Unresolved {
-                node: grid.name(node),
-                address: name,
-                cause,
-            }));
-        }
-        let has_all = grid.entry_points().iter().all(|node| self.places().contains_key(&node));
-        if has_all && std::mem::replace(&mut *self.layout(), (grid, near)) != (grid, near) {
+        Error::check_address_count(grid, entry_points, addresses.len())?;
+        let is_new = |(node, place): &(NodeId, String)| self.places().get(node) != Some(place);
+        let (nodes, places): (Vec<_>, Vec<_>) =
+            grid.entry_points().iter().zip(addresses).filter(is_new).unzip();
+        names::look_up_any(&places);
+        self.places().extend(nodes.into_iter().zip(places));
+        if std::mem::replace(&mut *self.layout(), (grid, near)) != (grid, near) {
             self.changes.fetch_add(1, Release);
         }
-        outcome
+        Ok(())
     }
 
-    fn refresh(&self, node: NodeId, name: &str) -> io::Result<()> {
-        if self.places().get(&node).is_some_and(|place| place.name == name && !place.was_dialled) {
-            return Ok(());
+    /// A machine that is down may have lost its name. So it is a mistake only if no name resolves, or if an address is misspelt.
+    fn check(&self) -> Result<(), Error> {
+        let (grid, places) = (self.layout().0, self.places());
+        let failures =
+            places.iter().filter_map(|(&node, place)| Some((node, names::last_known(place).err()?)));
+        let failures = Vec::from_iter(failures);
+        let have_all_failed = failures.len() == places.len();
+        match failures
+            .into_iter()
+            .find(|(_, cause)| have_all_failed || cause.kind() == io::ErrorKind::InvalidInput)
+        {
+            Some((node, cause)) => {
+                Err(Error::Unresolved { node: grid.name(node), address: places[&node].clone(), cause })
+            }
+            None => Ok(()),
         }
-        let place = Place { name: name.to_owned(), address: net::look_up(name)?, was_dialled: false };
-        self.places().insert(node, place);
-        Ok(())
     }
 
     fn layout(&self) -> MutexGuard<'_, (Grid, NodeSet)> {
         self.layout.lock().expect("nothing panics while it holds the layout")
     }
 
-    fn places(&self) -> MutexGuard<'_, BTreeMap<NodeId, Place>> {
+    fn places(&self) -> MutexGuard<'_, BTreeMap<NodeId, String>> {
         self.places.lock().expect("nothing panics while it holds the addresses")
     }
 }

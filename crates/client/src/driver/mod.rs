@@ -24,7 +24,7 @@ use types::{Moment, NodeId, Request, RequestId, UnixTime};
 pub use self::endpoints::Endpoints;
 use self::path::Buffers;
 use self::stream::{End, Stream};
-use crate::{Action, Completion, ConnectionId, Error, Gateway, Options, Trouble};
+use crate::{Action, Completion, ConnectionId, Error, Gateway, Options};
 
 /// A gateway judges silences when it sends, so it sends before its sockets are read only if they were read within this time.
 const JUST_READ: Duration = Duration::from_millis(2);
@@ -154,16 +154,16 @@ impl<T> Driver<T> {
 
     /// Polls until every gateway has a node that serves. Call it before the first request.
     ///
-    /// It gives up after `limit`, or as soon as the nodes say that a gateway is set up wrongly.
+    /// It gives up after `limit`, or as soon as all nodes say that a gateway is set up wrongly.
     pub fn wait_until_serving(&mut self, limit: Duration) -> Result<(), Error> {
         let until = self.now() + limit;
         while let Some(GatewayEntry { gateway, .. }) =
             self.entries.iter().find(|entry| entry.gateway.active().is_none())
         {
-            // One node alone may be the one that is set up wrongly.
-            let lasting =
-                gateway.candidates().filter_map(|node| gateway.trouble(node)).filter(Trouble::is_lasting);
-            if self.now() >= until || lasting.count() >= gateway.candidates().count().min(2) {
+            // Any number of nodes may be the ones that are set up wrongly, or have been shut out.
+            let is_hopeless =
+                gateway.candidates().all(|node| gateway.trouble(node).is_some_and(|it| it.is_lasting()));
+            if self.now() >= until || is_hopeless {
                 return Err(Error::NoNodeServes(self.describe_troubles(gateway)));
             }
             self.poll(until, |_, _| panic!("requests are submitted only after the wait"))?;
@@ -283,7 +283,7 @@ impl<T> Driver<T> {
         let mut text = String::new();
         for node in gateway.candidates().collect::<BTreeSet<_>>() {
             let trouble = gateway.trouble(node).map_or("no reply yet".to_owned(), |it| it.to_string());
-            let _ = write!(text, "\n  {} at {}: {trouble}", grid.name(node), self.endpoints.address(node));
+            let _ = write!(text, "\n  {} at {}: {trouble}", grid.name(node), self.endpoints.place(node));
         }
         text
     }
@@ -307,7 +307,7 @@ impl<T> GatewayEntry<T> {
                     let tokens = [Way::Stream, Way::Datagram].map(|way| token_of(index, node, way));
                     match endpoints
                         .session(node)
-                        .and_then(|it| Ok(Stream::connect(address, it, registry, tokens)?))
+                        .and_then(|it| Ok(Stream::connect(address?, it, registry, tokens)?))
                     {
                         Ok(stream) => self.connections.push(Connection {
                             id: connection,

@@ -17,4 +17,4 @@ pub use capacity::{
 pub use interrupts::avoid_disk_interrupts;
 pub use priority::Priority;
 pub use scheduling::Scheduling;
-pub use sockets::{WANTED_BUFFER_BYTES, enlarge_buffers, header_bytes, route_mtu};
+pub use sockets::{WANTED_BUFFER_BYTES, enlarge_buffers, has_dual_stack, header_bytes, route_mtu};

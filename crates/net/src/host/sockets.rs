@@ -32,3 +32,8 @@ pub fn route_mtu(peer: SocketAddr) -> io::Result<usize> {
 pub fn header_bytes(peer: SocketAddr) -> usize {
     if peer.is_ipv4() { 28 } else { 48 }
 }
+
+/// Whether a socket that listens on `::` is reached by IPv4 as well as by IPv6.
+pub fn has_dual_stack() -> bool {
+    UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok_and(|probe| sockopt::ipv6_v6only(&probe) == Ok(false))
+}

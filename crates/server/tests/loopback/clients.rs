@@ -166,6 +166,38 @@ fn a_wrong_certificate_or_address_is_an_error_that_says_so() {
 }
 
 #[test]
+fn a_client_starts_although_one_name_does_not_resolve() {
+    let node = Node::start(1);
+    // No name server is asked about an empty label.
+    let addresses = ["lost..invalid:7000".into(), node.address.to_string()];
+    let endpoints = Endpoints::resolve(holder("gateway"), GRID, addresses).unwrap();
+    let mut driver = Driver::<()>::new(endpoints).unwrap();
+    driver.add_gateway(Options::default());
+    driver.wait_until_serving(LONG).unwrap();
+}
+
+#[test]
+fn a_client_waits_for_a_sound_node_although_two_others_are_not_trusted() {
+    let grid = types::Grid::new(3, 1);
+    let sound =
+        Node::start_in(grid, TcpListener::bind("127.0.0.1:0").unwrap(), 0, 100_000, Limits::default());
+    sound.core().is_serving = false;
+    // It has the wrong certificate for the two other places.
+    let endpoints = Endpoints::resolve(holder("gateway"), grid, [sound.address; 3]).unwrap();
+    let mut driver = Driver::<()>::new(endpoints).unwrap();
+    let index = driver.add_gateway(Options::default());
+    let is_staged = |it: &client::Gateway<()>| {
+        it.active().is_none()
+            && [1, 2].iter().all(|&node| it.trouble(NodeId(node)).is_some_and(|it| it.is_lasting()))
+    };
+    while !is_staged(driver.gateway(index)) {
+        driver.poll(driver.now() + Duration::from_millis(10), |_, _| ()).unwrap();
+    }
+    sound.core().is_serving = true;
+    driver.wait_until_serving(LONG).unwrap();
+}
+
+#[test]
 fn one_driver_carries_a_hundred_gateways_through_a_crash() {
     let nodes = [Node::start(0), Node::start(1)];
     let mut driver = Driver::new(endpoints(&nodes)).unwrap();
