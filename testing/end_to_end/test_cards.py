@@ -1,11 +1,13 @@
 """An edge with a card key, which keeps card numbers out of the ledger."""
 
+import os
 import re
 import secrets
+import signal
 
 import duckdb
 import pytest
-from clients import Curl, Line, about, life_cycle, message, metric, new_card_number, new_key
+from clients import Curl, Line, about, life_cycle, message, metric, new_card_number, new_key, page
 from clockwork import CardKey, Refused, new_id
 from processes import Cluster, eventually
 from python_calls import connect
@@ -192,6 +194,40 @@ def test_another_key_is_refused_everywhere(keyed, linked_by):
         assert (ran.returncode, "wrong card key" in ran.stderr) == (1, True), ran
     for words in "link --account 1", "block", "show":
         assert keyed.request(f"card {words} --card-key other.key", input=number)["outcome"] == "wrong_card_key"
+
+
+def test_an_edge_that_starts_in_an_outage_is_ready_only_once_its_file_has_the_right_key(keyed):
+    keyed.request("card link --account 1", input=new_card_number())
+    keyed.run("card new-key own.key")
+    pids = [node["pid"] for node in keyed.nodes_once_serving()]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        edge = keyed.start_edge("--card-key own.key")
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+    def is_found_out():
+        status, text = page(edge, "/readyz")
+        assert status == 503
+        return text == "wrong card key"
+
+    eventually("the comparison", is_found_out)
+    (keyed.folder / "own.key").write_text((keyed.folder / "card.key").read_text())
+    eventually("readiness", lambda: page(edge, "/readyz")[0] == 200)
+
+
+def test_an_edge_without_a_key_takes_no_card_once_the_ledger_has_one(cluster, curl, account):
+    (number, _), edge = link(curl, account), cluster.start_edge()
+    line = Line(edge.iso8583)
+
+    def outcome():
+        line.send(message("0200", number, 1))
+        return (said := line.receive()["44"]) != "unavailable" and said
+
+    assert eventually("an answer", outcome) == "wrong_card_key"
+    assert page(edge, "/readyz") == (503, "wrong card key") and number not in repr(cluster.changes())
 
 
 @pytest.mark.parametrize("missing, advice", [("card_key", "card numbers into the ledger"), ("archive", "needs an archive")])

@@ -1,9 +1,13 @@
 import contextlib
+import http.client
+import json
+import os
+import signal
 import ssl
 
 import pytest
-from clients import Curl, Line, message, metric, new_key
-from processes import Cluster, eventually
+from clients import Curl, Line, life_cycle, message, metric, new_key
+from processes import TIMEOUT, Cluster, eventually
 
 
 def callers(cluster, edge, name):
@@ -131,3 +135,44 @@ def test_a_revoked_caller_that_stays_silent_loses_its_connections(cluster):
     assert connections_won(cluster, edge, "squatter", kept) == 30
     cluster.run("certificate revoke squatter")
     eventually("their end", lambda: metric(edge, 'connections{listener="iso8583"}') == 0)
+
+
+def test_a_gateway_cannot_look_up_the_events_that_it_may_not_send(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        issuer, (gateway, _) = Curl(cluster.http), callers(cluster, secure_edge(cluster, "edge-1", "issuer"), "gateway")
+        card = issuer.open(10_000)
+        for event, status in ({"class": "row"}, 403), ({"refund": True}, 403), ({}, 200):
+            id, body = life_cycle(), {"step": "P01", "class": "advice", "amount": 7, "currency": 978} | event
+            assert issuer.call("POST", f"/v1/accounts/{card}/purchases/{id}/events", body).body["outcome"] == "ok"
+            assert gateway.call("GET", f"/v1/accounts/{card}/authorizations/{id}").status == status
+
+
+def begin_batch(edge, requests):
+    """The response, of which only the headers have been read."""
+    connection = http.client.HTTPConnection(edge.http.removeprefix("http://"), timeout=TIMEOUT)
+    connection.request("POST", "/v1/batch", json.dumps({"requests": requests}), {"Content-Type": "application/json"})
+    return connection.getresponse()
+
+
+def test_a_batch_whose_answers_have_no_space_is_refused_whole(cluster, curl, card):
+    edge, unread = cluster.start_edge(), []
+    for _ in range(100):
+        curl.decide("POST", card, "/holds", {"amount": 1})
+    # Each response has 20 MB, and a holder may have 128 MiB.
+    while not unread or unread[-1].status == 200:
+        assert sum(response.length for response in unread) < 256 << 20
+        payment = {"kind": "authorize", "account": card, "id": new_key(), "amount": 1}
+        unread.append(begin_batch(edge, [payment] + [{"kind": "list_holds", "account": card}] * 999))
+    assert unread[-1].status == 429
+    assert curl.decide("POST", card, "/reversals", {"id": payment["id"]})["outcome"] == "nothing_to_reverse"
+    edge.kill()
+
+
+def test_a_batch_records_its_exceptions_side_by_side(tmp_path):
+    with Cluster(tmp_path, crash_after=30_000) as cluster:
+        edge = cluster.start_edge(f"--identity {cluster.holder('gateway')}")
+        for node in cluster.nodes_once_serving():
+            os.kill(node["pid"], signal.SIGKILL)
+        row = {"kind": "event", "account": 1, "step": "P01", "class": "row", "amount": 5, "currency": 978}
+        # One after another, these would take half an hour.
+        assert begin_batch(edge, [row | {"id": life_cycle()} for _ in range(1_000)]).status == 200

@@ -127,6 +127,11 @@ impl CardKey {
         read_all(self.card_ids(number), read).await.map(FoundCard::among)
     }
 
+    /// Whether the ledger has the fingerprint of any key.
+    pub async fn is_in_use(client: &Client) -> Result<bool, Outcome> {
+        Ok(!Self(Vec::new()).read_fingerprints(client).await?.is_empty())
+    }
+
     /// Compares the file with the ledger.
     pub async fn fit(&self, client: &Client) -> Result<KeyFit, Outcome> {
         Ok(self.fit_with(&self.read_fingerprints(client).await?))

@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use types::{AccountId, Lineage};
 
 use crate::archived::{Archived, Unanswered};
+use crate::keyless::Keyless;
 use crate::metrics::Metrics;
 use crate::share::{Charge, Share};
 use crate::workers::Worker;
@@ -34,6 +35,7 @@ pub(crate) struct Connection {
     /// The name in the caller's certificate. Without TLS there is none.
     pub name: Option<String>,
     pub cards: Option<Arc<Cards>>,
+    pub keyless: Option<Arc<Keyless>>,
     pub archive: Option<Arc<Archived>>,
 }
 
@@ -64,7 +66,7 @@ impl Sent {
 
     fn end(self, reply: Reply) {
         let (outcome, latency) = (reply.outcome(), self.began.elapsed());
-        self.charge.inspect(|charge| charge.note_end(outcome, latency));
+        self.charge.inspect(|charge| charge.note_end(&reply, latency));
         self.caller.metrics().request_ended(self.caller.0.listener_kind, outcome, latency);
         _ = self.deliver.send(reply);
     }
@@ -77,6 +79,11 @@ impl Caller {
 
     pub fn cards(&self) -> Option<&Cards> {
         self.0.cards.as_deref()
+    }
+
+    /// Fails unless a card's number may stand for its account's.
+    pub(crate) async fn may_do_without_key(&self) -> Result<(), Outcome> {
+        self.0.keyless.as_ref().ok_or(Outcome::WRONG_CARD_KEY)?.check(&self.0.client).await
     }
 
     /// For what the edge asks in its own role.

@@ -8,10 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use client::{CardKey, Client, FoundCard, KeyFit, Outcome, Reply};
+use tokio::sync::Notify;
+use tokio::time::sleep;
 use types::{CardId, CardRequest, LinkedCard, RequestId};
 
-use crate::Order;
 use crate::caller::Caller;
+use crate::{ASK_AGAIN_AFTER, Order};
 
 /// While the ledger has not said whether the key is right, one payment in this long waits for another try.
 const BETWEEN_COMPARISONS: Duration = Duration::from_secs(1);
@@ -21,6 +23,8 @@ const BETWEEN_COMPARISONS: Duration = Duration::from_secs(1);
 pub struct Cards {
     file: PathBuf,
     state: Mutex<State>,
+    /// Somebody has asked whether the edge is ready.
+    probed: Notify,
 }
 
 #[derive(Debug)]
@@ -36,7 +40,7 @@ impl Cards {
     pub fn load(file: &Path) -> io::Result<Self> {
         let key = Arc::new(CardKey::load(file)?);
         let state = Mutex::new(State { key, fit: None, next_comparison: Some(Instant::now()) });
-        Ok(Self { file: file.into(), state })
+        Ok(Self { file: file.into(), state, probed: Notify::new() })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -48,8 +52,35 @@ impl Cards {
     }
 
     /// What the latest comparison with the ledger showed.
-    pub(crate) fn fit(&self) -> Option<KeyFit> {
+    fn fit(&self) -> Option<KeyFit> {
         self.state().fit
+    }
+
+    /// The same, for a load balancer.
+    pub(crate) fn probe(&self) -> Option<KeyFit> {
+        self.probed.notify_one();
+        self.fit()
+    }
+
+    /// Compares the key, and reads its file again, until it is right. Cards cannot see to that, as an edge that is not ready gets none.
+    pub(crate) async fn watch(self: Arc<Self>, client: Client) {
+        loop {
+            match self.compare(&client).await {
+                Ok(fit) if fit.finds_every_card() => {
+                    sleep(BETWEEN_COMPARISONS).await;
+                    // The ledger may yet get another key than those of a file that is ahead.
+                    self.probed.notified().await;
+                    while self.fit() == Some(KeyFit::Exact) {
+                        self.probed.notified().await;
+                    }
+                }
+                Ok(_) => {
+                    self.reload(&client).await;
+                    sleep(BETWEEN_COMPARISONS).await;
+                }
+                Err(_) => sleep(ASK_AGAIN_AFTER).await,
+            }
+        }
     }
 
     /// Compares the key with the ledger's fingerprints.
@@ -72,7 +103,7 @@ impl Cards {
     /// The card with this number. It is without a link only if no key of the cluster leads to one.
     pub(crate) async fn find(&self, caller: &Caller, number: u64) -> Result<FoundCard, Outcome> {
         let found = self.find_with(&self.key(), caller, number).await;
-        if found == Err(Outcome::WRONG_CARD_KEY) && self.reload().await {
+        if found == Err(Outcome::WRONG_CARD_KEY) && self.reload(caller.client()).await {
             return self.find_with(&self.key(), caller, number).await;
         }
         found
@@ -111,19 +142,24 @@ impl Cards {
     /// Has the ledger know the key, before a card is linked under it.
     pub(crate) async fn register(&self, client: &Client) -> Result<(), Outcome> {
         match self.key().register(client).await {
-            Err(Outcome::WRONG_CARD_KEY) if self.reload().await => self.key().register(client).await,
+            Err(Outcome::WRONG_CARD_KEY) if self.reload(client).await => self.key().register(client).await,
             registered => registered,
         }
     }
 
-    /// Returns whether the file could be read.
-    async fn reload(&self) -> bool {
+    /// Takes up the file, unless it is no better than the key in use, as a copy that was cut short is not.
+    async fn reload(&self, client: &Client) -> bool {
         let file = self.file.clone();
         let Ok(Ok(key)) = tokio::task::spawn_blocking(move || CardKey::load(&file)).await else {
             return false;
         };
-        self.state().key = Arc::new(key);
-        true
+        let Ok(fit) = key.fit(client).await else { return false };
+        let mut state = self.state();
+        let is_better = fit.finds_every_card() || (fit, state.fit) == (KeyFit::Outdated, Some(KeyFit::Wrong));
+        if is_better {
+            (state.key, state.fit) = (Arc::new(key), Some(fit));
+        }
+        is_better
     }
 }
 

@@ -18,6 +18,7 @@ mod complaint;
 mod exceptions;
 pub mod http;
 pub mod iso8583;
+mod keyless;
 mod metrics;
 mod monitor;
 mod order;
@@ -36,6 +37,7 @@ use client::{Client, Credentials};
 use archived::Archived;
 pub use cards::Cards;
 use closing::Closing;
+use keyless::Keyless;
 use metrics::Metrics;
 pub use order::Order;
 pub use port::{ListenerKind, Port, PortError};
@@ -45,6 +47,8 @@ use workers::Workers;
 
 /// Enough for a call that has just begun: ten seconds for its body, and two for the ledger.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// The pause after the ledger has failed to say which card key it has.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// An edge. Its threads run until the process ends.
 #[derive(Debug)]
@@ -52,6 +56,7 @@ pub struct Edge {
     workers: Workers,
     credentials: Credentials,
     cards: Option<Arc<Cards>>,
+    keyless: Option<Arc<Keyless>>,
     metrics: Arc<Metrics>,
     closing: Closing,
     readiness: Arc<monitor::Readiness>,
@@ -70,6 +75,7 @@ impl Edge {
             credentials,
             archive: None,
             cards: None,
+            keyless: None,
             metrics,
             closing,
             readiness,
@@ -88,10 +94,14 @@ impl Edge {
         monitor::serve(listener, self)
     }
 
-    /// Has the ports and the monitor that are opened from now on find each card's account by its keyed hash. Without this,
-    /// which is for tests, a card's number is its account's.
+    /// Has the ports and the monitor that are opened from now on find each card's account by its keyed hash.
     pub fn use_cards(&mut self, cards: Arc<Cards>) {
         self.cards = Some(cards);
+    }
+
+    /// Has them take a card's number for its account's instead, for as long as the ledger has no card key. This is for tests.
+    pub fn use_numbers_as_accounts(&mut self) {
+        self.keyless = Some(Arc::default());
     }
 
     /// Lets callers in. `client` speaks with the edge's credentials.
@@ -100,6 +110,16 @@ impl Edge {
             self.ports.push(port.open(self, client)?);
         }
         self.readiness.follow(client.clone());
+        let (worker, client) = (self.workers.least_busy(), client.clone());
+        if let Some(cards) = self.cards.clone() {
+            worker.runtime.spawn(cards.watch(client));
+        } else if let Some(keyless) = self.keyless.clone() {
+            worker.runtime.spawn(async move {
+                while keyless.check(&client).await.is_err() && keyless.lacks_key().is_none() {
+                    tokio::time::sleep(ASK_AGAIN_AFTER).await;
+                }
+            });
+        }
         Ok(())
     }
 

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
-use client::Outcome;
+use client::{Credentials, Outcome};
 use net::metrics::{Exposition, Resolution, SharedHistogram};
 
 use crate::ListenerKind;
@@ -74,7 +74,7 @@ impl Metrics {
         self.latencies.record(latency, 1);
     }
 
-    pub fn render(&self, is_ready: bool, is_key_refused: bool, certificate_expires: SystemTime) -> String {
+    pub fn render(&self, is_ready: bool, is_key_refused: bool, credentials: &Credentials) -> String {
         let listeners = [("http", self.of(ListenerKind::Http)), ("iso8583", self.of(ListenerKind::Iso8583))];
         let by_listener = |page: &mut Exposition, count: fn(&ListenerMetrics) -> &Count| {
             listeners.iter().for_each(|(listener_kind, metrics)| {
@@ -83,7 +83,12 @@ impl Metrics {
         };
         let mut page = Exposition::default();
         page.versions();
-        let expires = certificate_expires.duration_since(UNIX_EPOCH).unwrap_or_default();
+        page.flag(
+            "edge_lacks_revocation_list",
+            "1 if it cannot use its revoked.pem",
+            credentials.lacks_revocation_list(),
+        );
+        let expires = credentials.certificate().expires.duration_since(UNIX_EPOCH).unwrap_or_default();
         page.flag("edge_ready", "1 if it takes callers and a node serves it", is_ready);
         page.flag(
             "edge_card_key_refused",

@@ -32,7 +32,8 @@ impl Readiness {
         } else if key == Some(KeyFit::Wrong) {
             return Some("wrong card key");
         }
-        (!self.0.get().is_some_and(Client::is_served)).then_some("no node serves")
+        let unserved = (!self.0.get().is_some_and(Client::is_served)).then_some("no node serves");
+        unserved.or(key.is_none().then_some("the card key has not been compared with the cluster's yet"))
     }
 }
 
@@ -40,8 +41,13 @@ pub fn serve(listener: TcpListener, edge: &Edge) -> io::Result<()> {
     let (metrics, readiness) = (Arc::clone(&edge.metrics), Arc::clone(&edge.readiness));
     let (workers, closing, credentials) =
         (edge.workers.clone(), edge.closing.clone(), edge.credentials.clone());
-    let cards = edge.cards.clone();
-    let key = move || cards.as_ref().and_then(|cards| cards.fit());
+    let (cards, keyless) = (edge.cards.clone(), edge.keyless.clone());
+    let key = move || match (&cards, &keyless) {
+        (Some(cards), _) => cards.probe(),
+        (None, Some(keyless)) => Some(if keyless.lacks_key()? { KeyFit::Wrong } else { KeyFit::Exact }),
+        // It takes no card's number.
+        (None, None) => Some(KeyFit::Exact),
+    };
     let get = move |path: &str| match path {
         "/metrics" => Response {
             status: Response::OK,
@@ -49,7 +55,7 @@ pub fn serve(listener: TcpListener, edge: &Edge) -> io::Result<()> {
             body: metrics.render(
                 readiness.objection(&closing, key()).is_none(),
                 key().is_some_and(|it| !it.finds_every_card()),
-                credentials.certificate().expires,
+                &credentials,
             ),
         },
         // A restart cures nothing that is wrong with the cluster, so this asks only about the edge.

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use crate::archived::Archived;
 use crate::caller::{Caller, Connection};
 use crate::closing::Closing;
+use crate::keyless::Keyless;
 use crate::metrics::Metrics;
 use crate::share::Shares;
 use crate::workers::Workers;
@@ -93,6 +94,7 @@ impl Port {
             archive: edge.archive.clone(),
             credentials: edge.credentials.clone(),
             cards: edge.cards.clone(),
+            keyless: edge.keyless.clone(),
             connection_permits,
             share: capacity - capacity / 4,
             quotas: RoleQuotas::new(capacity),
@@ -151,6 +153,7 @@ struct Acceptor {
     archive: Option<Arc<Archived>>,
     credentials: Credentials,
     cards: Option<Arc<Cards>>,
+    keyless: Option<Arc<Keyless>>,
     connection_permits: Arc<Semaphore>,
     /// The most connections for one holder, so that one caller gone wrong cannot lock out the rest.
     share: usize,
@@ -202,6 +205,7 @@ impl Acceptor {
             metrics: Arc::clone(&self.metrics),
             name: peer.map(|peer| peer.identity().name().into()),
             cards: self.cards.clone(),
+            keyless: self.keyless.clone(),
             archive: self.archive.clone(),
         });
         let dismissal = peer.map(Peer::dismissal);

@@ -5,6 +5,7 @@
 //!
 //! That is not enough for requests. The cluster sees the whole edge as one gateway, and under overload refuses whichever
 //! of its requests come next. So once a modest holder's is refused, or waits long behind the others', the greedy are held to what it always takes.
+//! Waiting for a shard that is down is neither a sign of that nor a cause.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +13,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
+use client::Reply;
 use tls::Identity;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -35,12 +37,23 @@ const ASSURED_COST: usize = 64;
 /// For what callers have sent, and for the responses that they have yet to take.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const LOOK_FOR_SPACE_EVERY: Duration = Duration::from_millis(50);
+const LONGEST_WAIT_FOR_SPACE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 struct Usage {
     requests: AtomicUsize,
     cost: AtomicUsize,
     bytes: AtomicUsize,
+    /// About how much of `cost` waits for a shard that is down. The edge does not know a request's shard, but as much is waiting as
+    /// has been refused as `unavailable` within one such wait.
+    stranded: AtomicUsize,
+}
+
+impl Usage {
+    /// The cost in flight that others may have to wait behind.
+    fn load(&self) -> usize {
+        self.cost.load(Relaxed).saturating_sub(self.stranded.load(Relaxed))
+    }
 }
 
 /// What all holders have together.
@@ -69,6 +82,7 @@ pub(crate) struct Charge {
     requests: usize,
     cost: usize,
     bytes: usize,
+    stranded: usize,
 }
 
 impl Shares {
@@ -101,51 +115,82 @@ impl Share {
     /// `None` if the holder has its whole share in flight.
     pub(crate) fn admit(self: &Arc<Self>, cost: usize) -> Option<Charge> {
         let (own, all) = (&self.usage, &self.all.usage);
-        let is_beyond = |own: &AtomicUsize, all: &AtomicUsize, limit: usize| {
-            own.load(Relaxed) >= TIMES_FREE * limit.saturating_sub(all.load(Relaxed))
-        };
-        let is_assured = own.cost.load(Relaxed) < ASSURED_COST;
-        if !is_assured && is_beyond(&own.cost, &all.cost, CROWDED_COST) && self.all.is_crowded() {
+        let is_beyond = |own: usize, all: usize, limit: usize| own >= TIMES_FREE * limit.saturating_sub(all);
+        let is_assured = own.load() < ASSURED_COST;
+        if !is_assured && is_beyond(own.load(), all.load(), CROWDED_COST) && self.all.is_crowded() {
             self.all.stay_crowded(CALM_FOR);
             return None;
         }
-        (!is_beyond(&own.requests, &all.requests, MAX_REQUESTS)).then(|| self.charge(1, cost, 0))
+        let has_all = is_beyond(own.requests.load(Relaxed), all.requests.load(Relaxed), MAX_REQUESTS);
+        (!has_all).then(|| self.charge(1, cost, 0))
     }
 
-    /// Waits until the holder may have so many more bytes in memory.
-    pub(crate) async fn reserve(self: &Arc<Self>, bytes: usize) -> Charge {
-        let free = || MAX_BUFFERED_BYTES.saturating_sub(self.all.usage.bytes.load(Relaxed));
-        while self.usage.bytes.load(Relaxed) + bytes > free() {
+    /// Waits until the holder may have so many more bytes in memory. `None` if that takes so long that its caller may have left.
+    pub(crate) async fn reserve(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
+        let mut deadline = None;
+        loop {
+            if let Some(charge) = self.try_reserve(bytes) {
+                return Some(charge);
+            }
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + LONGEST_WAIT_FOR_SPACE);
             sleep(LOOK_FOR_SPACE_EVERY).await;
+            if Instant::now() >= deadline {
+                return None;
+            }
         }
-        self.count_bytes(bytes)
     }
 
-    /// Counts bytes that are in memory already.
-    pub(crate) fn count_bytes(self: &Arc<Self>, bytes: usize) -> Charge {
-        self.charge(0, 0, bytes)
+    /// `None` if the holder may not have so many more bytes in memory now.
+    pub(crate) fn try_reserve(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
+        let free = MAX_BUFFERED_BYTES.saturating_sub(self.all.usage.bytes.load(Relaxed));
+        // It must leave as much as it takes, or a few large calls would leave nothing.
+        (bytes == 0 || self.usage.bytes.load(Relaxed).max(bytes) + bytes <= free)
+            .then(|| self.charge(0, 0, bytes))
     }
 
     fn charge(self: &Arc<Self>, requests: usize, cost: usize, bytes: usize) -> Charge {
-        let charge = Charge { share: Arc::clone(self), requests, cost, bytes };
-        charge.apply(AtomicUsize::fetch_add);
-        charge
+        Charge { share: Arc::clone(self), requests, cost, bytes, stranded: 0 }.applied()
     }
 }
 
 impl Charge {
     /// Learns how the request has ended.
-    pub(crate) fn note_end(&self, outcome: Outcome, latency: Duration) {
+    pub(crate) fn note_end(&self, reply: &Reply, latency: Duration) {
         let Share { all, usage, .. } = &*self.share;
-        let has_suffered = outcome == Outcome::OVERLOADED || latency > LONG_LATENCY;
+        let has_suffered = match reply {
+            Reply::Decided(_) => latency > LONG_LATENCY,
+            _ => reply.outcome() == Outcome::OVERLOADED,
+        };
         if has_suffered && usage.cost.load(Relaxed) <= all.usage.cost.load(Relaxed) / 4 {
             all.stay_crowded(CROWDED_FOR);
+        } else if reply.outcome() == Outcome::UNAVAILABLE {
+            let share = Arc::clone(&self.share);
+            let stranded = Self { share, requests: 0, cost: 0, bytes: 0, stranded: self.cost }.applied();
+            tokio::spawn(async move {
+                sleep(latency).await;
+                drop(stranded);
+            });
         }
     }
 
+    /// Gives back what was reserved beyond `bytes`.
+    pub(crate) fn settle(self, bytes: usize) -> Self {
+        self.share.charge(0, 0, bytes)
+    }
+
+    fn applied(self) -> Self {
+        self.apply(AtomicUsize::fetch_add);
+        self
+    }
+
     fn apply(&self, change: impl Fn(&AtomicUsize, usize, Ordering) -> usize) {
-        for Usage { requests, cost, bytes } in [&self.share.usage, &self.share.all.usage] {
-            let amounts = [(requests, self.requests), (cost, self.cost), (bytes, self.bytes)];
+        for Usage { requests, cost, bytes, stranded } in [&self.share.usage, &self.share.all.usage] {
+            let amounts = [
+                (requests, self.requests),
+                (cost, self.cost),
+                (bytes, self.bytes),
+                (stranded, self.stranded),
+            ];
             for (counter, amount) in amounts.into_iter().filter(|&(_, amount)| amount > 0) {
                 change(counter, amount, Relaxed);
             }
@@ -164,7 +209,7 @@ mod tests {
     use std::iter;
 
     use tls::Role;
-    use tokio::time::{advance, timeout};
+    use tokio::time::advance;
     use types::ClusterId;
 
     use super::*;
@@ -191,9 +236,12 @@ mod tests {
     async fn once_the_cluster_refuses_a_modest_holder_the_greedy_are_held_back_until_they_stop() {
         let shares = Shares::new();
         let greedy = flood(&shares, "greedy");
-        greedy[0].note_end(Outcome::OVERLOADED, Duration::ZERO);
+        greedy[0].note_end(&Reply::Refused(Outcome::OVERLOADED), Duration::ZERO);
         assert!(!shares.is_crowded(), "it has only hurt itself");
-        share(&shares, "honest").admit(1).unwrap().note_end(Outcome::OVERLOADED, Duration::ZERO);
+        share(&shares, "honest")
+            .admit(1)
+            .unwrap()
+            .note_end(&Reply::Refused(Outcome::OVERLOADED), Duration::ZERO);
         assert!(share(&shares, "honest").admit(1).is_some());
         drop(greedy);
         for _ in 0..30 {
@@ -205,15 +253,30 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_holder_that_takes_no_responses_waits_and_the_others_do_not() {
-        let (shares, mut unread) = (Shares::new(), Vec::new());
+    async fn a_holder_that_takes_no_responses_is_refused_after_a_second_and_the_others_do_not_wait() {
+        let (shares, mut unread, began) = (Shares::new(), Vec::new(), Instant::now());
         let (greedy, honest) = (share(&shares, "greedy"), share(&shares, "honest"));
-        while let Ok(charge) = timeout(Duration::from_secs(1), greedy.reserve(1 << 20)).await {
+        while let Some(charge) = greedy.reserve(1 << 20).await {
             unread.push(charge);
         }
         assert_eq!(unread.len(), 128);
-        honest.reserve(1 << 20).await;
+        honest.reserve(1 << 20).await.unwrap();
         unread.clear();
-        greedy.reserve(1 << 20).await;
+        greedy.reserve(1 << 20).await.unwrap();
+        assert_eq!(began.elapsed().as_secs(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_wait_for_a_shard_that_is_down_neither_show_nor_make_a_crowd() {
+        let (shares, wait) = (Shares::new(), Duration::from_secs(2));
+        let (busy, modest) = (share(&shares, "busy"), share(&shares, "modest"));
+        let _waiting = busy.admit(10_000).unwrap();
+        busy.admit(10_000).unwrap().note_end(&Reply::Refused(Outcome::UNAVAILABLE), wait);
+        for reply in [Reply::Unknown, Reply::Refused(Outcome::UNAVAILABLE)] {
+            modest.admit(1).unwrap().note_end(&reply, wait);
+        }
+        assert!(!shares.is_crowded());
+        shares.stay_crowded(CROWDED_FOR);
+        assert!(flood(&shares, "busy").len() > 3_000);
     }
 }

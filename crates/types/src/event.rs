@@ -203,6 +203,11 @@ impl Event {
         self.class == EventClass::Row || (self.is_refund && self.step.is_presentment())
     }
 
+    /// The kind by which a role is asked about a request of `kind` with this event.
+    pub fn kind_to_permit(&self, kind: Kind) -> Kind {
+        if self.needs_an_issuer() { Kind(kind.0 | Kind::LATE) } else { kind }
+    }
+
     /// Whether the ledger writes an [exception](crate::Exception) when it gives this event that outcome.
     pub fn is_exception(&self, outcome: Outcome) -> bool {
         let is_for_good = (Outcome::OTHER_CURRENCY..=Outcome::OUT_OF_RANGE).contains(&outcome);

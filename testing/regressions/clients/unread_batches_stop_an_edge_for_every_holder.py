@@ -61,11 +61,24 @@ for s in greedy:
 for first in range(0, CALLS, 20):
     for s in greedy[first : first + 20]:
         s.sendall(batch[-1:])
-    for s in greedy[first : first + 20]:
-        answered.append(s.recv(12) == b"HTTP/1.1 200")
-print(f"{sum(answered)} of {CALLS} batches were answered; the edge has grown from {before} to {c.rss('edge0')} MiB")
-if sum(answered) < 800:
-    give_up("this machine is too slow to end the calls within the 10 s for a body")
+    answered += [s.recv(12)[-3:] for s in greedy[first : first + 20]]
+    if b"429" in answered:
+        break
+if b"429" in answered:
+    # An edge that bounds its memory refuses these. The holder then takes all that it can get with whole calls.
+    for s in greedy[len(answered) :]:
+        s.close()
+    del greedy[len(answered) :]
+    for _ in range(CALLS):
+        greedy.append(connect("greedy"))
+        greedy[-1].sendall(batch)
+        answered.append(greedy[-1].recv(12)[-3:])
+        if answered[-1] == b"429":
+            break
+taken = answered.count(b"200")
+print(f"{taken} batches were answered; the edge has grown from {before} to {c.rss('edge0')} MiB")
+if taken < (250 if answered[-1] == b"429" else 800):
+    give_up("the holder has neither used up its share nor gone beyond it")
 done = threading.Event()
 
 

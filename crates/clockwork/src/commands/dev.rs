@@ -123,8 +123,10 @@ impl Args {
     /// An archive and an archiver that the cluster file names `before` stay as they are.
     fn overrides(&self, before: Option<&Cluster>, edge: &LocalEdge) -> Vec<Override> {
         let archives = self.archives(before);
+        // A restored cluster has none until the operator has brought the old one.
+        let has_key = before.is_none_or(|it| it.card_key.is_none() && self.dir.join(CARD_KEY).exists());
         let usual = [
-            before.is_none().then(|| Override::new("card_key", CARD_KEY)),
+            has_key.then(|| Override::new("card_key", CARD_KEY)),
             (archives && before.is_none_or(|it| it.archiver.is_none()))
                 .then(|| Override::new("archiver", Role::Settlement.name())),
             (archives && before.is_none_or(|it| it.archive.is_none()))
@@ -184,6 +186,13 @@ fn describe(local: &LocalCluster, is_new: bool) {
     say!("{} the cluster of {}", if is_new { "Starting" } else { "Resuming" }, local.file().display());
     say_budgets(local.cluster());
     let cluster = local.cluster();
+    if cluster.card_key.is_none() {
+        let path = local.file().with_file_name(CARD_KEY);
+        say!(
+            "It has no card key, so any linked cards are refused. To serve them, copy their key to {}, and start again.",
+            path.display()
+        );
+    }
     if cluster.grid.processes().len() > MOST_LISTED {
         return say!(
             "It has {} processes, and slots of {:?}. Each has a log like {}, and `clockwork status --all` gives their PIDs.\n",

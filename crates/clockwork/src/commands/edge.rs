@@ -79,7 +79,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         }
         Err(_) => None,
     };
-    cards.iter().for_each(|cards| edge.use_cards(Arc::clone(cards)));
+    match &cards {
+        Some(cards) => edge.use_cards(Arc::clone(cards)),
+        None if args.iso8583.is_some() => edge.use_numbers_as_accounts(),
+        None => {}
+    }
     match args.archive.as_ref().or(cluster.archive.as_ref()) {
         Some(place) if holder.role() == Role::Issuer => {
             edge.use_archive(Archive::at(Place::at(place)?).of_cluster(cluster.id).ignoring_notices());
@@ -103,7 +107,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     }
     let options = Options { number: args.number.unwrap_or_else(rand::random), ..Options::default() };
     let client = start_client(&cluster, &credentials, options)?;
-    // A cluster that is down is asked when the first card comes.
+    // If the cluster is down, the edge is not ready until it has compared the key.
     if let Some(cards) = cards.filter(|_| client.is_served()) {
         let fit = wait_for(cards.compare(&client.with_timeout(FIRST_WAIT)));
         ensure!(fit != Ok(KeyFit::Wrong), "wrong card key: {}", CardKey::ADVICE);

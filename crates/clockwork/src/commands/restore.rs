@@ -21,6 +21,7 @@ use crate::cluster_file::{ClusterFile, names, select};
 const WAYS: &str = "\
 On one machine:
   clockwork restore --from PLACE --dir D [--shards P]
+  cp OLD/card.key D
   clockwork dev --dir D
 On several:
   clockwork init --no-configuration --hosts ...
@@ -74,7 +75,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let rebuilt = in_new_folder(folder, || args.restore_whole(&backup, folder))?;
         (
             rebuilt,
-            format!("Restored it. To start the new cluster, run `clockwork dev --dir {}`.", folder.display()),
+            format!(
+                "Restored it. To start the new cluster, copy the old card.key into its folder, and run `clockwork dev --dir {}`.",
+                folder.display()
+            ),
         )
     } else if args.configuration {
         create_configuration(&backup, &args.cluster.load()?, &args.notice)?;

@@ -21,14 +21,21 @@ use utoipa::openapi::path::{Parameter, ParameterIn};
 use utoipa::openapi::{RefOr, Required, Schema};
 use utoipa::{IntoParams, PartialSchema};
 
-use super::value::Account;
+use super::value::{Account, FRACTION, has_fraction};
 use super::{Id, Key, Problem};
 use crate::caller::Caller;
 
 const KEY_HEADER: &str = "Idempotency-Key";
 /// A caller that sends one of these counts on a condition, or on another request than the one that would be made.
-const UNHEEDED_HEADERS: [&str; 5] =
-    ["If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", "X-HTTP-Method-Override"];
+const UNHEEDED_HEADERS: [&str; 7] = [
+    "If-Match",
+    "If-None-Match",
+    "If-Modified-Since",
+    "If-Unmodified-Since",
+    "If-Range",
+    "Content-Range",
+    "X-HTTP-Method-Override",
+];
 pub(super) const MAX_BODY_BYTES: usize = 512 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -164,7 +171,7 @@ impl<S: Sync> FromRequest<S> for NoBody {
 }
 
 async fn read_body(request: Request) -> Result<Bytes, Problem> {
-    if request.headers().get(CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
+    if request.headers().get_all(CONTENT_ENCODING).iter().any(|coding| coding != "identity") {
         return Err(Problem::new(
             StatusCode::UNSUPPORTED_MEDIA_TYPE,
             "send the body without Content-Encoding",
@@ -192,7 +199,7 @@ fn is_json(content_type: &HeaderValue) -> bool {
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     // Keeping track of the place is slow, and only a mistake needs it.
     if let Ok(JsonObject(value)) = serde_json::from_slice(body) {
-        return Ok(value);
+        return if has_fraction(body) { Err(Problem::malformed("body", FRACTION)) } else { Ok(value) };
     }
     let mut reader = serde_json::Deserializer::from_slice(body);
     let JsonObject(value) = serde_path_to_error::deserialize(&mut reader).map_err(|error| {
@@ -223,5 +230,37 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Fields<T> {
 
     fn visit_map<M: MapAccess<'de>>(self, fields: M) -> Result<T, M::Error> {
         T::deserialize(MapAccessDeserializer::new(fields))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn a_fraction_is_refused_however_small_it_is() {
+        let is_taken = |value| {
+            decode::<BTreeMap<String, serde_json::Value>>(format!(r#"{{"a":{value}}}"#).as_bytes()).is_ok()
+        };
+        for whole in ["450", "450.00", "4.5e2", "4500E-1", "-0.0e-9", "true", r#""1.5""#, r#""\"1.5""#] {
+            assert!(is_taken(whole), "{whole}");
+        }
+        for part in ["449.99999999999999999", "4503599627370497.5", "1e-400", "45e-1", r#"["\\",1.5]"#] {
+            assert!(!is_taken(part), "{part}");
+        }
+    }
+
+    #[tokio::test]
+    async fn every_condition_and_every_coding_is_refused() {
+        for name in ["If-Modified-Since", "If-Range"] {
+            assert!(
+                refuse_unheeded(&Request::builder().header(name, "x").body(()).unwrap().into_parts().0)
+                    .is_err()
+            );
+        }
+        let call = Request::builder().header(CONTENT_ENCODING, "identity").header(CONTENT_ENCODING, "gzip");
+        assert!(read_body(call.body("{}".into()).unwrap()).await.is_err());
     }
 }

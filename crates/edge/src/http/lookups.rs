@@ -288,13 +288,14 @@ async fn find_authorization(
             None => format!("none was decided up to {through}"),
         }));
     };
-    if !caller.may_request(first.kind) {
+    let may_see = |change: &&Change| caller.may_request(change.kind_to_permit());
+    if !may_see(&first) {
         return Err(Problem::of(Outcome::FORBIDDEN));
     }
     Ok(Json(Authorization {
         first: first.into(),
         reversed: history.is_reversed(),
-        reversals: history.reversals().map(Transaction::from).collect(),
+        reversals: history.reversals().filter(may_see).map(Transaction::from).collect(),
         archive: history.coverage.into(),
     }))
 }

@@ -5,6 +5,7 @@
 //! a decision or a `problem`. The `openapi` document is made from those same types.
 
 mod answer;
+mod arrivals;
 mod cards;
 mod events;
 mod input;
@@ -22,14 +23,15 @@ mod value;
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN};
+use axum::http::header::{CONNECTION, CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 pub use cards::Card;
 use hyper::body::Incoming;
@@ -42,12 +44,15 @@ pub use operation::Batch;
 pub use problem::Problem;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use self::arrivals::Arrivals;
 use crate::Stream;
 use crate::caller::Caller;
 use crate::closing::Closing;
 
 /// How long a connection may be idle, and then take over its headers.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long headers that have begun may still take once the edge is closing.
+const LAST_HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The bound on a request's line and headers, and on what is buffered for a connection.
 const BUFFER_BYTES: usize = 32 << 10;
 /// The statuses of a call from which no request could be made.
@@ -87,7 +92,10 @@ impl Server {
             let needed = memory::needed_for(request.body());
             let response = self.0.call(request);
             async move {
-                let _reserved = caller.share().reserve(needed).await;
+                let _reserved = match memory::reserve(caller.share(), needed).await {
+                    Ok(charge) => charge,
+                    Err(problem) => return Ok(problem.into_response()),
+                };
                 let response = response.await?;
                 if MALFORMED.contains(&response.status()) {
                     caller.count_malformed();
@@ -119,21 +127,59 @@ async fn carry_calls(
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
     builder.max_buf_size(BUFFER_BYTES).half_close(true);
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let has_arrived = &AtomicBool::new(false);
+    let service = service_fn(|request| {
+        let response = service.call(request);
+        async move {
+            let mut response = response.await?;
+            has_arrived.store(false, Relaxed);
+            if closing.is_announced() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(response)
+        }
+    });
+    let mut connection =
+        pin!(builder.serve_connection(TokioIo::new(Arrivals { stream, has_arrived }), service));
     tokio::select! {
         biased;
         _ = connection.as_mut() => return,
-        () = closing.announced() => connection.as_mut().graceful_shutdown(),
+        () = closing.announced() => {}
     }
+    if has_arrived.load(Relaxed)
+        && tokio::time::timeout(LAST_HEADER_TIMEOUT, connection.as_mut()).await.is_ok()
+    {
+        return;
+    }
+    connection.as_mut().graceful_shutdown();
     _ = connection.await;
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::time::Instant;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_closing_edge_answers_a_later_call_of_a_connection_whose_headers_have_begun() {
+        let ((mut caller, stream), closing) = (tokio::io::duplex(BUFFER_BYTES), Closing::default());
+        let calls = async {
+            for piece in ["GET /first HTTP/1.1\r\n\r\n", "GET /second HTTP/1.1\r\n"] {
+                caller.write_all(piece.as_bytes()).await.unwrap();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            closing.announce();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            caller.write_all(b"\r\n").await.unwrap();
+            let mut responses = String::new();
+            caller.read_to_string(&mut responses).await.unwrap();
+            responses
+        };
+        let ((), responses) = tokio::join!(carry_calls(stream, Server::new().0, &closing), calls);
+        assert_eq!(["HTTP/1.1 404", "connection: close"].map(|it| responses.matches(it).count()), [2, 1]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_caller_that_is_idle_or_never_ends_its_headers_is_dropped_after_two_minutes() {

@@ -1,8 +1,9 @@
 //! The paths. The doc comments here are the OpenAPI document's text.
 
-use axum::Json;
+use axum::response::Response;
 use client::{Outcome, Reply, why_invalid};
-use serde::{Deserialize, Serialize};
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -12,7 +13,7 @@ use super::input::{Body, Hold, NoBody};
 use super::operation::{Operation, a_week, midnight, zero};
 use super::reference::Reference;
 use super::value::{Account, Amount, Balance, Cap, CurrencyCode, Lifetime, Profile, TimeOfDay};
-use super::{Batch, Id, Key, Problem};
+use super::{Batch, Id, Key, Problem, memory};
 use crate::caller::Caller;
 use crate::{Order, exceptions};
 
@@ -46,12 +47,16 @@ pub(super) fn ask<T: Into<Order>>(caller: &Caller, order: T) -> impl Future<Outp
     let ending = exceptions::send(caller, order.into());
     async move {
         let (order, reply) = ending.await;
-        match reply {
-            Reply::Refused(Outcome::INVALID) => {
-                Answer::Undecided(Problem::of(Outcome::INVALID).saying(why_invalid(&order.request())))
-            }
-            reply => Answer::new(order.request().kind.base(), reply),
+        answer(&order, reply)
+    }
+}
+
+fn answer(order: &Order, reply: Reply) -> Answer {
+    match reply {
+        Reply::Refused(Outcome::INVALID) => {
+            Answer::Undecided(Problem::of(Outcome::INVALID).saying(why_invalid(&order.request())))
         }
+        reply => Answer::new(order.request().kind.base(), reply),
     }
 }
 
@@ -371,7 +376,14 @@ async fn write_profile(caller: Caller, account: Account, id: Key, Body(body): Bo
 #[derive(Serialize, ToSchema)]
 struct Answers {
     /// One for each request, in the same order.
-    answers: Vec<Answer>,
+    #[schema(value_type = Vec<Answer>)]
+    #[serde(serialize_with = "one_at_a_time")]
+    answers: Vec<(Order, Reply)>,
+}
+
+/// An answer takes many times the memory of its reply.
+fn one_at_a_time<S: Serializer>(ended: &[(Order, Reply)], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(ended.iter().map(|(order, reply)| answer(order, reply.clone())))
 }
 
 /// Send up to 1,000 requests at once
@@ -381,11 +393,11 @@ struct Answers {
     post, path = "/v1/batch", tag = "gateway", request_body = Batch,
     responses((status = 200, description = "Every request has ended. Read each one's `class`.", body = Answers))
 )]
-async fn batch(caller: Caller, Body(batch): Body<Batch>) -> Json<Answers> {
-    let pending: Vec<_> = batch.into_orders().map(|order| ask(&caller, order)).collect();
-    let mut answers = Vec::with_capacity(pending.len());
-    for answer in pending {
-        answers.push(answer.await);
-    }
-    Json(Answers { answers })
+async fn batch(caller: Caller, Body(batch): Body<Batch>) -> Result<Response, Problem> {
+    let orders = Vec::from_iter(batch.into_orders());
+    let needed = orders.iter().map(|order| memory::needed_to_answer(order.request())).sum();
+    let charge = memory::reserve(caller.share(), needed).await?;
+    // All are awaited together, as one that is refused may have an exception to record.
+    let answers = join_all(orders.into_iter().map(|order| exceptions::send(&caller, order))).await;
+    Ok(memory::reserved(serde_json::to_vec(&Answers { answers }).expect("answers have a JSON form"), charge))
 }

@@ -15,7 +15,7 @@ use utoipa::openapi::schema::{Object, ObjectBuilder, OneOf, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
 const LARGEST_EXACT: i128 = (1 << 53) - 1;
-const FRACTION: &str = "it must be a whole number; money is in minor units, such as 450 for 4.50";
+pub(super) const FRACTION: &str = "it must be a whole number; money is in minor units, such as 450 for 4.50";
 const NOT_PLAIN: &str = "it must be a whole number, with no point, space, plus sign or leading zero";
 
 macro_rules! integers {
@@ -146,10 +146,39 @@ impl Visitor<'_> for Bounds {
         self.take_number(value.into())
     }
 
-    /// To JSON and its schemas, `12.0` is an integer.
+    /// To JSON and its schemas, `12.0` is an integer. [`has_fraction`] finds what a double has lost.
     fn visit_f64<E: de::Error>(self, value: f64) -> Result<i128, E> {
         if value.fract() == 0.0 { self.take_number(value as i128) } else { Err(E::custom(FRACTION)) }
     }
+}
+
+/// Whether any number in this valid JSON is not whole, as it is written. No field takes one, and the parser shows only the nearest
+/// double, which for 449.99999999999999999 is 450.
+pub(super) fn has_fraction(mut json: &[u8]) -> bool {
+    let mut is_in_string = false;
+    while let Some(&byte) = json.first() {
+        let mut length = 1;
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => length = 2,
+            b'0'..=b'9' if !is_in_string => {
+                length = json.iter().take_while(|it| it.is_ascii_digit() || b".eE+-".contains(it)).count();
+                if !is_whole(&String::from_utf8_lossy(&json[..length])) {
+                    return true;
+                }
+            }
+            _ => {}
+        }
+        json = json.get(length..).unwrap_or_default();
+    }
+    false
+}
+
+fn is_whole(number: &str) -> bool {
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let point = exponent.parse().map_or(0, |exponent| whole.len().saturating_add_signed(exponent));
+    whole.bytes().chain(fraction.bytes()).skip(point).all(|digit| digit == b'0')
 }
 
 /// Matches the numbers from 1 to `most`, which has several digits: the shorter ones, those that first differ from

@@ -65,7 +65,7 @@ async fn read_requests(
             () = &mut is_closing => break,
             length = input.read_u16() => length?,
         };
-        let charge = caller.share().reserve(RESPONSE_BYTES + usize::from(length)).await;
+        let Some(charge) = caller.share().reserve(RESPONSE_BYTES + usize::from(length)).await else { break };
         let respond = move |response| _ = permit.send((response, charge));
         bytes.resize(length.into(), 0);
         if !matches!(timeout(MESSAGE_TIMEOUT, input.read_exact(&mut bytes)).await, Ok(Ok(_))) {
@@ -142,6 +142,8 @@ async fn read_currency(
 async fn find_card(task: &Task, caller: &Caller) -> Result<FoundCard, Outcome> {
     if let Some((cards, number)) = caller.cards().zip(task.card) {
         return cards.find(caller, number).await;
+    } else if task.card.is_some() {
+        caller.may_do_without_key().await?;
     }
     let link = task.card.map(|number| LinkedCard { account: AccountId(number), is_blocked: false });
     Ok(FoundCard { id: CardId(0), link })

@@ -142,6 +142,16 @@ impl Change {
         Some(Fact { event, approved, cap_day: self.cap_day, counted })
     }
 
+    /// As [`Request::kind_to_permit`](crate::Request::kind_to_permit), for whoever wants to see it. An exception shows its event.
+    pub fn kind_to_permit(&self) -> Kind {
+        match self.detail.as_deref() {
+            Some(Detail::Event { event, .. } | Detail::Exception(crate::Exception { event, .. })) => {
+                event.kind_to_permit(self.kind)
+            }
+            _ => self.kind,
+        }
+    }
+
     /// The key of the exception that it is.
     pub fn exception_key(&self) -> Option<ExceptionKey> {
         let Detail::Exception(exception) = self.detail.as_deref()? else { return None };
