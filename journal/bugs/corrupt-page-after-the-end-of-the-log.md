@@ -17,4 +17,4 @@ A test in `damage.rs` demanded that the scrub overlook a flipped bit in a free p
 
 **Cost.** A step of the log's scrub reads up to one more range, which its pace does not count. A repair reads all stamped free pages once, and batches wait while each damaged piece is written. Neither was measured.
 
-**Still open.** A start also reads pages that the first lap has not stamped yet. Their contents do not matter, but a read error there counts as damage, and the scrub does not look for it.
+**[Fixed later](unreadable-free-page-costs-the-folder.md).** A start also reads pages that the first lap has not stamped yet. Their contents do not matter, but a read error there counts as damage, and the scrub does not look for it.

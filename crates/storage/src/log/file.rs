@@ -350,18 +350,6 @@ impl<F: DiskFile> LogFile<F> {
     }
 
     fn bad_pages(&self, range: Range<LogPosition>) -> Result<Vec<LogPosition>, StoreError> {
-        Ok(match survive(self.garbled_pages(range.clone()))? {
-            Ok(pages) => pages,
-            Err(_) if range.end - range.start == PAGE as u64 => vec![range.start],
-            // A failed read does not say where, and parts may rest on the sound pages beside that.
-            Err(_) => {
-                let middle = range.start + whole_pages((range.end - range.start) / 2);
-                [self.bad_pages(range.start..middle)?, self.bad_pages(middle..range.end)?].concat()
-            }
-        })
-    }
-
-    fn garbled_pages(&self, range: Range<LogPosition>) -> Result<Vec<LogPosition>, ReadError> {
         let (mut sectors, mut pages) = (Sectors::new(self, range), Vec::new());
         while let Some((position, found, _)) = sectors.next()? {
             if found == Found::Garbled {
@@ -370,6 +358,22 @@ impl<F: DiskFile> LogFile<F> {
         }
         pages.dedup();
         Ok(pages)
+    }
+
+    /// Reads whole pages, with zeros for each that cannot be read. Zeros are garbled sectors, so an unreadable page costs just what a
+    /// garbled one does: nothing, if the log has no use for it.
+    fn read_pages(&self, offset: u64, pages: &mut [u8]) -> Result<(), StoreError> {
+        match survive(self.file.read_at(offset, pages))? {
+            Ok(()) => {}
+            Err(_) if pages.len() <= PAGE => pages.fill(0),
+            // A failed read does not say where.
+            Err(_) => {
+                let (first, second) = pages.split_at_mut(whole_pages(pages.len() as u64 / 2) as usize);
+                self.read_pages(offset, first)?;
+                self.read_pages(offset + first.len() as u64, second)?;
+            }
+        }
+        Ok(())
     }
 
     fn check(&self, range: Range<LogPosition>) -> Result<(), ReadError> {
@@ -397,7 +401,7 @@ impl<'a, F: DiskFile> Sectors<'a, F> {
         Self { log, left: range, window: Buffer::default(), taken: 0 }
     }
 
-    pub fn next(&mut self) -> Result<Option<(LogPosition, Found, &Sector)>, ReadError> {
+    pub fn next(&mut self) -> Result<Option<(LogPosition, Found, &Sector)>, StoreError> {
         if self.left.is_empty() {
             return Ok(None);
         }
@@ -408,7 +412,7 @@ impl<'a, F: DiskFile> Sectors<'a, F> {
             let (offset, bytes) =
                 self.log.ring.locate(position, wanted.min((self.left.end - position) as usize));
             self.window.resize(bytes);
-            self.log.file.read_at(offset, &mut self.window)?;
+            self.log.read_pages(offset, &mut self.window)?;
             self.taken = 0;
         }
         let sector = &self.window.as_chunks().0[self.taken];

@@ -1,7 +1,5 @@
 //! Reading the feed's files from a disk that fails or lies, and blocks that are too long for one message.
 
-use std::io;
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use ledger::Memory;
@@ -11,91 +9,9 @@ use types::{Slot, Tuning};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rig::{IDENTITY, PAGE, Rig, configuration, intact, recovery, settings};
-
-const EIO: i32 = 5;
-
-/// What is wrong with the feed's open file.
-#[derive(Default)]
-struct Trouble {
-    unreadable: Range<u64>,
-    /// What the page cache shows in place of the disk's contents.
-    cached: Option<Vec<u8>>,
-}
-
-#[derive(Clone)]
-struct Troubled<T>(T, Arc<Mutex<Trouble>>);
-
-impl Disk for Troubled<MemoryDisk> {
-    type File = Troubled<<MemoryDisk as Disk>::File>;
-
-    fn describe(&self, name: &str) -> String {
-        self.0.describe(name)
-    }
-
-    fn allows_threads(&self) -> bool {
-        false
-    }
-
-    fn create(&self, name: &str, bytes: u64, access: Access) -> io::Result<Self::File> {
-        Ok(Troubled(self.0.create(name, bytes, access)?, Arc::default()))
-    }
-
-    fn open(&self, name: &str, access: Access) -> io::Result<Self::File> {
-        let trouble = if name == OPEN_FILE { self.1.clone() } else { Arc::default() };
-        Ok(Troubled(self.0.open(name, access)?, trouble))
-    }
-
-    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.remove(name)
-    }
-
-    fn list(&self, directory: &str) -> io::Result<Vec<String>> {
-        self.0.list(directory)
-    }
-
-    fn free_bytes(&self) -> io::Result<u64> {
-        self.0.free_bytes()
-    }
-
-    fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        self.0.sync_directory(directory)
-    }
-}
+use crate::troubled::{Trouble, Troubled};
 
 const OPEN_FILE: &str = "feed/00000000000000000000-open";
-
-impl<F: DiskFile> DiskFile for Troubled<F> {
-    fn bytes(&self) -> io::Result<u64> {
-        self.0.bytes()
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let Trouble { unreadable, cached } = &*self.1.lock().unwrap();
-        if offset < unreadable.end && unreadable.start < offset + buffer.len() as u64 {
-            return Err(io::Error::from_raw_os_error(EIO));
-        }
-        let Some(cached) = cached else { return self.0.read_at(offset, buffer) };
-        buffer.copy_from_slice(&cached[offset as usize..][..buffer.len()]);
-        Ok(())
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_at(offset, bytes)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync()
-    }
-
-    fn drop_cached_pages(&self) -> io::Result<()> {
-        self.1.lock().unwrap().cached = None;
-        Ok(())
-    }
-}
 
 fn start<D: Disk>(disk: D, job: Job) -> Rig<D> {
     let tuning = Tuning { log_bytes: 1 << 20, feed_bytes: 256 << 20, ..Tuning::default() };
@@ -137,7 +53,7 @@ fn blocks_that_only_the_page_cache_has_after_a_failed_sync_are_made_again() {
     let mut cached = vec![0; file.bytes().unwrap() as usize];
     file.read_at(0, &mut cached).unwrap();
     disk.corrupt(OPEN_FILE, PAGE..2 * PAGE, |_| 0);
-    let trouble = Trouble { cached: Some(cached), ..Trouble::default() };
+    let trouble = Trouble { cached: Some(cached), ..Trouble::of(OPEN_FILE) };
     assert_eq!(entries_on_disk(&start(Troubled(disk, Arc::new(Mutex::new(trouble))), Job::Recover)), 40);
 }
 
@@ -146,7 +62,7 @@ fn an_unreadable_sector_costs_only_the_blocks_in_its_page() {
     for (sector, least) in [(1 << 20, 80), (2 * PAGE as u64, 65)] {
         let (disk, mut rig) = replica(80);
         rig.checkpoint().unwrap();
-        let trouble = Trouble { unreadable: sector..sector + 512, ..Trouble::default() };
+        let trouble = Trouble { unreadable: sector..sector + 512, ..Trouble::of(OPEN_FILE) };
         let left = entries_on_disk(&start(Troubled(disk, Arc::new(Mutex::new(trouble))), Job::Recover));
         assert!(left >= least, "{left} entries are left");
     }

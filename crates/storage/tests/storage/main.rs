@@ -1,6 +1,7 @@
 //! Storage through its public interface, on simulated and real disks.
 
 mod backlog;
+mod bad_sectors;
 mod crashes;
 mod damage;
 mod feed;
@@ -15,4 +16,5 @@ mod model;
 mod resting;
 mod rig;
 mod stretch;
+mod troubled;
 mod two_in_flight;
