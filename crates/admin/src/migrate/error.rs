@@ -37,6 +37,11 @@ pub enum MigrateError {
     LeftBehind(PathBuf),
     #[error("{} is not empty, and a voter of the migrated cluster must begin on an empty folder; move it away", .0.display())]
     UsedVoter(PathBuf),
+    #[error(
+        "an earlier run has converted accounts without that --currency, which cannot be taken back; run this again without the \
+         option to finish as that run began, and use `clockwork control currency` afterward"
+    )]
+    OtherCurrency,
     #[error("cannot convert shard {0}: {1}")]
     Misfit(u16, Misfit),
     #[error("{0}; check that disk, and run this again")]

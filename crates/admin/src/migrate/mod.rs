@@ -89,12 +89,20 @@ fn migrate_on<D: Disk>(
     {
         return Err(MigrateError::UsedVoter(voter.data_dir.clone()));
     }
+    // A switch cannot be taken back, so the run that made the first one has chosen for all.
+    let chosen = shards
+        .iter()
+        .find_map(Shard::record)
+        .map_or(currency, |record| record.currency.and_then(Currency::new));
+    if currency.is_some() && currency != chosen {
+        return Err(MigrateError::OtherCurrency);
+    }
 
     drop(locks);
     let shards = shards.into_iter().map(|shard| shard.open(&open)).collect::<Result<Vec<_>, _>>()?;
     let fitting = net::host::usable_memory() / cluster.budgets.total().saturating_mul(BUDGETS_FOR_A_SHARD);
     let threads = net::host::usable_cores().min(fitting as usize);
-    let shards = in_parallel(threads, shards, |shard| shard.prepare(currency))?;
+    let shards = in_parallel(threads, shards, |shard| shard.prepare(chosen))?;
     let switched = in_parallel(threads, shards, |shard| shard.switch(&open))?;
 
     let (configurations, replicas): (Vec<_>, Vec<_>) = switched.into_iter().flatten().unzip();

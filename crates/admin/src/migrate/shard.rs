@@ -72,6 +72,11 @@ impl<'a> Shard<'a> {
         matches!(self.work, Work::Convert(..))
     }
 
+    /// The record by which an earlier run has begun to switch it.
+    pub fn record(&self) -> Option<&Record> {
+        if let Work::Switch(record) = &self.work { Some(record) } else { None }
+    }
+
     pub fn open<D: Disk>(
         self,
         open: impl Fn(&Path) -> Result<D, StoreError>,
@@ -101,7 +106,13 @@ impl<D: Disk> Shard<'_, Replicas<D>> {
             self.replicas.iter().try_for_each(|(_, it)| step(it))
         };
         tracing::info!("replaying shard {} to slot {}", self.id.0, settled.cut.slot);
-        each(&|it| it.begin(&configuration.ended))?;
+        for (path, replica) in &self.replicas {
+            // The listed cuts cannot show what an older loss gave up. So a folder that is not known to be of this history keeps its
+            // feed only up to that loss.
+            let old_loss = configuration.first_old_loss.clone().filter(|_| !settled.feeds.contains(path));
+            let limit = old_loss.map(|it| Ended { epoch: Epoch(u64::MAX), ..it });
+            replica.begin(if limit.is_some() { limit.as_slice() } else { &configuration.ended })?;
+        }
         let old = settled.replay(|blocks| {
             let blocks = Bytes::from(blocks);
             each(&|it| it.add_blocks(&blocks)).map_err(MigrateError::from)
@@ -133,7 +144,11 @@ impl<D: Disk> Shard<'_, Replicas<D>> {
             each(&|it| it.write_part(id, &part.bytes))
         })?;
         drop(ledger);
-        let record = Record { checkpoint: Arc::new(checkpoint), configuration: configuration.clone() };
+        let record = Record {
+            checkpoint: Arc::new(checkpoint),
+            configuration: configuration.clone(),
+            currency: currency.map(Currency::code),
+        };
         // The old state is given up for this one, so it must be known to load.
         for (_, replica) in &self.replicas {
             replica.check(&record)?.map_err(MigrateError::NotReadBack)?;

@@ -182,7 +182,9 @@ fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 /// Its files may overlap.
 fn feed_in(folder: &Path) -> Vec<Change> {
     let mut changes = Vec::new();
-    for mut contents in files_in(&folder.join("feed")).into_values().map(Bytes::from) {
+    let mut files = files_in(&folder.join("feed"));
+    files.retain(|path, _| !path.to_string_lossy().contains("given-up"));
+    for mut contents in files.into_values().map(Bytes::from) {
         while let Ok(block) = Block::take(&mut contents) {
             block.decode(&mut changes).unwrap();
         }
@@ -462,5 +464,29 @@ fn it_can_be_killed_after_any_change_and_run_again() {
         assert!(
             !sample.files().keys().any(|it| it.ends_with("migration") || it.ends_with("s0-witness/identity"))
         );
+    }
+}
+
+#[test]
+fn a_repeated_run_keeps_to_the_currency_with_which_the_first_folder_was_switched() {
+    let (euro, yen) = (types::Currency::new(978), types::Currency::new(392));
+    for first in [None, yen] {
+        let sample = Sample::new("etcd");
+        // The voters are filled after the folders have been switched, and a file is in the way.
+        fs::write(&sample.cluster.voters[0].data_dir, "").unwrap();
+        assert!(matches!(migrate(&sample.cluster, first), Err(MigrateError::Voters(_))));
+        fs::remove_file(&sample.cluster.voters[0].data_dir).unwrap();
+        assert!(migrate(&sample.cluster, euro).unwrap_err().to_string().contains("without that --currency"));
+        assert!(!migrate(&sample.cluster, first).unwrap().is_empty());
+    }
+}
+
+/// The sample is the cluster of `testing/regressions/found/migration_brings_a_lost_payment_back_into_the_feed.py`, before `migrate`.
+#[test]
+fn a_folder_that_was_given_up_many_epochs_ago_brings_no_lost_payment_into_the_feed() {
+    let sample = Sample::new("old-loss");
+    for folder in sample.replicas_of(&migrate(&sample.cluster, None).unwrap()[0]) {
+        let balances = Value::from_iter(feed_in(&folder).iter().map(|it| as_json(it)["balance"].clone()));
+        assert_eq!(balances, sample.expected["balances"]);
     }
 }

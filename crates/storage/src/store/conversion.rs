@@ -30,6 +30,9 @@ pub struct Record {
     pub checkpoint: Arc<Checkpoint>,
     /// The first under the new format. The checkpoint is at its last cut.
     pub configuration: Configuration,
+    /// The code of the currency that accounts without one were given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub currency: Option<u16>,
 }
 
 /// Which format a folder has.
@@ -115,7 +118,7 @@ impl<D: Disk> Conversion<D> {
     /// Loads the new checkpoint, as a node will. The inner error says why it did not load.
     pub fn check(
         &self,
-        Record { checkpoint, configuration }: &Record,
+        Record { checkpoint, configuration, .. }: &Record,
     ) -> Result<Result<(), String>, StoreError> {
         let Store { folder, parts, terms, .. } = &self.0;
         survive(recovery::load(folder, (parts, None), terms, configuration, checkpoint).map(drop))
@@ -149,7 +152,7 @@ impl<D: Disk> Conversion<D> {
 
     /// Gives up the old state for the prepared one, and loads that as a node will. The inner error says why it did not load.
     pub fn switch(&self, record: &Record) -> Result<Result<(), String>, StoreError> {
-        let (store, Record { checkpoint, configuration }) = (&self.0, record.clone());
+        let (store, Record { checkpoint, configuration, .. }) = (&self.0, record.clone());
         store.mark_blank()?;
         crate::feed::remove_kept_states(&store.folder)?;
         // It has had every entry of the epochs before, as a member that lost its power as this one began would have.
