@@ -28,6 +28,9 @@ pub enum ArbiterError {
     /// The cluster file has no voter of this number.
     #[error("the cluster file has no voter {0}")]
     NoSuchVoter(VoterId),
+    /// The voter does not restart, for this reason.
+    #[error("{0} refused: {1}")]
+    Refused(VoterId, String),
     /// Some record does not name a voter's running life.
     #[error("{0} does not count in every record yet ({1}); see `clockwork status`")]
     NotNamed(VoterId, String),

@@ -45,6 +45,8 @@ pub enum FromVoter {
     Status(Status),
     /// It answers nothing more.
     Stopping,
+    /// It does not restart, for this reason.
+    Refused(String),
 }
 
 /// What a voter says of itself.

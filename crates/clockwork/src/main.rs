@@ -138,7 +138,7 @@ fn main() {
         Ok(format) => {
             // The last lines of the log often explain the error, so they are written first.
             let _log = format.start();
-            (format, run(command))
+            (format, run(command).and_then(expect_output))
         }
         Err(error) => (log::Format::Text, Err(error)),
     };
@@ -146,6 +146,14 @@ fn main() {
         format.last_words(&error);
         ExitCode::FAILURE
     }))
+}
+
+/// A command has not succeeded if its output was lost.
+fn expect_output(code: ExitCode) -> anyhow::Result<ExitCode> {
+    match output::failure().filter(|_| code == ExitCode::SUCCESS) {
+        Some(error) => anyhow::bail!("the command has done its work, but cannot write its output: {error}"),
+        None => Ok(code),
+    }
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {

@@ -1,19 +1,40 @@
 //! What the commands share in how they print.
 
+use std::fmt;
+use std::io::{self, Write};
+use std::sync::OnceLock;
+
 use comfy_table::{Table, presets};
 use config::Cluster;
 
 /// A cluster with more nodes and routers than this is summed up, and not listed.
 pub const MOST_LISTED: usize = 32;
 
-/// `println!`, except that a reader who has gone away does not stop the command.
+/// Why the first line that was lost could not be written.
+static LOST: OnceLock<io::Error> = OnceLock::new();
+
+/// `println!`, except that a failure does not stop the command in the middle of its work. [`lost`] tells of it afterward.
 macro_rules! say {
-    ($($text:tt)*) => {{
-        use std::io::Write;
-        _ = writeln!(std::io::stdout(), $($text)*);
-    }};
+    () => { $crate::output::write_line(format_args!("")) };
+    ($($text:tt)*) => { $crate::output::write_line(format_args!($($text)*)) };
 }
 pub(crate) use say;
+
+pub fn write_line(text: fmt::Arguments<'_>) {
+    if let Err(error) = writeln!(io::stdout(), "{text}") {
+        _ = LOST.set(error);
+    }
+}
+
+/// Why some of the output has not been written, if that is so.
+pub fn lost() -> Option<&'static io::Error> {
+    LOST.get()
+}
+
+/// The same, unless the reader has left of its own accord, as `head` does.
+pub fn failure() -> Option<&'static io::Error> {
+    lost().filter(|it| it.kind() != io::ErrorKind::BrokenPipe)
+}
 
 /// An error with its causes, leaving out those that its own text already gives.
 pub fn one_sentence(error: &anyhow::Error) -> String {

@@ -372,13 +372,15 @@ impl Demand {
     }
 }
 
-/// A log that outlasts the IDs in memory, so that their pages can rest on it, if `disk_budget` has the space but would give less.
-pub fn log_for_ids(cluster: &Cluster) -> Option<Override> {
+/// The log of a new cluster. It outlasts the IDs in memory, so that their pages can rest on it, if `disk_budget` has the space.
+///
+/// Fixed settings follow from its size. So the file must name it, or `disk_budget` could never be raised.
+pub fn log_for(cluster: &Cluster) -> Override {
     const LOG_FOR_ID_MEMORY: f64 = 1.1;
     let [accounts, ids] = [cluster.budgets.account_memory, cluster.budgets.id_memory].map(Size);
     let log = whole(ids.0 as f64 * LOG_FOR_ID_MEMORY);
-    let has_space = config::disk_for(accounts, ids, log).0 <= cluster.disk_budget?;
-    (has_space && log.0 > cluster.tuning.log_bytes).then(|| Override::new("log_bytes", log))
+    let has_space = Some(config::disk_for(accounts, ids, log).0) <= cluster.disk_budget;
+    Override::new("log_bytes", Size(cluster.tuning.log_bytes.max(if has_space { log.0 } else { 0 })))
 }
 
 fn most_shards(replicas: u8) -> u16 {

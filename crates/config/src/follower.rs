@@ -1,9 +1,11 @@
 //! Following a cluster file while running: where its processes are, and how many there are.
 
+use std::fmt::Display;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use tls::Identity;
 use types::{EntryPoints, Grid, NodeSet};
 
 use crate::{Address, Cluster, ConfigError, Mistake, invalid, read};
@@ -80,10 +82,37 @@ impl Cluster {
         self.file.as_ref().map_or_else(|| Ok(self.clone()), |path| self.successor(&read(path)?, path))
     }
 
+    /// Fails unless the process of `identity` would start again, in the same folder. A running process ignores a mistake in its files,
+    /// and one that starts cannot. A restart in another folder would be the loss of a disk that others still count on.
+    pub fn check_restart(
+        &self,
+        identity: &Identity,
+        folder_in: impl Fn(&Self) -> Option<&Path>,
+    ) -> Result<(), String> {
+        let refusal = |error: &dyn Display| format!("it would not start again: {error}");
+        let next = self.read_again().map_err(|it| refusal(&it))?;
+        next.credentials_of(identity).map_err(|it| refusal(&it))?;
+        match [self, &next].map(|it| folder_in(it).map(|it| it.canonicalize().unwrap_or_else(|_| it.into())))
+        {
+            [Some(_), None] => Err(refusal(&"its cluster file no longer has it")),
+            [Some(old), Some(new)] if old != new => Err(format!(
+                "its `data_dir` has changed, so it would leave its data behind; drain it, move {} to {}, and start it",
+                old.display(),
+                new.display()
+            )),
+            _ => Ok(()),
+        }
+    }
+
     fn successor(&self, text: &str, path: &Path) -> Result<Self, ConfigError> {
         let next = Self::parse(text, path)?;
         if next.id != self.id || !next.settings.agree_with(&self.settings) {
-            return Err(invalid(path, Mistake("`id` or a fixed setting has changed; put it back".into())));
+            let advice = if next.id == self.id {
+                self.settings.advice_for(&next.settings)
+            } else {
+                "put it back".into()
+            };
+            return Err(invalid(path, Mistake(format!("`id` or a fixed setting has changed; {advice}"))));
         }
         let next = Self { own_site: self.own_site.clone(), ..next };
         Ok(next.speaking_as(self.certificates.chosen.clone()))

@@ -181,7 +181,7 @@ mod tests {
         let own = Version::CURRENT.0;
         assert!(verdict(&[13]).unwrap_err().contains("the other end speaks only version 13"));
         let both =
-            format!("versions {} and {}, and this program only {}", own + 1, own + 2, Versions::CURRENT);
+            format!("versions {} to {}, and this program only {}", own + 1, own + 2, Versions::CURRENT);
         assert!(verdict(&[own + 1, own + 2, 0]).unwrap_err().contains(&both));
     }
 }

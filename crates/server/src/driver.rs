@@ -369,9 +369,9 @@ impl Driver {
                 self.process.replica_mut().into_iter().for_each(Node::find_successor);
                 responder.respond(());
             }
-            Order::Split(child, spares, responder) => {
+            Order::Split(epoch, child, spares, responder) => {
                 let replica = self.process.replica_mut().ok_or(protocol::SplitRefusal::NotServing);
-                responder.respond(replica.and_then(|it| it.split(child, *spares)));
+                responder.respond(replica.and_then(|it| it.split(epoch, child, *spares)));
             }
             Order::CancelSplit(responder) => {
                 self.process.replica_mut().into_iter().for_each(Node::cancel_split);

@@ -76,8 +76,8 @@ pub(crate) enum Order {
     Drain(AfterDrain, Responder<Option<DrainBlocker>>),
     AcceptLoss(Consent, Responder<()>),
     FindSuccessor(Responder<()>),
-    /// The child's number, and the spares that it should get.
-    Split(ShardId, Box<types::NodeSet>, Responder<Result<(), protocol::SplitRefusal>>),
+    /// The only epoch in which it holds, the child's number, and the spares that it should get.
+    Split(Option<Epoch>, ShardId, Box<types::NodeSet>, Responder<Result<(), protocol::SplitRefusal>>),
     CancelSplit(Responder<()>),
     /// It is answered with whether a replica of that shard has taken it.
     GiveUp(MemberId, Epoch, Responder<bool>),

@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, thread};
 
 use config::Cluster;
 use net::host::Priority;
@@ -20,6 +20,8 @@ use crate::{NodeError, PEER_TERMS, threads};
 
 /// In a process's `data_dir`. It has the version in use as a decimal number, once an older program could misread the folder.
 const MARK: &str = "version";
+/// The same again. Older programs read the mark as a bare number, so it can have no checksum.
+const COPY_OF_MARK: &str = "version-copy";
 
 /// How often a router or an edge greets one node. The nodes must not forget an edge if one greeting fails.
 const GREET_EVERY: Duration = Duration::from_secs(2);
@@ -39,29 +41,26 @@ pub(crate) fn check_at_start(
     if me.is_router() {
         return Ok(check_version(cluster, credentials)?);
     }
-    let marked = read_mark(&cluster.node(me).data_dir.join(MARK))?;
-    marked.map_or(Ok(()), net::versions::take_up)?;
+    read_mark(&cluster.node(me).data_dir).map_or(Ok(()), net::versions::take_up)?;
     Ok(arbiter::check_release(cluster, credentials)?)
 }
 
-fn read_mark(path: &Path) -> Result<Option<Version>, NodeError> {
-    match fs::read_to_string(path).and_then(|text| text.trim().parse().map_err(io::Error::other)) {
-        Ok(number) => Ok(Some(Version(number))),
-        // Whatever else is wrong with the folder is better said when it is opened.
-        Err(_) if !path.exists() => Ok(None),
-        Err(cause) => Err(NodeError::VersionFile { path: path.into(), cause }),
-    }
+/// A mark that differs from its copy is damaged or half written, and counts as none. The first reply of the voters has it written again.
+fn read_mark(folder: &Path) -> Option<Version> {
+    let [mark, copy] =
+        [MARK, COPY_OF_MARK].map(|name| fs::read_to_string(folder.join(name)).ok()?.trim().parse().ok());
+    mark.filter(|_| mark == copy).map(Version)
 }
 
 /// Stands between the voters and the members of one process.
 pub(crate) struct Gate {
     admission: Admission,
-    mark: PathBuf,
+    folder: PathBuf,
 }
 
 impl Gate {
     pub(crate) fn new(cluster: &Cluster, me: NodeId) -> Self {
-        Self { admission: Admission::new(Versions::CURRENT), mark: cluster.node(me).data_dir.join(MARK) }
+        Self { admission: Admission::new(Versions::CURRENT), folder: cluster.node(me).data_dir.clone() }
     }
 
     /// A member may see `report` only after this. So the folder is marked before anything of a newer version gets into it.
@@ -74,10 +73,12 @@ impl Gate {
         };
         Versions::CURRENT.expect(version)?;
         if version > Versions::CURRENT.oldest {
-            durable::replace(&self.mark, format!("{version}\n").as_bytes(), 0o600)
-                .map_err(|cause| NodeError::VersionFile { path: self.mark.clone(), cause })?;
+            for path in [MARK, COPY_OF_MARK].map(|name| self.folder.join(name)) {
+                durable::replace(&path, format!("{version}\n").as_bytes(), 0o600)
+                    .map_err(|cause| NodeError::VersionFile { path, cause })?;
+            }
             tracing::info!(
-                "the cluster uses version {version}, so this process cannot go back to an older release"
+                "the cluster uses version {version}, so this process cannot go back to a release that lacks it"
             );
         }
         Ok(net::versions::take_up(version)?)

@@ -10,6 +10,37 @@ use crate::{FORMAT, Identity};
 /// The format that `clockwork migrate` converts.
 const FORMAT_TO_MIGRATE: u32 = 13;
 
+/// What the process lacks or has asked for wrongly, and what is wrong with the mount. Damage makes a node give up its folder, so these
+/// must not pass for it.
+const NO_DAMAGE: &[Errno] = &[
+    Errno::ACCESS,
+    Errno::PERM,
+    Errno::ROFS,
+    Errno::NOKEY,
+    Errno::MFILE,
+    Errno::NFILE,
+    Errno::NOMEM,
+    Errno::NOBUFS,
+    Errno::NOSPC,
+    Errno::DQUOT,
+    Errno::AGAIN,
+    Errno::BUSY,
+    Errno::INVAL,
+    Errno::BADF,
+    Errno::FAULT,
+    Errno::OPNOTSUPP,
+    Errno::NOTDIR,
+    Errno::ISDIR,
+    Errno::LOOP,
+    Errno::NAMETOOLONG,
+    Errno::STALE,
+    Errno::NOTCONN,
+    Errno::NODEV,
+    Errno::NXIO,
+    Errno::NOLINK,
+    Errno::TIMEDOUT,
+];
+
 /// A failure after which the process must stop (Rule 11).
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its fields are")]
@@ -39,10 +70,7 @@ pub enum StoreError {
     UnknownRules { folder: String, found: RulesVersion },
     #[error("the data folder {folder} shows that {why}")]
     WrongRelease { folder: String, why: WrongRelease },
-    #[error(
-        "the data folder {folder} was written under other settings than the cluster file's; put them back to \
-         {found}"
-    )]
+    #[error("the data folder {folder} was written under other settings than the cluster file's; {found}")]
     OtherSettings { folder: String, found: String },
     #[error(
         "the disk is full, writing {path}; free some space or move the data folder to a larger disk, then \
@@ -87,11 +115,10 @@ pub(crate) enum ReadError {
 }
 
 impl ReadError {
-    /// Damage makes a node give up its folder, so a mere lack of permission or of file descriptors must not
-    /// pass for it.
+    /// Devices and file systems report lost data by many numbers, so every number is damage but those that are known to say
+    /// nothing of the data.
     pub fn of(path: String, cause: io::Error) -> Self {
-        let is_bad_media =
-            matches!(Errno::from_io_error(&cause), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN));
+        let is_bad_media = Errno::from_io_error(&cause).is_some_and(|it| !NO_DAMAGE.contains(&it));
         match cause.kind() {
             io::ErrorKind::NotFound => Self::Damage(format!("{path} is missing")),
             io::ErrorKind::UnexpectedEof => Self::Damage(format!("{path} is cut short")),

@@ -36,6 +36,27 @@ impl Settings {
         Self { min_copies: other.min_copies, ..*self } == *other
     }
 
+    /// What to write in a cluster file that gives `other`, so that it agrees with these.
+    pub fn advice_for(&self, other: &Self) -> String {
+        // Unless a test says otherwise, a checkpoint is due after a quarter of the log.
+        let keys = |it: &Self| {
+            [
+                ("shards", it.shards.into()),
+                ("slot_micros", it.slot_micros.into()),
+                ("retry_window_millis", it.retry_window_millis),
+                ("id_memory", it.id_memory),
+                ("account_memory", it.account_memory),
+                ("frame_bytes", it.frame_bytes.into()),
+                ("log_bytes", it.checkpoint_every.saturating_mul(4)),
+            ]
+        };
+        let changed = keys(self).into_iter().zip(keys(other)).filter(|(own, other)| own != other);
+        format!(
+            "set {}",
+            Vec::from_iter(changed.map(|((key, value), _)| format!("{key} = {value}"))).join(" and ")
+        )
+    }
+
     /// The length of a slot.
     pub fn slot(&self) -> Duration {
         Duration::from_micros(self.slot_micros.into())

@@ -143,9 +143,11 @@ impl Arbiter {
         // The status shows that it is that voter who listens there.
         let stopped =
             status_of(&mut link, voter).and_then(|_| message::call(&mut link, &ToVoter::Stop(ending)));
-        stopped
-            .map(drop)
-            .map_err(|error| ArbiterError::Unreachable(VoterId(number), voter.address.clone(), error))
+        match stopped {
+            Ok(FromVoter::Refused(why)) => Err(ArbiterError::Refused(VoterId(number), why)),
+            Ok(_) => Ok(()),
+            Err(error) => Err(ArbiterError::Unreachable(VoterId(number), voter.address.clone(), error)),
+        }
     }
 
     fn voter(&self, number: u8) -> Result<&VoterConfig, ArbiterError> {

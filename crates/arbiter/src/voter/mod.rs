@@ -52,6 +52,8 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
     let guard = Guard { cluster: cluster.id, grid: cluster.grid };
     let is_surveyed = Arc::new(AtomicBool::new(false));
     let port = Port {
+        cluster: cluster.clone(),
+        number: voter.number,
         store: Arc::clone(&store),
         guard,
         is_surveyed: Arc::clone(&is_surveyed),
@@ -88,6 +90,8 @@ fn listen(address: &Address) -> Result<TcpListener, ArbiterError> {
 }
 
 struct Port {
+    cluster: Cluster,
+    number: u8,
     store: Arc<Store>,
     guard: Guard,
     /// Set by each survey of another voter's steward, and cleared when its own has been told.
@@ -132,6 +136,13 @@ impl Port {
                 })
             }
             ToVoter::Stop(ending) if caller.role() == Role::Operator => {
+                if ending == Ending::Restart
+                    && let Err(why) = self.cluster.check_restart(&self.cluster.voter_identity(), |it| {
+                        Some(&it.voter(self.number)?.data_dir)
+                    })
+                {
+                    return Some(FromVoter::Refused(why));
+                }
                 tracing::info!("stopping, as {caller} asks");
                 self.is_stopping.store(true, Ordering::SeqCst);
                 _ = self.ends.try_send(Ok(ending));

@@ -363,8 +363,8 @@ impl Args {
         let slot = draft.check(path)?.settings.slot();
         let frames = Override::new("frame_bytes", demand.frame_bytes(cluster.grid, slot));
         let draft = draft.with(&budgets.overrides()).with(&[frames]).with(&self.overrides);
-        let longer_log = crate::sizing::log_for_ids(&draft.check(path)?);
-        let draft = draft.with(longer_log.as_slice()).with(&self.overrides);
+        let log = crate::sizing::log_for(&draft.check(path)?);
+        let draft = draft.with(&[log]).with(&self.overrides);
         warnings.extend(demand.lack_of_log(&draft.check(path)?));
         warnings.extend(demand.lack_of_witness_log(&draft.check(path)?, spread));
         Ok((draft, warnings))

@@ -145,7 +145,7 @@ fn a_node_serves_on_and_refuses_a_restart_while_its_file_has_a_mistake() {
     eventually("a warning", || {
         harness.local().log(R0S0).contains("a fixed setting has changed").then_some(())
     });
-    harness.run("restart --cluster good.toml").fails_with("r0s0 refused: it would not start again");
+    harness.run("restart r0s0 --cluster good.toml").fails_with("r0s0 refused: it would not start again");
     fs::write(harness.local().file(), good).unwrap();
     assert_eq!(harness.balance(), 1000);
 }

@@ -9,7 +9,7 @@ use types::Grid;
 use crate::support::{Background, CommandLine, PAIR, clockwork, decide, eventually, status_when};
 
 /// A cluster that a busy machine does not make change its epoch.
-fn calm(grid: Grid) -> Layout {
+pub fn calm(grid: Grid) -> Layout {
     Layout::small(grid).set("crash_after", 700).set("hung_after", 10_000).set("skew_bound_micros", 100_000)
 }
 

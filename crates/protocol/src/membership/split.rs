@@ -41,7 +41,8 @@ impl SplitOrder {
             Self::Begin { child, .. } => {
                 configuration.splitting.is_none() && configuration.child(child).is_none()
             }
-            Self::Cancel => configuration.splitting.is_some(),
+            // Another member may have an order to begin, which ends only with the epoch.
+            Self::Cancel => true,
         }
     }
 }

@@ -269,6 +269,8 @@ enum Request {
     Split(ShardId, #[serde(with = "types::node_list")] NodeSet),
     CancelSplit,
     KnownSpares,
+    /// From version 16 on: a `Split` that holds only in this epoch.
+    SplitIn(Epoch, ShardId, #[serde(with = "types::node_list")] NodeSet),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -397,11 +399,23 @@ pub fn known_spares(cluster: &Cluster, process: NodeId) -> Result<u16, AdminErro
 }
 
 /// Has a member split its shard onto `spares`, as `child`, whose number must be reserved. Repeat this until the configuration shows it.
-pub fn split(cluster: &Cluster, member: NodeId, child: ShardId, spares: NodeSet) -> Result<(), AdminError> {
-    order(cluster, member, &Request::Split(child, spares))
+/// The member refuses if the shard has left the epoch of `parent`, as it does when the split is cancelled.
+pub fn split(
+    cluster: &Cluster,
+    member: NodeId,
+    parent: &Configuration,
+    child: ShardId,
+    spares: NodeSet,
+) -> Result<(), AdminError> {
+    let request = if parent.version < Version::CHECKED {
+        Request::Split(child, spares)
+    } else {
+        Request::SplitIn(parent.epoch, child, spares)
+    };
+    order(cluster, member, &request)
 }
 
-/// Has a member give up the split that its shard prepares. Repeat this likewise.
+/// Has a member end its epoch, and with it any split that its shard prepares or has been asked for. Repeat this likewise.
 pub fn cancel_split(cluster: &Cluster, member: NodeId) -> Result<(), AdminError> {
     order(cluster, member, &Request::CancelSplit)
 }

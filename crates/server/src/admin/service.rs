@@ -1,6 +1,5 @@
 //! The node's end of an operator's calls. What an operator sends is checked here, before the core sees it.
 
-use std::error::Error;
 use std::net::TcpListener;
 use std::sync::Mutex;
 use std::time::Instant;
@@ -88,9 +87,10 @@ impl AdminService {
                 free_disk: self.free_disk()?,
             })),
             Request::KnownSpares => Some(Reply::KnownSpares(self.directory.grid().spares)),
-            Request::Split(child, spares) => {
+            Request::Split(child, spares) | Request::SplitIn(_, child, spares) => {
                 tracing::info!("{operator} asks for a split, whose child is to be shard {}", child.0);
-                let outcome = self.ask(|done| Order::Split(child, Box::new(spares), done))?;
+                let epoch = if let Request::SplitIn(epoch, ..) = request { Some(epoch) } else { None };
+                let outcome = self.ask(|done| Order::Split(epoch, child, Box::new(spares), done))?;
                 Some(outcome.map_or_else(|why| Reply::Refused(why.to_string()), |()| Reply::Done))
             }
             Request::CancelSplit => {
@@ -147,10 +147,10 @@ impl AdminService {
                 Err("faults are off; set allow_faults = true in [testing] of its cluster file, and start it again".into())
             }
             Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
-            Request::Drain(AfterDrain::Restart) => {
-                let next = self.check_files().map_err(|error| format!("it would not start again: {error}"))?;
-                self.expect_same_folder(&next)
-            }
+            Request::Drain(AfterDrain::Restart) => self.cluster.check_restart(&self.me, |cluster| {
+                let me = self.me.as_node(cluster.grid).filter(|me| !me.is_router())?;
+                Some(&cluster.node(me).data_dir)
+            }),
             _ => Ok(()),
         }
     }
@@ -167,30 +167,6 @@ impl AdminService {
     fn free_disk(&self) -> Option<u64> {
         let folder = &self.cluster.node(self.me.as_node(self.cluster.grid)?).data_dir;
         Some(net::host::free_disk(folder).unwrap_or(0))
-    }
-
-    /// A running node ignores a mistake in its files. One that starts cannot.
-    fn check_files(&self) -> Result<Cluster, Box<dyn Error>> {
-        let next = self.cluster.read_again()?;
-        self.cluster.credentials_of(&self.me)?;
-        Ok(next)
-    }
-
-    /// A restart in another folder would be the loss of a disk, which its shards still count on for answers and for the feed.
-    fn expect_same_folder(&self, next: &Cluster) -> Result<(), String> {
-        let folder_in = |cluster: &Cluster| {
-            let me = self.me.as_node(cluster.grid).filter(|me| !me.is_router())?;
-            let folder = &cluster.node(me).data_dir;
-            Some(folder.canonicalize().unwrap_or_else(|_| folder.clone()))
-        };
-        match folder_in(&self.cluster).zip(folder_in(next)) {
-            Some((old, new)) if old != new => Err(format!(
-                "its `data_dir` has changed, so it would leave its data behind; drain it, move {} to {}, and start it",
-                old.display(),
-                new.display()
-            )),
-            _ => Ok(()),
-        }
     }
 
     fn ask<T>(&self, order: impl FnOnce(Responder<T>) -> Order) -> Option<T> {

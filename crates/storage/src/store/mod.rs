@@ -73,7 +73,7 @@ impl<D: Disk> Store<D> {
         {
             return Err(StoreError::OtherSettings {
                 folder: folder.describe(ROOT),
-                found: format!("{found:?}"),
+                found: found.advice_for(&settings),
             });
         }
         if written.is_none() {

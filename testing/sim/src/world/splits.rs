@@ -36,7 +36,9 @@ impl World {
 
     /// Asks one of its parent's replicas to split off `child`, unless that exists. It may refuse.
     pub fn order_split(&mut self, child: ShardId) {
-        if let Some(outcome) = self.any_replica_of_parent(child).map(|it| it.split(child, NodeSet::EMPTY)) {
+        if let Some(outcome) =
+            self.any_replica_of_parent(child).map(|it| it.split(None, child, NodeSet::EMPTY))
+        {
             self.say(Trace::Events, format_args!("== the operator orders {child:?}: {outcome:?}"));
         }
     }

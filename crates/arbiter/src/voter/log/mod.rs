@@ -79,7 +79,11 @@ impl Log {
         let capacity = LEAST_BYTES + shards * BYTES_PER_SHARD;
         let files =
             [create(&paths[0], capacity).map_err(failed)?, create(&paths[1], capacity).map_err(failed)?];
-        // The last process may have died before its sync. Its turn must be durable before the other file is overwritten.
+        // The last turn must be durable before the other file is overwritten. If its sync failed, the kernel takes those pages for
+        // clean, and only writing them again gets them to the disk.
+        if turn > 0 {
+            files[file].write_all_at(&bytes[file], 0).map_err(failed)?;
+        }
         let synced = files.iter().try_for_each(File::sync_all).and_then(|()| durable::sync_name(&paths[0]));
         let states = states.into_iter().map(|state| (state.chain, state)).collect();
         let mut log =

@@ -103,6 +103,10 @@ impl Receipt {
 
     pub fn exit_code(&self) -> ExitCode {
         match &self.reply {
+            // An error would suggest that the request had no effect.
+            Reply::Decided(decision) if decision.is_ok() && crate::output::failure().is_some() => {
+                UNKNOWN.into()
+            }
             Reply::Decided(decision) if decision.is_ok() => ExitCode::SUCCESS,
             Reply::Decided(_) => DECLINED.into(),
             Reply::Refused(_) => REFUSED.into(),

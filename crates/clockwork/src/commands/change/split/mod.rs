@@ -1,7 +1,8 @@
 //! `clockwork shard split`.
 //!
 //! The shards carry a split out by themselves. This command chooses the spares, reserves the child's number, asks, and watches.
-//! The voters keep its order until it has seen both halves serve, so a second run goes on with the same split.
+//! The voters keep its order until it has reported that both halves serve, so a second run goes on with the same split. It only follows
+//! that order, and stops when the order is gone.
 
 mod plan;
 mod resources;
@@ -11,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use arbiter::{Arbiter, ArbiterError, Reservation};
+use arbiter::{Arbiter, ArbiterError, ClusterRecord, Reservation};
 use config::Cluster;
 use serde_json::json;
 use server::admin::{self, Shards};
@@ -50,7 +51,7 @@ pub struct Args {
     /// Split every shard, which doubles the cluster
     #[arg(long, group = "which")]
     all: bool,
-    /// Give up the splits of a command that was interrupted, unless they have happened
+    /// Give up every split that has been asked for and has not happened yet
     #[arg(long, group = "which")]
     cancel: bool,
     #[command(flatten)]
@@ -94,12 +95,12 @@ impl Splitter<'_> {
         }
         let configurations: Vec<_> = shards.configurations().cloned().collect();
         let advice = "run this command again to go on, or `clockwork shard split --cancel`";
-        let orders =
-            self.patiently(|it| Ok(it.arbiter.order_splits(parents, &configurations)?)).context(advice)?;
+        let unordered = parents - earlier.iter().map(|it| it.parent).collect();
+        let mut orders =
+            self.patiently(|it| Ok(it.arbiter.order_splits(unordered, &configurations)?)).context(advice)?;
+        orders.extend(&earlier);
+        orders.sort_by_key(|it| it.child);
         let shards = self.follow(&orders).with_context(|| format!("the split has not ended ({advice})"))?;
-        let children = orders.iter().map(|it| it.child).collect();
-        self.patiently(|it| Ok(it.arbiter.close_orders(children)?))
-            .context("both halves serve, but the voters have yet to note that; run this command again")?;
 
         let describe = |order @ &Reservation { parent, child, .. }: &Reservation| {
             let replicas = shards.replicas(child);
@@ -121,14 +122,20 @@ impl Splitter<'_> {
         let seconds = began.elapsed().as_secs_f64();
         output_mode.say(format!("The cluster has {count} shards, after {seconds:.1} s."));
         output_mode.report(&json!({ "shards": count, "splits": splits, "seconds": seconds }));
-        Ok(())
+
+        // Whoever has not seen the report runs the command again, and must then find the order.
+        if let Some(error) = crate::output::lost() {
+            bail!("both halves serve, but the report cannot be written ({error}); run this command again");
+        }
+        let children = orders.iter().map(|it| it.child).collect();
+        self.patiently(|it| Ok(it.arbiter.close_orders(children)?))
+            .context("both halves serve, but the voters may have yet to note that; run `clockwork shard split --cancel`")
     }
 
     /// The shards to split, if they can be. Also the orders that some of them have already, and the shards as they were then.
     fn check(&mut self) -> anyhow::Result<(ShardSet, Vec<Reservation>, Shards)> {
         let shards = self.patiently(Self::shards)?;
-        let record =
-            self.patiently(|it| Ok(it.arbiter.cluster_record()?.ok_or(ArbiterError::NotBegun)?))?;
+        let record = self.patiently(Self::record)?;
         let version = record.versions.version_in_use;
         ensure!(
             version >= Version::SPLITS,
@@ -164,9 +171,18 @@ impl Splitter<'_> {
     /// A process cannot reach a spare that its cluster file lacks. It could then neither route to the child nor be its witness.
     fn expect_spares_known(&self) -> anyhow::Result<()> {
         let (cluster, grid) = (&self.cluster, self.cluster.grid);
-        let lacks_some = |it| admin::known_spares(cluster, it).is_ok_and(|spares| spares < grid.spares);
-        let unaware: NodeSet =
-            survey(grid.processes(), lacks_some).into_iter().filter(|it| it.1).map(|it| it.0).collect();
+        let known = survey(grid.processes(), |it| admin::known_spares(cluster, it).ok());
+        let such_that = |holds: &dyn Fn(Option<u16>) -> bool| -> NodeSet {
+            known.iter().filter(|it| holds(it.1)).map(|it| it.0).collect()
+        };
+        // A router that came back with an older file would take the child's requests, and decide none of them.
+        let silent = such_that(&|it| it.is_none()).filter(|it| it.is_router());
+        ensure!(
+            silent.is_empty(),
+            "{} does not answer, so its cluster file may lack some of the spares; start it",
+            names(cluster, silent)
+        );
+        let unaware = such_that(&|it| it.is_some_and(|spares| spares < grid.spares));
         ensure!(
             unaware.is_empty(),
             "the cluster file of {} lacks some of the spares; copy this one there",
@@ -182,6 +198,17 @@ impl Splitter<'_> {
         let (mut setbacks, mut were_due) = (0, orders.len());
         loop {
             let shards = self.patiently(Self::shards)?;
+            // A cancellation closes the order and then ends the epoch. So the order is read after the epoch in which it is asked for.
+            let record = self.patiently(Self::record)?;
+            let is_gone = |order: &Reservation| {
+                !shards.ids().contains(order.child) && record.orders().all(|it| it != *order)
+            };
+            let gone = Vec::from_iter(orders.iter().copied().filter(is_gone));
+            if !gone.is_empty() {
+                let made = self.withdraw(&gone)?.ids();
+                ensure!(gone.iter().all(|it| made.contains(it.child)), "another command has cancelled it");
+                continue;
+            }
             let stages: Vec<_> = orders.iter().map(|&it| (it, self.stage(&shards, it))).collect();
             if stages.iter().all(|(_, stage)| *stage == Stage::Done) {
                 return Ok(shards);
@@ -250,28 +277,49 @@ impl Splitter<'_> {
         let plan = Plan::make(cluster, &Resources::survey(cluster, shards, parents))?;
         let ask = |&Reservation { parent, child, .. }: &Reservation| {
             let member = members_of(shards, parent).iter().find(|&it| cluster.grid.with_disks().contains(it));
-            let member = member.with_context(|| format!("shard {} has no member", parent.0))?;
-            anyhow::Ok(admin::split(cluster, member, child, plan.spares_for(parent))?)
+            let (member, configuration) = member
+                .zip(shards.configuration(parent))
+                .with_context(|| format!("shard {} has no member", parent.0))?;
+            anyhow::Ok(admin::split(cluster, member, configuration, child, plan.spares_for(parent))?)
         };
         orders.iter().try_for_each(ask)
     }
 
-    fn cancel(&mut self) -> anyhow::Result<()> {
-        let record = self.arbiter.cluster_record()?.ok_or(ArbiterError::NotBegun)?;
-        let shards = self.patiently(|it| {
-            // A replica may have been asked for a split that is in no configuration yet.
-            let before = it.shards()?;
-            let members = record.orders().flat_map(|order| members_of(&before, order.parent).iter());
+    /// Returns the shards once each of these splits, whose orders are closed, has either happened or never will.
+    ///
+    /// A replica may have been asked for a split that is in no configuration yet. That lasts for one epoch, so only a later epoch
+    /// shows that the split is given up.
+    fn withdraw(&mut self, splits: &[Reservation]) -> anyhow::Result<Shards> {
+        let before = self.patiently(Self::shards)?;
+        self.patiently(|it| {
+            let shards = it.shards()?;
+            let may_happen = |split: &&Reservation| {
+                let pair = before.configuration(split.parent).zip(shards.configuration(split.parent));
+                let is_given_up =
+                    pair.is_some_and(|(old, new)| new.epoch > old.epoch && new.splitting.is_none());
+                !is_given_up && !shards.ids().contains(split.child)
+            };
+            let parents = Vec::from_iter(splits.iter().filter(may_happen).map(|it| it.parent));
+            let Some(first) = parents.first() else { return Ok(shards) };
+            let members = parents.iter().flat_map(|&parent| members_of(&shards, parent).iter());
             survey(members.collect::<NodeSet>() & it.cluster.grid.with_disks(), |member| {
                 admin::cancel_split(&it.cluster, member)
             });
-            let shards = it.shards()?;
-            if let Some(parent) = shards.configurations().find(|it| it.splitting.is_some()) {
-                bail!("shard {} has yet to give up its split; see `clockwork status`", parent.shard.0);
-            }
-            Ok(shards)
-        })?;
+            bail!("shard {} has yet to give up its split; see `clockwork status`", first.0)
+        })
+    }
+
+    fn record(&mut self) -> anyhow::Result<ClusterRecord> {
+        Ok(self.arbiter.cluster_record()?.ok_or(ArbiterError::NotBegun)?)
+    }
+
+    fn cancel(&mut self) -> anyhow::Result<()> {
+        let record = self.record()?;
         self.arbiter.close_orders(record.orders().map(|it| it.child).collect())?;
+        // An earlier cancellation may have been cut short after it had closed its orders.
+        let shards = self
+            .withdraw(&record.reservations)
+            .context("the split may still happen (run this command again)")?;
         let parents = |has_happened| {
             let orders = record.orders().filter(|it| shards.ids().contains(it.child) == has_happened);
             orders.map(|it| it.parent.0).collect::<Vec<_>>()

@@ -1,0 +1,64 @@
+//! `shard split` only follows the order that the voters keep: cancelling it, and repeating it.
+
+use std::fs::File;
+
+use harness::rig::Harness;
+use server::admin;
+use types::{Grid, NodeSet, ShardId};
+
+use crate::splits::calm;
+use crate::support::{Background, CommandLine, PAIR, R0S0, command, eventually};
+
+fn cluster() -> Harness {
+    Harness::started(&calm(Grid { spares: 3, ..PAIR }))
+}
+
+/// The split cannot end, as its recruits do not hear each other.
+fn begin_stuck_split(harness: &Harness) -> Background {
+    harness.run("fault partition spare0 spare1").exits(0);
+    let command = Background::start(harness.path(), "shard split --all");
+    eventually("the split to begin", || harness.configuration()?.splitting);
+    command
+}
+
+#[test]
+fn a_command_stops_when_its_split_is_cancelled() {
+    let harness = cluster();
+    let mut first = begin_stuck_split(&harness);
+    harness.run("shard split --cancel").exits(0).says("is cancelled");
+    first.wait_for("another command has cancelled it");
+    let parent = eventually("the configuration", || harness.configuration());
+    assert!(parent.splits.is_empty() && parent.splitting.is_none());
+}
+
+#[test]
+fn a_cancellation_ends_an_order_that_is_in_no_configuration_yet() {
+    let harness = cluster();
+    drop(begin_stuck_split(&harness));
+    harness.run("shard split --cancel").exits(0);
+    harness.run("wait --seconds 90").exits(0);
+
+    let before = eventually("the configuration", || harness.configuration());
+    harness.run("shard split --cancel").exits(0);
+    assert!(eventually("the configuration", || harness.configuration()).epoch > before.epoch);
+    harness.run("wait --seconds 90").exits(0);
+    let late = admin::split(harness.cluster(), R0S0, &before, ShardId(1), NodeSet::EMPTY);
+    assert!(late.unwrap_err().to_string().contains("does not serve the shard just now"));
+}
+
+#[test]
+fn a_split_that_was_never_reported_is_not_made_a_second_time() {
+    let harness = cluster();
+    let mut unheard = command(harness.path(), "shard split --shard 0", &[]);
+    assert!(!unheard.stdout(File::create("/dev/full").unwrap()).output().unwrap().status.success());
+    let report = harness.run("shard split --shard 0 --json").exits(0).json();
+    assert!(report["shards"] == 2 && report["splits"][0]["resumed"] == true, "{report}");
+}
+
+#[test]
+fn a_split_waits_for_a_router_that_is_down() {
+    let mut harness = Harness::started(&calm(Grid { spares: 3, routers: 1, ..PAIR }));
+    harness.kill("router0");
+    harness.run("shard split --all --seconds 5").fails_with("router0 does not answer");
+    assert_eq!(harness.configuration_of(ShardId(1)), None);
+}
