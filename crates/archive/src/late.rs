@@ -89,7 +89,14 @@ impl Record {
         ProfileKey::in_answer(&lineage.payload).inspect(|key| key.reveal(request, &mut self.changes));
         let has_gap =
             self.hold.into_iter().chain([request.id]).any(|id| shard.coverage.begins_too_late_for(id));
-        match LateStep::of(request, &self.changes, shard.coverage.through.time, shard.branch) {
+        let currency = types::Lineage::currency_in(lineage.balance);
+        match LateStep::on_account_in(
+            currency,
+            request,
+            &self.changes,
+            shard.coverage.through.time,
+            shard.branch,
+        ) {
             LateStep::Answered { change, payload } => Settlement::Reply(Reply::Decided(Decision {
                 outcome: change.outcome,
                 position: Position {

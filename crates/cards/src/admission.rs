@@ -56,7 +56,10 @@ impl Record {
             Some(Plain::Hold | Plain::PendingRefund) => event.class == EventClass::Row,
             Some(Plain::Other) => false,
         };
+        // Any gateway may send a plain reversal, which must not void what only an issuer may credit.
+        let credits = event.is_refund && event.step.is_presentment() && event.class == EventClass::Advice;
         !suits_plain
+            || (self.is_checked() && credits && self.events().any(Event::is_plain_reversal))
             || self.is_refund().is_some_and(|is_refund| is_refund != event.is_refund)
             || self.events().any(|other| excludes(event, other) || excludes(other, event))
     }

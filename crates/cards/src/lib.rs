@@ -16,10 +16,12 @@
 
 mod admission;
 mod captures;
+mod daily_count;
 mod movement;
 mod record;
 
 pub use admission::Admission;
+pub use daily_count::DailyCount;
 pub use movement::{HOLD_LIFETIME_MILLIS, HoldNow, Movement};
 pub use record::Record;
 pub use types::{Capture, Event, EventClass, Fact, Facts, Plain, Step};

@@ -12,7 +12,7 @@ pub const HOLD_LIFETIME_MILLIS: u64 = 7 * SECONDS_IN_A_DAY as u64 * 1_000;
 /// A purchase's hold, as the ledger has it before an event.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HoldNow {
-    /// What it holds. That is less than its record says if it has found no room, or has expired.
+    /// What it holds. That is less than its record says if it has found no room, has expired, or has had a capture reversed.
     pub held: u64,
     /// Whether its lifetime is over.
     pub is_expired: bool,
@@ -47,7 +47,7 @@ impl Record {
         let (event, after) = (fact.event, self.with(fact));
         let posted_before = self.posted_as(event.is_refund);
         let posted = after.posted_as(event.is_refund) - posted_before;
-        let held = match after.held() {
+        let held = match (after.held() - self.given_back_by_captures(hold)).max(0) {
             _ if hold.is_expired && !Bug::HoldOutlivesItsWeek.is_planted() => 0,
             _ if !hold.has_room => 0,
             _ if Bug::ForgetTheEnd.is_planted() && !ends_hold(&event) => after.held_but_for_its_end(),
@@ -60,23 +60,11 @@ impl Record {
         Movement { posted_before, posted, held, growth: posted + held - i128::from(hold.held) }
     }
 
-    /// What the purchase counts against the daily cap on this day, if it comes to `total`.
-    pub fn counted(&self, cap_day: u64, total: i128) -> i128 {
-        counted_by(self.facts().events(), cap_day).min(total).max(0)
+    /// The reversal of a capture takes that out of the record, and its money is not held again. Nothing else makes a hold that has
+    /// found room hold less than its record says.
+    fn given_back_by_captures(&self, hold: HoldNow) -> i128 {
+        let is_approved = |it: &Fact| !it.event.step.is_presentment() && it.approved > 0;
+        let has_found_room = hold.held > 0 || self.facts().events().iter().any(is_approved);
+        if self.is_checked() && has_found_room { (self.held() - i128::from(hold.held)).max(0) } else { 0 }
     }
-
-    /// What an event that makes this movement takes off the day's count.
-    ///
-    /// Only a request adds to the count. It is given back with the request's step, or when the whole purchase comes to less than
-    /// is counted. So what an advice has added is not given back as if it had been counted.
-    pub fn uncounted(&self, fact: Fact, movement: Movement, cap_day: u64) -> i128 {
-        let (before, after) = movement.totals();
-        let of_step = counted_by(self.of_step(fact.event.step), cap_day).min(-movement.growth);
-        let counted = self.counted(cap_day, before);
-        (counted - after).max(of_step).clamp(0, counted)
-    }
-}
-
-fn counted_by(facts: &[Fact], cap_day: u64) -> i128 {
-    facts.iter().filter(|fact| fact.cap_day == cap_day).map(|fact| i128::from(fact.counted)).sum()
 }

@@ -3,18 +3,29 @@
 //! Sums are `i128`, so that no record can overflow them, whoever has made it up.
 
 use types::planted::Bug;
-use types::{Event, EventClass, Fact, Facts, Plain, Step};
+use types::{Event, EventClass, Fact, Facts, RulesVersion, Step};
 
 /// All that is known of one purchase or refund.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     facts: Facts,
+    rules: RulesVersion,
 }
 
 impl Record {
-    /// The record that has these facts, which must be all that there are.
+    /// The record that has these facts, which must be all that there are, under the newest rules.
     pub fn new(facts: Facts) -> Self {
-        Self { facts }
+        Self::under(RulesVersion::CURRENT, facts)
+    }
+
+    /// The same under these `rules`, which in a ledger are its entry's.
+    pub fn under(rules: RulesVersion, facts: Facts) -> Self {
+        Self { facts, rules }
+    }
+
+    /// Whether it goes by rules 9 or later.
+    pub(crate) fn is_checked(&self) -> bool {
+        self.rules >= RulesVersion::CHECKED
     }
 
     /// Its facts.
@@ -27,15 +38,12 @@ impl Record {
     pub fn with(&self, fact: Fact) -> Self {
         let mut facts = self.facts.clone();
         facts.add(fact);
-        Self { facts }
+        Self { facts, ..*self }
     }
 
-    /// Whether the cardholder gets the money, if anything has said so yet. A plain reversal says nothing of that.
+    /// See [`Facts::is_refund`].
     pub fn is_refund(&self) -> Option<bool> {
-        let tells =
-            |event: &&Event| event.class != EventClass::Reversal || event.digest != Fact::PLAIN_DIGEST;
-        let of_plain = self.facts.plain.map(|plain| plain == Plain::PendingRefund);
-        of_plain.or_else(|| self.events().find(tells).map(|event| event.is_refund))
+        self.facts.is_refund()
     }
 
     /// What a step stands at (Rule 2).
@@ -60,7 +68,8 @@ impl Record {
 
     /// Whether an event, or a plain request, has ended the hold for good.
     pub fn has_ended(&self) -> bool {
-        self.facts.is_closed || self.events().any(ends_hold)
+        let cancels_all = |it: &Event| self.is_checked() && it.is_plain_reversal() && it.is_full_reversal();
+        self.facts.is_closed || self.events().any(|it| ends_hold(it) || cancels_all(it))
     }
 
     /// The presentments that are posted and have had no row, with their amounts.

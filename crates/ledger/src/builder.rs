@@ -213,8 +213,15 @@ impl Builder {
         };
         let first_shard = Some(position.shard()).filter(|&shard| shard != state.shard());
         let hold = if kind.base() == Kind::INCREASE_HOLD { hold } else { RequestId::default() };
-        let detail =
-            Detail { amount, day: Day(record.day), hold, to_arrears, from_hold, first_shard, event: None };
+        let detail = Detail {
+            amount,
+            day: Day(record.day),
+            hold,
+            to_arrears,
+            from_hold,
+            first_shard,
+            ..Detail::default()
+        };
         let stored = StoredResponse {
             account,
             id,

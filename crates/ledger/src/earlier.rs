@@ -9,6 +9,8 @@ use crate::idempotency::{Detail, StoredResponse};
 #[derive(Default)]
 pub struct Earlier {
     pub is_reversed: bool,
+    /// The kind of the request that has the ID as its own. An archive tells it only if there is anything to give back.
+    pub original: Option<Kind>,
     /// Of a debit, its amount is what reversals have left.
     pub approval: Option<Approval>,
     /// The day against whose cap the approval counts.
@@ -22,7 +24,8 @@ pub struct Earlier {
 impl Earlier {
     /// `all` are the stored responses under the ID.
     pub fn stored(all: &[StoredResponse]) -> Self {
-        let reversals = all.iter().filter(|stored| stored.kind.counts_as_reversal(stored.outcome));
+        let day_of = |stored: &StoredResponse| stored.detail.unwrap_or_default().day.0;
+        let reversals = all.iter().filter(|it| it.kind.counts_as_reversal(it.outcome, day_of(it)));
         let leaving = reversals.map(|reversal| reversal.terms).min();
         let restated = all.iter().find(|stored| stored.kind == StoredResponse::RESTATEMENT);
         let stands = |stored: &&StoredResponse| stored.outcome == Outcome::OK || restated.is_some();
@@ -34,18 +37,25 @@ impl Earlier {
             Approval { kind: stored.kind, amount: restated.unwrap_or(stored).amount().min(most), hold }
         });
         let is_reversed = all.iter().any(|stored| stored.kind == Kind::REVERSE);
-        Self { is_reversed, approval, day, leaving, is_new: all.is_empty() }
+        let original = all.iter().find(|stored| stored.is_original()).map(|stored| stored.kind);
+        Self { is_reversed, original, approval, day, leaving, is_new: all.is_empty() }
     }
 
     pub fn archived(late: &Late) -> Self {
         let &Late { is_reversed, approval, cap_day, leaving, .. } = late;
         Self {
             is_reversed,
+            original: approval.map(|it| it.kind),
             approval,
             day: Day(cap_day),
             leaving: (leaving > 0).then_some(leaving),
             is_new: false,
         }
+    }
+
+    /// What the reversals that came first leave of a new request.
+    pub fn left_of(&self, kind: Kind, amount: u64) -> u64 {
+        self.leaving.filter(|_| kind.is_debit()).map_or(amount, |leaving| amount.min(leaving))
     }
 
     /// The hold that the approval has posted money for, and what is left of that money.

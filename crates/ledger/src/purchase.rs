@@ -1,7 +1,7 @@
 //! One purchase's whole record, with the first answers to its events.
 
 use cards::Record;
-use types::{Event, Facts, Malformed, Reader, RequestId};
+use types::{Event, Facts, Kind, Malformed, Reader, RequestId, RulesVersion};
 
 use crate::idempotency::{Origin, StoredResponse};
 
@@ -30,10 +30,18 @@ impl Purchase {
         self.answers.iter().find(|answer| answer.event() == Some(*event)).copied()
     }
 
-    pub fn record(&self) -> Record {
+    pub fn record(&self, rules: RulesVersion) -> Record {
         let mut facts = self.facts.clone();
         self.answers.iter().filter_map(StoredResponse::fact).for_each(|fact| facts.add(fact));
-        Record::new(facts)
+        Record::under(rules, facts)
+    }
+
+    /// Takes in that a plain request of this kind, which names the purchase as its hold, has been approved.
+    pub fn note_plain(&mut self, kind: Kind, rules: RulesVersion) {
+        if kind.ends_hold() {
+            let is_refund = self.record(rules).is_refund().filter(|_| rules >= RulesVersion::CHECKED);
+            self.facts.is_closed |= kind.ends_hold_of(is_refund);
+        }
     }
 
     /// The copy that the hold `id` keeps: `facts | stored responses`.

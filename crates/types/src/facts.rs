@@ -95,6 +95,11 @@ impl Event {
         };
         Some(Self { digest: Fact::PLAIN_DIGEST, ..Self::new(Step::P01, class, amount.cast_signed()) })
     }
+
+    /// Whether it stands for a `reverse` or a `reverse_part`.
+    pub fn is_plain_reversal(&self) -> bool {
+        (self.class, self.digest) == (EventClass::Reversal, Fact::PLAIN_DIGEST)
+    }
 }
 
 impl Facts {
@@ -105,11 +110,12 @@ impl Facts {
     pub fn of(purchase: RequestId, changes: &[Change]) -> Self {
         let by_position = changes.iter().map(|change| (change.position, change)).collect::<BTreeMap<_, _>>();
         let (mut facts, mut posted_by) = (Self::default(), BTreeMap::<RequestId, i128>::new());
+        let mut kinds = Vec::new();
         for change in by_position.into_values().filter(|change| change.is_decision()) {
             if change.id != purchase {
                 if change.hold == Some(purchase) && change.outcome == Outcome::OK {
                     *posted_by.entry(change.id).or_default() += i128::from(change.posted_change);
-                    facts.is_closed |= change.kind.ends_hold();
+                    kinds.push(change.kind);
                 }
             } else if let Some(fact) = change.fact() {
                 facts.add(fact);
@@ -119,6 +125,7 @@ impl Facts {
                 facts.add_plain(change.kind, change.outcome, amount.unsigned_abs(), change.cap_day);
             }
         }
+        facts.is_closed = kinds.into_iter().any(|kind| kind.ends_hold_of(facts.is_refund()));
         for posted in posted_by.into_values() {
             facts.add_capture(Capture { amount: posted.unsigned_abs() as u64, is_refund: posted > 0 });
         }
@@ -133,6 +140,14 @@ impl Facts {
     /// Its captures.
     pub fn captures(&self) -> &[Capture] {
         &self.captures
+    }
+
+    /// Whether the cardholder gets the money, if anything has said so yet. A plain reversal says nothing of that.
+    pub fn is_refund(&self) -> Option<bool> {
+        let of_plain = self.plain.map(|plain| plain == Plain::PendingRefund);
+        of_plain.or_else(|| {
+            self.events.iter().find(|it| !it.event.is_plain_reversal()).map(|it| it.event.is_refund)
+        })
     }
 
     /// Whether it has an event that no plain request stands for.
@@ -162,7 +177,7 @@ impl Facts {
                 // A plain request's amount is compared elsewhere, and is not kept if less was approved.
                 self.add(Fact { event: Event { amount: 0, ..event }, approved, cap_day, counted });
             }
-            Some(event) if kind.counts_as_reversal(outcome) => self.add(Fact::of(event)),
+            Some(event) if kind.counts_as_reversal(outcome, cap_day) => self.add(Fact::of(event)),
             Some(_) => {}
             None if kind == Kind::AUTHORIZE_REFUND => self.plain = Some(Plain::PendingRefund),
             None if kind.opens_hold() => self.plain = Some(Plain::Hold),

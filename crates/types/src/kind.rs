@@ -186,10 +186,27 @@ impl Kind {
         matches!(self, Self::POST | Self::POST_REFUND | Self::CLOSE_HOLD)
     }
 
+    /// The same for a purchase that is known to be a refund, or not to be one. A posting ends only a hold of its own direction.
+    pub fn ends_hold_of(self, is_refund: Option<bool>) -> bool {
+        self.ends_hold()
+            && (self == Self::CLOSE_HOLD || is_refund.is_none_or(|it| it == (self == Self::POST_REFUND)))
+    }
+
     /// Whether it is a reversal that bounds what its original costs, after this outcome.
-    pub fn counts_as_reversal(self, outcome: Outcome) -> bool {
-        matches!(outcome, Outcome::OK | Outcome::NOTHING_TO_REVERSE) && self.is_reversal()
-            || (self, outcome) == (Self::REVERSE, Outcome::UNKNOWN_ACCOUNT)
+    ///
+    /// Before rules 9, a partial one did not if it found no account. Since then such a one has a `cap_day`, which tells the two apart.
+    pub fn counts_as_reversal(self, outcome: Outcome, cap_day: u64) -> bool {
+        self.is_reversal()
+            && match outcome {
+                Outcome::UNKNOWN_ACCOUNT => self == Self::REVERSE || cap_day != 0,
+                _ => matches!(outcome, Outcome::OK | Outcome::NOTHING_TO_REVERSE),
+            }
+    }
+
+    /// Whether the `ok` to this reversal names what it gave back. An `authorize`'s own answer names no amount, and neither does that
+    /// to its reversal in full.
+    pub fn names_amount_given_back(self, original: Option<Self>) -> bool {
+        (self, original) != (Self::REVERSE, Some(Self::AUTHORIZE))
     }
 
     /// Whether it may have the ID of an earlier request that ended so. A network that has approved a payment in our place

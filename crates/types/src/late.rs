@@ -7,7 +7,8 @@
 
 use crate::feed::Change;
 use crate::{
-    Annotations, Applied, Branch, Event, Facts, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime,
+    Annotations, Applied, Branch, Currency, Event, Facts, FirstAttempt, Kind, Outcome, Posting, Reader,
+    Request, RequestId, UnixTime,
 };
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a
@@ -183,6 +184,18 @@ impl<'a> LateStep<'a> {
     ///
     /// Believe no step but [`Send`](Self::Send) unless the shard's lineage [has](crate::Lineage::has) that branch.
     pub fn of(request: &Request, changes: &'a [Change], complete_before: UnixTime, branch: Branch) -> Self {
+        Self::on_account_in(None, request, changes, complete_before, branch)
+    }
+
+    /// The same with the account's `currency`, as [its lineage's answer](crate::Lineage::currency_in) tells that. Without it, a retry
+    /// may name any currency if its first attempt named none.
+    pub fn on_account_in(
+        currency: Option<Option<Currency>>,
+        request: &Request,
+        changes: &'a [Change],
+        complete_before: UnixTime,
+        branch: Branch,
+    ) -> Self {
         let hold = Self::also_needs(request, changes);
         let plain = Unwrapped { request: *request, annotations: Annotations::default(), late: None };
         let Unwrapped { request, annotations, .. } = request.unwrapped().unwrap_or(plain);
@@ -192,11 +205,17 @@ impl<'a> LateStep<'a> {
             Some(event) => {
                 own.0.iter().copied().find(|change| change.fact().is_some_and(|it| it.event == event))
             }
-            None => own.in_place_of(&request),
+            None => match own.repeated_by(&request) {
+                Ok(first) => first,
+                Err(_) => return Self::Conflict,
+            },
         };
+        let named = annotations.currency;
+        let of_account = currency.unwrap_or(named.filter(|_| request.kind != Kind::OPEN));
         match first {
-            Some(change) if asks_the_same(change, &request, &annotations) => {
-                return Self::Answered { change, payload: payload_of(change, own.original()) };
+            Some(change) if first_attempt(change).allows_currency(named, of_account) => {
+                let original = own.originals().find(|it| it.position < change.position);
+                return Self::Answered { change, payload: payload_of(change, original.map(|it| it.kind)) };
             }
             Some(_) if event.is_none() => return Self::Conflict,
             _ => {}
@@ -229,9 +248,12 @@ impl<'a> Own<'a> {
         Self(own)
     }
 
+    fn plain(&self) -> impl Iterator<Item = &'a Change> {
+        self.0.iter().copied().filter(|change| !change.kind.is_follow_up() && change.kind != Kind::EVENT)
+    }
+
     fn originals(&self) -> impl Iterator<Item = &'a Change> {
-        let is_original = |kind: Kind| !(kind.is_reversal() || kind.is_follow_up() || kind == Kind::EVENT);
-        self.0.iter().copied().filter(move |change| is_original(change.kind))
+        self.plain().filter(|change| !change.kind.is_reversal())
     }
 
     /// Of a declined hold and the forced one that overruled it, this is the latter.
@@ -243,19 +265,17 @@ impl<'a> Own<'a> {
         self.0.iter().copied().find(|change| change.kind == Kind::REVERSE)
     }
 
-    /// The decision that a plain request either repeats or is in conflict with.
-    fn in_place_of(&self, request: &Request) -> Option<&'a Change> {
-        let is_same = |change: &&Change| asks_the_same(change, request, &Annotations::default());
-        match request.kind {
-            Kind::REVERSE => self.reversal(),
-            Kind::REVERSE_PART => self.0.iter().copied().find(is_same),
-            kind => (self.originals().find(is_same))
-                .or(self.original().filter(|change| !kind.overrules(change.kind, change.outcome))),
-        }
+    /// The decision that a plain request repeats, in whatever currency.
+    fn repeated_by(&self, request: &Request) -> Result<Option<&'a Change>, Outcome> {
+        let decisions =
+            Vec::from_iter(self.plain().map(|it| (first_attempt(it), has_same_terms(it, request))));
+        Ok(FirstAttempt::find(request.kind, &decisions)?.and_then(|index| self.plain().nth(index)))
     }
 
     fn leaving(&self) -> Option<u64> {
-        let counts = |it: &&&Change| it.kind == Kind::REVERSE_PART && it.kind.counts_as_reversal(it.outcome);
+        let counts = |it: &&&Change| {
+            it.kind == Kind::REVERSE_PART && it.kind.counts_as_reversal(it.outcome, it.cap_day)
+        };
         self.0.iter().filter(counts).map(|part| part.amount.cast_unsigned()).min()
     }
 
@@ -273,23 +293,19 @@ impl<'a> Own<'a> {
     }
 }
 
-/// What an earlier release archived has no terms, and is compared without them.
-fn asks_the_same(change: &Change, request: &Request, annotations: &Annotations) -> bool {
-    let is_full_reversal = Event::parse(request).is_some_and(|event| event.is_full_reversal());
-    let has_same_currency = match (change.annotations().currency, annotations.currency) {
-        _ if request.kind == Kind::REVERSE || is_full_reversal => true,
-        (Some(first), Some(now)) => first == now,
-        (None, Some(_)) => request.kind != Kind::OPEN,
-        (_, None) => true,
-    };
-    let has_same_amount = change.kind.names_no_amount() || change.amount == request.amount.cast_signed();
-    let has_same_terms = change.terms == 0 || change.terms == request.terms();
-    let has_same_hold =
-        request.kind.is_reversal() || request.kind == Kind::EVENT || change.hold == request.hold();
-    change.kind == request.kind && has_same_currency && has_same_amount && has_same_terms && has_same_hold
+fn first_attempt(change: &Change) -> FirstAttempt {
+    let (event, currency) = (change.fact().map(|fact| fact.event), change.annotations().currency);
+    FirstAttempt { kind: change.kind, outcome: change.outcome, event, currency }
 }
 
-fn payload_of(change: &Change, original: Option<&Change>) -> Vec<u8> {
+/// What an earlier release archived has no terms, and is compared without them.
+fn has_same_terms(change: &Change, request: &Request) -> bool {
+    (change.kind.names_no_amount() || change.amount == request.amount.cast_signed())
+        && (change.terms == 0 || change.terms == request.terms())
+        && (request.kind.is_reversal() || change.hold == request.hold())
+}
+
+fn payload_of(change: &Change, original: Option<Kind>) -> Vec<u8> {
     let &Change { posted_change, arrears_change, .. } = change;
     let net = change.available_change.wrapping_sub(arrears_change);
     let amount = match change.kind {
@@ -305,7 +321,7 @@ fn payload_of(change: &Change, original: Option<&Change>) -> Vec<u8> {
                     .map(|amount| amount.max(0).cast_unsigned());
             return Posting { amount, to_arrears, from_hold }.to_bytes().into();
         }
-        Kind::REVERSE if original.is_some_and(|original| original.kind == Kind::AUTHORIZE) => 0,
+        kind if !kind.names_amount_given_back(original) => 0,
         Kind::AUTHORIZE_UP_TO | Kind::REVERSE_PART => posted_change,
         Kind::PLACE_HOLD_UP_TO | Kind::REDUCE_HOLD => net,
         kind if kind.returns_amount() => change.amount,

@@ -9,7 +9,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, ClusterId, Digest, Kind, Malformed, Point, Reader, Request, RequestId, Slot};
+use crate::{
+    AccountId, ClusterId, Currency, Digest, Kind, Malformed, Point, Reader, Request, RequestId, Slot,
+};
 
 /// The entries that a log has of one epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,16 @@ impl Lineage {
     /// The read that returns the lineage of the shard that has `account`.
     pub fn request(account: AccountId) -> Request<'static> {
         Request { kind: Kind::READ_LINEAGE, id: RequestId(0), account, amount: 0, payload: &[] }
+    }
+
+    /// What the answer to that read has in place of a balance, from rules 9 on: the number of the account's currency, or -1.
+    pub fn balance_for(currency: Option<Currency>) -> i64 {
+        currency.map_or(-1, |it| it.code().into())
+    }
+
+    /// Undoes [`Self::balance_for`]. `None` if the answer does not tell whether the account has a currency.
+    pub fn currency_in(balance: i64) -> Option<Option<Currency>> {
+        (balance != 0).then(|| balance.try_into().ok().and_then(Currency::new))
     }
 
     /// Oldest first.

@@ -3,7 +3,9 @@
 //! All under one key share one place in a hash table, which can take only a few. So they go on under further keys, which are made
 //! from the first. Those have the same time, and so are forgotten together.
 
-use types::{Facts, HashKey, HashUse, Outcome, RequestId};
+use std::collections::BTreeMap;
+
+use types::{Facts, HashKey, HashUse, Kind, Outcome, RequestId};
 
 use super::streams::Stream;
 use super::{Detail, Framed, IdempotencyTable, RequestKey, StoredResponse};
@@ -17,6 +19,32 @@ pub struct Chain {
     pub entries: Vec<StoredResponse>,
     /// Where one more goes.
     pub end: RequestKey,
+}
+
+/// What is noted under a hold's ID about a plain request that names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Note {
+    /// The request, or its reversal, is about to be decided. Only what is under its own ID tells how.
+    Pending,
+    /// Its kind if it was approved, and what reversals have left of it. No such note is written before rules 9.
+    Decided(Option<Kind>, u64),
+}
+
+impl Chain {
+    /// The last note about each request.
+    pub fn notes(&self) -> BTreeMap<RequestId, Note> {
+        let mut notes =
+            Vec::from_iter(self.entries.iter().filter(|stored| stored.kind == StoredResponse::NOTE));
+        notes.sort_by_key(|it| (it.framed.slot, it.framed.sequencer, it.framed.index, it.outcome));
+        let read = |stored: &StoredResponse| {
+            let Detail { hold: id, amount, .. } = stored.detail.unwrap_or_default();
+            let kind = (stored.terms != 0).then_some(Kind(stored.terms as u8));
+            (id, if stored.outcome == Outcome::OK { Note::Decided(kind, amount) } else { Note::Pending })
+        };
+        let mut last = BTreeMap::new();
+        last.extend(notes.into_iter().map(read));
+        last
+    }
 }
 
 /// Proof that there is space for an event: under its purchase's ID unless that is forgotten, and as a mark if that is old.
@@ -45,27 +73,27 @@ impl IdempotencyTable {
         chain
     }
 
-    /// Notes under the ID of `hold` that the request `id` names it, unless that is noted, or the notes are too many to be of use.
+    /// Files a note under the ID of `hold`, unless the last one about its request says the same, or they are too many to be of use.
     pub fn note(
         &mut self,
         hash_key: &HashKey,
         hold: &RequestKey,
-        id: RequestId,
+        (id, note): (RequestId, Note),
         framed: Framed,
         now_millis: u64,
     ) -> Result<(), Outcome> {
         self.check_age(hold)?;
-        let Chain { entries, end } = self.chain(hash_key, hold);
-        let notes = entries.iter().filter(|stored| stored.kind == StoredResponse::NOTE);
-        let noted = Vec::from_iter(notes.map(|note| note.detail.unwrap_or_default().hold));
-        if noted.len() < Facts::MOST && !noted.contains(&id) {
-            let reservation = self.reserve(&end, StoredResponse::NOTE, now_millis)?;
-            let detail = Detail { hold: id, ..Detail::default() };
-            self.remember(
-                reservation,
-                &end,
-                &StoredResponse::bare(StoredResponse::NOTE, &end, framed, detail),
-            );
+        let chain = self.chain(hash_key, hold);
+        let notes = chain.notes();
+        if notes.get(&id).map_or(notes.len() < Facts::MOST, |&last| last != note) {
+            let reservation = self.reserve(&chain.end, StoredResponse::NOTE, now_millis)?;
+            let (outcome, terms, amount) = match note {
+                Note::Pending => (Outcome::UNKNOWN, 0, 0),
+                Note::Decided(kind, left) => (Outcome::OK, kind.map_or(0, |it| it.0.into()), left),
+            };
+            let detail = Detail { hold: id, ..Detail::moved(amount) };
+            let bare = StoredResponse::bare(StoredResponse::NOTE, &chain.end, framed, detail);
+            self.remember(reservation, &chain.end, &StoredResponse { outcome, terms, ..bare });
         }
         Ok(())
     }

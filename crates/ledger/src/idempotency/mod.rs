@@ -26,6 +26,7 @@ use types::{HashKey, Kind, Malformed, Outcome, Settings};
 
 pub use buckets::RequestKey;
 use buckets::{Buckets, Vacancy};
+pub use chains::Note;
 pub use pages::PageSpan;
 use pages::Pages;
 pub use residue::{page_from, residue_of};
@@ -43,20 +44,6 @@ use crate::{Memory, OutOfMemory};
 /// A budget under 4 KiB is taken to be about that.
 const PAGES_SHARE: usize = 3;
 const BUCKETS_SHARE: usize = 1;
-
-/// All that the table has under one account and ID.
-pub struct Recalled(pub Vec<StoredResponse>);
-
-impl Recalled {
-    /// Of a declined hold and the forced one that [overruled](Kind::overrules) it, this is the latter.
-    pub fn original(&self) -> Option<StoredResponse> {
-        self.0.iter().filter(|it| it.is_original()).max_by_key(|it| it.kind == Kind::FORCE_HOLD).copied()
-    }
-
-    pub fn reversal(&self) -> Option<StoredResponse> {
-        self.0.iter().rfind(|it| it.kind == Kind::REVERSE).copied()
-    }
-}
 
 /// Proof that there is space for one stored response.
 pub struct Reservation {
@@ -143,8 +130,8 @@ impl IdempotencyTable {
 
     /// What is known of this account and ID, or the refusal if that can no longer be told.
     #[inline]
-    pub fn recall(&self, key: &RequestKey) -> Result<Recalled, Outcome> {
-        self.check_age(key).map(|()| Recalled(self.all_under(key)))
+    pub fn recall(&self, key: &RequestKey) -> Result<Vec<StoredResponse>, Outcome> {
+        self.check_age(key).map(|()| self.all_under(key))
     }
 
     /// Every stored response under this key.

@@ -7,12 +7,13 @@
 //!
 //! The first forms stand for a kind and an outcome, and have no rest. The others are an approval with `width u8 | day`, any
 //! plain request with `kind u4 | outcome u4`, and whatever needs a [`Detail`]:
-//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [a posting's two u64] | [first shard u16] | [event]`.
+//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [a posting's two u64] | [first shard u16] | [event] | [currency u16]`.
 //! An event is its fact, and then the packed changes that it has made.
 
 use types::packed::{self, pack, unpack, unzigzag, zigzag};
 use types::{
-    AccountId, Applied, Event, Fact, Kind, Malformed, Outcome, Reader, ReplicaId, RequestId, ShardId, Slot,
+    AccountId, Applied, Currency, Event, Fact, FirstAttempt, Kind, Malformed, Outcome, Reader, ReplicaId,
+    RequestId, ShardId, Slot,
 };
 
 use super::RequestKey;
@@ -45,6 +46,8 @@ const EVENT_BYTES: usize = 2 + 8 + 2 + 5 * 8 + 2 + 3 * 8;
 const HAS_FIRST_SHARD: u8 = 1 << 7;
 /// Likewise, a hold.
 const HAS_HOLD: u8 = 1 << 6;
+/// Set in the outcome of one that names a currency.
+const HAS_CURRENCY: u8 = 1 << 7;
 
 /// Where a command stands in its shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -113,6 +116,8 @@ pub struct Detail {
     /// The shard that gave the first answer, if a restore has moved the account to another.
     pub first_shard: Option<ShardId>,
     pub event: Option<StoredEvent>,
+    /// See [`FirstAttempt::currency_to_keep`]. None is kept before rules 9. Only a decline has one, and so has no amount.
+    pub currency: Option<Currency>,
 }
 
 /// An event, and the payload of its answer if that is `ok`.
@@ -163,7 +168,8 @@ impl Detail {
         let has_hold = self.hold != RequestId::default();
         let flags =
             (HAS_HOLD * u8::from(has_hold)) | (HAS_FIRST_SHARD * u8::from(self.first_shard.is_some()));
-        out[..3].copy_from_slice(&[kind.0, outcome.0, widths as u8 | flags]);
+        let outcome = outcome.0 | (HAS_CURRENCY * u8::from(self.currency.is_some()));
+        out[..3].copy_from_slice(&[kind.0, outcome, widths as u8 | flags]);
         let mut length = 3 + length;
         let mut append = |bytes: &[u8]| {
             out[length..][..bytes.len()].copy_from_slice(bytes);
@@ -177,22 +183,26 @@ impl Detail {
         }
         self.first_shard.into_iter().for_each(|shard| append(&shard.0.to_le_bytes()));
         self.event.into_iter().for_each(|event| append(&event.to_bytes()));
+        self.currency.into_iter().for_each(|currency| append(&currency.code().to_le_bytes()));
         length
     }
 
     #[cold]
     fn decode(reader: &mut Reader) -> Result<(Kind, Outcome, Option<Self>), Malformed> {
-        let (kind, outcome, widths) = (Kind(reader.u8()?), Outcome(reader.u8()?), reader.u8()?);
+        let (kind, outcome, widths) = (Kind(reader.u8()?), reader.u8()?, reader.u8()?);
         let [amount, day] = unpack(widths.into(), reader)?;
         let hold = RequestId(if widths & HAS_HOLD == 0 { 0 } else { reader.u128()? });
         let [to_arrears, from_hold] =
             if kind.base().is_forced() { [reader.u64()?, reader.u64()?] } else { [0; 2] };
         let first_shard = (widths & HAS_FIRST_SHARD != 0).then(|| reader.u16().map(ShardId)).transpose()?;
         let event = (kind.base() == Kind::EVENT).then(|| StoredEvent::decode(reader)).transpose()?;
+        let currency =
+            (outcome & HAS_CURRENCY != 0).then(|| reader.u16()).transpose()?.and_then(Currency::new);
         let is_possible = hold == RequestId::default() || StoredResponse::may_have_hold(kind);
-        let detail = Self { amount, day: Day(day), hold, to_arrears, from_hold, first_shard, event };
+        let detail =
+            Self { amount, day: Day(day), hold, to_arrears, from_hold, first_shard, event, currency };
         if is_possible {
-            Ok((kind, outcome, Some(detail)))
+            Ok((kind, Outcome(outcome & !HAS_CURRENCY), Some(detail)))
         } else {
             Err(Malformed("a stored response names a hold in vain"))
         }
@@ -283,6 +293,11 @@ impl StoredResponse {
         self.fact().map(|fact| fact.event)
     }
 
+    pub fn first_attempt(&self) -> FirstAttempt {
+        let currency = self.detail.and_then(|detail| detail.currency);
+        FirstAttempt { kind: self.kind.base(), outcome: self.outcome, event: self.event(), currency }
+    }
+
     /// The same, filed under a stand-in `id`. No reversal goes by a stand-in, so it has the time of its decision in place of the day.
     pub fn as_stand_in(&self, id: RequestId, decided_millis: u64) -> Self {
         let detail = Some(Detail { day: Day(decided_millis), ..self.detail.unwrap_or_default() });
@@ -296,8 +311,9 @@ impl StoredResponse {
 
     /// The answer to an event of the purchase `id`, in one form wherever `shard` has filed it.
     pub fn as_answer(&self, id: RequestId, shard: ShardId) -> Self {
-        let Detail { first_shard, event, .. } = self.detail.unwrap_or_default();
-        let detail = Some(Detail { first_shard: first_shard.or(Some(shard)), event, ..Detail::default() });
+        let Detail { first_shard, event, currency, .. } = self.detail.unwrap_or_default();
+        let detail =
+            Some(Detail { first_shard: first_shard.or(Some(shard)), event, currency, ..Detail::default() });
         Self { id, kind: Kind::EVENT, detail, ..*self }
     }
 
@@ -427,7 +443,10 @@ mod tests {
         let plain =
             Detail { day: Day((1 << 48) - 1), first_shard: Some(ShardId(511)), ..Detail::moved(u64::MAX) };
         let with_hold = Detail { hold: RequestId(u128::MAX), ..plain };
+        let declined = Detail { amount: 0, currency: Currency::new(999), ..plain };
         for (kind, detail) in [
+            (Kind::FORCE_HOLD, declined),
+            (Kind::EVENT, Detail { event: Some(StoredEvent { fact, applied }), ..declined }),
             (Kind::INCREASE_HOLD, with_hold),
             (Kind::FORCE_HOLD, Detail { to_arrears: 1, ..plain }),
             (Kind::POST, Detail { from_hold: 1, ..with_hold }),

@@ -138,27 +138,29 @@ impl LiveAccount<'_> {
         numbers.iter().all(|&number| i64::try_from(number).is_ok()).then_some(net_after as i64)
     }
 
-    /// Changes the count against the daily cap, and notes that in `fact`. Returns the day, and what the purchase now counts on it.
+    /// Changes the count against the daily cap, and notes that in `fact`. Returns the day, and what the hold now counts on it.
     fn count(&mut self, record: &Record, fact: &mut Fact, movement: Movement) -> (Day, u64) {
         let controls = self.controls();
         if controls.daily_cap == NO_CAP || fact.event.is_refund {
             return (Day::UNCOUNTED, 0);
         }
-        let today = controls.today.0;
-        let change = match fact.event.class {
-            EventClass::Request => movement.growth.max(0),
-            _ => -record.uncounted(*fact, movement, today),
-        };
-        if change != 0 {
-            (fact.cap_day, fact.counted) = (today, change.clamp(i64::MIN.into(), i64::MAX.into()) as i64);
-            let spent_today = controls.spent_today.saturating_add_signed(fact.counted);
+        let count = record.daily_count(*fact, movement, controls.today.0);
+        if count.noted != 0 {
+            (fact.cap_day, fact.counted) = (controls.today.0, saturated(count.noted));
+        }
+        if count.change != 0 {
+            let spent_today = controls.spent_today.saturating_add_signed(saturated(count.change));
             self.annexes.set_controls(self.account, Controls { spent_today, ..controls });
         }
-        (controls.today, within_range(record.counted(today, movement.totals().0) + change))
+        (controls.today, within_range(count.of_hold))
     }
 
     pub fn has_hold(&self, id: RequestId) -> bool {
         self.annexes.hold(self.account, id).is_some()
+    }
+
+    pub fn held_by(&self, id: RequestId) -> u64 {
+        self.annexes.hold(self.account, id).map_or(0, |hold| hold.remaining)
     }
 
     /// Notes that a plain request may have posted money for this hold, so that its placement is not all its record.
@@ -177,6 +179,10 @@ impl LiveAccount<'_> {
             self.annexes.keep_copy(self.account, id, &purchase.to_bytes(id), self.free_bytes());
         }
     }
+}
+
+fn saturated(amount: i128) -> i64 {
+    amount.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
 fn within_range(amount: i128) -> u64 {

@@ -196,11 +196,11 @@ impl<'a> LiveAccount<'a> {
             _ if kind.is_debit() && leaving < amount => {
                 self.credit(amount - leaving)?;
                 self.uncount(day, amount - leaving);
-                // A plain authorization's answer names no amount, and neither does that to its reversal in full.
-                Some(Detail::moved(if (kind, leaving) == (Kind::AUTHORIZE, 0) {
-                    0
-                } else {
+                let reversal = if leaving == 0 { Kind::REVERSE } else { Kind::REVERSE_PART };
+                Some(Detail::moved(if reversal.names_amount_given_back(Some(kind)) {
                     amount - leaving
+                } else {
+                    0
                 }))
             }
             _ if leaving > 0 => None,

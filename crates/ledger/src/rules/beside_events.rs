@@ -3,7 +3,7 @@
 //! An account that has had no row, and an ID that has had no event, need no record, and are decided as if there were no events.
 
 use cards::{Admission, Record};
-use types::{Capture, Event, EventClass, Kind, Outcome, Request, RequestId, Step};
+use types::{Capture, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, RulesVersion, Step};
 
 use super::{Change, State, Valid};
 use crate::annex::{History, Hold};
@@ -60,16 +60,35 @@ impl State {
         let Some(hold) = hold.filter(|&hold| hold != id && !self.is_before_upgrade(hold)) else {
             return self.check_share(valid).map(|()| Beside::Nothing);
         };
+        let is_posting = kind.captures() && kind != Kind::CAPTURE;
+        // No note can be left under such an ID, so its row would post the money again.
+        if self.rules >= RulesVersion::CHECKED && is_posting && !super::is_timely(hold, valid.now_millis) {
+            return Err(Outcome::INVALID);
+        }
         let may_have_events = match (history_of(hold), self.find_account(&valid.command)) {
             (Some(history), _) => {
                 kind != Kind::CLOSE_HOLD && matches!(history, History::Cleared | History::Events)
             }
             (None, row) => row.is_some_and(|row| self.accounts.get(row).may_have_row_of(hold)),
         };
-        let purchase = may_have_events.then(|| self.purchase(valid, hold)).transpose()?;
+        let purchase = may_have_events.then(|| self.purchase(valid, hold)).transpose();
+        let purchase = purchase
+            .or_else(|refusal| if self.needs_record(valid, hold) { Err(refusal) } else { Ok(None) })?;
         self.check_share(valid)?;
         self.note_for_hold(valid, hold)?;
         Ok(Beside::Hold { id: hold, purchase })
+    }
+
+    /// Whether the record of `hold` can bear on the request's answer. It can only once a row or a message has posted money.
+    fn needs_record(&self, valid: &Valid, id: RequestId) -> bool {
+        let open = self.hold(&valid.command, id).filter(|hold| hold.expires_millis > valid.now_millis);
+        let may_be_posted = match open {
+            Some(hold) => hold.history == History::Cleared || hold.captured > 0,
+            None => valid.command.request.kind != Kind::CAPTURE,
+        };
+        let may_have_row =
+            self.find_account(&valid.command).is_some_and(|row| self.accounts.get(row).may_have_row_of(id));
+        self.rules < RulesVersion::CHECKED || (may_be_posted && may_have_row)
     }
 
     /// A hold from before the upgrade has no record by which to pair its rows with its postings, so once it may have had either,
@@ -112,18 +131,19 @@ impl Beside {
         let (id, purchase) = match self {
             Self::Nothing => return plainly(live),
             Self::EarlierRow(hold) => return plainly(live).inspect(|_| live.note_row(*hold)),
-            Self::Events(purchase) => return decide_as_event(live, valid.command.request, purchase.clone()),
+            Self::Events(purchase) => {
+                return decide_as_event(live, valid, earlier, purchase.clone());
+            }
             Self::Hold { id, purchase } => (*id, purchase),
         };
         let Request { kind, amount, .. } = valid.command.request;
         let reversed = earlier.capture().map(|(_, capture)| capture).filter(|_| kind.is_reversal());
         let left = match valid.change {
             Change::Reverse { leaving } => reversed.map_or(0, |it| it.amount.min(leaving)),
-            _ if kind.is_debit() => amount.min(earlier.leaving.unwrap_or(amount)),
-            _ => amount,
+            _ => earlier.left_of(kind, amount),
         };
         let capture = Capture { amount: left, is_refund: kind == Kind::POST_REFUND };
-        match (purchase.as_ref().map(Purchase::record), reversed) {
+        match (purchase.as_ref().map(|it| it.record(valid.rules)), reversed) {
             (Some(record), Some(reversed)) if left < reversed.amount => record.check_reversal_of(reversed)?,
             (Some(record), None) if kind != Kind::CAPTURE || live.has_hold(id) => {
                 record.check_capture(capture)?
@@ -135,7 +155,7 @@ impl Beside {
         if let Some(mut purchase) = purchase.clone() {
             reversed.into_iter().for_each(|reversed| purchase.facts.remove_capture(reversed));
             purchase.facts.add_capture(capture);
-            purchase.facts.is_closed |= kind.ends_hold();
+            purchase.note_plain(kind, valid.rules);
             live.keep_copy(id, &purchase);
         }
         Ok(Detail { hold: if kind.is_reversal() { RequestId::default() } else { id }, ..done })
@@ -143,13 +163,27 @@ impl Beside {
 }
 
 /// An authorization has come after its step's other events, or a reversal after anything.
-fn decide_as_event(live: &mut LiveAccount, request: Request, mut purchase: Purchase) -> Decided {
-    let Request { kind, id, amount, .. } = request;
-    let (event, record) = (Event::of_plain(kind, amount).expect("it counts as an event"), purchase.record());
+fn decide_as_event(
+    live: &mut LiveAccount,
+    valid: &Valid,
+    earlier: &Earlier,
+    mut purchase: Purchase,
+) -> Decided {
+    let Request { kind, id, amount, .. } = valid.command.request;
+    let (event, record) =
+        (Event::of_plain(kind, amount).expect("it counts as an event"), purchase.record(valid.rules));
     let decided = match (record.admit(&event, false), event.class) {
         (Admission::Declined(decline), _) => Err(decline),
         (Admission::Refused(Outcome::AFTER_ROW), _) => return Err(Outcome::ALREADY_POSTED),
-        (Admission::New, EventClass::Reversal) => reverse_presentment(live, id, &record, event),
+        (Admission::New, EventClass::Reversal) => {
+            // The earlier rules take any plain request for an `authorize`.
+            let is_plain_request =
+                |it: &Fact| (it.event.class, it.event.digest) == (EventClass::Request, event.digest);
+            let assumed = record.facts().events().iter().any(is_plain_request).then_some(Kind::AUTHORIZE);
+            let original = if valid.rules < RulesVersion::CHECKED { assumed } else { earlier.original };
+            let named = |given_back| if kind.names_amount_given_back(original) { given_back } else { 0 };
+            reverse_presentment(live, id, &record, event).map(named).map(Detail::moved)
+        }
         _ => return Err(Outcome::ID_CONFLICT),
     };
     purchase.facts.add_plain(kind, decided.err().unwrap_or(Outcome::OK), amount, 0);
@@ -157,13 +191,18 @@ fn decide_as_event(live: &mut LiveAccount, request: Request, mut purchase: Purch
     decided
 }
 
-fn reverse_presentment(live: &mut LiveAccount, id: RequestId, record: &Record, event: Event) -> Decided {
-    let given_back = record.standing(Step::P01) - record.with(types::Fact::of(event)).standing(Step::P01);
+/// Returns what it has given back.
+fn reverse_presentment(
+    live: &mut LiveAccount,
+    id: RequestId,
+    record: &Record,
+    event: Event,
+) -> Result<u64, Outcome> {
+    let after = record.with(Fact::of(event));
+    let released = if after.has_ended() && !record.has_ended() { live.held_by(id) } else { 0 };
+    let given_back = record.standing(Step::P01) - after.standing(Step::P01) + i128::from(released);
     let given_back =
         u64::try_from(given_back).ok().filter(|&it| it > 0).ok_or(Outcome::NOTHING_TO_REVERSE)?;
     live.take_event(id, record, event).or(Err(Outcome::OVERFLOW))?;
-    let is_plain_request =
-        |it: &types::Fact| it.event.class == EventClass::Request && it.event.digest == event.digest;
-    let names_no_amount = event.amount == 0 && record.facts().events().iter().any(is_plain_request);
-    Ok(Detail::moved(if names_no_amount { 0 } else { given_back }))
+    Ok(given_back)
 }

@@ -1,7 +1,7 @@
 //! What the ledger adds to the rules of `cards`: accounts and their currencies, first answers, and exceptions.
 
 use cards::{Admission, HOLD_LIFETIME_MILLIS, Record};
-use types::{Applied, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, Step};
+use types::{Applied, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, RulesVersion, Step};
 
 use super::{State, Valid};
 use crate::accounts::Row;
@@ -28,9 +28,14 @@ impl State {
         }
         let mut purchase = match self.purchase(valid, id) {
             Ok(purchase) => purchase,
-            Err(refusal) => return self.answer_again(valid, self.marked(valid, &event).ok_or(refusal)?),
+            Err(refusal) => {
+                let remembered =
+                    self.remembered_answer(valid, &event).filter(|_| self.rules >= RulesVersion::CHECKED);
+                return self
+                    .answer_again(valid, remembered.or_else(|| self.marked(valid, &event)).ok_or(refusal)?);
+            }
         };
-        let record = purchase.record();
+        let record = purchase.record(valid.rules);
         let admission = record.admit(&event, id.millis() + HOLD_LIFETIME_MILLIS <= valid.now_millis);
         if let Admission::Repeat(event) = admission {
             let first = purchase.answer_to(&event).or_else(|| self.marked(valid, &event));
@@ -78,10 +83,8 @@ impl State {
     /// The reversal in full of such a purchase ends its hold, since that needs no record. Any other event is left to a person.
     fn take_earlier_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
         let id = valid.command.request.id;
-        let remembered = self.idempotency_table.chain(&self.hash_key, &valid.command.key).entries;
-        let first = remembered.into_iter().find(|stored| stored.event() == Some(event));
-        if let Some(first) = first.or_else(|| self.marked(valid, &event)) {
-            return Ok(self.as_answer(&first, id));
+        if let Some(first) = self.remembered_answer(valid, &event).or_else(|| self.marked(valid, &event)) {
+            return Ok(first);
         }
         self.check_share(valid)?;
         let is_its_end = event.is_full_reversal() && event.step == Step::A01;
@@ -95,6 +98,13 @@ impl State {
             live.close_hold(id);
             Ok((Outcome::OK, Fact::of(event)))
         })
+    }
+
+    /// The answer that the event has under its purchase's ID, if that is not forgotten.
+    fn remembered_answer(&self, valid: &Valid, event: &Event) -> Option<StoredResponse> {
+        let remembered = self.idempotency_table.chain(&self.hash_key, &valid.command.key).entries;
+        let first = remembered.into_iter().find(|stored| stored.event() == Some(*event))?;
+        Some(self.as_answer(&first, valid.command.request.id))
     }
 
     /// The answer that the event has had within the last retry window, if its ID was old by then.
@@ -117,7 +127,7 @@ impl State {
         let Request { id, account, .. } = command.request;
         let reservation = self.idempotency_table.reserve_event(&self.hash_key, &command.key, now_millis)?;
         let Taken { outcome, fact, effect, balance, has_hold } = match row {
-            Some(row) => self.move_money(valid, row, decide)?,
+            Some(row) => self.move_money(valid, row, event, decide)?,
             None => {
                 let (outcome, fact, effect) =
                     (Outcome::UNKNOWN_ACCOUNT, Fact::of(event), Balances::default());
@@ -130,7 +140,9 @@ impl State {
         let (posted_change, arrears_change) = (effect.posted, effect.arrears);
         let held_change = posted_change.wrapping_sub(effect.available).wrapping_add(arrears_change);
         let applied = Applied { approved: fact.approved, posted_change, held_change, arrears_change };
-        let detail = Some(Detail { event: Some(StoredEvent { fact, applied }), ..Detail::default() });
+        let currency = self.currency_to_keep(valid, outcome);
+        let detail =
+            Some(Detail { event: Some(StoredEvent { fact, applied }), currency, ..Detail::default() });
         let answer =
             StoredResponse { account, id, kind: Kind::EVENT, terms: 0, outcome, balance, framed, detail };
         self.idempotency_table.remember_event(reservation, &answer, now_millis);
@@ -141,10 +153,14 @@ impl State {
         &mut self,
         valid: &Valid,
         row: Row,
+        event: Event,
         decide: impl FnOnce(&mut LiveAccount) -> Result<(Outcome, Fact), Outcome>,
     ) -> Result<Taken, Outcome> {
         let id = valid.command.request.id;
-        self.make_room_for_hold(valid.now_millis);
+        let room = self.make_room_for_hold(valid);
+        if !event.step.is_presentment() && event.class != EventClass::Reversal {
+            room?;
+        }
         let mut live = self.live_for(row, valid);
         let (before, had_hold) = (live.balances(), live.has_hold(id));
         let (outcome, fact) = decide(&mut live)?;
@@ -160,7 +176,8 @@ impl State {
 /// The refusal of a repeat whose first answer only an archive has. A sender that has found it there has found another currency.
 fn unanswered(valid: &Valid, event: &Event) -> Outcome {
     let Some(late) = &valid.late else { return Outcome::TOO_OLD };
-    let archived = late.facts_of(valid.command.request.id).map(|facts| Record::new(facts.clone()));
+    let archived =
+        late.facts_of(valid.command.request.id).map(|facts| Record::under(valid.rules, facts.clone()));
     let has_it = archived.is_some_and(|record| record.admit(event, false) == Admission::Repeat(*event));
     if has_it { Outcome::ID_CONFLICT } else { Outcome::ARCHIVE_BEHIND }
 }

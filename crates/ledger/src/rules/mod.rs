@@ -10,19 +10,20 @@
 mod beside_events;
 mod events;
 mod records;
+mod room;
 mod short_way;
 
 use types::{
     AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, Event, ExceptionKey,
-    HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId, Resolution,
-    RulesVersion, Scope, Settings, ShardId, Slot, Unwrapped,
+    FirstAttempt, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId,
+    Resolution, RulesVersion, Scope, Settings, ShardId, Slot, Unwrapped,
 };
 
 use self::beside_events::Beside;
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
-use crate::annex::{Author, Day, HOLD_BYTES, Hold};
+use crate::annex::{Author, Controls, Day, Hold};
 use crate::earlier::Earlier;
-use crate::idempotency::{Detail, Framed, IdempotencyTable, Recalled, RequestKey, StoredResponse};
+use crate::idempotency::{Detail, Framed, IdempotencyTable, RequestKey, StoredResponse};
 use crate::live_account::{Decided, LiveAccount};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
 use crate::tidying::Tidying;
@@ -30,14 +31,10 @@ use crate::trail::{Balances, Notes};
 use crate::undo::{UndoStep, Value};
 use crate::{Memory, OutOfMemory, hashing};
 
-/// How many expired holds that nobody has looked at are swept away before each entry.
-const SWEPT_BEFORE_ENTRY: u64 = 64;
 /// No request takes more of `account_memory`.
 const MOST_BYTES_ADDED: u64 = ACCOUNT_BYTES + LABEL_BYTES + Request::MAX_PROFILE_BYTES as u64;
 /// Below this many bytes, a budget can be multiplied without overflow.
 const BEYOND_ANY_ADDRESS_SPACE: u64 = 1 << 57;
-/// How many partial reversals one ID may have. They share its place in a hash table.
-const MOST_PARTIAL_REVERSALS: usize = 4;
 
 /// A request with what prefetching has worked out.
 #[derive(Clone, Copy)]
@@ -115,6 +112,7 @@ struct Valid<'a> {
     late: Option<Late>,
     framed: Framed,
     now_millis: u64,
+    rules: RulesVersion,
 }
 
 /// Everything that commands read and change.
@@ -140,6 +138,8 @@ pub struct State {
     pub lineage: Lineage,
     /// Likewise.
     pub rules: RulesVersion,
+    /// How many expired holds that entry has swept away for requests that lacked room.
+    swept_for_room: u64,
     /// Lent to the latest answer.
     payload: Vec<u8>,
 }
@@ -169,6 +169,7 @@ impl State {
             upgraded_millis: 0,
             lineage: Lineage::default(),
             rules: RulesVersion::CURRENT,
+            swept_for_room: 0,
             payload: Vec::new(),
         };
         state.share_out_budgets();
@@ -215,6 +216,7 @@ impl State {
             upgraded_millis: _,
             lineage: _,
             rules: _,
+            swept_for_room: _,
             payload: _,
         } = self;
         accounts.undo_step(undo_step);
@@ -291,45 +293,6 @@ impl State {
     /// The hold with this ID on the command's account, which may not have given back its expired holds yet.
     fn hold(&self, command: &Command, id: RequestId) -> Option<Hold> {
         self.accounts.annexes().hold(self.accounts.get(self.find_account(command)?), id)
-    }
-
-    /// Does a bounded part of what time has made due.
-    pub fn begin_entry(&mut self, now_millis: u64) {
-        self.sweep(SWEPT_BEFORE_ENTRY, now_millis);
-        self.accounts.annexes_mut().begin_entry();
-    }
-
-    /// Frees the memory of expired holds, an account at a time, until this many are gone or none is left.
-    fn sweep(&mut self, holds: u64, now_millis: u64) {
-        let enough = self.accounts.annexes().hold_count().saturating_sub(holds);
-        while self.accounts.annexes().hold_count() > enough
-            && let Some(account) = self.accounts.annexes().first_expired(now_millis)
-        {
-            let row = self.row_of_holder(account);
-            if self.is_own(account) {
-                self.live(row, now_millis);
-            } else {
-                let (account, annexes) = self.accounts.edit(row);
-                annexes.drop_annex(account);
-            }
-        }
-    }
-
-    /// Drops holds' copies of their records, until there is space for so many bytes, or none is left.
-    pub fn make_room(&mut self, bytes: u64, bytes_of_holds: u64) {
-        while !(self.has_space_for(bytes) && self.accounts.annexes().has_space_for(bytes_of_holds))
-            && let Some((holder, id)) = self.accounts.annexes().first_copy()
-        {
-            let (account, annexes) = self.accounts.edit(self.row_of_holder(holder));
-            annexes.drop_copy(account, id);
-        }
-    }
-
-    /// The sweep thus keeps up with any rate of holds, and no hold is declined for the sake of expired ones or of copies.
-    fn make_room_for_hold(&mut self, now_millis: u64) {
-        self.sweep(1, now_millis);
-        self.make_room(HOLD_BYTES, HOLD_BYTES);
-        self.accounts.annexes_mut().count_own_authors();
     }
 
     /// Of an account that has a row.
@@ -429,7 +392,12 @@ impl State {
         if kind == Kind::READ_LINEAGE {
             self.lineage.encode(&mut self.payload);
             types::ProfileKey::of(&self.hash_key, command.request.account).encode(&mut self.payload);
-            return Answer { outcome: Outcome::OK, position, balance: 0, payload: &self.payload };
+            let balance = if self.rules >= RulesVersion::CHECKED {
+                Lineage::balance_for(self.currency_of(command))
+            } else {
+                0
+            };
+            return Answer { outcome: Outcome::OK, position, balance, payload: &self.payload };
         }
         if let Some((card, _)) = CardRequest::parse(&command.request) {
             let found = self.find_card(command, card).map(|(_, linked)| linked.encode(&mut self.payload));
@@ -485,6 +453,7 @@ impl State {
             late,
             framed,
             now_millis,
+            rules: self.rules,
         };
         if let Change::Event(event) = change {
             let taken = self.take_event(&valid, event);
@@ -513,7 +482,7 @@ impl State {
         if let Some(first) = self.first_answer(valid, &recalled)? {
             return self.answer_again(valid, first);
         }
-        let all = if recalled.0.is_empty() { Vec::new() } else { table.chain(&self.hash_key, key).entries };
+        let all = if recalled.is_empty() { Vec::new() } else { table.chain(&self.hash_key, key).entries };
         let earlier = Earlier::stored(&all);
         let beside = self.prepare(valid, &earlier, all.iter().any(|stored| stored.kind == Kind::EVENT))?;
         let table = &mut self.idempotency_table;
@@ -523,6 +492,7 @@ impl State {
         let reservation = table.reserve(key, command.request.kind, now_millis)?;
         let stored_response = self.decide(valid, &earlier, &beside)?;
         self.idempotency_table.remember(reservation, key, &stored_response);
+        self.note_decision(valid, &earlier, &beside, stored_response.outcome);
         Ok(stored_response)
     }
 
@@ -556,59 +526,47 @@ impl State {
             self.idempotency_table.reserve_late(&self.hash_key, &command.key, kind, now_millis)?;
         let stored_response = self.decide(valid, &earlier, &beside)?;
         self.idempotency_table.remember_late(reservation, &stored_response, now_millis);
+        self.note_decision(valid, &earlier, &beside, stored_response.outcome);
         Ok(stored_response)
     }
 
     /// The answer that a retry gets, if this is one. The error is the refusal of an ID that is taken.
-    fn first_answer(&self, valid: &Valid, recalled: &Recalled) -> Result<Option<StoredResponse>, Outcome> {
-        let Command { request, key, .. } = &valid.command;
-        if request.kind == Kind::REVERSE_PART {
-            let mut others = self.idempotency_table.all_under(key);
-            others.retain(|it| it.kind == request.kind);
-            let first = others.iter().find(|it| it.terms == valid.terms).copied();
-            let is_allowed = first.is_some() || others.len() < MOST_PARTIAL_REVERSALS;
-            return if is_allowed { Ok(first) } else { Err(Outcome::ID_CONFLICT) };
-        }
-        let first = if request.kind == Kind::REVERSE { recalled.reversal() } else { recalled.original() };
-        let Some(first) = first else { return Ok(None) };
+    fn first_answer(
+        &self,
+        valid: &Valid,
+        recalled: &[StoredResponse],
+    ) -> Result<Option<StoredResponse>, Outcome> {
+        let request = &valid.command.request;
+        let plain = || recalled.iter().filter(|it| it.is_original() || it.kind.is_reversal());
         // A request that was restored from a backup of format 1 has its terms hashed without a key.
-        let is_same = |it: &StoredResponse| {
-            it.kind == request.kind
-                && (it.terms == valid.terms || it.terms == valid.change.terms(&HashKey::NONE, request))
-        };
-        if is_same(&first) {
-            Ok(Some(first))
-        } else if request.kind.overrules(first.kind, first.outcome) {
-            Ok(None)
-        } else {
-            // It may be a retry of the hold that `first` overruled.
-            self.idempotency_table
-                .all_under(key)
-                .into_iter()
-                .find(is_same)
-                .map(Some)
-                .ok_or(Outcome::ID_CONFLICT)
-        }
+        let has_same_terms =
+            |terms| terms == valid.terms || terms == valid.change.terms(&HashKey::NONE, request);
+        let decisions = Vec::from_iter(plain().map(|it| (it.first_attempt(), has_same_terms(it.terms))));
+        Ok(FirstAttempt::find(request.kind, &decisions)?.and_then(|index| plain().nth(index).copied()))
     }
 
     /// Gives a retry its `first` answer, unless it names another currency than the first did.
-    ///
-    /// That one is not stored, and need not be: an account's currency never changes, and the answer says whether it was that.
     fn answer_again(&self, valid: &Valid, first: StoredResponse) -> Result<StoredResponse, Outcome> {
-        let Request { kind, id, .. } = valid.command.request;
-        let names_money = match valid.change {
-            Change::Event(event) => !event.is_full_reversal(),
-            _ => kind.moves_money() || (kind, first.outcome) == (Kind::OPEN, Outcome::OK),
-        };
-        // These declines come before that for the currency.
-        let says_nothing = first.outcome == Outcome::UNKNOWN_ACCOUNT
-            || (first.outcome == Outcome::ALREADY_REVERSED && kind != Kind::EVENT);
         // An earlier release took any currency on an account that had none.
-        let named =
-            valid.currency.filter(|_| names_money && !says_nothing && id.millis() >= self.upgraded_millis);
-        let own = self.find_account(&valid.command).and_then(|row| self.accounts.get(row).currency());
-        let is_the_same = named.is_none() || (named == own) == (first.outcome != Outcome::WRONG_CURRENCY);
+        let id = valid.command.request.id;
+        let may_be_migrated = match self.rules < RulesVersion::CHECKED {
+            true => id.millis() < self.upgraded_millis,
+            false => self.is_before_upgrade(id),
+        };
+        let named = valid.currency.filter(|_| !may_be_migrated);
+        let is_the_same = first.first_attempt().allows_currency(named, self.currency_of(&valid.command));
         if is_the_same { Ok(first) } else { Err(Outcome::ID_CONFLICT) }
+    }
+
+    fn currency_of(&self, command: &Command) -> Option<Currency> {
+        self.accounts.get(self.find_account(command)?).currency()
+    }
+
+    /// What a retry will need of the currency of a request that has just been decided.
+    fn currency_to_keep(&self, valid: &Valid, outcome: Outcome) -> Option<Currency> {
+        let event = if let Change::Event(event) = valid.change { Some(event) } else { None };
+        let currency = valid.currency.filter(|_| self.rules >= RulesVersion::CHECKED);
+        FirstAttempt { kind: valid.command.request.kind, outcome, event, currency }.currency_to_keep()
     }
 
     /// Makes the change or declines it. The error is a refusal, which is not to be remembered.
@@ -621,9 +579,8 @@ impl State {
         let &Valid { ref command, change, terms, framed, .. } = valid;
         let Request { kind, id, account, .. } = command.request;
         // An authorization needs none, and must leave the same state by either way.
-        if kind != Kind::AUTHORIZE {
-            self.make_room(MOST_BYTES_ADDED, 0);
-        }
+        let mut room =
+            if kind == Kind::AUTHORIZE { Ok(()) } else { self.make_room_for_any_request(valid.now_millis) };
         let moves_nothing =
             |done: Result<(), Outcome>| (done.map(|()| Detail::default()), Balances::default(), None);
         let (decided, before, after) = match (change, self.find_account(command)) {
@@ -636,6 +593,9 @@ impl State {
             }
             (_, None) => moves_nothing(Err(Outcome::UNKNOWN_ACCOUNT)),
             (_, Some(row)) => {
+                if kind.opens_hold() || matches!(beside, Beside::Events(_)) {
+                    room = self.make_room_for_hold(valid);
+                }
                 let (decided, before) = self.change_account(row, valid, earlier, beside);
                 (decided, before, Some(self.accounts.annexes().balances(self.accounts.get(row))))
             }
@@ -643,10 +603,21 @@ impl State {
         let (outcome, after) = (decided.err().unwrap_or(Outcome::OK), after.unwrap_or_default());
         if outcome.class() == Class::Refused {
             return Err(outcome);
+        } else if outcome == Outcome::LEDGER_FULL {
+            room?;
         } else if let Ok(done) = decided {
             self.note_effect(valid, after.since(before), done.day, earlier);
         }
-        let detail = decided.unwrap_or_default().if_needed(kind, outcome);
+        let mut detail =
+            Detail { currency: self.currency_to_keep(valid, outcome), ..decided.unwrap_or_default() };
+        if (kind, outcome) == (Kind::REVERSE_PART, Outcome::UNKNOWN_ACCOUNT)
+            && self.rules >= RulesVersion::CHECKED
+        {
+            // It counts from the account's first day on. See `Kind::counts_as_reversal`.
+            detail.day = Controls::NONE.today;
+            self.note_cap_day(framed, detail.day);
+        }
+        let detail = detail.if_needed(kind, outcome);
         Ok(StoredResponse { account, id, kind, terms, outcome, balance: after.available, framed, detail })
     }
 
@@ -681,9 +652,6 @@ impl State {
         beside: &Beside,
     ) -> (Decided, Balances) {
         let Request { kind, account, .. } = valid.command.request;
-        if kind.opens_hold() || matches!(beside, Beside::Events(_)) {
-            self.make_room_for_hold(valid.now_millis);
-        }
         let has_no_currency = self.accounts.get(row).currency().is_none();
         let mut live = self.live_for(row, valid);
         let before = live.balances();

@@ -3,14 +3,16 @@
 //! The ledger has it if the purchase's open hold has a copy, or if the idempotency table has not forgotten its ID. Otherwise the
 //! sender brings what an archive has, and the table's marks give what has been decided since.
 //!
-//! A plain capture has an ID of its own. So before it is decided it leaves a note under its hold's ID, which points to it.
+//! A plain capture has an ID of its own. So before it is decided it leaves a note under its hold's ID, which points to it. If its ID
+//! is the older of the two, and so is forgotten first, it leaves another afterwards with what it has posted.
 
 use types::planted::Bug;
-use types::{Facts, Outcome, RequestId};
+use types::{Capture, Facts, Outcome, Request, RequestId, RulesVersion};
 
-use super::{State, Valid};
+use super::beside_events::Beside;
+use super::{Change, State, Valid};
 use crate::earlier::Earlier;
-use crate::idempotency::{RequestKey, StoredResponse};
+use crate::idempotency::{Note, RequestKey};
 use crate::purchase::Purchase;
 
 impl State {
@@ -44,30 +46,41 @@ impl State {
     fn remembered(&self, key: &RequestKey) -> Option<Purchase> {
         let table = &self.idempotency_table;
         table.check_age(key).ok()?;
-        let (mut purchase, mut notes) = (Purchase::default(), 0);
-        for stored in table.chain(&self.hash_key, key).entries {
-            let detail = stored.detail.unwrap_or_default();
+        let (mut purchase, chain) = (Purchase::default(), table.chain(&self.hash_key, key));
+        let notes = chain.notes();
+        purchase.facts.has_overflowed = notes.len() >= Facts::MOST;
+        for stored in chain.entries {
             if stored.fact().is_some() {
                 purchase.add(self.as_answer(&stored, key.id));
-            } else if stored.kind == StoredResponse::NOTE {
-                notes += 1;
-                self.add_noted(&mut purchase.facts, key, detail.hold)?;
-            } else if !stored.kind.is_late() {
-                purchase.facts.add_plain(stored.kind, stored.outcome, stored.amount(), detail.day.0);
+            } else if !stored.is_chained() {
+                let day = stored.detail.unwrap_or_default().day;
+                purchase.facts.add_plain(stored.kind, stored.outcome, stored.amount(), day.0);
             }
         }
-        purchase.facts.has_overflowed |= notes >= Facts::MOST;
+        notes.into_iter().try_for_each(|noted| self.add_noted(&mut purchase, key, noted))?;
         Some(purchase)
     }
 
-    /// Takes in the request that a note under `hold` points to. It may have been declined, or never decided.
-    fn add_noted(&self, facts: &mut Facts, hold: &RequestKey, noted: RequestId) -> Option<()> {
-        let key = RequestKey::new(&self.hash_key, hold.account, noted);
-        self.idempotency_table.check_age(&key).ok()?;
-        let earlier = Earlier::stored(&self.idempotency_table.all_under(&key));
-        if let Some(approval) = earlier.approval.filter(|it| it.hold == hold.id) {
-            facts.is_closed |= approval.kind.ends_hold();
-            earlier.capture().into_iter().for_each(|(_, capture)| facts.add_capture(capture));
+    /// Takes in the request that a note under `hold` is about. It may have been declined, or never decided.
+    fn add_noted(
+        &self,
+        purchase: &mut Purchase,
+        hold: &RequestKey,
+        (id, note): (RequestId, Note),
+    ) -> Option<()> {
+        let key = RequestKey::new(&self.hash_key, hold.account, id);
+        let approved = match (self.idempotency_table.recall(&key), note) {
+            (Ok(all), _) => {
+                Earlier::stored(&all).approval.filter(|it| it.hold == hold.id).map(|it| (it.kind, it.amount))
+            }
+            (Err(_), Note::Decided(kind, left)) => kind.map(|kind| (kind, left)),
+            (Err(_), Note::Pending) => return None,
+        };
+        if let Some((kind, amount)) = approved {
+            purchase.note_plain(kind, self.rules);
+            if kind.captures() && hold.id != RequestId::default() {
+                purchase.facts.add_capture(Capture { amount, is_refund: !kind.is_debit() });
+            }
         }
         Some(())
     }
@@ -80,10 +93,39 @@ impl State {
         }
         let table = &mut self.idempotency_table;
         table.mark_if_old(&self.hash_key, &key, framed, now_millis)?;
-        match table.note(&self.hash_key, &key, valid.command.request.id, framed, now_millis) {
+        match table.note(&self.hash_key, &key, (valid.command.request.id, Note::Pending), framed, now_millis)
+        {
             Err(Outcome::TOO_OLD) => Ok(()),
             noted => noted,
         }
+    }
+
+    /// Notes how the request was decided, if its hold's ID will be remembered for longer than its own. Without room for that, the
+    /// record needs an archive sooner.
+    pub(super) fn note_decision(
+        &mut self,
+        valid: &Valid,
+        earlier: &Earlier,
+        beside: &Beside,
+        outcome: Outcome,
+    ) {
+        let Request { kind, id, amount, .. } = valid.command.request;
+        let outlasts =
+            |hold: &RequestId| id.millis() < hold.millis() && super::is_timely(*hold, valid.now_millis);
+        let Some(hold) = beside.hold().filter(|hold| self.rules >= RulesVersion::CHECKED && outlasts(hold))
+        else {
+            return;
+        };
+        let note = match (valid.change, earlier.approval, outcome == Outcome::OK) {
+            (Change::Reverse { leaving }, Some(it), true) => {
+                Note::Decided(Some(it.kind), it.amount.min(leaving))
+            }
+            (Change::Reverse { .. }, Some(it), false) => Note::Decided(Some(it.kind), it.amount),
+            (.., true) => Note::Decided(Some(kind), earlier.left_of(kind, amount)),
+            (.., false) => Note::Decided(None, 0),
+        };
+        let key = self.key_of(valid, hold);
+        _ = self.idempotency_table.note(&self.hash_key, &key, (id, note), valid.framed, valid.now_millis);
     }
 
     pub(super) fn key_of(&self, valid: &Valid, id: RequestId) -> RequestKey {

@@ -7,6 +7,7 @@ mod forgetting;
 mod growing;
 mod holds;
 mod loading;
+mod mended_rules;
 mod model;
 mod naive_account;
 mod naive_reversals;

@@ -37,6 +37,8 @@ struct Model {
     currencies: BTreeMap<(Key, u8), Option<Currency>>,
     /// The holds that a request has named as those which it posts money for.
     noted: BTreeSet<(u64, RequestId, RequestId)>,
+    /// Each time that such a request had an older ID than its hold, and so may have left a note before and after its decision.
+    noted_twice: Vec<RequestId>,
     /// When something was filed under a stand-in ID, and whether that is certain. A refused request may have left its mark.
     stand_ins: Vec<(u64, bool)>,
 }
@@ -94,6 +96,8 @@ impl Model {
                 Outcome::ARCHIVE_BEHIND => is_late,
                 _ => false,
             };
+            let is_for_a_future_hold = matches!(ask.kind.0, 28 | 40 | 41)
+                && ask.request().hold().is_some_and(|hold| hold.millis() > shard.now_millis + 60_000);
             let first = self.first_answer(ask, unwrapped.annotations.currency, is_late);
             if first.is_none() && outcome != Outcome::ARCHIVE_BEHIND {
                 self.expect_stand_ins(ask, outcome, is_late);
@@ -101,6 +105,7 @@ impl Model {
             match first {
                 _ if is_refused => return refusal(outcome),
                 Some(first) => return first,
+                None if is_for_a_future_hold => return refusal(Outcome::INVALID),
                 None if outcome == Outcome::OVERLOADED => return refusal(outcome),
                 None => {}
             }
@@ -142,12 +147,18 @@ impl Model {
         }
         self.stand_ins.extend(hold.filter(|&hold| is_old(hold)).map(|_| (self.now_millis, false)));
         self.noted.extend(hold.map(|hold| (ask.account, hold, ask.id)));
+        self.noted_twice.extend(hold.filter(|hold| ask.id.millis() < hold.millis()));
     }
 
-    /// A retry that names a currency is a conflict, unless the account would judge that as it has judged the first.
+    /// A retry that names a currency is a conflict if the first named another, or if the account would judge it otherwise.
     fn first_answer(&self, ask: &Ask, currency: Option<Currency>, is_late: bool) -> Option<Reply> {
         let first = self.first_answer_in_any_currency(ask, is_late)?;
         let own = self.accounts.get(&ask.account).and_then(|account| account.currency);
+        let counts = names_money(ask) || ask.kind == Kind::OPEN || first.outcome == Outcome::WRONG_CURRENCY;
+        let named_first = self.currencies.get(&(key_of(ask), ask.kind.0)).copied().flatten();
+        if counts && currency.zip(named_first).is_some_and(|(now, at_first)| now != at_first) {
+            return Some(refusal(Outcome::ID_CONFLICT));
+        }
         let is_other = match first.outcome {
             Outcome::UNKNOWN_ACCOUNT | Outcome::ALREADY_REVERSED => false,
             Outcome::WRONG_CURRENCY => currency == own,
@@ -617,23 +628,21 @@ impl World {
         let mut found: Vec<_> = self.feed.iter().filter(is_found).cloned().collect();
         types::ProfileKey::of(&HASH_KEY, AccountId(ask.account)).reveal(&ask.request(), &mut found);
         let branch = self.steady.ledger.lineage().newest().unwrap_or_default();
-        match LateStep::of(&ask.request(), &found, end, branch) {
+        let types::Unwrapped { request, annotations, .. } = ask.request().unwrapped().unwrap();
+        let (plain, currency) = (Ask::from(request), annotations.currency);
+        let own = self.model.accounts.get(&ask.account).and_then(|account| account.currency);
+        match LateStep::on_account_in(Some(own), &ask.request(), &found, end, branch) {
             LateStep::Answered { change, payload } => {
-                let plain = Ask::from(ask.request().unwrapped().unwrap().request);
-                let first = self.model.first_answer_in_any_currency(&plain, true).unwrap();
+                let first = self.model.first_answer(&plain, currency, true).unwrap();
                 assert_eq!(
                     (change.outcome, change.position, change.balance, &payload),
                     (first.outcome, first.position.into(), first.balance, &first.payload)
                 );
             }
             LateStep::Conflict => {
-                let types::Unwrapped { request, annotations, .. } = ask.request().unwrapped().unwrap();
-                let plain = Ask::from(request);
-                let is_taken = self.model.first_answer_in_any_currency(&plain, true)
-                    == Some(refusal(Outcome::ID_CONFLICT));
-                assert!(
-                    is_taken
-                        || self.model.currencies[&(key_of(&plain), plain.kind.0)] != annotations.currency
+                assert_eq!(
+                    self.model.first_answer(&plain, currency, false),
+                    Some(refusal(Outcome::ID_CONFLICT))
                 );
             }
             LateStep::Send(late) => self.apply_asks(&[ask.late(late)], 1, false),
@@ -678,7 +687,9 @@ impl World {
             .filter(|(millis, _)| millis / period * period >= stats.horizon_millis);
         let (certain, possible) = (
             stand_ins.clone().filter(|(_, is_certain)| *is_certain).count(),
-            stand_ins.count() + notes.count(),
+            stand_ins.count()
+                + notes.count()
+                + 2 * self.model.noted_twice.iter().filter(|it| it.millis() >= stats.horizon_millis).count(),
         );
         assert!((certain..=possible).contains(&(stats.idempotency_entries as usize - remembered.count())));
         assert_eq!(stats.accounts, self.model.accounts.len() as u64);

@@ -25,11 +25,12 @@ impl Record {
             && matches!(ask.kind.0, 1 | 5..=9 | 40..=43)
     }
 
-    /// What the reversals, and `one_more`, leave of a debit. A partial one counts although it found nothing to reverse.
+    /// What the reversals, and `one_more`, leave of a debit. A partial one counts although it found no payment or no account.
     pub fn left_of(&self, amount: u64, one_more: Option<&Ask>) -> u64 {
         let counts = |(ask, reply): &&(Ask, Reply)| {
             reply.outcome == Outcome::OK
-                || (ask.kind == Kind::REVERSE_PART && reply.outcome == Outcome::NOTHING_TO_REVERSE)
+                || (ask.kind == Kind::REVERSE_PART
+                    && matches!(reply.outcome, Outcome::NOTHING_TO_REVERSE | Outcome::UNKNOWN_ACCOUNT))
         };
         let left_by = |reversal: &Ask| if reversal.kind == Kind::REVERSE { 0 } else { reversal.amount };
         self.reversals

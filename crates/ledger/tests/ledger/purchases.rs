@@ -17,7 +17,7 @@ const EUROS: u16 = 978;
 const WEEK_MILLIS: u32 = 7 * 86_400_000;
 
 /// Account 1 has 100 euros, and may go down to 0.
-fn shard(settings: Settings) -> Shard {
+pub fn shard(settings: Settings) -> Shard {
     let mut shard = Shard::new(settings);
     shard.ledger.leave_trails();
     let opening = Ask::open(1, shard.new_id(), 100, 0, &[]).annotated(EUROS, false);
@@ -29,29 +29,29 @@ pub fn event_of(account: u64, purchase: RequestId, event: Event, currency: u16) 
     Ask::from(event.request(AccountId(account), purchase, &mut [0; _])).annotated(currency, false)
 }
 
-fn send(shard: &mut Shard, purchase: RequestId, step: &str, class: EventClass, amount: i64) -> Reply {
+pub fn send(shard: &mut Shard, purchase: RequestId, step: &str, class: EventClass, amount: i64) -> Reply {
     shard.ask(&event_of(1, purchase, Event::new(step.parse().unwrap(), class, amount), EUROS))
 }
 
-fn final_row(purchase: RequestId, amount: i64) -> Ask {
+pub fn final_row(purchase: RequestId, amount: i64) -> Ask {
     event_of(1, purchase, Event { is_final: true, ..Event::new(Step::P01, Row, amount) }, EUROS)
 }
 
-fn instruct(shard: &mut Shard, instruction: Instruction) -> (RequestId, Reply) {
+pub fn instruct(shard: &mut Shard, instruction: Instruction) -> (RequestId, Reply) {
     let id = shard.new_id();
     (id, shard.ask(&Ask::instruct(1, id, instruction)))
 }
 
-fn place_hold(shard: &mut Shard, amount: u64) -> RequestId {
+pub fn place_hold(shard: &mut Shard, amount: u64) -> RequestId {
     instruct(shard, Instruction::PlaceHold { amount, lifetime_millis: WEEK_MILLIS, up_to: false }).0
 }
 
-fn statement(shard: &mut Shard) -> Statement {
+pub fn statement(shard: &mut Shard) -> Statement {
     Statement::decode(&shard.ask(&Ask::new(Kind::READ_FULL_STATEMENT, 1, RequestId(0), 0)).payload).unwrap()
 }
 
 /// Sends it with the word of an archive that has read the whole `feed`.
-fn send_late(shard: &mut Shard, feed: &mut Vec<Change>, ask: &Ask) -> Reply {
+pub fn send_late(shard: &mut Shard, feed: &mut Vec<Change>, ask: &Ask) -> Reply {
     feed.extend(shard.take_changes().into_iter().filter(|change| change.account.0 == 1));
     shard.now_millis += 1;
     let (now, branch) = (UnixTime(shard.now_millis * 1_000_000), shard.ledger.lineage().newest().unwrap());
@@ -319,8 +319,8 @@ fn only_what_a_purchase_has_added_today_is_taken_off_the_daily_count() {
     assert_eq!(send(shard, other, "P02", Request, 30).balance, 50);
 }
 
-#[test]
-fn a_purchase_from_before_the_upgrade_is_left_to_a_person_unless_its_reversal_ends_its_hold() {
+/// Account 1 has 100 euros, of which the hold that is returned has 60.
+pub fn migrated() -> (Shard, RequestId) {
     let mut shard = Shard::new(Settings::default());
     let (hold, time) = (RequestId::new(START_MILLIS - 5, 1), UnixTime(START_MILLIS * 1_000_000));
     let (point, epoch, lineage) = (Point::default(), Epoch(0), Lineage::default());
@@ -347,8 +347,12 @@ fn a_purchase_from_before_the_upgrade_is_left_to_a_person_unless_its_reversal_en
     shard.ledger = builder.finish();
     shard.snapshot(4096);
     shard.ledger = shard.load().unwrap();
+    (shard, hold)
+}
 
-    let shard = &mut shard;
+#[test]
+fn a_purchase_from_before_the_upgrade_is_left_to_a_person_unless_its_reversal_ends_its_hold() {
+    let (ref mut shard, hold) = migrated();
     assert_eq!(shard.ask(&final_row(hold, 42)).outcome, Outcome::BEFORE_UPGRADE);
     let reversed = send(shard, hold, "A01", Reversal, 0);
     assert_eq!((reversed.outcome, reversed.balance), (Outcome::OK, 100));

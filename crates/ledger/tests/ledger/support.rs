@@ -6,8 +6,8 @@ use clockwork_ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, Snapsh
 use types::feed::{Block, Change};
 use types::{
     AccountHash, AccountId, Annotations, Buckets, Currency, Entry, Epoch, HashKey, Instruction, Kind, Late,
-    Outcome, Point, Position, ReplicaId, Request, RequestId, Requests, Results, Scope, Settings, ShardId,
-    Split, UnixTime,
+    Outcome, Point, Position, ReplicaId, Request, RequestId, Requests, Results, RulesVersion, Scope,
+    Settings, ShardId, Split, UnixTime,
 };
 
 pub const SHARD: ShardId = ShardId(3);
@@ -90,6 +90,7 @@ pub struct Shard {
     pub settings: Settings,
     pub now_millis: u64,
     pub epoch: Epoch,
+    pub rules: RulesVersion,
     /// What its next entries end with.
     pub scope: Option<Scope>,
     /// The last finished snapshot, and exactly the parts that it lists.
@@ -97,7 +98,7 @@ pub struct Shard {
     pub parts: BTreeMap<PartKey, Vec<u8>>,
     /// The parts of the running snapshot.
     pub emitted: BTreeMap<PartKey, Vec<u8>>,
-    ids_made: u128,
+    pub ids_made: u128,
 }
 
 impl Shard {
@@ -108,6 +109,7 @@ impl Shard {
             settings,
             now_millis: START_MILLIS,
             epoch: Epoch(1),
+            rules: RulesVersion::CURRENT,
             scope: None,
             image: Image::empty(),
             parts: BTreeMap::new(),
@@ -161,7 +163,8 @@ impl Shard {
             Entry::push_frame(&mut body, ReplicaId(sequencer as u8), &commands);
         }
         self.scope.iter().for_each(|scope| Entry::push_scope(&mut body, scope));
-        Entry::new(
+        Entry::under(
+            self.rules,
             last.digest,
             self.epoch,
             last.slot.next(),

@@ -1,0 +1,20 @@
+# A partial reversal that overtook its account's opening was lost
+
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
+
+**Who found it.** An independent audit of recorded requests.
+
+**How it showed.** A `reverse_part` leaving 300 was decided as `unknown_account`. The account was opened, the payment of 1,000 came, and all of it stood. A repeat of the reversal got its first answer.
+
+**Cause.** `counts_as_reversal` let only a full reversal count after that outcome.
+
+**Fix.** Under rules 9 such a reversal is stored, and written to the feed, with the account's first cap day. One that has a day counts, in the ledger and in an archive.
+
+| Option | Why not |
+| --- | --- |
+| Let every stored one count | A payment that stood whole under rules 8 would seem to be 300, and its reversal would give back only that. |
+| Answer `nothing_to_reverse` | It needs no mark, but hides a wrong account number, and the documents name `unknown_account`. |
+
+**Cost.** None. One that was decided before finalizing still does not count.
+
+**Test.** `a_partial_reversal_that_overtakes_the_opening_counts_unless_earlier_rules_have_decided_it` in `crates/ledger/tests/ledger/mended_rules.rs`. On real processes: `testing/regressions/audit/partial_reversal_before_the_opening_is_lost.py`.
