@@ -1,8 +1,8 @@
 # The last copy, on a replaced replica, could not be used
 
-Severity: lost data. Status: fixed in part.
+Severity: lost data. Status: fixed.
 
-**Since 2027-01-08** such a copy can be used only if one of the members is known to have stopped. That is the price of [a whole shard that needs no lease](../decisions/leases.md#what-it-costs).
+**Since 2027-01-08** such a copy can be used only if one of the members is known to have stopped. That is the price of [a whole shard that needs no lease](../decisions/leases.md#what-it-costs). [Blank members on their own hosts](blank-members-bar-the-last-folder.md) now count as stopped.
 
 A replica was replaced while it was away, and both members then lost their disks. The old machine came back intact, but `accept-loss` said that there was nothing to go on from.
 

@@ -207,11 +207,11 @@ pub enum DrainBlocker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Stuck {
     /// No replica of the shard has sealed, and not all of them have come back (Rule 10).
-    #[error("shard {} waits for {missing}, which may have slots that no other replica has", .shard.0)]
+    #[error("shard {} waits for {missing}, which may have slots that no other replica has; an empty or older folder does not count", .shard.0)]
     Missing {
         /// The shard.
         shard: ShardId,
-        /// Its replicas in the last epoch that have not reported.
+        /// Its replicas in the last epoch that have not reported, or not on the folders that they had.
         missing: Names,
     },
     /// Every replica has come back, but with a disk that is empty, damaged or too old (Rule 10).

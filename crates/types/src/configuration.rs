@@ -55,8 +55,11 @@ pub struct Configuration {
     pub slot_offset: u64,
     /// The latest epochs that ended, oldest first, with no gaps.
     pub ended: Vec<Ended>,
-    /// The first of the epochs before those that ended in a loss. Only the archiver and readers of the feed go by it.
+    /// The first of the epochs before those that ended in a loss.
     pub first_old_loss: Option<Ended>,
+    /// Since version 16, each later one of them that did. A folder that it gave up may turn up at any time.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_old_losses: Vec<Ended>,
     /// The fingerprints of the configurations that it comes from, oldest first, up to that of the last epoch.
     pub lineage: Vec<Fingerprint>,
     /// The fingerprint that an earlier release gave this configuration, if it was converted from that release's format.
@@ -120,7 +123,8 @@ pub enum Loss {
     MembersStopped,
     /// All of them may still be answering.
     MembersMayRun,
-    /// The epoch ended as any other, but had been rebuilt at a risk. So it may have had another successor, which answered.
+    /// The epoch ended as any other, but an operator took a risk. It was rebuilt, and may have had another successor that answered.
+    /// Or a member's folder was given up, which may have had more than the others.
     Risked,
 }
 
@@ -152,6 +156,7 @@ impl Configuration {
             slot_offset: 0,
             ended: Vec::new(),
             first_old_loss: None,
+            later_old_losses: Vec::new(),
             lineage: Vec::new(),
             inherited_fingerprint: None,
             reason: String::new(),

@@ -64,6 +64,9 @@ def attempt(faulty):
         os.rename(f"{c.dir}/{faulty}", f"{c.dir}/{faulty}.diverged")
     for node in c.nodes:
         c.start(node)
+    if lists[0] != lists[1]:
+        accept = ("recover", "accept-loss", "--shard", 0, "--lose-acknowledged-answers")
+        until(lambda: c.cli(*accept).returncode == 0, 10)
     c.cli("wait", "--seconds", 60, check=True)
     if c.procs["archiver"].poll() is not None:
         c.run("archiver", "archive")

@@ -317,7 +317,7 @@ pub fn lose_at_a_risk(harness: &mut Harness, work: impl FnOnce(&Harness)) {
     let rebuild = "recover rebuild-configuration --risk-lost-answers-without r1s0";
     eventually("the rebuilding", || harness.run(rebuild).code.filter(|&code| code == 0));
     harness.start("r1s0").unwrap();
-    harness.wait_until_in_service(nodes).unwrap();
+    harness.wait_until_all_serve_without_folders_of(emptied).unwrap();
 }
 
 #[test]

@@ -9,7 +9,7 @@ use harness::Layout;
 use harness::rig::Harness;
 use serde_json::Value;
 use tls::Authority;
-use types::{Grid, NodeId};
+use types::{Grid, NodeId, NodeSet};
 
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, eventually, states, status_when};
 
@@ -88,9 +88,9 @@ fn differences(harness: &Harness, replicas: [NodeId; 2]) -> [Vec<String>; 2] {
         .into()
 }
 
-fn restart_and_read(harness: &mut Harness) -> Value {
+fn restart_and_read(harness: &mut Harness, moved_aside: NodeSet) -> Value {
     SQUARE.nodes().iter().for_each(|node| harness.start(node).unwrap());
-    harness.wait_until_in_service(SQUARE.nodes()).unwrap();
+    harness.wait_until_all_serve_without_folders_of(moved_aside).unwrap();
     harness.decide(&format!("balance --account {CARD}")).exits(0).json()["balance"].clone()
 }
 
@@ -100,7 +100,7 @@ fn replicas_that_disagree_only_in_memory_are_repaired_by_a_restart() {
     harness.run(&format!("balance --account {CARD}")).exits(5);
     assert_eq!(differences(&harness, replicas), [[""; 0]; 2]);
     harness.kill_together(SQUARE.nodes().iter());
-    assert_eq!(restart_and_read(&mut harness), BALANCE);
+    assert_eq!(restart_and_read(&mut harness, NodeSet::EMPTY), BALANCE);
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_wrong_balance_that_reached_a_checkpoint_is_found_and_replaced_under_checked
 
     harness.kill_together(SQUARE.nodes().iter());
     fs::rename(harness.local().data_dir(replicas[0]), harness.path().join("diverged")).unwrap();
-    assert_eq!(restart_and_read(&mut harness), BALANCE);
+    assert_eq!(restart_and_read(&mut harness, NodeSet::only(replicas[0])), BALANCE);
     load.passes();
 }
 

@@ -50,7 +50,7 @@ impl Absence {
         *lives += u32::from(std::mem::replace(last, heard.incarnation) != heard.incarnation);
         match heard.report.standing {
             _ if Bug::HeardIsPresent.is_planted() => true,
-            Standing::Recovering | Standing::Empty if *lives >= CRASH_LOOP => false,
+            Standing::Recovering | Standing::Empty | Standing::Damaged if *lives >= CRASH_LOOP => false,
             Standing::Recovering => true,
             _ if heard.epoch < evidence.configuration.epoch || heard.report.unhealthy.is_some() => false,
             Standing::Joining { durable, .. } => {

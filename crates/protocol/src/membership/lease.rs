@@ -47,12 +47,26 @@ pub fn loss(configuration: &Configuration, standing: impl Fn(ReplicaId) -> Optio
     }
 }
 
-/// Those of `folders` from which such a `loss` may go on, as the old members have stopped or will with their lease.
-pub fn usable(configuration: &Configuration, loss: Loss, folders: ReplicaSet) -> ReplicaSet {
+/// Those of `folders` from which an accepted loss may go on, as the old members have stopped or will with their lease. `word` gives
+/// the standing of each node that is heard, and its host if that is known.
+///
+/// Members reach each other at their hosts. So they have also stopped if each of those hosts runs another process in their stead.
+pub fn usable(
+    configuration: &Configuration,
+    word: impl Fn(ReplicaId) -> Option<(Standing, Option<u32>)>,
+    folders: ReplicaSet,
+) -> ReplicaSet {
+    let is_superseded = |it| {
+        word(it).zip(configuration.places.get(&it)).is_some_and(|((standing, host), place)| {
+            let has_restarted = standing.has_nothing() || standing.has_other_folder(configuration.last_cut());
+            has_restarted && host == Some(place.host)
+        })
+    };
+    let have_stopped = loss(configuration, |it| Some(word(it)?.0)) == Loss::MembersStopped
+        || configuration.member_set().iter().all(is_superseded);
     // Those are the child's.
     let folders = folders - configuration.split_recruits();
-    if loss == Loss::MembersStopped || configuration.members.is_empty() || Bug::LossFromAnyFolder.is_planted()
-    {
+    if have_stopped || Bug::LossFromAnyFolder.is_planted() {
         return folders;
     }
     let listed = configuration.outside_replicas | configuration.member_set();
@@ -63,6 +77,11 @@ impl View<'_> {
     /// What is known of the members, should the epoch end by an accepted loss.
     pub(super) fn loss(&self) -> Loss {
         loss(self.configuration, |it| Some(self.report(it)?.standing))
+    }
+
+    /// Those of `folders` from which it could then go on.
+    pub(super) fn usable(&self, folders: ReplicaSet) -> ReplicaSet {
+        usable(self.configuration, |it| self.report(it).map(|it| (it.standing, Some(it.place.host))), folders)
     }
 
     /// The list of that name for `next`, which has its members, its places and their machines already.

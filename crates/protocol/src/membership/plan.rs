@@ -4,7 +4,7 @@
 //! An answered slot was confirmed by every member, so it is on the disk of any member that has sealed, and lies
 //! within the shortest of their logs. And once one member has sealed, nothing more can be committed. So one
 //! sealed member is enough (Rule 6), even a witness (Rule 17). A restarted one is not, because its disk may be old and
-//! the others may still be running: then it takes the word of them all (Rule 10).
+//! the others may still be running: then it takes the word of them all, each about the folder that it had (Rule 10).
 //!
 //! An interim epoch logs nothing, so it needs neither: its cut is the one that it began with (Rule 16).
 //!
@@ -14,9 +14,8 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Ended, Epoch, Place, Point, ReplicaId, ReplicaSet, Slot, Version};
+use types::{Configuration, Ended, Epoch, Loss, Place, Point, ReplicaId, ReplicaSet, Slot, Version};
 
-use crate::membership::lease;
 use crate::membership::peers::Heard;
 use crate::membership::recover::Consent;
 use crate::membership::replacement::Replacement;
@@ -67,8 +66,8 @@ pub struct Plan {
 struct Anchors {
     nodes: ReplicaSet,
     cold: bool,
-    /// Whether they are so only by the operator's leave.
-    is_loss: bool,
+    /// What the configuration must record, if they are so only by the operator's leave.
+    loss: Option<Loss>,
 }
 
 /// Works out the next epoch.
@@ -81,8 +80,9 @@ fn plan_for_one_shard(view: View<'_>) -> Result<Plan, Stuck> {
     if view.heard.values().any(|heard| heard.report.has_diverged) {
         return Err(Stuck::Diverged { shard });
     }
-    let Anchors { nodes: anchors, cold, is_loss } =
+    let Anchors { nodes: anchors, cold, loss } =
         view.anchors().or_else(|why| view.anchors_past_interim().ok_or(why))?;
+    let is_loss = loss.is_some_and(|it| it != Loss::Risked);
     let joiners = view.such_that(|report| match report.standing {
         Standing::Joining { ready, trusted, durable } => {
             // In a cold start, a joiner that has caught up has nobody left to follow, and so does not stay ready.
@@ -139,7 +139,7 @@ fn plan_for_one_shard(view: View<'_>) -> Result<Plan, Stuck> {
         fetching = fetching | (view.such_that(|report| report.unhealthy.is_none()).witnesses() - old);
     }
     let spared = old.witnesses().filter(|it| !needs_old_witnesses || chosen.contains(it));
-    let next = view.next_configuration(members, cut, is_loss);
+    let next = view.next_configuration(members, Ended { epoch: configuration.epoch, cut, loss });
     Ok(Plan {
         configuration: Configuration { lineage, inherited_fingerprint: None, ..next },
         cold,
@@ -330,7 +330,7 @@ impl<'a> View<'a> {
                 durable.slot < committed
                     || (report.awaits_commit_for_space && !Bug::FullJoinerIsAwaited.is_planted())
             }
-            standing => standing == Standing::Empty,
+            standing => standing.has_nothing(),
         });
         let excused = if Bug::EvictWithoutWitness.is_planted() { old } else { has_failed | self.lost };
         // A witness gives one reason, so one that cannot save its entries may be full as well.
@@ -353,7 +353,7 @@ impl<'a> View<'a> {
         let has_failed =
             |(&it, last): (&ReplicaId, &Point)| match self.disk_report(it).map(|report| report.standing) {
                 Some(Standing::Joining { durable, .. }) if durable.slot < last.slot => true,
-                standing => standing == Some(Standing::Empty) || self.lost.contains(it),
+                standing => standing.is_some_and(Standing::has_nothing) || self.lost.contains(it),
             };
         self.configuration.retired.iter().any(has_failed) && !Bug::FullWitnessIsIndispensable.is_planted()
     }
@@ -419,7 +419,7 @@ impl<'a> View<'a> {
         let sealed =
             self.such_that(|report| matches!(report.standing, Standing::Sealed { .. })).filter(is_named);
         let with_log = self.such_that(|report| matches!(report.standing, Standing::Joining { .. }));
-        let survivors = self.survivors(lease::usable(self.configuration, self.loss(), with_log.replicas()));
+        let survivors = self.survivors(self.usable(with_log.replicas()));
         // A replica cannot go back behind a committed entry, so one that has fetched more than it has synced must wait.
         let is_syncing =
             |it| self.report(it).is_some_and(|report| report.committed.slot > self.durable(it).slot);
@@ -427,17 +427,47 @@ impl<'a> View<'a> {
         let is_allowed = |it| {
             self.loss_accepted.is_some_and(|consent| consent.allows(shard, epoch, self.durable(it).slot))
         };
-        let is_loss = sealed.replicas().is_empty() && survivors.iter().any(is_allowed);
-        if !sealed.is_empty() && !is_loss {
-            return Ok(Anchors { nodes: sealed, cold: false, is_loss });
+        let allowed = survivors.filter(|it| sealed.replicas().is_empty() && is_allowed(it));
+        if !sealed.is_empty() && allowed.is_empty() {
+            return Ok(Anchors { nodes: sealed, cold: false, loss: None });
         }
-        let candidates = if is_loss { survivors } else { self.trusted_in_cold_start(with_log)? };
-        let longest =
-            candidates.iter().map(|it| self.durable(it).slot).max().ok_or(Stuck::NoGoodDisk { shard })?;
-        if !is_loss && longest < self.last_commit_heard_of() {
-            return Err(Stuck::NoGoodDisk { shard });
+        let (longest, elsewhere) = (self.longest_in_cold_start(with_log), self.members_on_other_folders());
+        if allowed.is_empty() {
+            let missing = Stuck::Missing { shard, missing: Names::all(shard, elsewhere) };
+            return elsewhere
+                .is_empty()
+                .then_some(Anchors { nodes: longest?, cold: true, loss: None })
+                .ok_or(missing);
         }
-        Ok(Anchors { nodes: candidates.filter(|it| self.durable(it).slot == longest), cold: true, is_loss })
+        // Where the operator gives up only folders, and a member's own is left, the retired copies go on counting.
+        let is_kept = |nodes: &ReplicaSet| {
+            let placed = allowed & self.configuration.roster(self.sets);
+            !elsewhere.is_empty() && placed.iter().any(|it| self.durable(it) == self.shortest_log(*nodes))
+        };
+        Ok(match longest.ok().filter(is_kept) {
+            Some(nodes) => Anchors { nodes, cold: true, loss: Some(Loss::Risked) },
+            None => Anchors { nodes: self.with_longest_log(survivors), cold: true, loss: Some(self.loss()) },
+        })
+    }
+
+    fn with_longest_log(&self, nodes: ReplicaSet) -> ReplicaSet {
+        let longest = nodes.iter().map(|it| self.durable(it).slot).max();
+        nodes.filter(|it| Some(self.durable(it).slot) == longest)
+    }
+
+    /// Rule 10: the members with the longest log, once all have reported, unless somebody knows of a later commit.
+    fn longest_in_cold_start(&self, with_log: ReplicaSet) -> Result<ReplicaSet, Stuck> {
+        let longest = self.with_longest_log(self.trusted_in_cold_start(with_log)?);
+        let is_good = longest.iter().any(|it| self.durable(it).slot >= self.last_commit_heard_of());
+        is_good.then_some(longest).ok_or(Stuck::NoGoodDisk { shard: self.configuration.shard })
+    }
+
+    /// Rule 10: the members whose own folders may yet turn up, with more than any other has. Only an operator gives those up.
+    /// A restored shard has answered nothing yet, so any one folder that reaches its cut will do.
+    fn members_on_other_folders(&self) -> ReplicaSet {
+        let cut = self.configuration.last_cut();
+        let members = self.configuration.member_set().filter(|_| !self.configuration.awaits_replicas);
+        members & self.such_that(|report| report.standing.has_other_folder(cut))
     }
 
     /// The nodes that have all of the log, if the epoch is an interim one and so has added nothing to it.
@@ -450,7 +480,7 @@ impl<'a> View<'a> {
         let is_undone =
             [Bug::InterimMemberIsIndispensable, Bug::EvictWithoutWitness].into_iter().any(Bug::is_planted);
         let applies = configuration.is_interim() && !is_undone;
-        (applies && !nodes.is_empty()).then_some(Anchors { nodes, cold: true, is_loss: false })
+        (applies && !nodes.is_empty()).then_some(Anchors { nodes, cold: true, loss: None })
     }
 
     /// The replicas that an accepted loss may go on from. One that has lost its place counts only if its log is longer than all
@@ -477,7 +507,7 @@ impl<'a> View<'a> {
         // In a new cluster an empty replica is about to have a log, and is worth the wait.
         let awaits_empty = is_new_cluster && !Bug::StartWithoutAllLogs.is_planted();
         let missing =
-            last - with_log - self.such_that(|report| report.standing == Standing::Empty && !awaits_empty);
+            last - with_log - self.such_that(|report| report.standing.has_nothing() && !awaits_empty);
         if Bug::JoinersAlone.is_planted() && !ready.is_empty() {
             Ok(ready)
         } else if missing.is_empty() || Bug::ColdStartFromAnyDisk.is_planted() {
@@ -534,16 +564,20 @@ impl<'a> View<'a> {
         chosen - kept
     }
 
-    fn next_configuration(&self, members: ReplicaSet, cut: Point, is_loss: bool) -> Configuration {
-        let old = self.configuration;
+    fn next_configuration(&self, members: ReplicaSet, end: Ended) -> Configuration {
+        let (old, cut, is_loss) = (self.configuration, end.cut, end.is_accepted_loss());
         let (dropped, kept) =
             old.ended.split_at(old.ended.len().saturating_sub(Configuration::ENDED_KEPT - 1));
         let mut first_old_loss =
             old.first_old_loss.iter().chain(dropped).find(|it| it.loss.is_some()).cloned();
+        let is_later_loss = |it: &&Ended| it.loss.is_some() && first_old_loss.as_ref() != Some(it);
+        let later = dropped.iter().filter(|_| old.version >= Version::CHECKED).filter(is_later_loss);
+        let mut later_old_losses: Vec<_> = old.later_old_losses.iter().chain(later).cloned().collect();
         let mut ended = kept.to_vec();
         // Only an accepted loss can take a log back behind an earlier cut.
-        first_old_loss.iter_mut().chain(&mut ended).for_each(|earlier| earlier.cut = cut.min(earlier.cut));
-        ended.push(Ended { epoch: old.epoch, cut, loss: is_loss.then(|| self.loss()) });
+        let all = first_old_loss.iter_mut().chain(&mut later_old_losses).chain(&mut ended);
+        all.for_each(|earlier| earlier.cut = cut.min(earlier.cut));
+        ended.push(end);
         // The proposal names no time (Rule 5): slots have theirs from the schedule, and the members go on by their clocks.
         let first_slot = old.first_slot.max(cut.slot.next());
         assert!(ended.iter().all(|it| it.cut.slot < first_slot), "an epoch begins after every cut");
@@ -580,6 +614,7 @@ impl<'a> View<'a> {
             first_slot,
             ended,
             first_old_loss,
+            later_old_losses,
             awaits_replicas: old.awaits_replicas && self.copies(members.replicas()) < self.min_copies(),
             reason: String::new(),
             ..old.clone()

@@ -299,7 +299,7 @@ impl Reconfiguration {
                 self.propose(cx, situation)
             }
             // It proposes nothing, but may be the only one left to tell the operator why nobody does.
-            Standing::Empty if !has_member_peer && !cx.follows_parent() => {
+            Standing::Empty | Standing::Damaged if !has_member_peer && !cx.follows_parent() => {
                 self.plan_next(cx, evidence);
                 Some(Step::Read(cx.timing.stall))
             }

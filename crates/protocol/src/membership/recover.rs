@@ -30,6 +30,12 @@ pub struct Testimony {
     pub stuck: Option<Stuck>,
     /// Whether it is a replica that can fetch entries which it lacks from a witness.
     pub is_behind_witness: bool,
+    /// The [host](types::Place::host) that it runs on. Release 0.3 does not say.
+    #[serde(default)]
+    pub host: Option<u32>,
+    /// The slot after which it can give others every entry. Nor does 0.3 say this.
+    #[serde(default)]
+    pub log_from: Option<Slot>,
 }
 
 /// The testimony of each node that answered.
@@ -52,6 +58,24 @@ impl Testimony {
         self.configuration.as_ref().map_or(Epoch(0), |configuration| configuration.epoch)
     }
 
+    /// Whether it runs on another folder than it had when that epoch began.
+    fn has_other_folder(&self) -> bool {
+        let begun = self.configuration.as_ref().filter(|it| !it.members.is_empty());
+        begun.is_some_and(|it| self.standing.has_other_folder(it.last_cut()))
+    }
+
+    /// Whether it is of a listed `replica` whose log one of the listed witnesses among `all` continues.
+    fn could_fetch_as(&self, replica: ReplicaId, all: &Testimonies) -> bool {
+        let (Some(configuration), Some(end)) = (&self.configuration, self.standing.durable()) else {
+            return false;
+        };
+        let is_counted = configuration.retired.contains_key(&replica)
+            || (configuration.members.contains_key(&replica) && !self.has_other_folder());
+        let witnesses = configuration.listed().witnesses().iter().filter_map(|it| all.get(&it));
+        let mut stretches = witnesses.filter_map(|it| Some(it.log_from?..it.standing.durable()?.slot));
+        is_counted && stretches.any(|stretch| stretch.contains(&end.slot))
+    }
+
     /// A configuration that is no older than any in whose epoch the node has confirmed an entry.
     ///
     /// An intact disk has it, because a configuration is logged no later than the first entry of its epoch. A node
@@ -59,7 +83,9 @@ impl Testimony {
     pub fn vouched_configuration(&self) -> Result<&Configuration, Unsure> {
         match self.standing {
             Standing::Recovering => Err(Unsure::Reading),
-            Standing::Empty if !self.has_read_arbiter && !Bug::RebuildFromDamagedDisk.is_planted() => {
+            Standing::Empty | Standing::Damaged
+                if !self.has_read_arbiter && !Bug::RebuildFromDamagedDisk.is_planted() =>
+            {
                 Err(Unsure::LostDisk)
             }
             _ => self.configuration.as_ref().ok_or(Unsure::LostDisk),
@@ -213,7 +239,7 @@ pub fn holders(configuration: &Configuration, sets: u8) -> ReplicaSet {
 
 /// Those whose word counts for an accepted loss: the `holders`, and any replica that has lost its place but still has a log.
 pub fn with_displaced(holders: ReplicaSet, testimonies: &Testimonies) -> ReplicaSet {
-    let with_log = testimonies.iter().filter(|(_, it)| it.standing != Standing::Empty);
+    let with_log = testimonies.iter().filter(|(_, it)| !it.standing.has_nothing());
     holders | with_log.map(|(&node, _)| node).collect::<ReplicaSet>().replicas()
 }
 
@@ -236,11 +262,14 @@ pub fn accept_loss(
     let awaited =
         if let Stuck::Missing { missing, .. } = stuck { missing.replicas } else { ReplicaSet::EMPTY };
     // A witness answers nothing without a replica.
-    let running = (awaited & such_that(&|_| true)) | such_that(&|it| it.standing.is_member()).replicas();
+    let running = (awaited & such_that(&|it| !it.has_other_folder()))
+        | such_that(&|it| it.standing.is_member()).replicas();
     if !running.is_empty() && !Bug::GiveUpRunningReplica.is_planted() {
         return Err(LossRefusal::NotLost(running));
     }
-    let fetching = such_that(&|it| it.is_behind_witness);
+    // A replica may not hear the witness, or not yet.
+    let is_behind = |node| testimonies[&node].could_fetch_as(node, testimonies);
+    let fetching = such_that(&|it| it.is_behind_witness) | such_that(&|_| true).replicas().filter(is_behind);
     if !fetching.is_empty() && !Bug::AcceptLossWhileFetching.is_planted() {
         return Err(LossRefusal::Fetching(fetching));
     }
@@ -249,7 +278,7 @@ pub fn accept_loss(
     let mut configurations = testimonies.values().filter_map(|it| it.configuration.as_ref());
     let newest = configurations.find(|it| it.epoch == epoch).filter(|_| !with_log.is_empty());
     let newest = newest.ok_or(LossRefusal::NoLog)?;
-    let usable = lease::usable(newest, lease::loss(newest, standing), with_log);
+    let usable = lease::usable(newest, |it| Some((standing(it)?, testimonies[&it].host)), with_log);
     let ends = usable.iter().filter_map(|it| standing(it)?.durable());
     let keep_through = ends.map(|end| end.slot).max().ok_or(LossRefusal::Unlisted(with_log))?;
     // Rule 24.

@@ -190,11 +190,15 @@ impl View<'_> {
         let is_vouched_for = !node.is_witness() && !Bug::IgnoreWhatReplicasHave.is_planted();
         let vouched = self.heard.keys().filter_map(|&it| self.report(it)?.on_every_replica);
         let last = vouched.filter(|_| is_vouched_for).fold(last, Point::max);
-        (standing != Some(Standing::Empty)).then_some(if last.slot < cut.slot { last } else { cut })
+        (!standing.is_some_and(Standing::has_nothing)).then_some(if last.slot < cut.slot {
+            last
+        } else {
+            cut
+        })
     }
 
     fn base_of(&self, witness: ReplicaId) -> Slot {
-        let has_log = |standing| !matches!(standing, Standing::Recovering | Standing::Empty);
+        let has_log = |standing: Standing| standing != Standing::Recovering && !standing.has_nothing();
         let reported = self.disk_report(witness).filter(|it| has_log(it.standing)).map(|it| it.log_from);
         reported.unwrap_or_else(|| self.configuration.bases[&witness])
     }

@@ -70,7 +70,10 @@ pub fn trim(
     }
     // What is left must be a beginning of the cluster's log.
     let keep = last.point;
-    if cut_of(last.epoch).is_some_and(|cut| keep != cut && keep.slot >= cut.slot) {
+    let old_losses = configuration.first_old_loss.iter().chain(&configuration.later_old_losses);
+    let mut losses = old_losses.chain(&configuration.ended).filter(|it| it.loss.is_some());
+    let was_given_up = losses.any(|it| it.epoch >= last.epoch && it.cut.slot < keep.slot);
+    if was_given_up || cut_of(last.epoch).is_some_and(|cut| keep != cut && keep.slot >= cut.slot) {
         return Err(Fatal::Forked { slot: keep.slot });
     }
     Ok(Trimmed { keep, committed })

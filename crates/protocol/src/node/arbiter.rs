@@ -48,7 +48,7 @@ impl Node {
         let why = if is_only_history { Fatal::BegunAgain { epoch } } else { Fatal::OtherHistory { epoch } };
         match &self.shard_state {
             ShardState::Loaded(..) if !self.cx.is_witness() || is_only_history => return self.cx.stop(why),
-            ShardState::Empty(rebuild) if rebuild.standing() != Standing::Empty => return self.cx.stop(why),
+            ShardState::Empty(rebuild) if rebuild.has_own_files() => return self.cx.stop(why),
             ShardState::Loaded(..) => self.handle_fork(why),
             ShardState::Empty(_) => self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, None)),
             ShardState::Recovering | ShardState::Leaving(_) => {}

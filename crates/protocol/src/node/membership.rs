@@ -293,6 +293,8 @@ impl Node {
             standing,
             stuck: self.reconfiguration.stuck(),
             is_behind_witness: self.is_behind_witness(),
+            host: Some(self.cx.config.place.host),
+            log_from: Some(self.report.log_from),
         }
     }
 

@@ -325,7 +325,7 @@ impl Node {
             }
             Recovery::Damaged { reason, configuration } => {
                 self.cx.tell(Event::Damaged { reason });
-                self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, source));
+                self.shard_state = ShardState::Empty(Rebuild::of_damaged_folder(&self.cx, source));
                 configuration
             }
             Recovery::Intact(recovered) => {

@@ -56,7 +56,7 @@ impl Node {
             ShardState::Recovering | ShardState::Leaving(_) => {}
             ShardState::Empty(rebuild) => {
                 (report.standing, report.source, report.throttle) =
-                    (rebuild.standing(), rebuild.source(), rebuild.throttle())
+                    (rebuild.standing(report.version), rebuild.source(), rebuild.throttle())
             }
             ShardState::Loaded(copy, role) => {
                 let (log, replica) = (copy.log(), copy.replica());

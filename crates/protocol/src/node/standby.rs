@@ -261,7 +261,7 @@ impl Node {
         let is_whole = self.configuration.as_ref().is_some_and(Configuration::is_whole);
         let hears_member =
             || !self.member_sources().replicas().is_empty() || Bug::EraseWithoutHearingMember.is_planted();
-        let is_empty = self.report.standing == Standing::Empty && !Bug::BlankReplicaKeepsProcess.is_planted();
+        let is_empty = self.report.standing.has_nothing() && !Bug::BlankReplicaKeepsProcess.is_planted();
         let may_erase = self.is_displaced() && (is_empty || (is_whole && hears_member()));
         let may_erase = may_erase && self.has_handed_over_feed();
         let is_quiet = self.cx.jobs_in_flight == 0;

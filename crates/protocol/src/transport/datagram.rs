@@ -189,9 +189,25 @@ pub enum Standing {
         /// The last entry on its disk.
         durable: Point,
     },
+    /// As `Empty`, but it has found its own folder, and that is damaged. Before version 16 such a node says `Empty`.
+    Damaged,
 }
 
 impl Standing {
+    /// Whether it has read its disk, and found nothing that can be used.
+    pub fn has_nothing(self) -> bool {
+        matches!(self, Self::Empty | Self::Damaged)
+    }
+
+    /// Whether a member of the epoch that began at `cut` has restarted on another folder than it had then: a blank one, one
+    /// that has been filled since, or an older one. Its own may only be unmounted (Rule 10).
+    pub fn has_other_folder(self, cut: Point) -> bool {
+        match self {
+            Self::Joining { durable, trusted, .. } => !trusted || durable.slot < cut.slot,
+            other => other == Self::Empty,
+        }
+    }
+
     /// Whether the node speaks as a member.
     pub fn is_member(self) -> bool {
         matches!(self, Self::Open | Self::Sealing | Self::Sealed { .. })

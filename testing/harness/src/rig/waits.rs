@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use protocol::{Stage, State, Status};
+use protocol::{Stage, State, Status, Stuck};
 use server::admin::{Lineup, NodeReport, ProcessReport};
 use types::{Configuration, Epoch, NodeId, NodeSet, ShardId, ShardSet};
 
@@ -106,6 +106,31 @@ impl Harness {
         }
         self.note("every node serves");
         Ok(())
+    }
+
+    /// The same, if the `lost` processes run without the folders that they had. The operator gives those up wherever a cold start
+    /// waits for nothing else (Rule 10).
+    pub fn wait_until_all_serve_without_folders_of(&mut self, lost: NodeSet) -> Result<()> {
+        let grid = self.cluster().grid;
+        self.wait("no shard waits for a lost folder", |harness| {
+            for process in grid.with_disks().iter() {
+                if let Some(Stuck::Missing { shard, missing }) = harness.ask(process).and_then(|it| it.stuck)
+                    && (grid.nodes_of(shard, missing.replicas) - lost).is_empty()
+                {
+                    let shard = shard.0.to_string();
+                    // It is refused until every replica has fetched what it can.
+                    _ = harness.operate(&[
+                        "recover",
+                        "accept-loss",
+                        "--shard",
+                        &shard,
+                        "--lose-acknowledged-answers",
+                    ]);
+                }
+            }
+            Ok(harness.statuses_if_all_serve().is_some())
+        })?;
+        self.wait_until_all_serve()
     }
 
     /// Waits until the arbiter's configuration no longer names the node.

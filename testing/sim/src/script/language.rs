@@ -91,6 +91,8 @@ pub enum Command {
         #[arg(long, num_args = 1..)]
         without: Vec<String>,
     },
+    /// From now on the operator runs it for any shard that waits only for members which run, but have lost their folders.
+    GiveUpLostFolders,
     /// Lifts every `forbid`.
     Allow,
     /// Plays commands, which are separated by ` ; `, so many times over.

@@ -46,7 +46,7 @@ pub struct Player<'a> {
 impl<'a> Player<'a> {
     pub fn new(world: &'a mut World) -> Self {
         world.keep_crashed_nodes_down();
-        world.is_scripted = true;
+        (world.is_scripted, world.operator_due) = (true, None);
         Self {
             world,
             bans: Vec::new(),
@@ -104,6 +104,7 @@ impl<'a> Player<'a> {
             Command::OfferLoss { without } => {
                 _ = self.world.accept_loss_without(ShardId(0), self.nodes(without))
             }
+            Command::GiveUpLostFolders => self.world.operator_due = Some(self.world.now()),
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,

@@ -25,6 +25,7 @@ pub struct Nemesis {
     /// How often the world has been healed.
     storm: u32,
     ambushes_left: u32,
+    pub is_raging: bool,
     /// Whether a node that crashes stays down until the world is healed.
     restarts_none: bool,
     /// The only processes that faults may strike, if they may not strike all.
@@ -81,7 +82,7 @@ impl FaultTrigger {
 impl World {
     /// Lets the run's faults loose, until the world is healed.
     pub fn begin_storm(&mut self) {
-        self.nemesis.ambushes_left = AMBUSHES;
+        (self.nemesis.is_raging, self.nemesis.ambushes_left) = (true, AMBUSHES);
         self.plan(self.parameters.fault_schedule.gap / 2, Move::Rage);
     }
 

@@ -214,7 +214,7 @@ fn explain_refusal(
         LossRefusal::Unlisted(replicas) => anyhow!(
             "shard {number} cannot go on from the folder of {}, which it stopped counting on while it had all its replicas; its members \
              need no lease, so they may still be answering out of reach. Nothing was changed; turn them off, and then start one of \
-             them with its data folder, however old, or restore a backup",
+             them with its data folder, however old, or each of them on its own host, even with an empty folder",
             names(cluster, cluster.grid.nodes_of(shard, replicas))
         ),
         LossRefusal::BeforeSplit(cut) => anyhow!(

@@ -114,7 +114,31 @@ fn a_cold_start_waits_for_every_replica_and_takes_the_longest_log() {
     let waiting = Scene::new(&[0, 1], &[restarted(110), Some(Standing::Recovering)]);
     assert!(matches!(waiting.plan(), Err(Stuck::Missing { .. })));
     assert_eq!(Scene::new(&[0, 1], &[restarted(110), restarted(112)]).outcome(), (vec![1], 112));
-    assert_eq!(Scene::new(&[0, 1], &[restarted(110), Some(Standing::Empty)]).outcome(), (vec![0], 110));
+    assert_eq!(Scene::new(&[0, 1], &[restarted(110), Some(Standing::Damaged)]).outcome(), (vec![0], 110));
+}
+
+#[test]
+fn a_cold_start_does_without_a_members_own_folder_only_by_the_operators_leave() {
+    let refilled = Standing::Joining { durable: at(105), ready: false, trusted: false };
+    for other in [Some(Standing::Empty), Some(refilled), restarted(99)] {
+        let mut scene = Scene::new(&[0, 1], &[restarted(110), other]);
+        let missing = Names::all(ShardId(0), ReplicaSet::only(ReplicaId(1)));
+        assert_eq!(scene.plan(), Err(Stuck::Missing { shard: ShardId(0), missing }));
+        scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(110) });
+        assert_eq!(scene.outcome(), (vec![0], 110));
+        assert_eq!(scene.plan().unwrap().configuration.ended[1].loss, Some(Loss::Risked));
+    }
+}
+
+#[test]
+fn an_unlisted_folder_counts_once_every_members_host_runs_a_blank_node() {
+    let mut scene = Scene::new(&[0, 1], &[Some(Standing::Empty), Some(Standing::Empty), restarted(60)]);
+    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
+    scene.configuration.outside_replicas = ReplicaSet::EMPTY;
+    scene.configuration.places = [0, 1].map(|it| (ReplicaId(it), Place::default())).into();
+    assert_eq!(scene.outcome(), (vec![2], 60));
+    scene.heard(1).report.place.host = 9;
+    assert_eq!(scene.plan(), Err(Stuck::NoGoodDisk { shard: ShardId(0) }));
 }
 
 #[test]
@@ -130,6 +154,23 @@ fn an_accepted_loss_takes_the_earlier_cuts_back_too() {
     let configuration = scene.plan().unwrap().configuration;
     assert!(configuration.ended.iter().all(|ended| ended.cut == at(60)));
     assert_eq!(configuration.first_slot, scene.configuration.first_slot, "it never goes back with the cuts");
+}
+
+#[test]
+fn a_folder_that_a_loss_gave_up_stays_forked_however_many_epochs_follow() {
+    use crate::membership::trim::{Mark, trim};
+    let mut scene = Scene::new(&[0], &[sealed(900), None]);
+    let lost = |epoch, slot| Ended { epoch: Epoch(epoch), cut: at(slot), loss: Some(Loss::MembersStopped) };
+    scene.configuration.ended = vec![lost(3, 50), lost(4, 100)];
+    for _ in 0..2 * Configuration::ENDED_KEPT {
+        scene.configuration = scene.plan().unwrap().configuration;
+        scene.heard(0).epoch = scene.configuration.epoch;
+        let stands = |(epoch, slot)| {
+            let applied = Mark { epoch: Epoch(epoch), point: at(slot) };
+            trim(&scene.configuration, ReplicaId(1), applied, Slot(slot), std::iter::empty()).is_ok()
+        };
+        assert_eq!([(3, 50), (3, 60), (4, 90), (4, 110)].map(stands), [true, false, true, false]);
+    }
 }
 
 #[test]

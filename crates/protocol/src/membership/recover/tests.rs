@@ -26,6 +26,8 @@ fn testimony(epoch: u64, standing: Standing) -> Testimony {
         standing,
         stuck: None,
         is_behind_witness: false,
+        host: None,
+        log_from: None,
     }
 }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use storage::{Allowance, Checkpoint, Done, Job, LogPosition, PartId};
 use types::planted::Bug;
-use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot, Version};
 
 use super::feed_copy::{FeedCopy, FeedEnds};
 use super::{CatchUp, choose_source, time_left};
@@ -89,6 +89,8 @@ pub struct Rebuild {
     pace: Pace,
     /// How often a source let go of its checkpoint before all of it was here.
     replicas_lost: u8,
+    /// Whether the node found its own folder, and that was damaged.
+    was_damaged: bool,
 }
 
 impl Kept {
@@ -129,7 +131,20 @@ impl Kept {
 impl Rebuild {
     pub fn new(cx: &Context, source: Option<ReplicaId>) -> Self {
         let (step, pace) = (Step::Asking(None), Pace::default());
-        Self { step, kept: None, source, last_source: cx.me(), next_call: cx.awake, pace, replicas_lost: 0 }
+        Self {
+            step,
+            kept: None,
+            source,
+            last_source: cx.me(),
+            next_call: cx.awake,
+            pace,
+            replicas_lost: 0,
+            was_damaged: false,
+        }
+    }
+
+    pub fn of_damaged_folder(cx: &Context, source: Option<ReplicaId>) -> Self {
+        Self { was_damaged: true, ..Self::new(cx, source) }
     }
 
     /// For a witness whose log, which ends at `end`, may be the only record of answers that were given up.
@@ -175,8 +190,12 @@ impl Rebuild {
     }
 
     /// A node that has kept its files says nothing of its log, so the configuration goes on listing what it had.
-    pub fn standing(&self) -> Standing {
-        if self.kept.is_some() { Standing::Recovering } else { Standing::Empty }
+    pub fn standing(&self, in_use: Version) -> Standing {
+        match self.kept {
+            Some(_) => Standing::Recovering,
+            None if self.was_damaged && in_use >= Version::CHECKED => Standing::Damaged,
+            None => Standing::Empty,
+        }
     }
 
     pub fn source(&self) -> Option<ReplicaId> {

@@ -125,17 +125,19 @@ fn script_with_spares(harness: &mut Harness) -> Result<()> {
     harness.allow_alarm("no spare has room");
     for _ in 0..ROUNDS {
         let strikes = rng.pick(&[1, 2, 3, 4]);
-        let destroyed_at = rng.0.random_range(0..strikes);
+        let (destroyed_at, mut lost) = (rng.0.random_range(0..strikes), types::NodeSet::EMPTY);
         for strike in 0..strikes {
             strike_among(harness, &mut rng, &names, HARMLESS_FAULTS)?;
             harness.let_run(rng.pick(&[0, 5, 30, 60, 150, 400]))?;
             if strike == destroyed_at && !is_hasty {
-                harness.wipe(rng.pick(&names))?;
+                let name = rng.pick(&names);
+                lost = harness.named(&[&name]);
+                harness.wipe(name)?;
             }
         }
         harness.let_run(rng.pick(&[0, 200, 2_500]))?;
         harness.heal()?;
-        harness.wait_until_all_serve()?;
+        harness.wait_until_all_serve_without_folders_of(lost)?;
         harness.expect_service()?;
     }
     Ok(())

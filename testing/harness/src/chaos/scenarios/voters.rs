@@ -96,9 +96,14 @@ fn fail_machines(harness: &mut Harness, f: usize) -> Result<()> {
     machines.concat().iter().try_for_each(|process| harness.save_disk(process))?;
     harness.allow_alarm("no longer counts as a copy");
     for _ in 0..ROUNDS {
+        let mut lost = types::NodeSet::EMPTY;
         for machine in index::sample(&mut random, machines.len(), f) {
             let fates = [Fate::Killed, Fate::Frozen, Fate::RolledBack, Fate::RolledBack, Fate::Wiped];
-            strike(harness, &machines[machine], *fates.choose(&mut random).expect("there are some"))?;
+            let fate = *fates.choose(&mut random).expect("there are some");
+            strike(harness, &machines[machine], fate)?;
+            if matches!(fate, Fate::RolledBack | Fate::Wiped) {
+                lost = machines[machine].iter().fold(lost, |lost, name| lost | harness.named(&[name]));
+            }
             harness.let_run(random.random_range(0..100))?;
         }
         // The others are a majority that has not restarted, so they need neither the struck machines nor an operator.
@@ -107,7 +112,7 @@ fn fail_machines(harness: &mut Harness, f: usize) -> Result<()> {
             harness.kill_everything();
         }
         harness.heal()?;
-        harness.wait_until_all_serve()?;
+        harness.wait_until_all_serve_without_folders_of(lost)?;
         if random.random_bool(0.3) {
             machines.concat().iter().try_for_each(|process| harness.save_disk(process))?;
             harness.wait_until_all_serve()?;

@@ -111,6 +111,8 @@ impl Protocol {
             standing: word.map_or(Standing::Open, |word| word.standing),
             stuck: word.and_then(|_| self.why_stuck(world, me, hears)),
             is_behind_witness: false,
+            host: None,
+            log_from: None,
         }
     }
 
@@ -174,5 +176,7 @@ fn testimony_of(Statement { configuration, is_empty, has_read_arbiter }: Stateme
         standing,
         stuck: None,
         is_behind_witness: false,
+        host: None,
+        log_from: None,
     }
 }

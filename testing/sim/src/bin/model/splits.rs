@@ -188,6 +188,8 @@ impl Node {
             standing: self.standing(),
             stuck: Some(Stuck::NoGoodDisk { shard: self.known.shard }),
             is_behind_witness: false,
+            host: None,
+            log_from: None,
         }
     }
 }
