@@ -281,6 +281,13 @@ impl Event {
     }
 }
 
+impl RequestId {
+    /// The life-cycle ID of a message or a row, unless it has no time. A network that has no ID fills the field with zeros.
+    pub fn if_given(self) -> Option<Self> {
+        (self.millis() > 0).then_some(self)
+    }
+}
+
 /// The digest of a row that has no step. All that shows two equal shipments of a hold to be two is that one file has both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {

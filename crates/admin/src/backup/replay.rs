@@ -118,6 +118,7 @@ impl Backup {
             hash_key: *hash_key,
             memory: &Memory::default(),
             currency: None,
+            upgraded: *time,
         };
         records::ledger(&old, &terms, *time)?.map_err(|misfit| BackupError::Misfit(shard, misfit))
     }

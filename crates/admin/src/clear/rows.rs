@@ -187,7 +187,7 @@ impl<R: Read> Rows<R> {
         }
         let column = if self.names_cards() { "card" } else { "account" };
         let holder = self.records.parse(column).ok_or(Flaw::Number(column))?;
-        let id = |column| Ok(self.optional(column, Flaw::Id(column))?.map(|Id(id)| id));
+        let id = |column| Ok(self.optional(column, Flaw::Id(column))?.and_then(|Id(id)| id.if_given()));
         let (life_cycle, hold) = (id("life_cycle")?, id("hold")?);
         if life_cycle.is_some() {
             let missing =
@@ -332,6 +332,8 @@ mod tests {
             ("hold,merchant", "1,2,ID,CAFÉ", Flaw::Merchant),
             ("hold,sent_at,trace", "1,2,ID,0228120000,7", Flaw::NamedTwice),
             (FULL, "1,2,978,,P01,74", Flaw::NoId),
+            (FULL, &format!("1,2,978,{:032},P01,74", 0), Flaw::NoId),
+            ("hold", &format!("1,2,{:032}", 0), Flaw::NoId),
             (FULL, "1,2,,ID,P01,74", Flaw::Missing("currency")),
             (FULL, "1,2,978,ID,,74", Flaw::Missing("step")),
             (FULL, "1,2,978,ID,P01,", Flaw::Missing("reference")),

@@ -102,7 +102,8 @@ fn migrate_on<D: Disk>(
     let shards = shards.into_iter().map(|shard| shard.open(&open)).collect::<Result<Vec<_>, _>>()?;
     let fitting = net::host::usable_memory() / cluster.budgets.total().saturating_mul(BUDGETS_FOR_A_SHARD);
     let threads = net::host::usable_cores().min(fitting as usize);
-    let shards = in_parallel(threads, shards, |shard| shard.prepare(chosen))?;
+    let upgraded = shards.iter().map(Shard::cut_time).max().expect("a cluster has a shard");
+    let shards = in_parallel(threads, shards, |shard| shard.prepare(chosen, upgraded))?;
     let switched = in_parallel(threads, shards, |shard| shard.switch(&open))?;
 
     let (configurations, replicas): (Vec<_>, Vec<_>) = switched.into_iter().flatten().unzip();

@@ -17,6 +17,8 @@ pub(crate) struct Terms<'a> {
     pub memory: &'a Memory,
     /// For the accounts that have none.
     pub currency: Option<Currency>,
+    /// When the old rules ended on the last of all shards. A restore may put any two shards' accounts together.
+    pub upgraded: UnixTime,
 }
 
 /// A ledger with all that `old` has, which is at ledger time `time`.
@@ -34,7 +36,7 @@ pub(crate) fn ledger(
         budgets: old
             .raised_budgets()
             .map(|it| Budgets { account_memory: it.account_memory, id_memory: it.id_memory }),
-        upgraded_millis: time.millis(),
+        upgraded_millis: terms.upgraded.millis(),
     };
     let mut builder = Builder::new(terms.shard, terms.settings, terms.hash_key, terms.memory, start)?;
     Ok(fill(&mut builder, old, terms.currency).map(|()| builder.finish()))

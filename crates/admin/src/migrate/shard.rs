@@ -9,7 +9,7 @@ use ledger::Memory;
 use storage::conversion::{self, Conversion, Record, Stage};
 use storage::{Checkpoint, Disk, Identity, StoreError};
 use types::{
-    Configuration, Currency, Ended, Epoch, HashKey, Incarnation, MemberId, ReplicaId, ShardId, Slot,
+    Configuration, Currency, Ended, Epoch, HashKey, Incarnation, MemberId, ReplicaId, ShardId, Slot, UnixTime,
 };
 
 use super::MigrateError;
@@ -98,9 +98,21 @@ impl<'a> Shard<'a> {
     }
 }
 
+impl<Replicas> Shard<'_, Replicas> {
+    /// The ledger time at which the old rules end on it, or zero if it was finished before.
+    pub fn cut_time(&self) -> UnixTime {
+        match &self.work {
+            Work::Convert(_, it) | Work::Switch(Record { configuration: it, .. }) => {
+                it.schedule().time_of(it.last_slot_before())
+            }
+            Work::Nothing => UnixTime(0),
+        }
+    }
+}
+
 impl<D: Disk> Shard<'_, Replicas<D>> {
     /// Gives every replica the feed up to the cut, the new checkpoint's parts, and the record of both.
-    pub fn prepare(self, currency: Option<Currency>) -> Result<Self, MigrateError> {
+    pub fn prepare(self, currency: Option<Currency>, upgraded: UnixTime) -> Result<Self, MigrateError> {
         let Work::Convert(settled, configuration) = &self.work else { return Ok(self) };
         let each = |step: &dyn Fn(&Conversion<D>) -> Result<(), StoreError>| {
             self.replicas.iter().try_for_each(|(_, it)| step(it))
@@ -126,8 +138,9 @@ impl<D: Disk> Shard<'_, Replicas<D>> {
         }
 
         let (settings, hash_key) = (&configuration.settings, configuration.hash_key);
-        let terms = Terms { shard: self.id, settings, hash_key, memory: &Memory::default(), currency };
-        let time = configuration.schedule().time_of(configuration.last_slot_before());
+        let terms =
+            Terms { shard: self.id, settings, hash_key, memory: &Memory::default(), currency, upgraded };
+        let time = self.cut_time();
         let mut ledger =
             records::ledger(&old, &terms, time)?.map_err(|misfit| MigrateError::Misfit(self.id.0, misfit))?;
         let without_currency =

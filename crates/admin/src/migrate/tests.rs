@@ -490,3 +490,20 @@ fn a_folder_that_was_given_up_many_epochs_ago_brings_no_lost_payment_into_the_fe
         assert_eq!(balances, sample.expected["balances"]);
     }
 }
+
+#[test]
+fn all_shards_take_the_latest_cut_for_the_time_of_the_upgrade() {
+    let sample = Sample::new("killed");
+    let shards = migrate(&sample.cluster, None).unwrap();
+    assert_ne!(shards[0].cut, shards[1].cut);
+    let times = Vec::from_iter(shards.iter().map(|shard| {
+        let mut ledger = State::of(&sample.replicas_of(shard)[0]).ledger;
+        ledger.begin_snapshot(1 << 20);
+        loop {
+            if let ledger::SnapshotStep::Done(image) = ledger.poll_snapshot() {
+                return json!(image)["totals"]["upgraded_millis"].as_u64().unwrap();
+            }
+        }
+    }));
+    assert_eq!(times, [shards[0].cut.max(shards[1].cut).0; 2]);
+}

@@ -24,7 +24,7 @@ pub(super) enum Objection {
     Unsupported(&'static str),
 }
 
-/// A sign-on, a sign-off, an echo test and the advice of a verification have none.
+/// A sign-on, a sign-off, an echo test, the advice of a verification and a reversal of nothing have none.
 pub(super) fn task_of(message: &Message) -> Result<Option<Task>, Objection> {
     if message.message_type.without_repeat() == MessageType(800) {
         return match message.get(Field::NETWORK_CODE) {
@@ -33,7 +33,10 @@ pub(super) fn task_of(message: &Message) -> Result<Option<Task>, Objection> {
         };
     }
     let (purpose, card) = (Purpose::of(message)?, card(message)?);
-    let mut currency = billing_currency(message)?;
+    let is_full_reversal = purpose.stage == Stage::Reversal && matches!(Replacement::of(message), Ok(None));
+    // A full reversal often leaves the billing fields out or unfilled, and must not be refused for that.
+    let named = billing_currency(message);
+    let currency = if is_full_reversal { None } else { named? };
     let (purchase, deed) = if purpose.transaction == Transaction::Inquiry {
         refuse_fees(message)?;
         (RequestId::default(), Deed::Inquire)
@@ -47,10 +50,12 @@ pub(super) fn task_of(message: &Message) -> Result<Option<Task>, Objection> {
         (RequestId::default(), Deed::Verify(life_cycle(message).ok().map(id)))
     } else {
         let (purchase, step) = life_cycle(message)?;
-        currency.ok_or(Flaw::Missing(Field::CURRENCY))?;
+        named.transpose().map(drop).ok_or(Flaw::Missing(Field::CURRENCY))?;
         let event = event(message, purpose, step)?;
-        // A full reversal often leaves the billing fields out, and must not be refused for that.
-        currency = currency.filter(|_| !event.is_full_reversal());
+        // It lowers a hold by less than the account's minor unit. As an advice of 0, it would take its whole step back.
+        if (purpose.stage, event.class, event.amount) == (Stage::Reversal, EventClass::Advice, 0) {
+            return Ok(None);
+        }
         (purchase, Deed::Apply(event))
     };
     let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(message) });
@@ -105,8 +110,7 @@ fn life_cycle(message: &Message) -> Result<(RequestId, Step), Flaw> {
     let read = || {
         let ((digits, step), mut id) = (value.split_at_checked(32)?, [0; 16]);
         hex::decode_to_slice(digits, &mut id).ok()?;
-        // A sender that fills the field with zeros has given no ID.
-        let id = Some(RequestId(u128::from_be_bytes(id))).filter(|id| id.millis() > 0)?;
+        let id = RequestId(u128::from_be_bytes(id)).if_given()?;
         Some((id, str::from_utf8(step).ok()?.parse().ok()?))
     };
     read().ok_or(Flaw::NoLifeCycle)
@@ -164,9 +168,11 @@ fn is_verification(message: &Message, purpose: Purpose) -> Result<bool, Objectio
     }
     let is_for_a_hold = (purpose.stage, purpose.transaction) == (Stage::Authorization, Transaction::Debit);
     // The advice of a decline may have an amount of 0 too, and so may that of a pump which sold nothing. Each undoes its request.
-    let names_a_step = life_cycle(message).is_ok() && billing_currency(message)?.is_some();
-    let undoes = purpose.is_advice && is_declined(message).is_ok_and(|declined| declined || names_a_step);
-    Ok(is_for_a_hold && amount == Some(Some(0)) && !undoes)
+    let is_of_a_verification = match message.get(Field::RESPONSE_CODE) {
+        Some(b"85") => true,
+        _ => message.get(Field::LIFE_CYCLE).is_none() && matches!(is_declined(message), Ok(false)),
+    };
+    Ok(is_for_a_hold && amount == Some(Some(0)) && (!purpose.is_advice || is_of_a_verification))
 }
 
 /// What the network decided. A request has no field 39, and an advice without one tells of an approval.

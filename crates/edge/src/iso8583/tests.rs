@@ -102,6 +102,32 @@ fn only_inquiries_and_verifications_may_lack_the_id_or_the_currency() {
 }
 
 #[test]
+fn an_advice_for_nothing_that_names_a_step_is_never_taken_for_a_verifications() {
+    for (odd, reason) in [
+        ((49, ABSENT), "30 field 49: missing"),
+        ((39, "87"), "12 field 39: unsupported"),
+        ((39, "XX"), "12 field 39: unsupported"),
+        ((62, PURCHASE), "30 field 62: bad ID or step"),
+    ] {
+        assert_refused(120, "A01", &[(4, "000000000000"), odd], reason);
+    }
+}
+
+#[test]
+fn a_full_reversal_may_leave_its_currency_unfilled() {
+    for unfilled in ["000", "   "] {
+        assert_eq!(event(420, "P01", &[(49, unfilled)]), event(420, "P01", &[]));
+    }
+}
+
+#[test]
+fn a_holds_partial_reversal_that_rounds_to_nothing_asks_for_nothing() {
+    let leaving = format!("{:012}{:030}", 849_950, 0);
+    let rupiah = [(4, "000000850000"), (49, "360"), (6, "000000005000"), (51, "978"), (95, &leaving)];
+    assert!(matches!(receive(&encoded(420, "A02", &rupiah)), Handling::Respond(_)));
+}
+
+#[test]
 fn a_repeat_is_known_by_its_trace_number_acquirer_terminal_and_merchant_alone() {
     let digest = |message_type, more: &[(u8, &str)]| {
         event(message_type, "P01", &[&[(32, "4711")], more].concat()).digest
