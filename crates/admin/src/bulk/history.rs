@@ -5,7 +5,7 @@
 //!
 //! A child has its parent's branches up to the cut. So the shard that has an account now vouches for its answers, whoever gave them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{bail, ensure};
 use client::Decision;
@@ -34,6 +34,10 @@ pub fn again_if_outrun<T>(mut run: impl FnMut() -> anyhow::Result<T>) -> anyhow:
     run()
 }
 
+/// How many account numbers are tried in search of a shard. One that is still not found counts as having lost something.
+const MOST_PROBES: u64 = 1 << 16;
+const PROBES_AT_ONCE: usize = 256;
+
 /// How far each shard's log went after the latest answers, by the shard's number.
 pub type Branches = BTreeMap<u16, Branch>;
 
@@ -60,11 +64,36 @@ impl History {
             reads = read_lineages(answers, sender)?;
             owners = reads.iter().map(|read| read.position.shard()).collect();
         }
+        if reads.iter().any(|read| !branches.contains_key(&read.position.shard().0)) {
+            self.read_unheard(branches, &mut reads, sender)?;
+        }
         reads.sort_by_key(|read| read.position);
         for (shard, read) in BTreeMap::from_iter(reads.iter().map(|read| (read.position.shard(), read))) {
             let own = answers.iter().zip(&owners).filter(|&(_, &owner)| owner == shard);
             let slots = Vec::from_iter(own.map(|((_, position), _)| position.slot));
             self.compare(shard, &Lineage::decode(&read.payload)?, &slots, branches)?;
+        }
+        Ok(())
+    }
+
+    /// Adds a read of each shard of `branches` that this run has not heard, as a new child is judged by them all. Such a shard may have
+    /// none of the file's accounts, and a gateway cannot name a shard, so this tries other numbers.
+    fn read_unheard(
+        &self,
+        branches: &Branches,
+        reads: &mut Vec<Decision>,
+        sender: &mut Sender,
+    ) -> anyhow::Result<()> {
+        let mut unheard = BTreeSet::from_iter(branches.keys().copied().map(ShardId));
+        unheard
+            .retain(|it| !self.0.contains_key(it) && reads.iter().all(|read| read.position.shard() != *it));
+        for first in (0..MOST_PROBES).step_by(PROBES_AT_ONCE) {
+            let Some(any) = reads.first().filter(|_| !unheard.is_empty()) else { break };
+            let probes =
+                Vec::from_iter((first..).take(PROBES_AT_ONCE).map(|it| (AccountId(it), any.position)));
+            reads.extend(
+                read_lineages(&probes, sender)?.into_iter().filter(|it| unheard.remove(&it.position.shard())),
+            );
         }
         Ok(())
     }

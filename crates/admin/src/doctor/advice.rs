@@ -81,7 +81,7 @@ impl Advice {
                 advice.crash_after_for_present_slot
             ));
         }
-        advice.warnings.extend(skew_warning(skew_bound_micros, baseline));
+        advice.warnings.extend(skew_warning(skew_bound_micros, findings, baseline));
         advice.warnings.extend(findings.links.iter().flat_map(|link| link_warnings(link, baseline)));
         advice
     }
@@ -163,11 +163,13 @@ fn choose_skew_bound(findings: &Findings, baseline: &Baseline) -> (u64, String) 
     )
 }
 
-fn skew_warning(advised: u64, baseline: &Baseline) -> Option<String> {
+fn skew_warning(advised: u64, findings: &Findings, baseline: &Baseline) -> Option<String> {
+    // A link that was not measured may need any bound.
+    let has_all_links = findings.links.iter().all(|link| link.is_to_spare() || link.traffic.is_some());
     let present = u64::from(baseline.tuning.skew_bound_micros);
     let harm = if present < advised {
         "positions on different shards may not follow real time"
-    } else if present > MARGIN * advised && !baseline.is_spare {
+    } else if present > MARGIN * advised && !baseline.is_spare && has_all_links {
         "every answer waits longer than these links need"
     } else {
         return None;
@@ -327,6 +329,13 @@ mod tests {
         assert!(matches!(&far.warnings[..], [only] if only.contains("may not follow real time")), "{far:?}");
         let wide = advise_with(|baseline| baseline.tuning.skew_bound_micros = 2_000, |_, _| {});
         assert!(matches!(&wide.warnings[..], [only] if only.contains("Make it 500")), "{wide:?}");
+    }
+
+    #[test]
+    fn a_link_that_was_not_measured_leaves_a_wide_skew_bound_alone() {
+        let silent = LinkFindings { name: "r2s0".into(), route_mtu: None, traffic: None, is_heard: false };
+        let advice = advise_with(|it| it.tuning.skew_bound_micros = 2_000, |it, _| it.links.push(silent));
+        assert!(advice.warnings.iter().all(|it| !it.contains("skew_bound_micros")), "{advice:?}");
     }
 
     #[test]

@@ -162,25 +162,32 @@ fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNoti
     let (grid, mut configurations) = (cluster.grid, backup.summary().configurations_for(cluster)?);
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     let existing: Vec<_> = arbiter.report_all()?.into_iter().map(|report| report.configuration).collect();
-    let Configuration { epoch, slot_offset, .. } = configurations[0];
-    existing.iter().flatten().try_for_each(|found| ensure_is_restored(found, slot_offset))?;
+    let epoch = configurations[0].epoch;
+    existing
+        .iter()
+        .flatten()
+        .try_for_each(|found| ensure_is_restored(found, &configurations[found.shard.index()]))?;
+    // The cluster's own chain is begun last.
     ensure!(
-        existing.iter().any(|found| found.as_ref().is_none_or(|found| found.epoch == epoch)),
+        existing.iter().any(|found| found.as_ref().is_none_or(|found| found.epoch == epoch))
+            || arbiter.cluster_record()?.is_none(),
         "this cluster is not new, as every shard has been restored and has run"
     );
     let lacking = grid.nodes().filter(|node| existing[grid.shard_of(node).index()].is_none());
     super::init::ensure_no_node_is_past(cluster, lacking, epoch)?;
     notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
-    configurations.retain(|configuration| existing[configuration.shard.index()].is_none());
+    // A shard that has begun stays as it is.
+    existing.into_iter().flatten().for_each(|found| configurations[found.shard.index()] = found.clone());
     Ok(arbiter.begin(&configurations)?)
 }
 
-/// The offset depends on the backup's time, so it tells one backup's configurations from another's.
-fn ensure_is_restored(found: &Configuration, slot_offset: u64) -> anyhow::Result<()> {
+/// The first cut has the backup's digest. Once the shard has forgotten that cut, only the offset is left, which goes by the backup's time.
+fn ensure_is_restored(found: &Configuration, first: &Configuration) -> anyhow::Result<()> {
     const ADVICE: &str = "start again from `clockwork init --no-configuration`";
     ensure!(found.epoch > Epoch(0), "the voters have the configuration of an empty cluster; {ADVICE}");
     ensure!(
-        found.slot_offset == slot_offset,
+        found.slot_offset == first.slot_offset
+            && found.ended.iter().all(|it| it.epoch >= first.epoch || first.ended.contains(it)),
         "this cluster is not new, and was not restored from this backup; {ADVICE}"
     );
     Ok(())

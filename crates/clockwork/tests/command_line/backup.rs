@@ -449,3 +449,24 @@ fn a_backup_gives_up_on_a_shard_whose_clock_is_behind_although_its_log_moves() {
         (ran.code != Some(0) && ran.stderr.contains("its clock is behind")).then_some(())
     });
 }
+
+#[test]
+fn the_configuration_of_one_backup_is_not_taken_for_that_of_another() {
+    let oldest = Harness::serving();
+    oldest.run("backup --to saved").exits(0);
+    oldest.run("restore --from saved --dir old").exits(0);
+    // All backups of a cluster that was itself restored give the same offset.
+    let old = Harness::restored(&oldest.path().join("old"));
+    for backup in ["first", "second"] {
+        old.decide("credit --account 1 --amount 5").exits(0);
+        old.run(&format!("backup --to {backup}")).exits(0);
+    }
+    let mut new = Harness::laid_out(&Layout::small(PAIR).without_configuration());
+    new.start("arbiter").unwrap();
+    let configure =
+        |backup| new.run(&format!("restore --from {} --configuration", old.path().join(backup).display()));
+    eventually("the configuration", || (configure("first").code == Some(0)).then_some(()));
+    let refusal =
+        eventually("a verdict", || Some(configure("second")).filter(|it| !it.stderr.contains("quorum")));
+    refusal.fails_with("was not restored from this backup");
+}

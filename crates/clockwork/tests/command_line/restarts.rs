@@ -58,3 +58,17 @@ fn a_damaged_version_file_is_written_again() {
         harness.wait_until_in_service(PAIR.nodes()).unwrap();
     }
 }
+
+#[test]
+fn an_idle_spare_restarts_while_another_stands_in_for_a_replica() {
+    let mut harness =
+        Harness::started(&calm(types::Grid { spares: 2, ..PAIR }).set("replace_after_millis", 600_000));
+    harness.kill("r1s0");
+    harness.decide("open --account 1 --balance 1").exits(0);
+    let witness = eventually("a witness", || {
+        Some(harness.run("status --json").json()["shards"][0]["witnesses"][0].as_str()?.to_owned())
+    });
+    let idle = if witness == "spare0" { "spare1" } else { "spare0" };
+    harness.run(&format!("restart {witness} --seconds 1")).fails_with("no node was restarted");
+    harness.run(&format!("restart {idle} --seconds 60")).exits(0);
+}

@@ -426,3 +426,18 @@ fn an_import_still_knows_its_own_accounts_when_they_have_moved_and_been_used() {
     harness.decide(&format!("authorize --account {moved} --amount 1")).exits(0);
     assert_eq!(harness.run("import accounts.csv --json").exits(0).json()["done_before"], 40_000);
 }
+
+#[test]
+fn an_import_knows_its_accounts_when_a_split_has_moved_them_all() {
+    let harness = started(&layout(1).set("retry_window_millis", 1_000).set("enforce_retry_window", true));
+    let moved = account_that(true, &harness);
+    fs::write(harness.path().join("accounts.csv"), format!("number,balance,limit\n{moved},100,0\n")).unwrap();
+    harness.run("import accounts.csv").exits(0);
+    split(&harness, 0);
+    let payment = || format!("authorize --account {moved} --amount 1 --id {}", crate::support::new_id());
+    let payment = eventually("a payment", || Some(payment()).filter(|it| harness.run(it).code == Some(0)));
+    eventually("the opening to be too old", || {
+        harness.run(&payment).stdout.contains("too_old").then_some(())
+    });
+    assert_eq!(harness.run("import accounts.csv --json").exits(0).json()["done_before"], 1);
+}

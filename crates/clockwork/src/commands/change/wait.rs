@@ -10,6 +10,7 @@ use serde_json::json;
 use server::admin::{self, AdminError, Lineup, ProcessReport, Shards};
 use types::{NodeId, NodeSet};
 
+use super::drain::read_configurations;
 use super::feed::OlderFeed;
 use super::output_mode::{OutputMode, name_list};
 use super::voters;
@@ -115,13 +116,21 @@ pub fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
 }
 
 /// The same of `process` and of those that do its work while it is away: a replica's peers, or the other routers. A spare
-/// without a replica stands in for any shard, so it needs the whole cluster.
+/// without a replica needs the idle spares, and the replicas of each shard that relies on it or is short of members.
 pub fn expect_whole_around(cluster: &Cluster, process: NodeId) -> anyhow::Result<()> {
     let grid = cluster.grid;
     let around = match admin::process_status(cluster, process)?.status {
         Some(status) => status.roster | NodeSet::only(process),
         None if process.is_router() => grid.router_ids(),
-        None => grid.processes(),
+        None => {
+            let configurations = read_configurations(cluster, grid.with_disks())?;
+            let does_without = |it: &Lineup| {
+                !(it.members | it.retired | it.roster).contains(process)
+                    && it.members.len() >= it.min_copies.into()
+            };
+            let lineups = configurations.iter().map(|it| Lineup::recorded(it, grid));
+            lineups.filter(does_without).fold(grid.with_disks(), |around, it| around - it.roster - it.members)
+        }
     };
     expect_whole_among(cluster, around)
 }
