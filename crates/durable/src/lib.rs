@@ -3,24 +3,15 @@
 //! Syncing a file saves its contents, but not its name, which belongs to the folder above it. So whoever creates or
 //! renames something must also sync that folder before reporting success.
 
+mod files;
 mod folder;
 
-use std::fs::{File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::File;
+use std::io;
 use std::path::Path;
 
+pub use files::{create, read, replace};
 pub use folder::{create_folder, create_folder_in};
-
-/// Writes a file with this `mode` in one step, so that a reader or a crash finds the old contents or the new.
-pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
-    let permissions = Permissions::from_mode(mode);
-    let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(folder_of(path))?;
-    file.write_all(contents)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    sync_name(path)
-}
 
 /// Saves the name of a file or folder that has just been created or renamed.
 pub fn sync_name(path: &Path) -> io::Result<()> {
