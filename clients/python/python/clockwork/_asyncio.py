@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import itertools
-from collections.abc import Callable, Coroutine, Iterable, Sequence
-from typing import TYPE_CHECKING, Any, Self
+from collections.abc import Coroutine, Iterable, Sequence
+from typing import TYPE_CHECKING, Any, Self, cast
 
 from ._batches import Payment, Undecided, calls_of, result_of
+from ._cards import Rounds
 from ._connect import Endpoints, Options, start_gateway
 from ._native import Gateway, Mailbox, Pending
 from ._replies import Decision, decision_of
@@ -34,8 +35,10 @@ class AsyncClient(Requests[Coroutine[Any, Any, Decision]]):
 
     async def authorize_many(self, payments: Iterable[Payment]) -> list[Decision | Undecided]:
         """Sends up to 1,000 of `(account, id, amount)` at once. Each is decided by itself, and has its own result."""
+        return await self._ask_all(calls_of(payments))
+
+    async def _ask_all(self, calls: Sequence[Call]) -> list[Decision | Undecided]:
         self._check_loop()
-        calls = calls_of(payments)
         sent = iter(self._send_all(calls))
         try:
             replies = [pending.take() or await self._waiters.expect(pending) for pending in sent]
@@ -68,8 +71,13 @@ class AsyncClient(Requests[Coroutine[Any, Any, Decision]]):
         self._check_loop()
         return decision_of(call, await self._waiters.expect(self._send(call)))
 
-    async def _ask_all(self, calls: Sequence[Call], combine: Callable[[Sequence[Decision]], Decision]) -> Decision:
-        return combine(await asyncio.gather(*map(self._ask, calls)))
+    async def _ask_in_rounds(self, rounds: Rounds[Decision]) -> Decision:
+        calls = next(rounds)
+        try:
+            while True:
+                calls = rounds.send(await self._ask_all(calls))
+        except StopIteration as end:
+            return cast(Decision, end.value)
 
 
 class _Waiters:

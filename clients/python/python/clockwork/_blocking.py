@@ -1,9 +1,10 @@
 """The client for threads."""
 
-from collections.abc import Callable, Iterable, Sequence
-from typing import Self
+from collections.abc import Iterable, Sequence
+from typing import Self, cast
 
 from ._batches import Payment, Undecided, calls_of, result_of
+from ._cards import Rounds
 from ._connect import Endpoints, Options, start_gateway
 from ._replies import Decision, decision_of
 from ._requests import Call, Requests
@@ -22,9 +23,7 @@ class Client(Requests[Decision]):
 
     def authorize_many(self, payments: Iterable[Payment]) -> list[Decision | Undecided]:
         """Sends up to 1,000 of `(account, id, amount)` at once. Each is decided by itself, and has its own result."""
-        calls = calls_of(payments)
-        sent = self._send_all(calls)
-        return [result_of(call, pending.wait()) for call, pending in zip(calls, sent)]
+        return self._ask_all(calls_of(payments))
 
     def close(self) -> None:
         """Takes no more requests. Those in flight still get their replies."""
@@ -39,6 +38,13 @@ class Client(Requests[Decision]):
     def _ask(self, call: Call) -> Decision:
         return decision_of(call, self._send(call).wait())
 
-    def _ask_all(self, calls: Sequence[Call], combine: Callable[[Sequence[Decision]], Decision]) -> Decision:
-        sent = [(call, self._send(call)) for call in calls]
-        return combine([decision_of(call, pending.wait()) for call, pending in sent])
+    def _ask_all(self, calls: Sequence[Call]) -> list[Decision | Undecided]:
+        return [result_of(call, pending.wait()) for call, pending in zip(calls, self._send_all(calls))]
+
+    def _ask_in_rounds(self, rounds: Rounds[Decision]) -> Decision:
+        calls = next(rounds)
+        try:
+            while True:
+                calls = rounds.send(self._ask_all(calls))
+        except StopIteration as end:
+            return cast(Decision, end.value)

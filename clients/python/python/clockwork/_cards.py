@@ -1,12 +1,25 @@
 """The secret that keeps card numbers out of the ledger. `card_key.rs` in the Rust client explains it."""
 
+from __future__ import annotations
+
 import hmac
-from collections.abc import Sequence
+from collections.abc import Generator, Iterable, Sequence
 from dataclasses import replace
 from os import PathLike
 from pathlib import Path
+from typing import TYPE_CHECKING, Self, TypeVar
+from uuid import UUID
 
-from ._replies import Decision, Outcome, Refused
+from ._batches import Undecided
+from ._ids import new_id
+from ._replies import Decision, Outcome, Refused, Unknown
+
+if TYPE_CHECKING:
+    from ._requests import Call
+
+_T = TypeVar("_T")
+# A call that takes several round trips. It yields the requests of each, and is given their results.
+Rounds = Generator[Sequence["Call"], Sequence[Decision | Undecided], _T]
 
 _KEY_BYTES = 32
 _FIRST_FINGERPRINT = 0x63617264_206B6579_C10CC4AD_4E9F1A00
@@ -26,27 +39,93 @@ class CardKey:
         only, *others = self._card_ids(number)
         if others:
             raise ValueError("the key has been changed, so only the ledger knows a card's ID; use client.find_card")
-        return only
+        return KeyedId(only, CardSearch(self, number))
 
     def _card_ids(self, number: str) -> list[bytes]:
         if not (number.isascii() and number.isdigit()):
             raise ValueError("a card's number must be digits alone")
         return [hmac.digest(key, str(int(number)).encode(), "sha256")[:16] for key in self._keys]
 
+    def _fingerprints(self) -> list[int]:
+        return [int.from_bytes(hmac.digest(key, b"clockwork card key", "sha256")[:8]) for key in self._keys]
+
+
+class KeyedId(bytes):
+    """A card's ID that remembers its key, so that a client can compare that with the ledger's. A copy is plain bytes."""
+
+    search: CardSearch
+
+    def __new__(cls, id: bytes, search: CardSearch) -> Self:
+        it = super().__new__(cls, id)
+        it.search = search
+        return it
+
+    def __reduce__(self) -> tuple[type[bytes], tuple[bytes]]:
+        return bytes, (bytes(self),)
+
 
 class CardSearch:
-    """The reads that find a card: one under each key, and then the ledger's fingerprints of the keys in use."""
+    """Finds or links one card, under every key of a file."""
 
     def __init__(self, key: CardKey, number: str) -> None:
-        self._ids = key._card_ids(number)
-        self._fingerprints = {int.from_bytes(hmac.digest(it, b"clockwork card key", "sha256")[:8]) for it in key._keys}
-        self.cards = [*map(int.from_bytes, self._ids), *(_FIRST_FINGERPRINT + n for n in range(len(self._ids) + 1))]
+        self._ids, self._fingerprints = key._card_ids(number), key._fingerprints()
+        # One more than the file has is enough to show that it lacks some.
+        self._places = range(_FIRST_FINGERPRINT, _FIRST_FINGERPRINT + len(self._ids) + 1)
 
-    def result(self, reads: Sequence[Decision]) -> Decision:
-        """The read of the card's link. If it has several, a block on any counts."""
-        found = [replace(read, card_id=id) for id, read in zip(self._ids, reads)]
-        best = max(reversed(found), key=lambda read: (read.ok, bool(read.card and read.card.blocked)))
-        known = {read.card.account for read in reads[len(self._ids) :] if read.card}
-        if not (known <= self._fingerprints or (best.ok and known & self._fingerprints)):
-            raise Refused("find_card", None, Outcome.WRONG_CARD_KEY)
-        return best
+    def find(self, method: str) -> Rounds[Decision]:
+        """The read of the card's link."""
+        reads = list(map(_decision, (yield _reads_of([*map(int.from_bytes, self._ids), *self._places]))))
+        found, known, own = self._among(reads), _accounts(reads[len(self._ids) :]), set(self._fingerprints)
+        if not (known <= own or (found.ok and known & own)):
+            raise Refused(method, None, Outcome.WRONG_CARD_KEY)
+        return found
+
+    def link(self, id: UUID, account: int) -> Rounds[Decision]:
+        """Has the ledger know every key of the file, and then links the card."""
+        while True:
+            reads = _before_link(id, (yield _reads_of(self._places)))
+            if not (known := _accounts(reads)) <= set(self._fingerprints):
+                raise Refused("link_card", id, Outcome.WRONG_CARD_KEY)
+            if not (new := [it for it in self._fingerprints if it not in known]):
+                break
+            vacancy = next(place for place, read in zip(self._places, reads) if not read.card)
+            # Whoever took the place first, the next reading shows it.
+            [linked] = _before_link(id, (yield [("link_card", new[0], new_id(), (vacancy,))]))
+            if linked.outcome not in (Outcome.OK, Outcome.CARD_EXISTS):
+                raise Refused("link_card", id, linked.outcome)
+        card = self._among(_before_link(id, (yield _reads_of(map(int.from_bytes, self._ids))))).card_id
+        assert card is not None
+        [result] = yield [("link_card", account, id, (int.from_bytes(card),))]
+        return _decision(result)
+
+    def _among(self, reads: Sequence[Decision]) -> Decision:
+        """As `FoundCard::among` in the Rust client."""
+        found = [replace(read, card_id=KeyedId(id, self)) for id, read in zip(self._ids, reads)]
+        if not (links := [(read, read.card) for read in found if read.card]):
+            return found[-1]
+        oldest, card = links[0]
+        if len(_accounts(found)) > 1:
+            return replace(oldest, card=card._replace(blocked=True))
+        return next((read for read, card in links if card.blocked), oldest)
+
+
+def _reads_of(cards: Iterable[int]) -> list[Call]:
+    return [("read_card", 0, None, (card,)) for card in cards]
+
+
+def _accounts(reads: Iterable[Decision]) -> set[int]:
+    return {read.card.account for read in reads if read.card}
+
+
+def _decision(result: Decision | Undecided) -> Decision:
+    if isinstance(result, Undecided):
+        raise result.error
+    return result
+
+
+def _before_link(id: UUID, results: Iterable[Decision | Undecided]) -> list[Decision]:
+    """The link has not been sent, so it is not in doubt."""
+    try:
+        return list(map(_decision, results))
+    except (Refused, Unknown) as error:
+        raise Refused("link_card", id, error.outcome if isinstance(error, Refused) else Outcome.UNAVAILABLE) from error

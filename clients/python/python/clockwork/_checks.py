@@ -71,7 +71,7 @@ def id_if_any(name: str, value: UUID | None) -> int | None:
 def card(value: bytes) -> int:
     if not isinstance(value, bytes):
         raise _wrong_type("card", "the bytes from CardKey.card_id", value)
-    if len(value) != 16:
+    if len(value) != 16 or value.strip().isdigit():
         raise ValueError("card must be the 16 bytes from CardKey.card_id, and not the card's number")
     return int.from_bytes(value, "big")
 

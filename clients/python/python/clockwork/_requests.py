@@ -2,13 +2,13 @@
 
 import copy
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from datetime import timedelta
 from typing import Generic, Literal, Self, TypeVar
 from uuid import UUID
 
 from . import _checks as check
-from ._cards import CardKey, CardSearch
+from ._cards import CardKey, CardSearch, KeyedId, Rounds
 from ._native import Gateway, Pending, Terms
 from ._replies import Decision
 
@@ -151,11 +151,12 @@ class Requests(ABC, Generic[Result]):
 
     def find_card(self, key: CardKey, number: str) -> Result:
         """Like `read_card`, by the card's number, and gives its `card_id` too. A wrong key raises `Refused`."""
-        search = CardSearch(key, number)
-        return self._ask_all([("read_card", 0, None, (card,)) for card in search.cards], search.result)
+        return self._ask_in_rounds(CardSearch(key, number).find("find_card"))
 
     def read_card(self, card: bytes) -> Result:
         """Reads a card's account, and whether it is blocked, into the decision's `card`. See `CardKey`."""
+        if isinstance(card, KeyedId):
+            return self._ask_in_rounds(card.search.find("read_card"))
         return self._ask(("read_card", 0, None, (check.card(card),)))
 
     def balance(self, account: int) -> Result:
@@ -193,6 +194,9 @@ class Requests(ABC, Generic[Result]):
 
     def link_card(self, card: bytes, id: UUID, account: int) -> Result:
         """Gives a new card to an account, for good. Whether the account exists is not checked."""
+        if isinstance(card, KeyedId):
+            check.id("id", id)
+            return self._ask_in_rounds(card.search.link(id, check.account(account)))
         return self._change("link_card", account, id, check.card(card))
 
     def block_card(self, card: bytes, id: UUID) -> Result:
@@ -256,5 +260,5 @@ class Requests(ABC, Generic[Result]):
         """Sends the call, and waits for its reply."""
 
     @abstractmethod
-    def _ask_all(self, calls: Sequence[Call], combine: Callable[[Sequence[Decision]], Decision]) -> Result:
-        """Sends the calls at once, and makes one decision of theirs."""
+    def _ask_in_rounds(self, rounds: Rounds[Decision]) -> Result:
+        """Sends each round's calls at once, until the rounds have ended."""
