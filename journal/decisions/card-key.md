@@ -68,7 +68,7 @@ A wrong key is told from an unknown card by fingerprints. The ledger has one for
 - The rule is that **a file must have every key that the ledger knows before it may link a card or call one unknown.** A file that has only some still serves the cards that it finds, so edges need not change together.
 - Fingerprints are written before the first link. A cluster from before them gets its first when an edge with an issuer's role first finds a card, since that proves the key.
 - A known card costs no extra read once the edge has compared its key. An unknown one costs a second round trip.
-- Two tools might link one number under two keys while the key changes. A block on either row then counts, at every edge that has both keys.
+- Two tools might link one number under two keys while the key changes. A block on either row then counts, at every edge that has both keys. See [the later fix](../bugs/card-is-linked-twice-across-a-change-of-key.md).
 
 `pytest test_cards.py -k "key"` in `testing/end_to_end` changes the key under an open purchase, and tries another key on every command.
 

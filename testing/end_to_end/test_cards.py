@@ -1,5 +1,6 @@
 """An edge with a card key, which keeps card numbers out of the ledger."""
 
+import asyncio
 import os
 import re
 import secrets
@@ -8,9 +9,9 @@ import signal
 import duckdb
 import pytest
 from clients import Curl, Line, about, life_cycle, message, metric, new_card_number, new_key, page
-from clockwork import CardKey, Refused, new_id
+from clockwork import AsyncClient, CardKey, Refused, new_id
 from processes import Cluster, eventually
-from python_calls import connect
+from python_calls import PATIENT, connect, endpoints_of
 
 KEY = "--card-key card.key"
 
@@ -171,6 +172,12 @@ def test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serve
         assert [client.find_card(key, it).card for it in (lost, new, new_card_number())] == [(1, True), (1, False), None]
         with pytest.raises(Refused, match="wrong_card_key"):
             client.find_card(old_key, new)
+        with pytest.raises(Refused, match="wrong_card_key"):
+            client.read_card(old_key.card_id(new))
+        with pytest.raises(Refused, match="wrong_card_key"):
+            client.link_card(old_key.card_id(new), new_id(), 2)
+        with pytest.raises(ValueError, match="not the card's number"):
+            client.link_card(new.encode(), new_id(), 2)
         with pytest.raises(ValueError, match="find_card"):
             key.card_id(lost)
 
@@ -178,11 +185,21 @@ def test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serve
     assert behind.codes(message("0200", new, 1)) == ["00"]
 
 
-@pytest.mark.parametrize("linked_by", ["the command line", "a program that leaves no fingerprint"])
+@pytest.mark.parametrize("linked_by", ["the command line", "Python", "asyncio", "a program that leaves no fingerprint"])
 def test_another_key_is_refused_everywhere(keyed, linked_by):
     number = new_card_number()
     if linked_by == "the command line":
         keyed.request("card link --account 1", input=number)
+    elif linked_by == "Python":
+        with connect(keyed) as client:
+            assert client.link_card(client.find_card(CardKey(keyed.folder / "card.key"), number).card_id, new_id(), 1)
+    elif linked_by == "asyncio":
+
+        async def link_it():
+            async with await AsyncClient.connect(endpoints_of(keyed), PATIENT) as client:
+                return await client.link_card(CardKey(keyed.folder / "card.key").card_id(number), new_id(), 1)
+
+        assert asyncio.run(link_it())
     else:
         keyed.request(f"card link --account 1 --card {CardKey(keyed.folder / 'card.key').card_id(number).hex()}")
         assert Line(keyed.iso8583).codes(message("0200", number, 1)) == ["00"]
@@ -194,6 +211,19 @@ def test_another_key_is_refused_everywhere(keyed, linked_by):
         assert (ran.returncode, "wrong card key" in ran.stderr) == (1, True), ran
     for words in "link --account 1", "block", "show":
         assert keyed.request(f"card {words} --card-key other.key", input=number)["outcome"] == "wrong_card_key"
+
+
+def test_an_import_that_a_change_of_key_has_crossed_fails(keyed):
+    numbers = [new_card_number() for _ in range(30)]
+    (keyed.folder / "cards.csv").write_text("card,account\n" + "".join(f"{number},1\n" for number in numbers))
+    with connect(keyed) as client:
+        key, importer = CardKey(keyed.folder / "card.key"), keyed.start("card import cards.csv --rate 10").process
+        eventually("the first link", lambda: client.find_card(key, numbers[0]))
+        importer.send_signal(signal.SIGSTOP)
+        keyed.run("card change-key")
+        is_crossed = not client.find_card(CardKey(keyed.folder / "card.key"), numbers[-1])
+    importer.send_signal(signal.SIGCONT)
+    assert importer.wait() == 1 or not is_crossed
 
 
 def test_an_edge_that_starts_in_an_outage_is_ready_only_once_its_file_has_the_right_key(keyed):

@@ -149,6 +149,8 @@ def test_a_full_batch_is_answered_in_order_and_a_bad_one_not_at_all(curl, card):
     assert_refused(curl.call("POST", "/v1/batch", {"requests": requests + requests[:1]}), 400, "invalid", "at most")
     bad = [requests[0], requests[1] | {"amount": 0}]
     assert_refused(curl.call("POST", "/v1/batch", {"requests": bad}), 400, "invalid", "requests[1]")
+    bad = [requests[0], requests[1] | {"kind": "event", "step": "A01", "class": "row", "currency": 978}]
+    assert "requests[1]: a row's step" in curl.call("POST", "/v1/batch", {"requests": bad}).body["detail"]
     assert curl.balance(card) == 10_000
 
     def lasting_answers():

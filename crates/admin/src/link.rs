@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use client::{AccountId, CardId, CardKey, Client, FoundCard, Outcome, wait_for};
 use serde::Serialize;
 
@@ -155,6 +155,12 @@ impl<O: Observer> Linker<'_, O> {
                 Some(_) => self.tally.done_before += 1,
             }
         }
+        // Whoever has a newer key may have found these cards unknown, and linked them too.
+        ensure!(
+            patiently(|| wait_for(self.key.fit(self.sender.client())))?.finds_every_card(),
+            "the card key was changed meanwhile; run this again with the current file. A card that was also linked to \
+             another account in that time counts as blocked, and must be replaced"
+        );
         self.unknown_cards.forward(&mut self.sender, self.key, numbers)
     }
 

@@ -10,10 +10,9 @@
 //! fingerprint of each key in use, and a file must have all of those before it may call a card unknown. A fingerprint is
 //! stored as the link of a card with a fixed ID, since a link is written once and is part of every backup.
 
-use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::{fmt, fs};
+use std::{fmt, fs, io};
 
 use aws_lc_rs::hmac;
 use types::{AccountId, CardId, LinkedCard, Outcome};
@@ -55,10 +54,26 @@ pub struct FoundCard {
 }
 
 impl FoundCard {
-    /// From what was read under each of a number's [IDs](CardKey::card_ids). If it has several links, a block on any counts.
+    /// From what was read under each of a number's [IDs](CardKey::card_ids).
+    ///
+    /// Two links that cross a change of key can both succeed. The oldest then stands for the card, as every file finds that one. A block
+    /// on any counts, and so does a disagreement about the account, since only a person can tell who should pay.
     pub fn among(reads: impl IntoIterator<Item = Self>) -> Self {
-        let weight = |found: &Self| found.link.map(|link| link.is_blocked);
-        reads.into_iter().max_by_key(weight).expect("a file has at least one key")
+        let either = |older: Self, newer: Self| match (older.link, newer.link) {
+            (None, _) => newer,
+            (Some(_), None) => older,
+            (Some(old), Some(new)) if old.account != new.account => {
+                Self { link: Some(LinkedCard { is_blocked: true, ..old }), ..older }
+            }
+            (Some(old), Some(new)) => {
+                if new.is_blocked && !old.is_blocked {
+                    newer
+                } else {
+                    older
+                }
+            }
+        };
+        reads.into_iter().reduce(either).expect("a file has at least one key")
     }
 }
 
@@ -76,25 +91,28 @@ impl CardKey {
 
     /// Writes a new key to a file that only its owner can read. It never replaces a file, since every card would be lost.
     pub fn create(path: &Path) -> io::Result<()> {
-        let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(new_line().as_bytes())?;
-        file.sync_all()?;
-        durable::sync_name(path)
+        durable::create(path, new_line().as_bytes(), 0o600)
     }
 
     /// Adds a new key to the file, which keeps its owner and its mode.
     pub fn change(path: &Path) -> io::Result<Self> {
-        let path = &path.canonicalize()?;
+        // Two changes at once would each write the file without the other's key.
+        let _lock = lock(path)?;
         let text = format!("{}\n{}", fs::read_to_string(path)?.trim_end(), new_line());
-        let (changed, before) = (Self::parse(&text)?, fs::metadata(path)?);
-        durable::replace(path, text.as_bytes(), before.mode() & 0o777)?;
-        std::os::unix::fs::chown(path, Some(before.uid()), Some(before.gid()))?;
+        let changed = Self::parse(&text)?;
+        durable::replace(path, text.as_bytes(), 0o600)?;
         Ok(changed)
     }
 
-    /// Reads a key's file.
+    /// Reads a key's file, and syncs it: the ledger asks for ever for a key that has once been used, so no power cut may take it.
     pub fn load(path: &Path) -> io::Result<Self> {
-        Self::parse(&fs::read_to_string(path)?)
+        Self::parse(&durable::read(path)?)
+    }
+
+    /// The key in the file, if that is now another.
+    pub fn reload(&self, path: &Path) -> io::Result<Option<Self>> {
+        let has_changed = path.is_file() && Self::parse(&fs::read_to_string(path)?)? != *self;
+        has_changed.then(|| Self::load(path)).transpose()
     }
 
     fn parse(text: &str) -> io::Result<Self> {
@@ -129,24 +147,24 @@ impl CardKey {
 
     /// Whether the ledger has the fingerprint of any key.
     pub async fn is_in_use(client: &Client) -> Result<bool, Outcome> {
-        Ok(!Self(Vec::new()).read_fingerprints(client).await?.is_empty())
+        Ok(!Self(Vec::new()).read_fingerprints(client).await?.0.is_empty())
     }
 
     /// Compares the file with the ledger.
     pub async fn fit(&self, client: &Client) -> Result<KeyFit, Outcome> {
-        Ok(self.fit_with(&self.read_fingerprints(client).await?))
+        Ok(self.fit_with(&self.read_fingerprints(client).await?.0))
     }
 
     /// Puts the file's fingerprints in the ledger, as must be done before a card is linked. It needs an issuer's role.
     pub async fn register(&self, client: &Client) -> Result<(), Outcome> {
         loop {
-            let known = self.read_fingerprints(client).await?;
+            let (known, vacancy) = self.read_fingerprints(client).await?;
             if !self.fit_with(&known).finds_every_card() {
                 return Err(Outcome::WRONG_CARD_KEY);
             }
             let Some(new) = self.fingerprints().find(|it| !known.contains(it)) else { return Ok(()) };
             // Whoever took the place first, the next reading shows it.
-            let linked = client.link_card(fingerprint_card(known.len()), client.new_id(), new).await;
+            let linked = client.link_card(vacancy, client.new_id(), new).await;
             match linked.outcome() {
                 Outcome::OK | Outcome::CARD_EXISTS => {}
                 Outcome::UNKNOWN => return Err(Outcome::UNAVAILABLE),
@@ -159,10 +177,12 @@ impl CardKey {
         self.0.iter().map(|key| AccountId(u64::from_be_bytes(tag(key, FINGERPRINTED))))
     }
 
-    /// One more than the file has is enough to show that it lacks some.
-    async fn read_fingerprints(&self, client: &Client) -> Result<Vec<AccountId>, Outcome> {
+    /// One more than the file has is enough to show that it lacks some. It also gives the first free place, which is between the
+    /// others if a shard has lost one.
+    async fn read_fingerprints(&self, client: &Client) -> Result<(Vec<AccountId>, CardId), Outcome> {
         let reads = read_all((0..=self.0.len()).map(fingerprint_card), |card| client.read_card(card)).await?;
-        Ok(reads.into_iter().map_while(|found| Some(found.link?.account)).collect())
+        let vacancy = fingerprint_card(reads.iter().take_while(|found| found.link.is_some()).count());
+        Ok((reads.into_iter().filter_map(|found| Some(found.link?.account)).collect(), vacancy))
     }
 
     fn fit_with(&self, known: &[AccountId]) -> KeyFit {
@@ -176,9 +196,26 @@ impl CardKey {
     }
 }
 
+impl PartialEq for CardKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.fingerprints().eq(other.fingerprints())
+    }
+}
+
 impl fmt::Debug for CardKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("CardKey")
+    }
+}
+
+/// Whoever had the lock before may have put another file in its place.
+fn lock(path: &Path) -> io::Result<fs::File> {
+    loop {
+        let file = fs::File::open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+            return Ok(file);
+        }
     }
 }
 
@@ -227,6 +264,25 @@ mod tests {
         use KeyFit::*;
         assert_eq!(fits, [Exact, Exact, Ahead, Outdated, Outdated, Wrong]);
         assert_eq!(file(&[3]).fit_with(&[]), Ahead);
+    }
+
+    #[test]
+    fn changes_at_the_same_time_each_leave_their_key_in_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = &folder.path().join("card.key");
+        CardKey::create(path).unwrap();
+        std::thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(|| CardKey::change(path).unwrap())));
+        assert_eq!(CardKey::load(path).unwrap().0.len(), 9);
+    }
+
+    #[test]
+    fn of_two_links_the_older_stands_and_is_blocked_if_they_lead_to_different_accounts() {
+        let read = |id, account, is_blocked| FoundCard {
+            id: CardId(id),
+            link: Some(LinkedCard { account: AccountId(account), is_blocked }),
+        };
+        assert_eq!(FoundCard::among([read(1, 7, false), read(2, 7, false)]), read(1, 7, false));
+        assert_eq!(FoundCard::among([read(1, 7, false), read(2, 8, false)]), read(1, 7, true));
     }
 
     #[test]

@@ -4,11 +4,11 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use client::{CardKey, Client, FoundCard, KeyFit, Outcome, Reply};
-use tokio::sync::Notify;
 use tokio::time::sleep;
 use types::{CardId, CardRequest, LinkedCard, RequestId};
 
@@ -24,7 +24,7 @@ pub struct Cards {
     file: PathBuf,
     state: Mutex<State>,
     /// Somebody has asked whether the edge is ready.
-    probed: Notify,
+    is_probed: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -36,11 +36,11 @@ struct State {
 }
 
 impl Cards {
-    /// Reads the key. The file is read again whenever the ledger has a key that it lacks.
+    /// Reads the key. The file is read again once a second, and whenever the ledger has a key that it lacks.
     pub fn load(file: &Path) -> io::Result<Self> {
         let key = Arc::new(CardKey::load(file)?);
         let state = Mutex::new(State { key, fit: None, next_comparison: Some(Instant::now()) });
-        Ok(Self { file: file.into(), state, probed: Notify::new() })
+        Ok(Self { file: file.into(), state, is_probed: false.into() })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -58,28 +58,29 @@ impl Cards {
 
     /// The same, for a load balancer.
     pub(crate) fn probe(&self) -> Option<KeyFit> {
-        self.probed.notify_one();
+        self.is_probed.store(true, Relaxed);
         self.fit()
     }
 
-    /// Compares the key, and reads its file again, until it is right. Cards cannot see to that, as an edge that is not ready gets none.
+    /// Keeps the key in step with its file and with the ledger. Cards cannot see to that, as an edge that is not ready gets none.
     pub(crate) async fn watch(self: Arc<Self>, client: Client) {
+        let mut last_exact = None;
         loop {
-            match self.compare(&client).await {
-                Ok(fit) if fit.finds_every_card() => {
-                    sleep(BETWEEN_COMPARISONS).await;
-                    // The ledger may yet get another key than those of a file that is ahead.
-                    self.probed.notified().await;
-                    while self.fit() == Some(KeyFit::Exact) {
-                        self.probed.notified().await;
-                    }
+            self.reload(&client).await;
+            let key = self.key();
+            // An edge whose key no card has used yet leaves an idle ledger alone.
+            if self.is_probed.swap(false, Relaxed)
+                || self.fit() != Some(KeyFit::Ahead)
+                || last_exact.is_some()
+            {
+                match self.compare_for(&key, &client).await {
+                    Ok(KeyFit::Exact) => last_exact = Some(key),
+                    // A shard has lost a fingerprint, and the other shards may still have cards under that key.
+                    Ok(KeyFit::Ahead) if last_exact.as_ref() == Some(&key) => _ = key.register(&client).await,
+                    _ => {}
                 }
-                Ok(_) => {
-                    self.reload(&client).await;
-                    sleep(BETWEEN_COMPARISONS).await;
-                }
-                Err(_) => sleep(ASK_AGAIN_AFTER).await,
             }
+            sleep(if self.fit().is_some() { BETWEEN_COMPARISONS } else { ASK_AGAIN_AFTER }).await;
         }
     }
 
@@ -147,12 +148,14 @@ impl Cards {
         }
     }
 
-    /// Takes up the file, unless it is no better than the key in use, as a copy that was cut short is not.
+    /// Takes up the file, unless it is no better than the key in use, as a copy that was cut short is not. Returns whether
+    /// the key in use is then the file's.
     async fn reload(&self, client: &Client) -> bool {
-        let file = self.file.clone();
-        let Ok(Ok(key)) = tokio::task::spawn_blocking(move || CardKey::load(&file)).await else {
+        let (file, old) = (self.file.clone(), self.key());
+        let Ok(Ok(changed)) = tokio::task::spawn_blocking(move || old.reload(&file)).await else {
             return false;
         };
+        let Some(key) = changed else { return true };
         let Ok(fit) = key.fit(client).await else { return false };
         let mut state = self.state();
         let is_better = fit.finds_every_card() || (fit, state.fit) == (KeyFit::Outdated, Some(KeyFit::Wrong));

@@ -17,11 +17,14 @@ fn commands_sync_the_names_of_the_files_and_folders_that_they_make() {
     let (harness, _archiver) = started(Layout::small(PAIR), 1);
     harness.run("backup --to backup").exits(0);
     fs::write(harness.path().join("day.csv"), sales(0..1, 1, Duration::ZERO)).unwrap();
+    fs::write(harness.path().join("cards.csv"), "card,account\n").unwrap();
     fs::create_dir(harness.path().join("new")).unwrap();
     let init = "init --cluster new/cluster.toml --hosts 192.0.2.1,192.0.2.2 --no-archive --spares 192.0.2.4";
     for (line, names) in [
         (init, &["new/cluster.toml", "new/certificates", "new/certificates/holders", "new/card.key"][..]),
         ("card new-key card.key", &["card.key"]),
+        // Whoever wrote the key may have died before it synced.
+        ("card import cards.csv --card-key card.key", &["card.key"]),
         ("clear day.csv", &["day.csv.report"]),
         (&format!("restore --from backup --dir deep/restored {SMALL}"), &["deep", "deep/restored"]),
     ] {

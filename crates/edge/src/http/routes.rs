@@ -4,6 +4,7 @@ use axum::response::Response;
 use client::{Outcome, Reply, why_invalid};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize, Serializer};
+use types::RulesVersion;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -395,6 +396,10 @@ fn one_at_a_time<S: Serializer>(ended: &[(Order, Reply)], serializer: S) -> Resu
 )]
 async fn batch(caller: Caller, Body(batch): Body<Batch>) -> Result<Response, Problem> {
     let orders = Vec::from_iter(batch.into_orders());
+    if let Some(index) = orders.iter().position(|it| !it.request().is_valid_under(RulesVersion::CURRENT)) {
+        let why = why_invalid(&orders[index].request());
+        return Err(Problem::of(Outcome::INVALID).saying(format!("requests[{index}]: {why}; none was sent")));
+    }
     let needed = orders.iter().map(|order| memory::needed_to_answer(order.request())).sum();
     let charge = memory::reserve(caller.share(), needed).await?;
     // All are awaited together, as one that is refused may have an exception to record.

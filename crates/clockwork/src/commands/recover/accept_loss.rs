@@ -71,6 +71,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         "nothing was changed; if no better replica can be brought back, add --shard {} --lose-acknowledged-answers",
         numbers.join(",")
     );
+    crate::commands::request::cards::restore_fingerprints(cluster);
     Ok(())
 }
 

@@ -3,23 +3,25 @@
 use std::io::{self, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use admin::exceptions::UnknownCards;
 use admin::link::register_key;
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use archive::{Archive, Place};
-use client::{CardKey, KeyFit, Reply, wait_for};
+use client::{CardKey, Client, KeyFit, Options, Reply, wait_for};
 use config::Cluster;
 use edge::Order;
 use edge::http::Card;
 use types::{AccountId, CardId, CardRequest, Kind, Outcome};
 
 use super::receipt::Receipt;
-use super::{Asking, Connection, EXIT_CODES, Retry, card_import, connect_for_a_file};
+use super::{Asking, Connection, EXIT_CODES, Retry, card_import, connect_for_a_file, endpoints_for_a_file};
 use crate::cluster_file::ClusterFile;
 use crate::commands::exceptions::{Books, RATE};
 use crate::output::say;
 
+const TIME_TO_SERVE_AGAIN: Duration = Duration::from_secs(10);
 /// Far more than one number takes.
 const MOST_INPUT_BYTES: u64 = 4_096;
 
@@ -138,6 +140,27 @@ fn change_key(cluster: &Cluster, file: &KeyFile) -> anyhow::Result<ExitCode> {
         path.display()
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// A loss may have taken a key's fingerprint, and left that key's cards on other shards. An older file would then pass for current.
+pub fn restore_fingerprints(cluster: &Cluster) {
+    let restore = || {
+        let Some(key) = load_key(cluster, None)? else { return anyhow::Ok(()) };
+        let client = Client::connect(endpoints_for_a_file(cluster)?, Options::default())?;
+        let client = client.with_timeout(TIME_TO_SERVE_AGAIN);
+        let refused = |refusal| anyhow!("the cluster said `{refusal}`");
+        // Without the first fingerprint, nothing shows that this is the cluster's key.
+        if wait_for(CardKey::is_in_use(&client)).map_err(refused)? {
+            wait_for(key.register(&client)).map_err(refused)?;
+        }
+        Ok(())
+    };
+    if let Err(error) = restore() {
+        tracing::warn!(
+            "the ledger may have lost a fingerprint of the card key, and this command cannot put it back: {error:#}; run \
+             `clockwork card import` with the current key before any older copy is used"
+        );
+    }
 }
 
 fn read_number() -> anyhow::Result<u64> {
