@@ -61,6 +61,19 @@ def test_python_and_the_edge_agree_that_a_refund_was_reversed(cluster, curl, lin
     assert history.reversed and [it.posted_change for it in (history.first, *history.reversals)] == [500, -500]
 
 
+def test_nothing_counts_as_reversed_while_some_of_its_money_stands(cluster, curl, line, card):
+    curl.decide("POST", card, "/holds", {"amount": 1_000}, hold := new_key())
+    curl.decide("POST", card, f"/holds/{hold}/captures", {"amount": 900})
+    curl.decide("POST", card, "/reversals", {"id": hold})
+    sale = message("0200", card, 1_000)
+    assert [line.ask(it)["39"] for it in (sale, about("0420", sale, f95=f"{900:012}" + "0" * 30))] == ["00", "00"]
+    cluster.run("archive --until-now")
+    archive = clockwork.Archive(cluster.folder / "archive")
+    for id in UUID(hold), UUID(sale["62"][:32]):
+        found = find(curl, card, id).body
+        assert found["reversals"] and not found["reversed"] and not archive.authorization(int(card), id).reversed
+
+
 def test_transactions_come_in_pages_and_by_time_with_arrears_and_authors(cluster, curl, card):
     for amount in range(1, 10):
         curl.decide("POST", card, "/authorizations", {"amount": amount})

@@ -452,9 +452,9 @@ def test_the_settlement_query_gives_each_merchant_what_stands_also_across_days(t
         ada.clear(*rows[:2], yoko.row(life_cycle(), 5_000, merchant="SHOP", currency=392))
         assert ada.clear(rows[2]) == ["id_conflict"]
         published = f"'{tmp_path}/archive/changes/*/*.parquet'"
-        eventually("the files", lambda: list(tmp_path.glob("archive/changes/*/*.parquet")) and duckdb.sql(f"FROM {published} WHERE kind = 'exception'").fetchall())
+        cluster.run("archive --until-now")
 
-    sql = blocks("operating/archive.md", "sql").split(";")[0]
+    sql = blocks("operating/archive.md", "sql")
     with pytest.raises(duckdb.Error, match="select the currency too"):
         duckdb.sql(sql.replace("ledger/", f"{tmp_path}/")).fetchall()
 
@@ -462,11 +462,12 @@ def test_the_settlement_query_gives_each_merchant_what_stands_also_across_days(t
         found = duckdb.sql(sql.replace("ledger/archive", str(folder)).replace("SELECT merchant,", "SELECT currency, merchant,"))
         return {(merchant, currency): taken for currency, merchant, taken in found.fetchall()}
 
-    common = {("HOTEL", None): 4_200, ("SHOP", 392): 5_000, (None, None): 7}
-    assert settle(tmp_path / "archive") == common | {("BAKERY", None): 0, ("TAXI", None): 0, ("SHOP", 978): 330}
+    common = {("HOTEL", 978): 4_200, ("SHOP", 392): 5_000, (None, 978): 7}
+    assert settle(tmp_path / "archive") == common | {("BAKERY", 978): 0, ("TAXI", 978): 0, ("SHOP", 978): 330}
     # The same changes, as if those up to `midnight` were from before the first day that the query asks for.
     # In the files of the last release, the reversal of a capture does not name its hold.
     day = f"CASE WHEN slot <= {midnight} THEN '2026-12-31' ELSE '2027-01-01' END::DATE"
     (tmp_path / "days").mkdir()
+    (tmp_path / "days/_coverage.json").symlink_to(tmp_path / "archive/_coverage.json")
     duckdb.sql(f"COPY (SELECT * REPLACE ({day} AS date, if(kind = 'reverse', NULL, hold) AS hold) FROM {published}) TO '{tmp_path}/days/changes' (FORMAT parquet, PARTITION_BY date)")
-    assert settle(tmp_path / "days") == common | {("BAKERY", None): -1_250, ("TAXI", None): -800, ("SHOP", 978): 30}
+    assert settle(tmp_path / "days") == common | {("BAKERY", 978): -1_250, ("TAXI", 978): -800, ("SHOP", 978): 30}

@@ -31,16 +31,16 @@ impl Archive {
         Ok(Self { archive: Arc::new(archive::Archive::at(place)), process: process::id() })
     }
 
-    /// The request's first decision, and its reversals.
+    /// The request's first decision, its reversals, and whether they gave it back in full.
     fn history(
         &self,
         python: Python<'_>,
         account: u64,
         id: u128,
-    ) -> PyResult<(Option<Record>, Vec<Record>, Times)> {
+    ) -> PyResult<(Option<Record>, Vec<Record>, bool, Times)> {
         let history = self.look(python, move |archive| archive.history(AccountId(account), RequestId(id)))?;
         let reversals = history.reversals().map(Record::from).collect();
-        Ok((history.original().map(Record::from), reversals, times(history.coverage)))
+        Ok((history.original().map(Record::from), reversals, history.is_reversed(), times(history.coverage)))
     }
 
     /// One page, and where the next begins. `within` is in Unix nanoseconds.

@@ -71,15 +71,18 @@ impl Commits {
         self.latest()?.ok_or_else(|| ArchiveError::Absent(self.place.to_string()))
     }
 
-    /// The latest that is listed, for a writer that has seen the commit with the number `known`. It fails if older ones have been put back.
-    pub fn listed_from(&self, known: u64) -> Result<Arc<Manifest>> {
+    /// The latest that is listed, for a writer that has seen the `known` one. It fails if older ones have been put back.
+    pub fn listed_from(&self, known: Arc<Manifest>) -> Result<Arc<Manifest>> {
         for _ in 0..ATTEMPTS {
-            let listed = Some(self.expect_latest()?).filter(|it| it.number >= known);
-            if let Some(found) = listed.map_or_else(|| self.read(known), |it| Ok(Some(it)))? {
+            let highest = self.numbers()?.pop_last().unwrap_or_default();
+            if highest == known.number {
+                return Ok(known);
+            }
+            if let Some(found) = self.read(highest.max(known.number))? {
                 return Ok(found);
             }
         }
-        Err(ArchiveError::Missing(name_of(known)))
+        Err(ArchiveError::Missing(name_of(known.number)))
     }
 
     /// The last of the commits that follow `manifest`, or else that itself. A listing may have left them out.
@@ -89,7 +92,7 @@ impl Commits {
             manifest = next;
         }
         // A slow reader might never catch up with busy writers.
-        self.listed_from(manifest.number)
+        self.listed_from(manifest)
     }
 
     fn read(&self, number: u64) -> Result<Option<Arc<Manifest>>> {

@@ -66,6 +66,10 @@ impl<T: Copy + Ord> Span<T> {
         Self(self.0.min(other.0), self.1.max(other.1))
     }
 
+    pub fn overlaps(self, other: Self) -> bool {
+        self.0 <= other.1 && other.0 <= self.1
+    }
+
     pub fn contains(self, value: T) -> bool {
         (self.0..=self.1).contains(&value)
     }
@@ -113,6 +117,10 @@ impl Entry {
     /// Whether a merge or a page may take it.
     pub fn is_settled(&self) -> bool {
         self.role != Role::Recent && self.staged_as.is_none()
+    }
+
+    pub fn is_called(&self, name: &str) -> bool {
+        self.name == name || self.staged_as.as_deref() == Some(name)
     }
 
     /// The file that goes when it is no longer listed.

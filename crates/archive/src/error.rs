@@ -138,6 +138,14 @@ impl ArchiveError {
     pub fn is_lasting(&self) -> bool {
         matches!(self, Self::Missing(_) | Self::Replaced(_) | Self::Damaged(..) | Self::NoManifest(_))
     }
+
+    /// The file that is missing or damaged, if that is the trouble.
+    pub(crate) fn file(&self) -> Option<&String> {
+        match self {
+            Self::Missing(name) | Self::Replaced(name) | Self::Damaged(name, _) => Some(name),
+            _ => None,
+        }
+    }
 }
 
 pub(crate) fn damaged<E: Display>(name: &str) -> impl Fn(E) -> ArchiveError {

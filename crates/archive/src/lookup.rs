@@ -52,13 +52,18 @@ pub struct History {
     pub changes: Vec<Change>,
     /// When anything else under this ID cannot have been decided.
     pub coverage: Coverage,
+    /// Whether any money stays posted or held, with all captures and rows counted.
+    has_money_standing: bool,
 }
 
 impl History {
     /// The part of a [record](View::records) that has this very `id`.
     pub fn of(id: RequestId, mut record: Vec<Change>, coverage: Coverage) -> Self {
+        let sum = |of: fn(&Change) -> i64| record.iter().map(|change| i128::from(of(change))).sum::<i128>();
+        let posted = sum(|it| it.posted_change);
+        let held = posted - sum(|it| it.available_change) + sum(|it| it.arrears_change);
         record.retain(|change| change.id == id && change.is_decision());
-        Self { changes: record, coverage }
+        Self { changes: record, coverage, has_money_standing: posted != 0 || held > 0 }
     }
 
     /// The request's own first decision, or a purchase's first event. In an earlier release, a card network's advice may have overruled it.
@@ -75,7 +80,7 @@ impl History {
         self.changes.iter().filter(|change| is_reversal(change))
     }
 
-    /// Whether a reversal has given the request back in full. That of a purchase's later step has not.
+    /// Whether a reversal has given the request back in full, so that none of its money stands. That of a purchase's later step has not.
     pub fn is_reversed(&self) -> bool {
         let step = self.original().and_then(Change::fact).map(|first| first.event.step);
         let is_full = |reversal: &Change| match reversal.fact() {
@@ -84,7 +89,8 @@ impl History {
             }
             None => reversal.kind != Kind::REVERSE_PART,
         };
-        self.reversals().any(|change| is_full(change) && change.outcome == Outcome::OK)
+        !(self.has_money_standing && self.original().is_some())
+            && self.reversals().any(|change| is_full(change) && change.outcome == Outcome::OK)
     }
 }
 

@@ -51,7 +51,7 @@ pub fn list(place: &Place) -> Result<Vec<Published>> {
     Ok(files)
 }
 
-fn parse(name: String) -> Option<Published> {
+pub fn parse(name: String) -> Option<Published> {
     let words: Vec<_> = name.rsplit_once("/from-")?.1.strip_suffix(".parquet")?.split('-').collect();
     let (first, last, generation, commit) = match words[..] {
         [first] => (first, first, "0", "0"),

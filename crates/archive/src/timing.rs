@@ -15,7 +15,7 @@ pub const CUT_OFF: Duration = Duration::from_secs(3);
 pub const BETWEEN_REFRESHES: Duration = Duration::from_millis(250);
 /// How often an archiver tells the other archivers' shards how far they are archived. Theirs may have another certificate, or another name for the place.
 pub const BETWEEN_CONFIRMS_FOR_OTHERS: Duration = Duration::from_secs(3);
-/// How often an archiver tries a shard again that needs `--accept-gap`, and says so.
+/// How often an archiver tries again what needs an operator, such as a shard with a gap or a file that the feed cannot replace, and says so.
 pub const BETWEEN_TRIES_WHEN_STUCK: Duration = Duration::from_secs(10);
 /// The longest that a writer waits after a commit, to let others make theirs.
 pub const LONGEST_PAUSE: Duration = Duration::from_millis(1_500);
@@ -27,3 +27,5 @@ pub const GRACE: Duration = Duration::from_secs(10);
 pub const TIME_TO_CATCH_UP: Duration = Duration::from_secs(2);
 /// How long a lookup may go on when its caller's patience is over.
 pub const OVERTIME: Duration = Duration::from_secs(60);
+/// Queries are told that a shard lags once its archive is this far behind another's.
+pub const MOST_LAG: Duration = Duration::from_secs(10);

@@ -58,11 +58,8 @@ class History:
     """The request's own decision. `None` only says that there was none within `coverage`."""
     reversals: tuple[Transaction, ...]
     coverage: Coverage
-
-    @property
-    def reversed(self) -> bool:
-        """Whether a reversal has given it back in full."""
-        return any(each.kind != "reverse_part" and each.outcome == Outcome.OK for each in self.reversals)
+    reversed: bool = False
+    """Whether a reversal has given it back in full, so that none of its money stands."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,8 +83,8 @@ class Archive:
 
     def authorization(self, account: int, id: UUID) -> History:
         """What became of the authorization, or of any other request, with this ID."""
-        first, reversals, times = self._native.history(_checks.account(account), _checks.id("id", id))
-        return History(_transaction(first) if first else None, tuple(map(_transaction, reversals)), _coverage(*times))
+        first, reversals, is_reversed, times = self._native.history(_checks.account(account), _checks.id("id", id))
+        return History(_transaction(first) if first else None, tuple(map(_transaction, reversals)), _coverage(*times), is_reversed)
 
     def transactions(
         self,

@@ -233,10 +233,15 @@ impl IndexFile {
 
     /// Shows `take` every row.
     pub fn for_each(&self, mut take: impl FnMut(Change)) -> Result<()> {
+        self.for_each_row(|_, change| take(change))
+    }
+
+    /// The same with their keys.
+    pub fn for_each_row(&self, mut take: impl FnMut(Key, Change)) -> Result<()> {
         for some in Vec::from_iter(0..self.blocks()).chunks(BLOCKS_AT_ONCE) {
             for mut block in self.read(some)? {
                 while let Some(row) = block.next_row().map_err(damaged(&self.name))? {
-                    take(row.change().map_err(damaged(&self.name))?);
+                    take(row.head.key, row.change().map_err(damaged(&self.name))?);
                 }
             }
         }

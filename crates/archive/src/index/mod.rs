@@ -30,7 +30,7 @@ const TIMELY_MILLIS: u64 = 3_000;
 const EARLY_MILLIS: u64 = 500;
 
 /// What rows are sorted by: the millisecond of an ID, and 16 bits of a hash of the ID and its account. Few rows share one, however IDs are made.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(u64);
 
 impl Key {
@@ -53,29 +53,42 @@ pub fn ids_of(change: &Change) -> impl Iterator<Item = RequestId> + use<> {
     [change.id].into_iter().chain(change.hold.filter(|&hold| hold != change.id))
 }
 
+/// Its rows in the index.
+pub fn rows_of(change: &Change) -> impl Iterator<Item = (Key, &Change)> {
+    ids_of(change)
+        .take(if is_recorded(change) { 2 } else { 1 })
+        .map(move |id| (Key::of(change.account, id), change))
+}
+
 /// Writes the index of some changes, of which the newest has this time. Returns each list's new files, which do not overlap.
 pub fn write<'a>(
     store: &impl Store,
     changes: impl Iterator<Item = &'a Change>,
     newest: UnixTime,
 ) -> Result<Vec<(List, Vec<Entry>)>> {
+    write_rows(store, changes.flat_map(rows_of), newest)
+}
+
+/// The same for some of their rows.
+pub fn write_rows<'a>(
+    store: &impl Store,
+    rows: impl Iterator<Item = (Key, &'a Change)>,
+    newest: UnixTime,
+) -> Result<Vec<(List, Vec<Entry>)>> {
     let timely_millis = newest.millis().saturating_sub(TIMELY_MILLIS)..=newest.millis() + EARLY_MILLIS;
     let mut lists = [List::Timely, List::Late, List::Exceptions].map(|list| (list, Vec::new()));
     // The bodies are made in the order in which the changes lie in memory, so that sorting costs one cache miss for each.
     let mut bodies = Vec::new();
-    for change in changes {
-        let is_recorded = is_recorded(change);
-        for id in ids_of(change).take(if is_recorded { 2 } else { 1 }) {
-            let [(_, timely), (_, late), (_, exceptions)] = &mut lists;
-            let rows = match is_recorded {
-                true if timely_millis.contains(&id.millis()) => timely,
-                true => late,
-                false => exceptions,
-            };
-            let (key, start) = (Key::of(change.account, id), bodies.len());
-            let head = Head::of(key, change, &mut bodies);
-            rows.push((head, start..bodies.len()));
-        }
+    for (key, change) in rows {
+        let [(_, timely), (_, late), (_, exceptions)] = &mut lists;
+        let rows = match is_recorded(change) {
+            true if timely_millis.contains(&key.millis()) => timely,
+            true => late,
+            false => exceptions,
+        };
+        let start = bodies.len();
+        let head = Head::of(key, change, &mut bodies);
+        rows.push((head, start..bodies.len()));
     }
     let write_list = |(list, mut rows): (List, Vec<(Head, Range<usize>)>)| {
         rows.sort_unstable_by_key(|(head, _)| head.key);

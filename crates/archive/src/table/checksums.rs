@@ -31,6 +31,13 @@ pub fn insert(mut file: Vec<u8>) -> Bytes {
     file.into()
 }
 
+/// Fails unless every byte of a whole `file` is as it was written.
+pub fn check_file(file: &Bytes) -> Result<(), Malformed> {
+    let Opened::Sound(checksums, footer) = Checksums::open(file)? else { return Err(WRONG) };
+    let body = &file[..file.len() - footer.len() - (checksums.blocks.len() + 2) * WORD];
+    if body.len() as u64 == checksums.body_bytes { checksums.check(0, body) } else { Err(WRONG) }
+}
+
 fn sum_of_tail(list: &[u8], footer: &[u8]) -> u64 {
     xxh3_64_with_seed(footer, xxh3_64(list))
 }

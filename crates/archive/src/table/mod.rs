@@ -16,6 +16,7 @@ mod read;
 mod thrift;
 mod write;
 
+pub use checksums::check_file;
 #[cfg(test)]
 pub use columns::blank;
 pub use read::{Filter, MOST_NAMESAKES, Table};

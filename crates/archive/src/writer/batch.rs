@@ -61,12 +61,15 @@ impl Batch {
     }
 }
 
+pub(super) fn day_of(change: &Change) -> u64 {
+    change.time.millis() / 1_000 / u64::from(SECONDS_IN_A_DAY)
+}
+
 impl Work<'_> {
     /// Writes a run for each day of the batch, and its index. This is most of the work, and several batches can be at it at once.
     pub fn stage(&self, mut batch: Batch) -> Result<Staged> {
         let parts = std::mem::take(&mut batch.parts);
         let mut days: BTreeMap<u64, Vec<&[Change]>> = BTreeMap::new();
-        let day_of = |change: &Change| change.time.millis() / 1_000 / u64::from(SECONDS_IN_A_DAY);
         for some in parts.iter().flat_map(|part| part.chunk_by(|one, next| day_of(one) == day_of(next))) {
             days.entry(day_of(&some[0])).or_default().push(some);
         }

@@ -143,7 +143,7 @@ impl Writer {
                 self.commits.remove(&outdated).map(|()| Outcome::Made)
             }
             attempt => {
-                let latest = self.adopt(self.commits.listed_from(self.head().number)?);
+                let latest = self.glance()?;
                 let is_sure = attempt == Attempt::Taken && latest.number < next.number + KEPT;
                 Ok(if is_sure { Outcome::NotMade } else { Outcome::Unknown })
             }

@@ -25,6 +25,7 @@ pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
     }
     let writer = Writer::open(place, latest.cluster, limits)?;
     writer.insist(|work| work.commit(|it| Ok(std::mem::replace(&mut it.horizon, before) < before)))?;
+    writer.publish_coverage()?;
     writer.insist(|work| work.publish_all())?;
     let files = published::list(&writer.place)?;
     let horizon = writer.head().horizon;

@@ -4,6 +4,7 @@
 //! read into batches. Each batch is staged on a thread of its own, and one more thread commits them in order. If those fall behind, the reading
 //! waits. When the term ends, whatever has not been committed is dropped, and read again by whoever has its shard then.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -132,13 +133,21 @@ impl<F: Fn() -> bool> Follower<'_, F> {
     }
 
     fn finish(&self, notices: &[String]) -> Result<()> {
-        let Self { writer, sources, .. } = self;
+        let Self { writer, sources, options, .. } = self;
         if let Some(end) = self.end {
-            writer.insist(|work| work.repair_returned_files())?;
-            writer.insist(|work| work.publish_all())?;
+            let publish = || {
+                writer.insist(|work| work.repair_returned_files().and_then(|()| work.next()?.publish_all()))
+            };
+            let mut failed_at = BTreeSet::new();
+            while let Err(error) = writer.mend(*sources, options.accept_gap).and_then(|()| publish()) {
+                if !error.file().is_some_and(|name| failed_at.insert(name.clone())) {
+                    return Err(error);
+                }
+            }
             // An archiver that is only ever run like this has no other time for its merges.
             if writer.head().archivers.len() == 1 {
                 writer.tidy()?;
+                writer.mend(*sources, options.accept_gap)?;
             }
             notice::spread(&writer.place, [])?;
             for name in notices {
@@ -184,6 +193,11 @@ impl<F: Fn() -> bool> Follower<'_, F> {
                 (self.writer.clone(), self.sources.clone(), fail.clone(), ending.0.clone());
             spawn(move || writer.watch_notices(&sources, &is_over).map_err(fail));
         }
+        if rank == 0 {
+            let (writer, sources, options, fail, is_over) =
+                (self.writer.clone(), self.sources.clone(), self.options, fail.clone(), ending.0.clone());
+            spawn(move || writer.keep_mending(&sources, options, &is_over).map_err(fail));
+        }
         let (contact, fail, keeper_ending) = (&*self.contact, &fail, Ending::default());
         let keeper = &Work { is_cancelled: &keeper_ending.0.clone(), ..work.clone() };
         let uncommitted = &AtomicUsize::new(0);
@@ -192,6 +206,7 @@ impl<F: Fn() -> bool> Follower<'_, F> {
             scope.spawn(move || fail(work.watch(watch, contact)));
             if rank == 0 {
                 scope.spawn(move || fail(keeper.keep()));
+                scope.spawn(move || work.writer.keep_coverage(keeper.is_cancelled).map_err(fail));
             }
             let (queue, queued) = bounded(QUEUED_BATCHES);
             let committer = scope.spawn(move || {

@@ -80,7 +80,12 @@ fn entry(name: &str, role: Role) -> Entry {
 #[test]
 fn a_forged_manifest_moves_no_file_into_the_archive_or_out_of_it() {
     let host = Host::new();
-    host.place().write("_lookup/own", &"forged".into()).unwrap();
+    host.place()
+        .write(
+            "_lookup/own",
+            &table::encode(&[Change { kind: Kind::AUTHORIZE, outcome: Outcome::OK, ..blank() }]),
+        )
+        .unwrap();
     for key in ["../keys/key.pem", "_lookup/../../keys/key.pem", host.path("keys/key.pem").to_str().unwrap()]
     {
         for (from, to) in [(key, "changes/loot"), ("_lookup/own", key)] {

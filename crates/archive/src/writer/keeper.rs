@@ -1,19 +1,21 @@
 //! The upkeep that one archiver does for all: publishing, repairs, merges, notices, and removing what nothing lists.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ScopedJoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::feed::Sources;
 use types::{ShardId, Slot};
 
+use super::coverage::PublishedCoverage;
 use super::merges::{Merge, Taken};
 use super::shard::{Standing, standing};
 use super::work::Work;
-use super::{Writer, joined};
+use super::{Options, Writer, joined};
 use crate::manifest::PRIVATE;
-use crate::timing::{BETWEEN_FLUSHES, BETWEEN_LOOKS, GRACE};
+use crate::timing::{BETWEEN_FLUSHES, BETWEEN_LOOKS, BETWEEN_TRIES_WHEN_STUCK, GRACE};
 use crate::{ArchiveError, Result, notice};
 
 /// A merge of long sequences takes minutes, and must not hold up the short ones.
@@ -28,6 +30,8 @@ impl Work<'_> {
             });
             let (mut taken, mut merges) =
                 (Taken::default(), Vec::<ScopedJoinHandle<(Merge, Result<()>)>>::new());
+            // Files may have been put back since the last repair.
+            let (mut is_repair_due, mut repair_from) = (!self.manifest.losses.is_empty(), Instant::now());
             let mut step = || {
                 for merge in merges.extract_if(.., |merge| merge.is_finished()) {
                     let (merge, ending) = joined(merge.join());
@@ -42,18 +46,24 @@ impl Work<'_> {
                         (merge, ending)
                     }));
                 }
-                if work.manifest.repaired < work.manifest.generation {
-                    work.repair()?;
+                is_repair_due |= work.manifest.repaired < work.manifest.generation;
+                if is_repair_due && repair_from <= Instant::now() {
+                    match work.repair() {
+                        Err(error) if error.is_lasting() => {
+                            tracing::error!("lost changes cannot be taken out yet: {error}");
+                            self.writer.suspect(error.file());
+                            repair_from = Instant::now() + BETWEEN_TRIES_WHEN_STUCK;
+                        }
+                        repaired => is_repair_due = repaired.map(|()| false)?,
+                    }
                 } else if !work.publish_next()? {
                     thread::sleep(BETWEEN_LOOKS);
                 }
                 self.writer.remove_superseded(GRACE)
             };
-            let mut ending = self.repair_returned_files();
             let error = loop {
-                match ending {
-                    Ok(()) => ending = step(),
-                    Err(error) => break error,
+                if let Err(error) = step() {
+                    break error;
                 }
             };
             self.is_cancelled.store(true, Ordering::Relaxed);
@@ -66,16 +76,23 @@ impl Work<'_> {
     }
 
     /// Removes the private files that were written in earlier terms and are not listed. No commit can list them any more.
+    ///
+    /// It removes none while a listed one is missing, as after older commits were put back: they may be the only copies.
     pub fn sweep(&self) -> Result<()> {
+        let (place, mut is_whole) = (&self.writer.place, true);
+        let mut unlisted = BTreeSet::from_iter(place.list(PRIVATE)?);
+        for entry in self.manifest.entries() {
+            let has_all = match self.private_files(std::slice::from_ref(entry)) {
+                Err(error) if error.is_lasting() => false,
+                files => files?.iter().all(|name| unlisted.remove(name)),
+            };
+            self.writer.suspect((!has_all).then_some(&entry.name));
+            is_whole &= has_all;
+        }
         let term_of =
             |name: &str| name.strip_prefix(PRIVATE)?.strip_prefix('/')?.split_once('-')?.0.parse().ok();
-        let mut unlisted = self.writer.place.list(PRIVATE)?;
-        unlisted.retain(|name| term_of(name).unwrap_or(0) < self.manifest.term);
-        let listed = self.private_files(&Vec::from_iter(self.manifest.entries().cloned()))?;
-        unlisted
-            .iter()
-            .filter(|name| !listed.contains(*name))
-            .try_for_each(|name| Ok(self.writer.place.remove(name)?))
+        unlisted.retain(|name| is_whole && term_of(name).unwrap_or(0) < self.manifest.term);
+        unlisted.iter().try_for_each(|name| Ok(place.remove(name)?))
     }
 }
 
@@ -93,6 +110,50 @@ impl Writer {
             }
         })?;
         self.remove_superseded(Duration::ZERO)
+    }
+
+    /// Mends the files that others could not read, until the term `is_over`.
+    pub(super) fn keep_mending(
+        &self,
+        sources: &Sources,
+        options: Options,
+        is_over: &AtomicBool,
+    ) -> Result<()> {
+        let (mut tried, mut tried_at) = (BTreeSet::new(), Instant::now());
+        while !is_over.load(Ordering::Relaxed) {
+            if tried_at.elapsed() >= BETWEEN_TRIES_WHEN_STUCK {
+                tried.clear();
+            }
+            if !self.suspects.lock().unwrap().is_subset(&tried) {
+                match self.mend(sources, options.accept_gap) {
+                    Err(error)
+                        if !options.until_now
+                            && (error.is_lasting() || matches!(error, ArchiveError::Feed(_))) =>
+                    {
+                        tracing::error!("a file cannot be written again from the feed: {error}");
+                    }
+                    mended => mended?,
+                }
+                (tried, tried_at) = (self.suspects.lock().unwrap().clone(), Instant::now());
+            }
+            thread::sleep(BETWEEN_FLUSHES / 2);
+        }
+        Ok(())
+    }
+
+    /// Tells queries how far the published files reach, until the term `is_over`.
+    pub(super) fn keep_coverage(&self, is_over: &AtomicBool) -> Result<()> {
+        let (mut written, mut written_at) = (None, Instant::now());
+        while !is_over.load(Ordering::Relaxed) {
+            if written_at.elapsed() >= BETWEEN_FLUSHES {
+                if written != Some(PublishedCoverage::of(&self.head())) {
+                    written = Some(self.publish_coverage()?);
+                }
+                written_at = Instant::now();
+            }
+            thread::sleep(BETWEEN_LOOKS);
+        }
+        Ok(())
     }
 
     /// Removes each [notice](crate::Notice) when its time has come, until the term `is_over`.

@@ -87,7 +87,9 @@ impl Work<'_> {
                 return self.next().map(drop);
             }
             refreshed_at = Instant::now();
-            let silent = watch.silent(&writer.refresh()?.archivers, refreshed_at);
+            let latest = writer.glance()?;
+            // A commit may be as new as the end of the read, in the middle of which this archiver may have been frozen.
+            let silent = watch.silent(&latest.archivers, Instant::now());
             if is_cut_off {
                 return Ok(());
             }

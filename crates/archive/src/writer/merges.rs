@@ -81,7 +81,12 @@ impl Work<'_> {
             .or_else(|| of_sequences(List::Exceptions))
     }
 
-    pub fn merge(&self, Merge { list, entries, makes_page }: &Merge) -> Result<()> {
+    pub fn merge(&self, merge: &Merge) -> Result<()> {
+        let names = merge.entries.iter().map(|entry| &entry.name);
+        self.try_merge(merge).inspect_err(|error| self.writer.suspect(names.filter(|_| error.is_lasting())))
+    }
+
+    fn try_merge(&self, Merge { list, entries, makes_page }: &Merge) -> Result<()> {
         let merged = match list {
             _ if *makes_page => Vec::from_iter(self.write_page(entries)?),
             List::Runs | List::Stragglers => Vec::from_iter(self.merge_runs(Role::Merged, entries)?),

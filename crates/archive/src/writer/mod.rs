@@ -5,6 +5,7 @@
 
 mod batch;
 mod committing;
+mod coverage;
 mod expiry;
 mod findings;
 mod follower;
@@ -12,6 +13,7 @@ mod follower;
 mod forgeries;
 mod keeper;
 mod members;
+mod mending;
 mod merges;
 mod publish;
 mod restore;
@@ -20,7 +22,7 @@ mod shard;
 mod tests;
 mod work;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -75,6 +77,8 @@ pub struct Writer {
     is_cut_off: AtomicBool,
     /// Private files that a commit of its own has ceased to list, and since when.
     superseded: Mutex<VecDeque<(Instant, String)>>,
+    /// The names of the entries whose files may be missing or damaged.
+    suspects: Mutex<BTreeSet<String>>,
     exceptions: AtomicU64,
 }
 
@@ -127,7 +131,7 @@ impl Writer {
         if !is_marked {
             manifest::mark(&place)?;
         }
-        let (rounds, is_cut_off, superseded, exceptions) = Default::default();
+        let (rounds, is_cut_off, superseded, suspects, exceptions) = Default::default();
         Ok(Self {
             place,
             limits,
@@ -137,6 +141,7 @@ impl Writer {
             rounds,
             is_cut_off,
             superseded,
+            suspects,
             exceptions,
         })
     }
@@ -160,7 +165,12 @@ impl Writer {
 
     /// Reads what others have committed.
     fn refresh(&self) -> Result<Arc<Manifest>> {
-        Ok(self.adopt(self.commits.last_from(self.commits.listed_from(self.head().number)?)?))
+        Ok(self.adopt(self.commits.last_from(self.glance()?)?))
+    }
+
+    /// The same with fewer calls, where it does no harm to miss the latest.
+    fn glance(&self) -> Result<Arc<Manifest>> {
+        Ok(self.adopt(self.commits.listed_from(self.head())?))
     }
 
     /// Does `work` on the latest manifest, and again for as long as other writers overtake it.
@@ -187,9 +197,13 @@ impl Writer {
 
     /// Publishes all that has been committed, and leaves the archive to other writers.
     pub fn close(&self) -> Result<()> {
-        self.insist(|work| work.publish_all())?;
+        let published = self.insist(|work| work.publish_all());
+        if published.as_ref().is_err_and(|error| !error.is_lasting()) {
+            return published;
+        }
         self.leave()?;
-        self.remove_superseded(Duration::ZERO)
+        self.publish_coverage()?;
+        self.remove_superseded(Duration::ZERO).and(published)
     }
 }
 

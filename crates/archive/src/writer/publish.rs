@@ -14,6 +14,7 @@ use super::Limits;
 use super::merges::choose_neighbours;
 use super::work::Work;
 use crate::entry::{Entry, Role};
+use crate::error::damaged;
 use crate::manifest::{List, Manifest, Sieve};
 use crate::published::{self, Published, day_of, folder_of};
 use crate::table::{self, Table};
@@ -21,19 +22,38 @@ use crate::{ArchiveError, Result, notice};
 
 impl Work<'_> {
     /// Takes one step toward publishing what is due. Returns whether there was one.
+    ///
+    /// Nothing is published past a run that may be broken, as a query would find a gap. The runs after it are still merged, so that archiving can go on.
     pub fn publish_next(&self) -> Result<bool> {
-        if self.copy_staged()? {
-            return Ok(true);
-        }
-        let recent = self.manifest.recent();
-        let (count, is_due) = next_file(&self.manifest, self.writer.limits);
-        if is_due {
-            self.name_file(&recent[..count])?;
-            return Ok(true);
-        }
-        // A page of transactions reads every recent run.
-        let Some(small) = choose_neighbours(recent, u64::MAX) else { return Ok(false) };
-        self.merge_recent(small, |merged| self.replace(List::Runs, small, merged.as_slice())).map(|_| true)
+        let (recent, limits) = (self.manifest.recent(), self.writer.limits);
+        let is_held_up = self.manifest.runs.iter().any(|run| !run.is_settled() && self.writer.suspects(run));
+        let step = || {
+            let (count, is_due) = next_file(&self.manifest, limits);
+            if !is_held_up && self.copy_staged()? {
+                return Ok(true);
+            }
+            if !is_held_up && is_due {
+                return self.name_file(&recent[..count]).map(|_| true);
+            }
+            // A page of transactions reads every recent run.
+            let is_same_day =
+                |one: &Entry, next: &Entry| day_of(one.extent.times.0) == day_of(next.extent.times.0);
+            let sound = recent.rsplit(|run| self.writer.suspects(run)).next().unwrap_or_default();
+            let small =
+                sound.chunk_by(is_same_day).find_map(|day| choose_neighbours(day, limits.records as u64));
+            let Some(small) = small else { return Ok(false) };
+            self.merge_recent(small, |merged| self.replace(List::Runs, small, merged.as_slice()))
+                .map(|_| true)
+        };
+        step().or_else(|error| if self.suspect_run(&error) { Ok(true) } else { Err(error) })
+    }
+
+    /// Returns whether `error` is about an unpublished run that was no suspect yet.
+    fn suspect_run(&self, error: &ArchiveError) -> bool {
+        let is_meant =
+            |run: &&Entry| !run.is_settled() && error.file().is_some_and(|name| run.is_called(name));
+        let run = self.manifest.runs.iter().find(is_meant).filter(|run| !self.writer.suspects(run));
+        run.map(|run| self.writer.suspect([&run.name])).is_some()
     }
 
     /// Publishes all that had been committed when this work began.
@@ -41,14 +61,15 @@ impl Work<'_> {
         let mut left = self.manifest.recent().len();
         loop {
             let work = self.next()?;
-            if work.copy_staged()? {
+            let suspect = |error: &ArchiveError| _ = work.suspect_run(error);
+            if work.copy_staged().inspect_err(suspect)? {
                 continue;
             }
             let (count, _) = next_file(&work.manifest, self.writer.limits);
             if count == 0 || left == 0 {
                 return Ok(());
             }
-            if work.name_file(&work.manifest.recent()[..count])? {
+            if work.name_file(&work.manifest.recent()[..count]).inspect_err(suspect)? {
                 left = left.saturating_sub(count);
             }
         }
@@ -95,7 +116,10 @@ impl Work<'_> {
         if !notice::posted(place)?.is_empty() {
             notice::spread(place, [folder_of(&run.name).to_owned()])?;
         }
-        match place.read(staged)?.map(|bytes| place.create(&run.name, &bytes)).transpose()? {
+        // Query engines check no checksum.
+        let bytes = place.read(staged)?;
+        bytes.iter().try_for_each(table::check_file).map_err(damaged(staged))?;
+        match bytes.map(|bytes| place.create(&run.name, &bytes)).transpose()? {
             Some(Creation::Made) => {}
             _ if !self.still_lists(listed)? => return Ok(true),
             Some(Creation::Taken) => return Err(ArchiveError::Replaced(run.name.clone())),
@@ -144,6 +168,11 @@ impl Work<'_> {
             manifest = self.writer.refresh()?;
         }
         Ok(())
+    }
+
+    /// The same for the one with this `name`.
+    pub fn sift_named(&self, name: &str) -> Result<()> {
+        published::parse(name.into()).map_or(Ok(()), |file| self.sift(&file))
     }
 
     /// Keeps those of `changes` that the cluster has given up in `lost/`, since cardholders were told of them.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 use std::{mem, thread};
 
-use client::feed::{FeedError, ShardReader, Sources};
+use client::feed::{Change, FeedError, ShardReader, Sources};
 use crossbeam_channel::Sender;
 use types::feed::{Block, BlockHeader};
 use types::{Ended, Epoch, Lineage, Point, ShardId, Slot, Split, UnixTime};
@@ -16,6 +16,7 @@ use types::{Ended, Epoch, Lineage, Point, ShardId, Slot, Split, UnixTime};
 use super::batch::Step;
 use super::findings::{Finding, Findings};
 use super::follower::wait_out;
+use super::mending::Reread;
 use super::{Options, Writer};
 use crate::entry::Span;
 use crate::manifest::{Loss, Manifest, Track};
@@ -275,6 +276,43 @@ impl ShardFollower {
         })?;
         self.track = after;
         Ok(())
+    }
+}
+
+impl Reread for Sources {
+    fn reread(
+        &self,
+        manifest: &Manifest,
+        shard: ShardId,
+        Span(first, last): Span<Slot>,
+        take: &mut dyn FnMut(Vec<Change>) -> Result<()>,
+    ) -> Result<bool> {
+        let (track, mut reader) =
+            (manifest.track(shard).expect("it is listed"), ShardReader::start(self, shard, first));
+        loop {
+            let blocks = match reader.read(last) {
+                Err(FeedError::Behind { .. }) => return Ok(false),
+                blocks => blocks?,
+            };
+            for block in blocks {
+                let (slot, mut changes) = (block.head.point.slot, Vec::new());
+                if slot <= last {
+                    block.decode(&mut changes).map_err(FeedError::from)?;
+                    take(changes)?;
+                }
+                if slot >= last {
+                    let standing = standing(track, shard, manifest.born_after(shard), self)?;
+                    return Ok(track.unconfirmed_through < first && standing.reaches(last));
+                }
+            }
+        }
+    }
+}
+
+impl Standing {
+    /// Whether the shard has what the archive has read of it up to `slot`.
+    fn reaches(&self, slot: Slot) -> bool {
+        matches!(self, Self::Same) || matches!(self, Self::Parted { kept, .. } if slot <= *kept)
     }
 }
 

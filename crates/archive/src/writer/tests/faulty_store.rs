@@ -1,4 +1,4 @@
-//! Archivers and `expire` together, over a store that may fail any call, lose its reply, or leave files out of a listing.
+//! Archivers and `expire` together, over a store that may fail any call, lose its reply, leave files out of a listing, or damage a file.
 //!
 //! It all runs on one thread, from a seed. A writer is frozen by having the others work in the middle of one of its calls, and is killed by
 //! being dropped after one has failed. `CLOCKWORK_SEEDS=100..5000` runs other seeds.
@@ -9,8 +9,10 @@ use std::sync::atomic::AtomicBool;
 
 use place::Faults;
 
+use super::mending::{Feed, flip_a_bit};
 use super::*;
-use crate::entry::{Entry, walk};
+use crate::entry::{Entry, Span, walk};
+use crate::writer::mending::Reread;
 
 const ACTS: u64 = 400;
 const MOST_FROZEN: usize = 3;
@@ -62,7 +64,25 @@ struct World {
     /// By shard, how far some writer has been told that its changes are committed. The nodes may drop those.
     confirmed: Mutex<[Slot; 2]>,
     lost: Mutex<Vec<Change>>,
+    /// The file that was damaged last.
+    damaged: Mutex<Option<String>>,
     acts: AtomicU64,
+}
+
+impl Reread for World {
+    fn reread(
+        &self,
+        manifest: &Manifest,
+        shard: ShardId,
+        slots: Span<Slot>,
+        take: &mut dyn FnMut(Vec<Change>) -> Result<()>,
+    ) -> Result<bool> {
+        let rig = self.rig.lock().unwrap();
+        let is_same_history = rig.work().manifest.generation == manifest.generation;
+        let feed = Feed(rig.expected.clone(), if is_same_history { Slot(0) } else { Slot::NEVER });
+        drop(rig);
+        feed.reread(manifest, shard, slots, take)
+    }
 }
 
 impl World {
@@ -86,6 +106,7 @@ impl World {
             // A frozen writer may miss a file that has been merged away meanwhile.
             Err(ArchiveError::Place(_) | ArchiveError::Missing(_)) => {}
             Err(ArchiveError::Starting | ArchiveError::BeyondTheEnd(_)) => {}
+            Err(ArchiveError::Damaged(name, _)) if name.starts_with(PRIVATE) => {}
             Err(error) => panic!("{error}"),
         }
         self.check();
@@ -105,7 +126,12 @@ impl World {
 
     fn work_with(&self, writer: &Writer) -> Result<()> {
         let work = Work::new(writer, if self.below(4) == 0 { writer.head() } else { writer.refresh()? });
-        match self.below(40) {
+        match self.below(45) {
+            40..44 => self.mend(writer),
+            44 => {
+                self.damage_a_file(self.below(usize::MAX));
+                Ok(())
+            }
             _ if work.manifest.repaired < work.manifest.generation => work.repair(),
             0..20 => self.archive(&work, SHARDS[self.below(2)]),
             20..26 => work.publish_next().map(drop),
@@ -146,6 +172,23 @@ impl World {
         Ok(())
     }
 
+    /// It does nothing while the last one is still damaged and listed.
+    fn damage_a_file(&self, which: usize) {
+        let (rig, mut damaged) = (self.rig.lock().unwrap(), self.damaged.lock().unwrap());
+        let manifest = rig.work().manifest;
+        let files =
+            Vec::from_iter(manifest.entries().filter(|it| it.level() == 0).filter_map(Entry::private_file));
+        if !files.is_empty() && damaged.as_ref().is_none_or(|last| !files.contains(&last)) {
+            flip_a_bit(&rig.path().join(damaged.insert(files[which % files.len()].clone())));
+        }
+    }
+
+    /// The writer that came upon the damage may have been killed since.
+    fn mend(&self, writer: &Writer) -> Result<()> {
+        writer.suspect(&*self.damaged.lock().unwrap());
+        writer.mend(self, false)
+    }
+
     fn lose(&self, shard: ShardId, slots: u64) {
         let mut rig = self.rig.lock().unwrap();
         let (end, now) = (rig.work().manifest.tracks[shard.index()].slot, rig.slots);
@@ -183,8 +226,8 @@ impl World {
 
     /// Without further faults, the files come to have just what the feed has.
     fn check_the_end(self) {
-        self.rig.lock().unwrap().restart();
         let writer = self.rig.lock().unwrap().another_writer();
+        self.mend(&writer).and_then(|()| writer.insist(|work| work.repair())).unwrap();
         for shard in SHARDS.repeat(8) {
             self.archive(&Work::new(&writer, writer.head()), shard).unwrap();
         }
@@ -207,8 +250,8 @@ fn no_failed_call_lost_reply_short_listing_freeze_or_kill_makes_the_files_differ
         let rig = Rig::in_folder(folder, CLUSTER, records, age_millis);
         rig.edit(|manifest| manifest.tracks = vec![Track::starting_at(Slot(1)); 2]);
         let rig = Mutex::new(Rig { random: StdRng::seed_from_u64(seed), ages: SOME_LATE, ..rig });
-        let (idle, confirmed, lost, acts) = Default::default();
-        let world = Arc::new(World { rig, idle, confirmed, lost, acts });
+        let (idle, confirmed, lost, damaged, acts) = Default::default();
+        let world = Arc::new(World { rig, idle, confirmed, lost, damaged, acts });
         (0..ACTS).for_each(|_| world.act());
         Arc::into_inner(world).unwrap().check_the_end();
     }

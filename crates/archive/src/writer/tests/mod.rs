@@ -3,6 +3,7 @@
 mod earlier_formats;
 mod faulty_store;
 mod losses;
+mod mending;
 mod several;
 mod splits;
 mod writing;

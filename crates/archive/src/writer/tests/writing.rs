@@ -282,3 +282,22 @@ fn an_expiry_that_is_run_again_removes_what_a_killed_one_has_left_unlisted() {
     expire(rig.place(), horizon, rig.limits).unwrap();
     assert!(!old.iter().any(is_left));
 }
+
+#[test]
+fn queries_are_told_how_far_every_shard_is_published_and_which_lags() {
+    let mut rig = Rig::new(1_000, 60_000);
+    let coverage = |rig: &Rig| {
+        rig.writer.publish_coverage().unwrap();
+        let told: serde_json::Value =
+            serde_json::from_slice(&rig.place().read(coverage::NAME).unwrap().unwrap()).unwrap();
+        (told["complete_before_micros"].as_u64().unwrap(), told["lagging_shards"].to_string())
+    };
+    rig.add(&SHARDS, 1);
+    let first = rig.slots[0].min(rig.slots[1]) * 1_000;
+    rig.add(&SHARDS, 1);
+    assert_eq!(coverage(&rig), (first, "[]".into()));
+    rig.slots[0] += 11_000;
+    rig.add(&SHARDS[..1], 1);
+    rig.work().publish_all().unwrap();
+    assert_eq!(coverage(&rig), (rig.slots[1] * 1_000 + 1, "[1]".into()));
+}

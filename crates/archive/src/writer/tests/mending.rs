@@ -1,0 +1,139 @@
+//! Files that are missing or damaged, while the feed has their changes and when it no longer does.
+
+use super::*;
+use crate::entry::{Entry, Span, walk};
+use crate::writer::mending::Reread;
+
+/// Has these changes, but says that it lacks those before the slot.
+pub(super) struct Feed(pub Vec<Change>, pub Slot);
+
+impl Reread for Feed {
+    fn reread(
+        &self,
+        _: &Manifest,
+        shard: ShardId,
+        slots: Span<Slot>,
+        take: &mut dyn FnMut(Vec<Change>) -> Result<()>,
+    ) -> Result<bool> {
+        let has_all = self.1 <= slots.0;
+        let is_wanted =
+            |it: &&Change| has_all && it.position.shard() == shard && slots.contains(it.position.slot);
+        let wanted = sorted(self.0.iter().filter(is_wanted).cloned());
+        wanted
+            .chunk_by(|one, next| one.position.slot == next.position.slot)
+            .try_for_each(|slot| take(slot.into()))?;
+        Ok(has_all)
+    }
+}
+
+pub(super) fn flip_a_bit(file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[10] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+/// It has runs of every role, and pages of the index. The shards take turns, so neighbours overlap.
+fn rig_with_every_kind_of_file() -> Rig {
+    let mut rig = Rig { ages: SOME_LATE, ..Rig::new(200, 0) };
+    (0..18).for_each(|_| rig.feed(4));
+    rig.add(&SHARDS, 4);
+    rig.work().publish_next().unwrap();
+    (0..4).for_each(|round| rig.add(&SHARDS[round % 2..], 4));
+    rig
+}
+
+fn mend(rig: &Rig, oldest: Slot, accepts_gap: bool) -> Result<()> {
+    rig.writer.mend(&Feed(rig.expected.clone(), oldest), accepts_gap)
+}
+
+#[test]
+fn any_one_file_is_written_again_from_the_feed_also_after_a_loss() {
+    for loses in [false, true] {
+        let mut rig = rig_with_every_kind_of_file();
+        if loses {
+            rig.give_up(Some(ShardId(1)), rig.expected[100].position.slot);
+        }
+        let entries = Vec::from_iter(rig.writer.head().entries().cloned());
+        for role in [Role::Recent, Role::Published, Role::Merged, Role::Index] {
+            assert!(entries.iter().any(|it| it.role == role), "{role:?}");
+        }
+        for (turn, entry) in entries.iter().enumerate() {
+            let file: Entry = walk(&rig.place(), std::slice::from_ref(entry)).last().unwrap().unwrap();
+            match file.private_file().filter(|_| (turn % 2 == 0) == loses) {
+                Some(name) => rig.place().remove(name).unwrap(),
+                None => flip_a_bit(&rig.path().join(file.staged_as.as_ref().unwrap_or(&file.name))),
+            }
+            rig.writer.suspect([&entry.name]);
+            mend(&rig, Slot(0), false).unwrap();
+            assert_eq!(rig.writer.suspects.lock().unwrap().len(), 0, "{entry:?}");
+        }
+        rig.restart();
+        rig.check_closed();
+    }
+}
+
+#[test]
+fn a_damaged_run_is_not_published() {
+    for runs in [1, 3] {
+        let mut rig = Rig::new(1_000, 0);
+        (0..runs).for_each(|_| rig.add(&SHARDS, 3));
+        flip_a_bit(&rig.path().join(&rig.writer.head().runs[runs / 2].name));
+        assert!(matches!(rig.writer.close(), Err(ArchiveError::Damaged(..))));
+        assert_eq!(rig.place().list(published::FOLDER).unwrap(), [""; 0]);
+        mend(&rig, Slot(0), false).unwrap();
+        rig.check_closed();
+    }
+}
+
+#[test]
+fn older_commits_that_are_put_back_get_all_the_files_that_they_list() {
+    let mut rig = rig_with_every_kind_of_file();
+    let (place, old, slots) = (rig.place(), rig.writer.head(), rig.slots);
+    let copy = place.read(&commits::name_of(old.number)).unwrap().unwrap();
+    let expected = rig.expected.clone();
+    (0..30).for_each(|_| rig.feed(4));
+    fs::remove_dir_all(rig.path().join(commits::FOLDER)).unwrap();
+    place.write(&commits::name_of(old.number), &copy).unwrap();
+    for later in published::list(&place).unwrap().iter().filter(|file| file.commit > old.number) {
+        place.remove(&later.name).unwrap();
+    }
+    (rig.expected, rig.slots) = (expected, slots);
+    let files = place.list(PRIVATE).unwrap();
+    rig.restart();
+    assert_eq!(place.list(PRIVATE).unwrap(), files, "nothing is removed before the replacements are there");
+    mend(&rig, Slot(0), false).unwrap();
+    rig.feed(4);
+    rig.check_closed();
+}
+
+#[test]
+fn a_run_that_the_feed_no_longer_has_holds_up_only_publishing_until_its_gap_is_accepted() {
+    let mut rig = Rig::new(1_000, 0);
+    (0..2).for_each(|_| rig.add(&SHARDS, 3));
+    let run = rig.writer.head().runs[1].clone();
+    flip_a_bit(&rig.path().join(&run.name));
+    (0..30).for_each(|_| rig.feed(1));
+    assert!(rig.writer.head().runs.len() < 16, "later runs are still merged");
+    assert!(mend(&rig, Slot::NEVER, false).is_err_and(|error| error.file() == Some(&run.name)));
+    assert_eq!(rig.files_of(published::FOLDER), []);
+
+    mend(&rig, Slot::NEVER, true).unwrap();
+    rig.writer.close().unwrap();
+    rig.expected.drain(6..12);
+    assert!(rig.files_of(published::FOLDER) == sorted(rig.expected.clone()));
+    assert!(rig.archive().read(|view| view.coverage()).unwrap().since > Some(run.extent.times.1));
+}
+
+#[test]
+fn nothing_is_published_twice_although_a_neighbour_has_been_taken_away() {
+    let mut rig = Rig::new(1_000, 0);
+    rig.slots[1] += 500;
+    rig.feed(3);
+    rig.add(&SHARDS, 3);
+    fs::remove_dir_all(rig.path().join(published::FOLDER)).unwrap();
+    flip_a_bit(&rig.path().join(&rig.writer.head().runs[1].name));
+    assert!(
+        rig.writer.close().is_err() && mend(&rig, Slot(0), false).is_err() && rig.writer.close().is_err()
+    );
+    assert_eq!(rig.files_of(published::FOLDER), []);
+}
