@@ -249,6 +249,9 @@ pub enum Contradictor {
     /// That of one of the arbiter's voters.
     #[error("the clock of one of the arbiter's voters")]
     Arbiter,
+    /// No wall clock, but no monotonic clock has seen that time pass.
+    #[error("every monotonic clock")]
+    Monotonic,
 }
 
 /// What two replicas disagreed about.

@@ -373,6 +373,12 @@ impl Driver {
                 let replica = self.process.replica_mut().ok_or(protocol::SplitRefusal::NotServing);
                 responder.respond(replica.and_then(|it| it.split(epoch, child, *spares)));
             }
+            Order::AcceptTime(responder) => {
+                for member in self.process.members().map(Node::member).collect::<Vec<_>>() {
+                    self.process.member_mut(member).into_iter().for_each(Node::accept_time);
+                }
+                responder.respond(());
+            }
             Order::CancelSplit(responder) => {
                 self.process.replica_mut().into_iter().for_each(Node::cancel_split);
                 responder.respond(());

@@ -75,6 +75,7 @@ pub(crate) enum Order {
     /// It is answered with the reason, if the node refuses.
     Drain(AfterDrain, Responder<Option<DrainBlocker>>),
     AcceptLoss(Consent, Responder<()>),
+    AcceptTime(Responder<()>),
     FindSuccessor(Responder<()>),
     /// The only epoch in which it holds, the child's number, and the spares that it should get.
     Split(Option<Epoch>, ShardId, Box<types::NodeSet>, Responder<Result<(), protocol::SplitRefusal>>),

@@ -135,12 +135,8 @@ impl<T> Gateways<T> {
             ended(now, completion);
         };
         self.turned_away.drain(..).for_each(|refusal| end(self.clock.now(), refusal));
-        // A gateway's answers of one round come together, and share one look at the clock.
-        let mut last = None;
-        self.driver.poll(until, |gateway, completion| {
-            last.take_if(|(before, _)| *before != gateway);
-            end(last.get_or_insert_with(|| (gateway, self.clock.now())).1, completion);
-        })
+        // The driver may have read another socket since the last answer, and the thread may have lost its core before that.
+        self.driver.poll(until, |_, completion| end(self.clock.now(), completion))
     }
 
     #[inline]

@@ -4,12 +4,13 @@
 //! included. So two questions are kept apart:
 //!
 //! - *How late may a slot be?* [`WallClocks::limit`] answers from what machines were heard to say, and from nothing
-//!   else. [`SteadyTime::limit`] lowers that while any clock contradicts a leap.
+//!   else. [`SteadyTime::limit`] lowers that while any clock contradicts a leap, and [`Elapsed`] while all monotonic clocks do.
 //! - *How late is it?* [`SlotClock`] answers from the same readings, carried forward by the local monotonic clock.
 //!   That is only an estimate, which sets the pace. When it is wrong, requests wait until it has been corrected.
 //!
 //! The only input is that a machine was heard to say a time. This module knows nothing of epochs, members or messages.
 
+mod elapsed;
 mod peer_clock;
 mod slot_clock;
 mod steady_time;
@@ -18,6 +19,7 @@ mod wall_clocks;
 
 use std::time::Duration;
 
+pub(crate) use elapsed::Elapsed;
 pub(crate) use peer_clock::{PeerClock, WINDOW};
 pub(crate) use slot_clock::{Pacers, SlotClock, time_to_part};
 pub(crate) use steady_time::{MAX_LEAP, SteadyTime};

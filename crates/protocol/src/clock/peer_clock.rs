@@ -61,6 +61,8 @@ impl Delay {
 
 pub struct PeerClock {
     wall: Option<Reading>,
+    /// Its monotonic clock, as of the same instant.
+    pub monotonic: Moment,
     /// Its slot clock, allowing for the reading's way. That is known only once it has heard this node too.
     slot_clock: Option<Reading>,
     /// How far its slot clock is from its own wall clock.
@@ -82,6 +84,7 @@ pub struct PeerClock {
 impl PeerClock {
     pub const UNKNOWN: Self = Self {
         wall: None,
+        monotonic: Moment(0),
         slot_clock: None,
         wall_error: 0,
         steady_time: None,
@@ -98,7 +101,7 @@ impl PeerClock {
         let (heard_at, lag) = (now.monotonic, difference(now.monotonic.0, theirs.monotonic.0));
         self.lags[0] = Some(self.lags[0].map_or(lag, |least| least.min(lag)));
         self.wall_error = theirs.reading.0.abs_diff(theirs.wall.0);
-        self.steady_time = theirs.steady_time();
+        (self.steady_time, self.monotonic) = (theirs.steady_time(), theirs.monotonic);
         let Some((_, their_lag)) = theirs.lag.filter(|(about, _)| *about == me) else {
             self.wall = Some(Reading { time: theirs.wall, heard_at, uncertainty: UNKNOWN_AGE });
             self.slot_clock = None;

@@ -21,7 +21,7 @@ pub const MAX_LEAP: Duration = Duration::from_secs(10);
 const KNOWN_WRONG: Duration = Duration::from_secs(12);
 /// The steady time runs fast by one part in this many. It thus keeps up with a crystal that is slow, and slowly makes up
 /// for short pauses.
-const GAINS_ONE_IN: u32 = 64;
+pub(super) const GAINS_ONE_IN: u32 = 64;
 
 /// `S` names a source of readings. All [`Moment`]s count the time for which this process has run.
 pub struct SteadyTime<S> {

@@ -24,8 +24,8 @@ enum Health {
 struct ArbiterClock {
     /// With their machines, the likeliest first.
     readings: Vec<(u32, Reading)>,
-    /// The machines whose clocks were read before the call. This node may have been suspended since.
-    read_earlier: Vec<u32>,
+    /// The same, as they came.
+    told: Vec<MachineTime>,
     /// Whether the voters that the call did not wait for are among them.
     is_complete: bool,
     came_at: Moment,
@@ -87,6 +87,11 @@ impl ArbiterClient {
         self.clock.as_ref().map(|clock| (clock.came_at, &clock.readings[..]))
     }
 
+    /// The same, as the voters told them.
+    pub fn latest_clocks(&self) -> &[MachineTime] {
+        self.clock.as_ref().map_or(&[], |clock| &clock.told)
+    }
+
     /// Those clocks, if this node has run for less than `span` since they were heard.
     pub fn walls_within(&self, cx: &Context, span: Duration) -> &[(u32, Reading)] {
         self.latest_walls().filter(|&(came_at, _)| cx.since(came_at) < span).map_or(&[], |(_, walls)| walls)
@@ -97,9 +102,12 @@ impl ArbiterClient {
         self.clock.as_ref().is_some_and(|clock| clock.is_complete)
     }
 
-    /// Whether the clock of this voter's `machine` was read during the last call that brought any.
+    /// Whether the clock of this voter's `machine` was read during the last call that brought any. If not, this node may have been
+    /// suspended since.
     pub fn has_read_in_call(&self, machine: u32) -> bool {
-        self.clock.as_ref().is_some_and(|clock| !clock.read_earlier.contains(&machine))
+        self.clock
+            .as_ref()
+            .is_some_and(|clock| clock.told.iter().all(|it| it.machine != machine || it.age.is_zero()))
             || Bug::EarlierReadingEndsDoubt.is_planted()
     }
 
@@ -191,11 +199,10 @@ impl ArbiterClient {
             let is_complete = self.run_of_calls.extend(asked_at, now, cx.timing.slowest_voter)
                 || cx.config.settings.idle_call_spacing() == 1;
             let clocks = likeliest_first(clocks, now.wall);
-            let read_earlier = clocks.iter().filter(|it| !it.age.is_zero()).map(|it| it.machine).collect();
-            let readings = clocks.into_iter().map(reading).collect();
+            let readings = clocks.iter().copied().map(reading).collect();
             self.clock = Some(ArbiterClock {
                 readings,
-                read_earlier,
+                told: clocks,
                 is_complete,
                 came_at: cx.awake,
                 asked_at: asked_at.wall,

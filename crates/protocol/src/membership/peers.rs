@@ -267,6 +267,11 @@ impl Peers {
         self.peer(node)?.clock.wall()
     }
 
+    /// Its monotonic clock at that reading, and in which life.
+    pub fn monotonic_of(&self, node: ReplicaId) -> Option<(Incarnation, Moment)> {
+        self.peer(node).map(|it| (it.heard.incarnation, it.clock.monotonic))
+    }
+
     /// The steady time of a member that is alive.
     pub fn steady_time_of(&self, node: ReplicaId) -> Option<UnixTime> {
         self.peer(node)?.clock.steady_time()

@@ -32,7 +32,7 @@ use types::{
     UnixTime,
 };
 
-use crate::clock::{SlotClock, SteadyTime, Vote, WallClocks};
+use crate::clock::{Elapsed, SlotClock, SteadyTime, Vote, WallClocks};
 use crate::context::Context;
 use crate::feed::Handover;
 use crate::membership::arbiter_client::ArbiterClient;
@@ -116,7 +116,11 @@ pub struct Node {
     /// Those that count toward the majority, by machine.
     wall_clocks: WallClocks<u32>,
     steady: SteadyTime<Reader>,
-    /// When that was last moved on, by the monotonic clock.
+    /// How far the monotonic clocks bear the wall clocks out, once those have agreed on a time.
+    elapsed: Option<Elapsed<Reader>>,
+    /// Since when they have all denied a leap.
+    denied_at: Option<Moment>,
+    /// When the steady time was last moved on, by the monotonic clock.
     watched_at: Moment,
     /// The latest time that a slot may have, as far as leaps go.
     leap_limit: Option<UnixTime>,
@@ -199,6 +203,8 @@ impl Node {
             clock_set_at: None,
             wall_clocks: WallClocks::new(),
             steady: SteadyTime::new(),
+            elapsed: None,
+            denied_at: None,
             watched_at: now.monotonic,
             leap_limit: None,
             stepped_at: None,

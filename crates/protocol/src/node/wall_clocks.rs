@@ -2,7 +2,7 @@
 //!
 //! Two questions are put to them. *Most* machines must have nearly reached a slot's time. Those are the machines of the
 //! shard's replicas and witnesses and of one of the arbiter's voters, each counted once. And for a [leap](crate::clock::SteadyTime), *every*
-//! clock that is heard must agree, a standby's and each voter's too.
+//! clock that is heard must agree, a standby's and each voter's too, and it waits while [no monotonic clock](Elapsed) has seen that time pass.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use types::planted::Bug;
 use types::{Configuration, ReplicaId, ReplicaSet, Slot, UnixTime};
 
 use super::Node;
-use crate::clock::{MAX_LEAP, Reading};
+use crate::clock::{Elapsed, MAX_LEAP, Reading};
 use crate::{Contradictor, Event, Now};
 
 /// How long a reading of the arbiter's clock counts as recent, and how long a silent clock still forbids a leap. If the
@@ -118,10 +118,46 @@ impl Node {
         let has_heard_all = self.has_heard_arbiter_out();
         self.steady.follow(committed, has_heard_all);
         self.leap_limit = self.steady.limit(has_heard_all).filter(|_| !Bug::LeapOnMajority.is_planted());
-        self.tell_contradiction(most, has_heard_all);
+        let is_contradicted = self.leap_limit.is_some_and(|it| most > it);
+        if let Some(seen) = self.time_seen_to_pass(now, most) {
+            self.leap_limit = self.leap_limit.min(Some(seen + MAX_LEAP));
+        }
+        self.tell_contradiction(most, has_heard_all, is_contradicted);
         // After a cold start only the log can show that this clock is behind.
         if self.steady.hears_wrong_clock() && most - committed > MAX_LEAP / 2 {
             self.last_closed_slot().into_iter().for_each(|slot| self.want_entry(slot));
+        }
+    }
+
+    /// The latest time that some monotonic clock bears out, where `most` wall clocks show this one.
+    fn time_seen_to_pass(&mut self, now: Now, most: UnixTime) -> Option<UnixTime> {
+        if self.denied_at.is_some_and(|at| self.cx.since(at) >= self.cx.timing.denied_leap) {
+            self.accept_time();
+        }
+        if self.elapsed.is_none() && most <= self.leap_limit? {
+            self.elapsed = Some(Elapsed::since(most));
+        }
+        let (elapsed, steady) = self.elapsed.as_mut().zip(self.steady.time())?;
+        elapsed.hear(Reader::Process(self.cx.me()), (self.cx.incarnation, now.monotonic), now.wall, steady);
+        for node in self.peers.alive().iter() {
+            if let Some((monotonic, wall)) = self.peers.monotonic_of(node).zip(self.peers.wall_of(node)) {
+                elapsed.hear(Reader::Process(node), monotonic, wall.time, steady);
+            }
+        }
+        for clock in self.arbiter_client.latest_clocks() {
+            if let Some(monotonic) = clock.monotonic {
+                elapsed.hear(Reader::Arbiter(clock.machine), monotonic, clock.time, steady);
+            }
+        }
+        let is_denied = most - elapsed.furthest() > MAX_LEAP;
+        self.denied_at = is_denied.then(|| self.denied_at.unwrap_or(self.cx.awake));
+        Some(elapsed.furthest())
+    }
+
+    /// Follows a leap of the wall clocks that the monotonic clocks deny now, and no later one.
+    pub fn accept_time(&mut self) {
+        if self.denied_at.take().is_some() {
+            self.elapsed = None;
         }
     }
 
@@ -150,7 +186,7 @@ impl Node {
     }
 
     /// Tells the operator which clock holds the shard back from the time that `most` clocks show.
-    fn tell_contradiction(&mut self, most: UnixTime, has_heard_all: bool) {
+    fn tell_contradiction(&mut self, most: UnixTime, has_heard_all: bool, is_by_wall_clock: bool) {
         let is_held_back = self.is_member() && has_heard_all && self.leap_limit.is_some_and(|it| most > it);
         let since = is_held_back.then(|| self.held_back_at.unwrap_or(self.cx.awake));
         self.held_back_at = since;
@@ -158,10 +194,13 @@ impl Node {
         let has_lasted = since.is_some_and(|at| self.cx.since(at) >= self.cx.timing.stall);
         let earliest = self.steady.earliest().filter(|_| has_lasted);
         let contradictor = earliest.map(|(_, reader)| match reader {
+            _ if !is_by_wall_clock => Contradictor::Monotonic,
             Reader::Process(replica) => Contradictor::Process(self.cx.name(replica)),
             Reader::Arbiter(_) => Contradictor::Arbiter,
         });
         if let (None, Some(clock), Some((reading, _))) = (self.contradictor, contradictor, earliest) {
+            let reading =
+                self.elapsed.as_ref().filter(|_| !is_by_wall_clock).map_or(reading, Elapsed::furthest);
             self.cx.tell(Event::TimeContradicted { clock, seconds: (most - reading).as_secs() });
         }
         self.contradictor = contradictor;

@@ -256,6 +256,7 @@ enum Request {
     SetFaults(Box<Faults>),
     SetDiskFault(DiskFault),
     AcceptLoss(Consent),
+    AcceptTime,
     Drain(AfterDrain),
     Testify(ShardId),
     Room,
@@ -346,6 +347,11 @@ pub fn drain(cluster: &Cluster, node: NodeId, afterward: AfterDrain) -> Result<(
 /// Has a spare copy the shard of the process's replica, to take its place when it drains. Repeat this every few seconds until then.
 pub fn find_successor(cluster: &Cluster, process: NodeId) -> Result<(), AdminError> {
     order(cluster, process, &Request::FindSuccessor)
+}
+
+/// Has the process follow a leap of the wall clocks that the monotonic clocks deny (Rule 5).
+pub fn accept_time(cluster: &Cluster, process: NodeId) -> Result<(), AdminError> {
+    order(cluster, process, &Request::AcceptTime)
 }
 
 /// Tells a replica that the disk of `lost`, which `epoch` counts on, is gone for good (Rule 18).

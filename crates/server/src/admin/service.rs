@@ -93,6 +93,10 @@ impl AdminService {
                 let outcome = self.ask(|done| Order::Split(epoch, child, Box::new(spares), done))?;
                 Some(outcome.map_or_else(|why| Reply::Refused(why.to_string()), |()| Reply::Done))
             }
+            Request::AcceptTime => {
+                tracing::warn!("{operator} confirms the time that the wall clocks show");
+                self.ask(Order::AcceptTime).map(|()| Reply::Done)
+            }
             Request::CancelSplit => {
                 tracing::info!("{operator} cancels any split that is being prepared");
                 self.ask(Order::CancelSplit).map(|()| Reply::Done)

@@ -298,7 +298,9 @@ impl World {
         let own = (u32::MAX - u32::from(id.0), &self.arbiter.voters[usize::from(id.0)].clock);
         let of_host = |host| (self.parameters.spares.machine_of(host).0.into(), &self.hosts[host].clock);
         let (machine, clock) = self.parameters.voters[usize::from(id.0)].map_or(own, of_host);
-        MachineTime::fresh(machine, clock.wall(self.now))
+        let life = self.arbiter.voters[usize::from(id.0)].incarnation();
+        let monotonic = life.map(|life| (life, clock.monotonic(self.now)));
+        MachineTime { monotonic, ..MachineTime::fresh(machine, clock.wall(self.now)) }
     }
 
     pub(super) fn describe_voters(&self) -> String {

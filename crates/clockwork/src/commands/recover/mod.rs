@@ -1,6 +1,7 @@
 //! `clockwork recover`: the steps that only a person may take, because each can give up a promise.
 
 mod accept_loss;
+mod accept_time;
 mod give_up;
 mod rebuild_configuration;
 
@@ -18,6 +19,8 @@ use crate::survey::survey;
 pub enum Command {
     /// Let shards go on without replicas that will not come back. Shows first what may be lost
     AcceptLoss(accept_loss::Args),
+    /// Let ledger time follow a leap of all wall clocks now, and not only after 5 minutes. Shows first how far
+    AcceptTime(accept_time::Args),
     /// Stop counting on a disk that is gone for good, before another copy exists. Shows first what is risked
     GiveUp(give_up::Args),
     /// Give the voters the newest configurations that the nodes have, after a quorum of voters is gone for good
@@ -27,6 +30,7 @@ pub enum Command {
 pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::AcceptLoss(args) => accept_loss::run(args)?,
+        Command::AcceptTime(args) => accept_time::run(args)?,
         Command::GiveUp(args) => give_up::run(args)?,
         Command::RebuildConfiguration(args) => rebuild_configuration::run(args)?,
     }

@@ -433,7 +433,11 @@ impl<'a> Overview<'a> {
                 .map(|unhealthy| self.explain(unhealthy, status.shard)),
             status.holdup.map(|holdup| holdup.to_string()),
             status.contradictor.map(|clock| {
-                format!("most clocks would make ledger time leap, but {clock} contradicts them; set the wrong ones right")
+                let or_else = match clock {
+                    protocol::Contradictor::Monotonic => ", or if they are right, see `clockwork recover accept-time`",
+                    _ => "",
+                };
+                format!("most clocks would make ledger time leap, but {clock} contradicts them; set the wrong ones right{or_else}")
             }),
             (state == State::Stalled && unheard.is_empty() && status.contradictor.is_none() && status.holdup.is_none()).then(|| {
                 "it waits for two wall clocks to bear out ledger time; check the clocks and the arbiter"

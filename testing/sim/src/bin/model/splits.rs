@@ -173,7 +173,7 @@ impl Node {
             (Role::Joiner, Some(born_in)) => {
                 Standing::Joining { durable: self.end(), ready: true, trusted: born_in < self.known.epoch }
             }
-            _ => Standing::Empty,
+            _ => Standing::Damaged,
         }
     }
 

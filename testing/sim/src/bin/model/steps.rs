@@ -87,7 +87,8 @@ impl Protocol {
         let (epoch, durable) = (memory.configuration.epoch, world.tree.point(memory.log));
         let trusted = born_in < epoch || self.has(Flaw::NewDiskIsTrusted);
         let standing = match role {
-            Role::Empty => Standing::Empty,
+            // A cold start goes on beside a damaged folder, so that allows all that a blank one does.
+            Role::Empty => Standing::Damaged,
             Role::Joiner => Standing::Joining { durable, ready: true, trusted },
             Role::Open => return None,
             Role::Sealed => Standing::Sealed { durable },

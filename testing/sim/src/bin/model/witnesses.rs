@@ -285,7 +285,8 @@ impl Witnesses {
         let &Word { from, incarnation, kind, durable, committed, base, vouched, is_full } = word;
         let report = Report {
             standing: match kind {
-                Kind::Empty => Standing::Empty,
+                // A cold start goes on beside a damaged folder, so that allows all that a blank one does.
+                Kind::Empty => Standing::Damaged,
                 Kind::Open => Standing::Open,
                 Kind::Sealed => Standing::Sealed { durable },
                 Kind::Trusted | Kind::Untrusted => {

@@ -1,0 +1,23 @@
+# A short leap of every wall clock expired holds, and stopped the shard for days
+
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
+
+An independent test of the stated limits found it. All wall clocks were eight days ahead for 3 s, as one bad time server can make them. A hold of seven days expired, and its money was spent. Once the clocks were right the shard decided nothing, since ledger time never goes back.
+Seed 7100330 of the simulator met the same leap when the only right clock, a voter's, fell silent.
+
+**Cause.** Rule 5 let only a wall clock contradict a leap. Monotonic clocks had no say, because a suspended machine's stands still.
+
+**Fix.** Monotonic clocks cannot forbid a leap, but they can put it off. Each node counts how much time its own, its peers' and the voters' have seen pass. If none has seen the leap, the shard refuses requests. It follows the leap after 5 minutes, or after `clockwork recover accept-time`.
+One clock that has seen the time pass is enough, so a suspended replica is not held up while any voter or standby ran on.
+
+**Rejected.**
+
+- Going by the node's own monotonic clock alone. Every suspension of a lone replica would cost 5 minutes.
+- Serving on by the monotonic clocks meanwhile. After a suspension of all hosts, expired holds would still count, and new IDs would be refused as the future's.
+- Never following by itself. A cluster whose slow clocks are set right would stay down until somebody came.
+
+**Tests.** The scenarios `rule-5-short-leap-of-every-clock-moves-nothing` and `rule-5-lasting-leap-of-every-clock-is-followed`, `testing/regressions/known/bad_time_server_expires_holds_and_stops_the_shard.py`, and `operator_confirms_a_leap_of_every_clock.py` beside it.
+
+**Cost.** A true step of all clocks by over 10 s, or a suspension of all hosts, refuses requests for 5 minutes or until the command. That includes a `dev` cluster on a laptop that slept. A voter's reply has one more field, which older releases skip. A voter of 0.3 does not send it, and so bears nothing out.
+
+**What is left.** Members that all start while every clock is ahead follow those clocks. They have seen nothing that an outage would not have shown them.
