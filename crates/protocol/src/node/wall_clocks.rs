@@ -104,7 +104,8 @@ impl Node {
         self.watched_at = now.monotonic;
         // Anything longer is a pause, or a jump of the monotonic clock.
         if elapsed <= self.cx.timing.rest * 2 {
-            self.steady.run(elapsed, most);
+            // `most` is carried forward by this machine's own clock, which alone must not take the say from others.
+            self.steady.run(elapsed, most.min(self.wall_clocks.limit().unwrap_or_default()));
         }
         let Some(configuration) = &self.configuration else { return };
         let last_slot = self.report.committed.slot.max(configuration.last_slot_before());

@@ -1,0 +1,50 @@
+//! The steps for which a sound cluster waits for a person.
+
+use protocol::{Node, Stuck};
+use types::MemberId;
+
+use super::World;
+
+/// The operator looks at the cluster once in so many slots.
+const OPERATOR_SLOTS: u32 = 400;
+
+impl World {
+    pub(super) fn operate(&mut self) {
+        let Some(due) = self.operator_due.as_mut().filter(|due| **due <= self.now) else { return };
+        *due = self.now + self.parameters.slots(OPERATOR_SLOTS);
+        // A consent outlasts further faults, and could then cost more than folders.
+        if self.nemesis.is_raging {
+            return;
+        }
+        self.give_up_lost_folders();
+        if self.checker.time.lead_beyond_limit() > 0 {
+            self.confirm_time();
+        }
+    }
+
+    /// Whoever has set all clocks ahead, to a ledger time that had leapt, also confirms that to the shards which had not (Rule 5).
+    fn confirm_time(&mut self) {
+        for process in self.hosts.iter_mut().flat_map(|host| &mut host.process) {
+            for member in process.core.members().map(Node::member).collect::<Vec<_>>() {
+                process.core.member_mut(member).into_iter().for_each(Node::accept_time);
+            }
+        }
+    }
+
+    /// The operator lets each shard go on that waits only for members which run, but have truly lost their folders (Rule 10).
+    /// A good disk is left, so the checks excuse nothing for it.
+    fn give_up_lost_folders(&mut self) {
+        let stuck: Vec<_> = self.machines().iter().filter_map(|node| self.status(node)?.stuck).collect();
+        for why in stuck {
+            let Stuck::Missing { shard, missing } = why else { continue };
+            let are_lost = missing.replicas.iter().all(|replica| {
+                let member = MemberId { shard, replica };
+                self.hosts[self.process_of(member)].wear.was_ever_harmed && self.member_mut(member).is_some()
+            });
+            let is_any_left = !(self.configuration(shard).member_set() - missing.replicas).is_empty();
+            if are_lost && is_any_left && !self.without_good_disk.contains(&shard) {
+                self.accept_loss(shard);
+            }
+        }
+    }
+}
