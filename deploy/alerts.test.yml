@@ -889,17 +889,17 @@ tests:
               summary: "The edge a cannot decide over 1% of its requests"
               runbook: docs/operating/runbook.md#clockworkedgefailing
 
-  - name: fires after a new exception, but not for old ones
+  - name: fires for as long as an exception is open, but not once it is closed
     interval: 15s
     input_series:
-      - series: clockwork_archive_exceptions_total{job="clockwork", instance="a"}
-        values: 0x8 1x70
-      - series: clockwork_archive_exceptions_total{job="clockwork-well", instance="b"}
-        values: 7x80
+      - series: clockwork_archive_open_exceptions{job="clockwork", instance="a"}
+        values: 0x8 1x500
+      - series: clockwork_archive_open_exceptions{job="clockwork-well", instance="b"}
+        values: 0x8 7x4 0x500
     alert_rule_test:
       - { alertname: ClockworkExceptionsWaiting, eval_time: 1m, exp_alerts: [] }
       - alertname: ClockworkExceptionsWaiting
-        eval_time: 4m
+        eval_time: 2h
         exp_alerts:
           - exp_labels: { job: clockwork, severity: warning }
             exp_annotations:

@@ -347,7 +347,7 @@ groups:
           runbook: docs/operating/runbook.md#clockworkedgefailing
 
       - alert: ClockworkExceptionsWaiting
-        expr: sum by (job) (increase(clockwork_archive_exceptions_total[1h])) > 0
+        expr: max by (job) (clockwork_archive_open_exceptions) > 0
         labels: { severity: warning }
         annotations:
           summary: "Messages or clearing rows could not be matched to purchases, and wait for a person"

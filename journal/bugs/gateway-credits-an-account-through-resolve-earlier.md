@@ -10,7 +10,8 @@ The latest copy also replaced the earlier ones, so a gateway could change the re
 
 **Fix.** Recording an exception takes the permission of its event. Routers and edges check that, so it needs no finalizing. The one reason that a gateway may still give for a
 row or a refund is `forbidden`, because the network has moved that money and somebody must hear of it. The list names that exception's author, it replaces no other copy, and no rule settles it.
-`resolve` does not turn a pending refund's advice into a credit, and `--earlier` credits no more than was pending.
+`resolve` does not turn a pending refund's advice into a credit, and `--earlier` credits no more than was pending before the migration. Only [the ledger](resolutions-bind-nobody.md) can check that, so
+an exception that release 0.3 let a gateway record is harmless too, and no refund is credited by rule before finalizing.
 
 **Rejected.** Checking the author in `resolve`: the feed has a name, and a name does not show its role.
 

@@ -9,6 +9,6 @@ file again. Another gave the same exception a free step. 110 were paid, and both
 clock, so a clock that was behind hid that much lag.
 
 **Fix.** Whatever acts on the archive first reads each shard's lineage, and fails unless the archive comes to that very position in that history. Only the plain list still goes by the clock,
-since it needs no cluster and says where it ends. Waiting narrows the race and cannot close it. Only the ledger can.
+since it needs no cluster and says where it ends. Waiting narrows the race and cannot close it. [The ledger's own check](resolutions-bind-nobody.md) does that.
 
-**Test.** The script.
+**Test.** The script, and the lagging archive in the model of resolutions in `testing/purchases`.

@@ -321,14 +321,13 @@ def test_a_row_is_posted_once_when_its_account_has_been_opened(ada, is_resolved)
     assert (ada.clear(row), ada.listed(), ada.books()) == (["done_before" if is_resolved else "no_hold"], [], (250, 0))
 
 
-def test_a_choice_that_fails_leaves_another_exception(ada):
+def test_a_choice_that_fails_leaves_its_exception_open_for_another(ada):
     (row, key), taken = conflict(ada, life_cycle()), life_cycle()
     ada.clear(ada.row(taken, 1))
     failed = ada.resolve(f"{key} --purchase {taken} --step P01")
-    [successor] = ada.listed()
-    assert (failed.returncode, successor["key"] in failed.stderr, successor["life_cycle"]) == (1, True, taken)
-    assert f"would be exception {key}" in ada.resolve(f"{successor['key']} --purchase {row['life_cycle']} --step P01").stderr
-    assert (ada.resolve(f"{successor['key']} --new").returncode, ada.listed(), ada.books()) == (0, [], (351, 0))
+    assert (failed.returncode, "`id_conflict`" in failed.stderr, [it["key"] for it in ada.listed()]) == (1, True, [key])
+    assert (ada.clear(row), ada.books()) == (["id_conflict"], (101, 0))
+    assert (ada.resolve(f"{key} --new").returncode, ada.listed(), ada.books()) == (0, [], (351, 0))
 
 
 def test_an_advice_without_an_id_reaches_a_person_who_gives_it_its_purchase(ada):
@@ -367,8 +366,10 @@ def test_rows_from_before_the_upgrade_reach_a_person_and_the_plain_ones_are_sett
         ada.plain("/postings", amount, hold=hold)
 
     tallies = [json.loads(ada.resolve("--earlier --json").stdout) for _ in range(2)]
-    assert [(it["posted"], it["dismissed"]) for it in tallies] == [(2, 1), (0, 0)]
-    assert ({it["key"] for it in ada.listed()}, ada.books()) == ({*keys[2:4], *keys[5:]}, (950, 600))
+    assert [(it["posted"], it["dismissed"]) for it in tallies] == [(1, 1), (0, 0)]
+    # This cluster was never migrated, so any gateway could have noted that pending refund.
+    assert ({it["key"] for it in ada.listed()}, ada.books()) == (set(keys[2:]), (1_450, 600))
+    assert (ada.resolve(f"{keys[4]} --new").returncode, ada.books()) == (0, (950, 600))
     assert [ada.resolve(f"{keys[3]} {choice}").returncode for choice in ("--earlier", "--new", "--new")] == [1, 0, 0]
     assert (Counter(ada.clear(*rows)), ada.books()) == ({"resolved": 4, "no_purchase_id": 3}, (1_450, 600))
 

@@ -4,10 +4,10 @@ import json
 import time
 
 import pytest
-from processes import Cluster
+from processes import Cluster, eventually
 from test_clearing import Holder, clear, conflict, write
 
-from clients import Curl, Line, about, life_cycle, message, new_card_number
+from clients import Curl, Line, about, life_cycle, message, new_card_number, page
 
 
 @pytest.fixture(scope="module")
@@ -33,6 +33,10 @@ def send_row(curl, account, purchase, amount, **more):
     return curl.call("POST", f"/v1/accounts/{account}/purchases/{purchase}/events", body).body["outcome"]
 
 
+def cards_row(ada, number):
+    return {name: value for name, value in ada.row(life_cycle(), 700, card=number).items() if name != "account"}
+
+
 def expire_all(ada):
     time.sleep(1.1)
     now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
@@ -55,6 +59,20 @@ def test_an_edge_with_a_gateways_role_still_reports_a_refund_that_it_cannot_read
     [listed] = ada.listed()
     assert listed["reason"] == "forbidden"
     assert "only be dismissed" in ada.resolve(f"{listed['key']} --purchase {life_cycle()} --step P01").stderr
+
+
+@pytest.mark.parametrize("choice, paid", [("--dismiss", 40), ("--new", 95)])
+def test_a_resolved_row_is_posted_by_no_sender_once_its_cause_has_passed(ada, choice, paid):
+    hold = ada.plain("/holds", 100)
+    ada.plain(f"/holds/{hold}/captures", 40)
+    row = {"hold": hold, "amount": 55, "type": "partial", "step": "P02", "reference": "7402"}
+    assert ada.clear(row) == ["may_be_captured"]
+    [key] = ada.keys
+    assert ada.clear({"hold": hold, "amount": 40}) == ["posted_before"]
+    assert ada.resolve(f"{key} {choice}").returncode == 0
+    assert ada.clear(row, row | {"currency": 978}) == ["resolved"] * 2
+    assert send_row(ada.curl, ada.account, hold, 55, step="P02", keep_hold=True, digest="7402") == "resolved"
+    assert (ada.listed(), ada.books()) == ([], (paid, 0))
 
 
 def test_two_terminals_reversals_without_ids_are_two_exceptions(ada):
@@ -113,14 +131,13 @@ def test_expiry_takes_no_open_exception_and_undoes_no_resolution(alone):
     assert expire_all(ada).returncode == 0
     assert ada.curl.decide("PUT", ada.account, "/currency", {"currency": 978})["outcome"] == "ok"
     assert (ada.clear(dismissed), ada.books()) == (["resolved"], (0, 0))
-    clear(alone.cluster, str(write(alone.cluster.folder / "day.csv", [moved])))
-    assert alone.books() == (350, 0)
+    assert (alone.clear(moved), alone.listed(), alone.books()) == (["resolved"], [], (350, 0))
 
 
 @pytest.mark.parametrize("command", ["link", "import"])
 def test_an_unknown_cards_exception_finds_its_account_after_a_change_of_key(alone, command):
     cluster, number = alone.cluster, new_card_number()
-    row = {name: value for name, value in alone.row(life_cycle(), 700, card=number).items() if name != "account"}
+    row = cards_row(alone, number)
     cluster.run("card new-key key")
     assert clear(cluster, f"{write(cluster.folder / 'day.csv', [row])} --card-key key")[0] == 1
     cluster.run("archive --until-now")
@@ -132,3 +149,29 @@ def test_an_unknown_cards_exception_finds_its_account_after_a_change_of_key(alon
     [listed] = alone.listed()
     assert (alone.resolve(f"{listed['key']} --new").returncode, alone.books()) == (0, (700, 0))
     assert json.loads(cluster.run("exceptions --json").stdout)["open"] == 0
+
+
+def test_an_archiver_counts_the_open_exceptions_whoever_has_archived_them(alone):
+    cluster, number, (_, key) = alone.cluster, new_card_number(), conflict(alone, life_cycle())
+    cluster.run("card new-key key")
+    line = f"{write(cluster.folder / 'day.csv', [cards_row(alone, number)])} --card-key key"
+    assert clear(cluster, line)[0] == 1
+    cluster.run("archive --until-now")
+    archiver = cluster.start("archive --metrics 127.0.0.1:0")
+    archiver.monitor = archiver.wait_for(r"metrics at http://(\S+)/metrics\n")[1]
+    eventually("two to be open", lambda: "clockwork_archive_open_exceptions 2" in page(archiver, "/metrics")[1].splitlines())
+    alone.resolve(f"{key} --dismiss")
+    cluster.run(f"card link --account {alone.account} --card-key key", input=number)
+    assert clear(cluster, line)[0] == 0
+    eventually("none to be open", lambda: not alone.listed() and "clockwork_archive_open_exceptions 0" in page(archiver, "/metrics")[1].splitlines())
+
+
+def test_an_advice_that_was_dismissed_while_its_card_was_unknown_is_not_posted_once_that_is_linked(alone):
+    cluster, number = alone.cluster, new_card_number()
+    cluster.run("card new-key key")
+    line, advice = Line(cluster.start_edge("--card-key key").iso8583), message("0220", number, 300)
+    assert line.ask(advice)["39"] == "14"
+    [listed] = json.loads(cluster.run("exceptions --json").stdout)["exceptions"]
+    assert alone.resolve(f"{listed['key']} --dismiss").returncode == 0
+    cluster.run(f"card link --account {alone.account} --card-key key", input=number)
+    assert (line.ask(advice | {"t": "0221"})["39"], alone.books()) == ("94", (0, 0))

@@ -5,7 +5,7 @@
 //! whichever comes second is turned away, since it may be the first with a tip or may be another shipment.
 
 use types::planted::Bug;
-use types::{Capture, Event, EventClass, Outcome};
+use types::{Capture, Event, EventClass, Outcome, Plain};
 
 use crate::Record;
 
@@ -38,6 +38,15 @@ impl Record {
         let has_row = self.rows(capture.is_refund).any(|amount| amount == capture.amount);
         let is_matched = has_row && !self.unmatched(capture.is_refund).captures.contains(&capture.amount);
         if is_matched { Err(Outcome::ALREADY_POSTED) } else { Ok(()) }
+    }
+
+    /// Whether a capture may be, or may yet be, the payment of a row that is posted elsewhere. Only a final row stops further captures.
+    pub fn may_capture_another_row(&self) -> bool {
+        let facts = self.facts();
+        let is_plain =
+            matches!(facts.plain, Some(Plain::Hold | Plain::PendingRefund)) || !facts.captures().is_empty();
+        let has_ended = self.events().any(|it| it.class == EventClass::Row && it.is_final);
+        is_plain && !(has_ended && self.unmatched(self.is_refund().unwrap_or(false)).captures.is_empty())
     }
 
     /// Whether the event would post money afresh beside a capture that may be the same payment.

@@ -47,7 +47,7 @@ impl Cards {
         self.state.lock().expect("nothing panics while it has the lock")
     }
 
-    fn key(&self) -> Arc<CardKey> {
+    pub(crate) fn key(&self) -> Arc<CardKey> {
         Arc::clone(&self.state().key)
     }
 

@@ -4,7 +4,7 @@
 //! for what it refuses itself. These are the refusals that it does not see, or cannot know to be final.
 
 use client::{Outcome, Reply};
-use types::{Event, EventClass, Exception};
+use types::{CardId, CardRequest, Event, EventClass, Exception, RequestId};
 
 use crate::Order;
 use crate::caller::Caller;
@@ -55,9 +55,39 @@ pub(crate) async fn record(caller: &Caller, exception: &Order, reason: Outcome) 
             caller.metrics().exceptions.increment();
             reason
         }
-        Outcome::FORBIDDEN => Outcome::FORBIDDEN,
+        Outcome::FORBIDDEN | Outcome::RESOLVED => outcome,
         _ => Outcome::UNAVAILABLE,
     })
+}
+
+/// Refuses an event that was dismissed while its card, which has these IDs, was unknown. No account could keep that choice.
+///
+/// The card's link must have been read first: whoever dismisses it later then finds the link, and goes to the account.
+pub(crate) async fn heed_dismissal(
+    caller: &Caller,
+    cards: Vec<CardId>,
+    order: &Order,
+) -> Result<(), Outcome> {
+    let Some((request, annotations)) = order.request().split() else { return Ok(()) };
+    let exception = Event::parse(&request).and_then(|event| for_refusal(&event, Outcome::UNKNOWN_CARD));
+    let reads = cards.into_iter().filter_map(|card| {
+        let key = Exception { card: Some(card), ..exception.clone()? }.key(
+            card.key(),
+            request.id,
+            annotations.currency,
+        );
+        Some(caller.send(Order::about_card(key.card(), RequestId::default(), CardRequest::Read).request()))
+    });
+    for read in Vec::from_iter(reads) {
+        match read.await {
+            Reply::Decided(decision) if decision.is_ok() => return Err(Outcome::RESOLVED),
+            Reply::Decided(_) => {}
+            Reply::Refused(refusal) => return Err(refusal),
+            // The event has not been sent, so it is not in doubt.
+            Reply::Unknown => return Err(Outcome::UNAVAILABLE),
+        }
+    }
+    Ok(())
 }
 
 fn as_forbidden(order: &Order) -> Order {

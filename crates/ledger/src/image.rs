@@ -37,6 +37,8 @@ pub enum PartKey {
     ///
     /// Its number sorts it first, as the others may not load without it. Older files name the others by their places here.
     Budgets = -1,
+    /// The events that a person has resolved. Every snapshot writes them all.
+    Resolutions(u32) = 3,
 }
 
 /// A ledger at one slot: everything small, and the list of the parts that hold the rest.
@@ -124,6 +126,7 @@ pub type Sum = std::num::Wrapping<u64>;
 /// The digests of the three kinds of parts.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sums {
+    /// With their resolutions.
     pub accounts: Sum,
     pub profiles: Sum,
     pub pages: Sum,

@@ -463,16 +463,17 @@ impl Ledger {
         (0..undone).for_each(|_| self.state.undo_step(UndoStep::Undo));
         self.drop_undone_trails();
         while self.tidy() {}
-        let State { accounts, profiles, idempotency_table, .. } = &mut self.state;
+        let State { accounts, profiles, idempotency_table, resolutions, .. } = &mut self.state;
         for key in std::mem::take(&mut self.corrupt) {
             match key {
-                PartKey::Accounts(_) | PartKey::Budgets => {}
+                PartKey::Accounts(_) | PartKey::Budgets | PartKey::Resolutions(_) => {}
                 PartKey::Profiles(part) => profiles.give_up_part(part),
                 PartKey::IdempotencyTable(page) => idempotency_table.pages.give_up_part(page),
             }
         }
         accounts.begin_snapshot(part_bytes);
         profiles.begin_snapshot(part_bytes);
+        resolutions.begin_snapshot(part_bytes);
         idempotency_table.pages.begin_snapshot();
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot_budgets = self.state.raised_budgets();
@@ -488,25 +489,32 @@ impl Ledger {
             image.parts.push(PartKey::Budgets);
             return SnapshotStep::Part(budgets_part(budgets));
         }
-        let State { accounts, profiles, idempotency_table: IdempotencyTable { pages, .. }, .. } =
-            &mut self.state;
-        if let Some(part) =
-            accounts.take_part().or_else(|| profiles.take_part()).or_else(|| pages.take_part())
+        let State {
+            accounts, profiles, resolutions, idempotency_table: IdempotencyTable { pages, .. }, ..
+        } = &mut self.state;
+        if let Some(part) = accounts
+            .take_part()
+            .or_else(|| profiles.take_part())
+            .or_else(|| pages.take_part())
+            .or_else(|| resolutions.take_part())
         {
             return SnapshotStep::Part(part);
         }
         // Accounts change the most, so they go first unless a page cannot wait.
         if (!pages.is_urgent() && (accounts.step_snapshot() || profiles.step_snapshot()))
             || pages.step_snapshot()
+            || resolutions.step_snapshot()
         {
             return SnapshotStep::Working;
         }
         let mut image = self.snapshot.take().expect("a snapshot is begun before it is polled");
-        image.digest = image.totals.digest(Sums {
+        let mut sums = Sums {
             accounts: accounts.finish_snapshot(&mut image.parts),
             profiles: profiles.finish_snapshot(&mut image.parts),
             pages: pages.finish_snapshot(&mut image.parts),
-        });
+        };
+        sums.accounts += resolutions.finish_snapshot(&mut image.parts);
+        image.digest = image.totals.digest(sums);
         image.digest = digest_with(image.digest, self.snapshot_budgets, image.scope.as_deref());
         SnapshotStep::Done(image)
     }
@@ -551,8 +559,11 @@ impl Ledger {
     /// over the accounts and the stored responses.
     pub fn state_digest(&self) -> Digest {
         let State { accounts, profiles, idempotency_table, .. } = &self.state;
-        let sums =
-            Sums { accounts: accounts.sum(), profiles: profiles.sum(), pages: idempotency_table.pages.sum() };
+        let sums = Sums {
+            accounts: accounts.sum() + self.state.resolutions.sum(),
+            profiles: profiles.sum(),
+            pages: idempotency_table.pages.sum(),
+        };
         self.digest_of(sums)
     }
 

@@ -1,7 +1,7 @@
 //! Builds a shard of a new cluster out of the shards of an old one.
 //!
 //! Whatever a request can touch belongs to one account, so it moves with that account: the balance, holds,
-//! controls and profile, and every entry of the idempotency table.
+//! controls, profile and resolutions, and every entry of the idempotency table.
 //!
 //! Only the horizon belongs to a shard. An ID that any of the old shards had forgotten may have been applied, so
 //! the new shard starts from the latest of their horizons.
@@ -87,6 +87,7 @@ impl Resharder {
             bare.set_currency(bare.currency().or(self.currency.filter(|_| !account.is_card())));
             add_account(new, bare, &annex).ok_or(Misfit::Accounts)?;
         }
+        old.resolutions.iter().filter(|it| wanted(it.account)).for_each(|it| new.resolutions.add(*it));
         // Copies give way only now, as the order of the accounts is no part of the old shard's state.
         new.make_room(0, 0);
         new.has_space_for(0).then_some(()).ok_or(Misfit::Accounts)?;

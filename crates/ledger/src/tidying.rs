@@ -72,6 +72,7 @@ impl State {
         }
         self.accounts.narrow(scope.buckets);
         self.profiles.narrow(&scope);
+        self.resolutions.narrow(|account| self.accounts.is_own(self.accounts.key(account)));
         self.scope = Some(scope);
         self.tidying = self.accounts.has_foreign_rows().then_some(Tidying::Due);
     }

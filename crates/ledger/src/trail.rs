@@ -6,8 +6,8 @@
 use types::feed::{Block, BlockHeader, BlockWriter, Change, Detail, FeedPosition};
 use types::{
     AccountId, Annotations, Answer, Class, EncodedAnnotations, Entry, Event, Exception, Fact, HashKey, Kind,
-    Outcome, Point, Position, ProfileKey, Reader, Request, RequestId, Requests, Resolution, Results, ShardId,
-    Slot, Unwrapped,
+    Outcome, Point, Position, ProfileKey, Reader, Request, RequestId, Requests, Resolution, Resolving,
+    ResolvingMode, Results, ShardId, Slot, Unwrapped,
 };
 
 use crate::annex::Day;
@@ -58,6 +58,8 @@ pub struct Notes {
     pub exceptions: Vec<(Position, i64)>,
     /// One for each event that was decided, with whether its hold was open before it or is after it.
     pub events: Vec<(Fact, Balances, bool)>,
+    /// For each resolution whose remedy was decided in its place, in order, the encoded request of that.
+    pub remedies: Vec<(Position, Vec<u8>)>,
 }
 
 /// An entry, and what the ledger made of it.
@@ -151,7 +153,12 @@ impl Trail {
                 let answer = results.take().expect("every command has its answer");
                 let mut sink = |change| block.push(&change);
                 let is_first = answer.outcome.class() == Class::Decided && answer.position == position(index);
+                let length = request.encoded_len();
+                let request = self.remedy_at(position(index)).unwrap_or(request);
                 match (request.kind.base(), is_first) {
+                    (Kind::RESOLVE_EVENT, true) => {
+                        self.resolution(request, &answer).into_iter().for_each(sink)
+                    }
                     (Kind::AUTHORIZE, true) if request.kind == Kind::AUTHORIZE => {
                         sink(self.authorization(&request, &answer))
                     }
@@ -170,7 +177,7 @@ impl Trail {
                     (kind, true) if kind.is_read() => {}
                     (_, true) => sink(self.any_decision(request, &answer, &mut effects)),
                 }
-                (commands, rest, index) = (&commands[request.encoded_len()..], results.rest(), index + 1);
+                (commands, rest, index) = (&commands[length..], results.rest(), index + 1);
             }
         }
     }
@@ -263,6 +270,24 @@ impl Trail {
             detail: Some(Box::new(Detail::Exception(exception))),
             ..with_effect(usual, Balances::default())
         }
+    }
+
+    fn remedy_at(&self, position: Position) -> Option<Request<'_>> {
+        let index = self.notes.remedies.binary_search_by_key(&position, |&(it, _)| it).ok()?;
+        Requests::new(&self.notes.remedies[index].1).next()
+    }
+
+    /// The record of a resolution's command that has moved no money. It has the choice that stands, or else the one that was declined.
+    fn resolution(&self, request: Request, answer: &Answer) -> Option<Change> {
+        let (request, usual) = self.annotated(request, answer).expect("it was decided");
+        let wished = Resolving::parse(&request).filter(|it| it.mode != ResolvingMode::Read)?.resolution;
+        let detail =
+            Resolution::in_answer(answer.payload).map_or(Detail::Resolution(wished), Detail::Resolved);
+        Some(Change {
+            kind: Kind::RESOLVE,
+            detail: Some(Box::new(detail)),
+            ..with_effect(usual, Balances::default())
+        })
     }
 
     fn any_decision(

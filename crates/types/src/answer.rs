@@ -118,6 +118,8 @@ named_codes! {
     NO_PURCHASE_ID = 87, "no_purchase_id";
     /// A message or row cannot be understood. Only its sender gives this reason.
     UNREADABLE = 88, "unreadable";
+    /// A person has dismissed this event, or applied it to another purchase or step.
+    RESOLVED = 89, "resolved";
 }
 
 impl Outcome {

@@ -56,6 +56,11 @@ impl Exception {
         self.event.needs_an_issuer() && self.reason != Outcome::FORBIDDEN
     }
 
+    /// Stands for its note. It is 0 if there is none.
+    pub fn note_digest(&self) -> u64 {
+        if self.note.is_empty() { 0 } else { xxh3_64(self.note.as_bytes()) | 1 }
+    }
+
     /// What all its copies have in common, whatever their reasons.
     pub fn key(&self, account: AccountId, purchase: RequestId, currency: Option<Currency>) -> ExceptionKey {
         let mut bytes = Vec::from(account.0.to_le_bytes());
@@ -115,7 +120,7 @@ impl FromStr for ExceptionKey {
     }
 }
 
-/// What is to become of an exception. The ledger only keeps the choice: whoever makes it then sends what it calls for.
+/// What is to become of an exception.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
     /// Nothing is to move.
@@ -165,15 +170,33 @@ impl Resolution {
         whole_payload(request, Kind::RESOLVE, Self::decode)
     }
 
+    /// The one that stands, if that is the whole payload of the answer to a [`Resolving`](crate::Resolving).
+    pub fn in_answer(payload: &[u8]) -> Option<Self> {
+        let mut reader = Reader::new(payload);
+        Self::decode(&mut reader).ok().filter(|_| reader.is_empty())
+    }
+
     /// Appends it to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let (choice, purchase, step) = match self.choice {
-            Choice::Dismiss => (0, 0, 0),
-            Choice::Purchase(purchase, step) => (1, purchase.0, step.code()),
-            Choice::New(purchase) => (2, purchase.0, 0),
-            Choice::Earlier(posting) => (3, posting.0, 0),
-        };
         out.extend(self.key.0.to_le_bytes());
+        self.choice.encode(out);
+    }
+
+    /// Takes what `encode` wrote.
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { key: ExceptionKey(reader.u64()?), choice: Choice::decode(reader)? })
+    }
+}
+
+impl Choice {
+    /// Appends `choice u8 | purchase u128, or 0 | step u8, or 0`.
+    pub fn encode(self, out: &mut Vec<u8>) {
+        let (choice, purchase, step) = match self {
+            Self::Dismiss => (0, 0, 0),
+            Self::Purchase(purchase, step) => (1, purchase.0, step.code()),
+            Self::New(purchase) => (2, purchase.0, 0),
+            Self::Earlier(posting) => (3, posting.0, 0),
+        };
         out.push(choice);
         out.extend(purchase.to_le_bytes());
         out.push(step);
@@ -181,23 +204,21 @@ impl Resolution {
 
     /// Takes what `encode` wrote.
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        Ok(Self { key: ExceptionKey(reader.u64()?), choice: decode_choice(reader)? })
+        let choice = match (reader.u8()?, reader.u128()?, reader.u8()?) {
+            (0, 0, 0) => Some(Self::Dismiss),
+            (1, purchase, step) => {
+                Step::from_code(step).map(|step| Self::Purchase(RequestId(purchase), step))
+            }
+            (2, purchase, 0) => Some(Self::New(RequestId(purchase))),
+            (3, posting, 0) => Some(Self::Earlier(RequestId(posting))),
+            _ => None,
+        };
+        choice.ok_or(Malformed("a resolution's choice is unknown"))
     }
 }
 
-fn decode_choice(reader: &mut Reader) -> Result<Choice, Malformed> {
-    let choice = match (reader.u8()?, reader.u128()?, reader.u8()?) {
-        (0, 0, 0) => Some(Choice::Dismiss),
-        (1, purchase, step) => Step::from_code(step).map(|step| Choice::Purchase(RequestId(purchase), step)),
-        (2, purchase, 0) => Some(Choice::New(RequestId(purchase))),
-        (3, posting, 0) => Some(Choice::Earlier(RequestId(posting))),
-        _ => None,
-    };
-    choice.ok_or(Malformed("a resolution's choice is unknown"))
-}
-
 /// What a request of this kind has as its payload, if it has nothing else and no amount.
-fn whole_payload<T>(
+pub(crate) fn whole_payload<T>(
     request: &Request,
     kind: Kind,
     decode: fn(&mut Reader) -> Result<T, Malformed>,

@@ -88,8 +88,10 @@ named_codes! {
     EVENT = 56, "event";
     /// Writes an [`Exception`](crate::Exception) to the feed.
     EXCEPTION = 57, "exception";
-    /// Keeps a [`Resolution`](crate::Resolution) for good.
+    /// Keeps a [`Resolution`](crate::Resolution) under its key, where no account's shard heeds it.
     RESOLVE = 58, "resolve";
+    /// [Resolves](crate::Resolving) an exception on the shard of its account.
+    RESOLVE_EVENT = 59, "resolve_event";
     /// Returns the [`Lineage`](crate::Lineage) of the account's shard. The account need not exist.
     READ_LINEAGE = 62, "read_lineage";
     /// Raises a shard's [`Budgets`](crate::Budgets). Only a node submits it, for an operator.

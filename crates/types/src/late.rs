@@ -70,7 +70,7 @@ impl Late {
         self.record.as_ref().filter(|(id, _)| *id == purchase).map(|(_, facts)| facts)
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         let none = Approval { kind: Kind(0), amount: 0, hold: RequestId(0) };
         let Approval { kind, amount, hold } = self.approval.unwrap_or(none);
         let flags = (IS_REVERSED * u8::from(self.is_reversed))
@@ -93,7 +93,7 @@ impl Late {
         }
     }
 
-    fn decode(reader: &mut Reader) -> Result<Self, crate::Malformed> {
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, crate::Malformed> {
         let (first, [flags, kind]) = (reader.u64()?, reader.array()?);
         let (amount, hold) = (reader.u64()?, RequestId(reader.u128()?));
         let is_known = flags & !(IS_REVERSED | HAS_RECORD | HAS_LEAVING) == 0;

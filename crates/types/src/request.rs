@@ -88,13 +88,13 @@ impl<'a> Request<'a> {
             Kind::READ_FULL_SUMMARY => Statement::SUMMARY_BYTES + Statement::TRAILER_BYTES,
             Kind::READ_CARD => LinkedCard::BYTES,
             Kind::READ_LINEAGE => crate::Lineage::MAX_BYTES + crate::ProfileKey::BYTES,
-            Kind::EVENT => Applied::BYTES,
+            Kind::EVENT | Kind::RESOLVE_EVENT => Applied::BYTES,
             kind if kind.is_forced() => Posting::BYTES,
             kind if kind.returns_amount() => size_of::<u64>(),
             _ => 0,
         };
         let least = match self.kind {
-            kind if kind.is_late() => Self::LATE_COST,
+            kind if kind.is_late() || kind.base() == Kind::RESOLVE_EVENT => Self::LATE_COST,
             kind if kind.base().changes_hold() || kind.base() == Kind::EVENT => Self::HOLD_COST,
             _ => 1,
         };

@@ -4,8 +4,8 @@
 //! kinds and reasons of each version are listed here by number. Giving a name to a new one makes it valid under none of them.
 
 use crate::{
-    Budgets, CardRequest, Event, Exception, Instruction, Kind, Outcome, Request, Resolution, RulesVersion,
-    Unwrapped,
+    Budgets, CardRequest, Event, Exception, Instruction, Kind, Outcome, Request, Resolution, Resolving,
+    RulesVersion, Unwrapped,
 };
 
 impl RulesVersion {
@@ -13,6 +13,7 @@ impl RulesVersion {
     fn has_kind(self, kind: Kind) -> bool {
         let since = match kind.0 {
             1..=28 | 30..=32 | 40..=45 | 56..=58 | 62 | 63 => Self::FIRST,
+            59 => Self::CHECKED,
             _ => return false,
         };
         self >= since
@@ -59,7 +60,10 @@ impl<'a> Request<'a> {
             kind if kind.is_read() || kind == Kind::REVERSE => self.payload.is_empty(),
             Kind::RAISE_BUDGETS => Budgets::parse(&self).is_some(),
             Kind::EXCEPTION => Exception::parse(&self).is_some_and(|it| rules.has_reason(it.reason)),
-            Kind::RESOLVE => Resolution::parse(&self).is_some(),
+            // A copy on an account's shard is what an earlier release's `resolve` sends before it posts without that shard's checks.
+            Kind::RESOLVE => Resolution::parse(&self)
+                .is_some_and(|it| rules < RulesVersion::CHECKED || it.key.0 == self.account.0),
+            Kind::RESOLVE_EVENT => Resolving::parse(&self).is_some(),
             Kind::OPEN => self.payload.split_first_chunk().is_some_and(|(&limit, profile)| {
                 amount >= i64::from_le_bytes(limit) && profile.len() <= Self::MAX_PROFILE_BYTES
             }),

@@ -6,7 +6,8 @@ use arbitrary::Arbitrary;
 use types::{
     AccountId, Annotations, Applied, Approval, Branch, Capture, Choice, Currency, Entry, Epoch, Event,
     EventClass, Exception, ExceptionKey, Fact, Facts, Kind, Late, Lineage, LinkedCard, Outcome, Point,
-    Posting, ReplicaId, Request, RequestId, Requests, Resolution, RulesVersion, Statement, Step,
+    Posting, ReplicaId, Request, RequestId, Requests, Resolution, Resolving, ResolvingMode, RulesVersion,
+    Statement, Step,
 };
 
 use crate::cluster::START;
@@ -93,7 +94,7 @@ impl ArchiveWord {
 impl Command {
     fn encode(&self, now_millis: u64, branch: Branch, ids: &mut Vec<RequestId>, out: &mut Vec<u8>) {
         let earlier = |which: Option<u8>| ids.get(usize::from(which?) % ids.len().max(1)).copied();
-        let (kind, hold) = (Kind(self.kind % 59), earlier(self.hold));
+        let (kind, hold) = (Kind(self.kind % 60), earlier(self.hold));
         let id = earlier(self.id).unwrap_or(RequestId::new(now_millis, ids.len() as u128));
         ids.push(id);
         let payload: Vec<u8> = match (kind.0, hold) {
@@ -108,10 +109,17 @@ impl Command {
             (Some(event), Kind::EXCEPTION) => {
                 Exception::new(event, Outcome::UNKNOWN_CARD).request(account, id, own)
             }
-            (Some(event), _) => event.request(account, id, fixed),
-            (None, Kind::RESOLVE) => {
-                Resolution { key: ExceptionKey(amount), choice }.request(Some(account), id, own)
+            (Some(event), Kind::RESOLVE_EVENT) => {
+                let choices =
+                    [Choice::Dismiss, Choice::New(id), Choice::Earlier(id), Choice::Purchase(id, Step::P01)];
+                let resolution =
+                    Resolution { key: ExceptionKey(amount), choice: choices[usize::from(self.kind / 60)] };
+                let exception = Exception::new(event, Outcome::TOO_OLD);
+                Resolving::new(ResolvingMode::Vouch, resolution, hold.unwrap_or(id), &exception)
+                    .request(account, id, own)
             }
+            (Some(event), _) => event.request(account, id, fixed),
+            (None, Kind::RESOLVE) => Resolution { key: ExceptionKey(amount), choice }.request(None, id, own),
             (None, _) => Request { kind, id, account, amount, payload: &payload },
         };
         if let Some((currency, is_card_blocked)) = self.annotations {

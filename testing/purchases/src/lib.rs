@@ -10,10 +10,12 @@
 
 mod bank;
 mod promises;
+mod resolutions;
 mod search;
 mod stories;
 mod story;
 mod suite;
 
+pub use resolutions::search_resolutions;
 pub use story::Story;
 pub use suite::{Removal, Totals, run, suites};

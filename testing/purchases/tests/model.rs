@@ -1,6 +1,6 @@
 //! The model at bounds that take seconds.
 
-use clockwork_purchases::{Removal, run, suites};
+use clockwork_purchases::{Removal, run, search_resolutions, suites};
 use types::planted::plant;
 
 #[test]
@@ -10,6 +10,13 @@ fn no_order_loss_or_repeat_of_a_short_story_moves_wrong_money() {
         assert_eq!(totals.breaches.first(), None, "{name}");
         assert!(totals.finished > 0, "no story of {name} comes to its end");
     }
+}
+
+#[test]
+fn no_order_of_operators_senders_and_archives_posts_an_exception_twice_or_against_its_choice() {
+    let totals = search_resolutions();
+    // One hold has no other final row, so its row can never be `--new`.
+    assert_eq!((totals.breaches.first(), totals.finished), (None, 2));
 }
 
 #[test]

@@ -66,6 +66,7 @@ class Outcome(enum.Enum):
     OUT_OF_RANGE = 86
     NO_PURCHASE_ID = 87
     UNREADABLE = 88
+    RESOLVED = 89
     WRONG_CARD_KEY = 90
     ARCHIVE_DAMAGED = 91
 

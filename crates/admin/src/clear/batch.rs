@@ -13,7 +13,7 @@ use super::passes::BATCHES_IN_FLIGHT;
 use super::present::{Present, Probes};
 use super::report::{Answer, Entry, Verdict};
 use crate::bulk::{Sender, deliver};
-use crate::exceptions::{self, Sent, UnknownCards};
+use crate::exceptions::{self, Sent, Standing, UnknownCards};
 use crate::link::find_cards;
 
 /// What the batches of one run share.
@@ -26,7 +26,7 @@ pub struct Poster<'a> {
     card_key: Option<&'a CardKey>,
     unknown_cards: UnknownCards,
     /// The archive's choices. It has the copy of one that a loss has taken from the shard of its key.
-    archived: BTreeMap<ExceptionKey, Choice>,
+    archived: BTreeMap<ExceptionKey, Standing>,
     /// The rows that were left out because a person has chosen to post them elsewhere.
     left_out: Mutex<Vec<Sent>>,
 }
@@ -67,7 +67,7 @@ impl<'a> Poster<'a> {
     pub(super) fn post(&self, entries: &mut [Entry], is_dry_run: bool) -> anyhow::Result<()> {
         let sender = &mut self.sender.one_of(BATCHES_IN_FLIGHT);
         let mut jobs = self.find_accounts(entries, sender)?;
-        self.leave_out_resolved(&mut jobs, sender)?;
+        self.leave_out_resolved(&mut jobs, sender, is_dry_run)?;
         jobs.iter_mut().filter(|job| job.entry.verdict == Verdict::Ready).for_each(Job::screen);
         let mut ready: Vec<_> = jobs.iter_mut().filter(|job| job.entry.verdict == Verdict::Ready).collect();
         if is_dry_run {
@@ -81,11 +81,14 @@ impl<'a> Poster<'a> {
             Verdict::Exception(reason) if job.entry.exception.is_none() => {
                 let sent = job.as_exception(Outcome(reason), job.unknown_card);
                 job.entry.exception = Some(sent.key());
-                Some(sent)
+                Some((job, sent))
             }
             _ => None,
         });
-        exceptions::record(sender, &Vec::from_iter(unrecorded))
+        let (jobs, unrecorded): (Vec<_>, Vec<_>) = unrecorded.unzip();
+        let resolved = jobs.into_iter().zip(exceptions::record(sender, &unrecorded)?).filter(|it| it.1);
+        resolved.for_each(|(job, _)| job.entry.verdict = Verdict::Resolved);
+        Ok(())
     }
 
     fn find_accounts<'e>(
@@ -107,9 +110,14 @@ impl<'a> Poster<'a> {
         Ok(jobs)
     }
 
-    /// A row that a person has posted elsewhere, or dismissed, must not be posted when its file is run again. The archive may lack
-    /// the choice, so the ledger is asked. The row's card may have been unknown then, and the card key may have changed since.
-    fn leave_out_resolved(&self, jobs: &mut [Job], sender: &mut Sender) -> anyhow::Result<()> {
+    /// An account's shard refuses a resolved row by itself, but knows nothing of a choice that is kept only under its key. The
+    /// archive may lack that, so the ledger is asked. The row's card may have been unknown then, and the card key may have changed since.
+    fn leave_out_resolved(
+        &self,
+        jobs: &mut [Job],
+        sender: &mut Sender,
+        is_dry_run: bool,
+    ) -> anyhow::Result<()> {
         let (mut forms, mut keys) = (Vec::new(), Vec::new());
         for (index, job) in jobs.iter().enumerate() {
             let cards = self.card_key.into_iter().flat_map(|key| key.card_ids(job.row().holder));
@@ -120,7 +128,8 @@ impl<'a> Poster<'a> {
         }
         let digests = exceptions::digests_by_key(sender, &keys)?;
         for (((index, card), key), digest) in forms.into_iter().zip(keys).zip(digests) {
-            if digest.is_none() && !self.archived.contains_key(&key) {
+            let is_archived = self.archived.get(&key).is_some_and(|it| it.bound_on.is_none() || is_dry_run);
+            if digest.is_none() && !is_archived {
                 continue;
             }
             let job = &mut jobs[index];
@@ -195,6 +204,10 @@ impl Job<'_> {
             }
             Reply::Unknown => {
                 bail!("line {}: the ledger has not answered; run this again", self.entry.line.0)
+            }
+            Reply::Refused(Outcome::RESOLVED) => {
+                self.entry.verdict = Verdict::Resolved;
+                self.entry.exception = Some(self.as_exception(Outcome::UNKNOWN, None).key());
             }
             reply => {
                 let reason = reply.outcome();

@@ -7,8 +7,7 @@ use archive::{Archive, ArchiveError};
 use edge::Order;
 use types::feed::{Change, Detail};
 use types::{
-    AccountId, Annotations, CardId, Choice, Event, EventClass, Exception, ExceptionKey, Instruction, Outcome,
-    RequestId, Step, UnixTime,
+    AccountId, Annotations, CardId, Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, UnixTime,
 };
 
 use super::Sent;
@@ -36,6 +35,8 @@ pub struct Case {
     pub last_seen: UnixTime,
     /// What a person has chosen.
     pub resolution: Option<Choice>,
+    /// Whether the shard of its account has done as chosen, and keeps the choice.
+    pub(super) is_bound: bool,
     /// Its own account, or the one that its card leads to now.
     pub account: Option<AccountId>,
     /// Whether it still needs a person: to choose, or to finish what was chosen.
@@ -56,10 +57,21 @@ impl Case {
     /// Whether it is a row of a purchase that began under the last release.
     pub(super) fn is_earlier_row(&self) -> bool {
         let Exception { event, reason, .. } = self.sent.exception;
-        event.class == EventClass::Row && [Outcome::BEFORE_UPGRADE, Outcome::NO_PURCHASE_ID].contains(&reason)
+        let is_earlier = [Outcome::BEFORE_UPGRADE, Outcome::NO_PURCHASE_ID].contains(&reason);
+        event.class == EventClass::Row && (is_earlier || matches!(self.resolution, Some(Choice::Earlier(_))))
     }
 
-    /// The ID under which it is posted, if not as an event of a purchase that exists.
+    /// Whether it may have been closed without the shard of its account saying so.
+    pub(super) fn is_unbound(&self) -> bool {
+        (self.resolution.is_some() || self.sent.exception.card.is_some()) && !self.is_bound
+    }
+
+    /// The choice to apply it just as it was sent.
+    pub(super) fn own_choice(&self) -> Choice {
+        Choice::Purchase(self.sent.purchase, self.sent.exception.event.step)
+    }
+
+    /// The ID under which a choice that is kept under its key posts it, if not as an event of a purchase that exists.
     pub(super) fn posting_id(&self) -> RequestId {
         RequestId::new(self.first_seen.millis(), self.key.0.into())
     }
@@ -67,15 +79,8 @@ impl Case {
     /// What a resolution calls for, or without one, the event as it was sent. `None` if that is nothing, or it has no account.
     pub(super) fn remedy(&self, resolution: Option<Choice>) -> Option<Remedy> {
         let Sent { purchase: own, exception: Exception { event, reason, .. }, .. } = self.sent;
-        let (purchase, step) = match resolution {
-            None => (own, event.step),
-            Some(Choice::Dismiss) => return None,
-            Some(Choice::Purchase(purchase, step)) => (purchase, step),
-            Some(Choice::New(purchase) | Choice::Earlier(purchase)) => (purchase, Step::P01),
-        };
-        // A part's digest only stands in for its step.
-        let digest = if event.step == Step::UNNUMBERED && step != event.step { 0 } else { event.digest };
-        let (account, exception) = (self.account?, Exception::new(Event { step, digest, ..event }, reason));
+        let (purchase, event) = resolution.unwrap_or(self.own_choice()).remedy(event)?;
+        let (account, exception) = (self.account?, Exception::new(event, reason));
         let sent = Sent { account, purchase, exception, annotations: self.sent.annotations.clone() };
         // An earlier hold has no record, and no event is taken in the minute after the upgrade.
         let order = match resolution {
@@ -91,11 +96,7 @@ impl Case {
 }
 
 fn plain_posting(sent: &Sent, hold: Option<RequestId>, is_vouched: bool) -> Order {
-    let Event { amount, is_refund, is_final, .. } = sent.exception.event;
-    let instruction = match amount.unsigned_abs() {
-        amount if is_refund => Instruction::PostRefund { amount, pending: hold },
-        amount => Instruction::Post { amount, hold, is_final: is_final || hold.is_none() },
-    };
+    let instruction = sent.exception.event.as_posting(hold);
     let annotations = Annotations { is_row: hold.is_some(), is_vouched, ..sent.reference() };
     Order::instruct(sent.account, sent.purchase, instruction).annotated(&annotations)
 }
@@ -123,9 +124,31 @@ impl Cases {
     /// It asks for a way to the cluster only if some exception has a card that was unknown.
     pub fn read(archive: &Archive, connect: impl FnOnce() -> anyhow::Result<Sender>) -> anyhow::Result<Self> {
         let mut cases = Self::gather(archive)?;
-        cases.find_accounts(connect)?;
-        cases.close(archive)?;
+        cases.find_accounts(|case| !case.is_bound && case.resolution != Some(Choice::Dismiss), connect)?;
+        cases.close(|_| true, archive)?;
         Ok(cases)
+    }
+
+    /// How many are open by the archive alone, in bounded memory. It stops counting at some tens of thousands. That of an unknown card
+    /// counts until a command that can read the card has [seen it closed](super::bind_choices_by_key).
+    pub fn count_open(archive: &Archive) -> anyhow::Result<usize> {
+        const AT_ONCE: usize = 50_000;
+        let (mut count, mut after) = (0, None);
+        loop {
+            let mut cases = Self::gather_some(archive, after, AT_ONCE)?;
+            cases.close(|_| true, archive)?;
+            (count, after) = (count + cases.open().len(), cases.0.keys().next_back().copied());
+            if cases.0.len() < AT_ONCE || count >= AT_ONCE / 2 {
+                return Ok(count);
+            }
+        }
+    }
+
+    /// Whether [`Self::count_open`] counts some that are closed.
+    pub fn has_closed_unseen(&self) -> bool {
+        self.0
+            .values()
+            .any(|it| it.sent.exception.card.is_some() && it.account.is_some() && !it.is_open && !it.is_bound)
     }
 
     /// Those that need a person, oldest first.
@@ -141,15 +164,33 @@ impl Cases {
         chain.take(self.0.len()).last().is_some_and(|last| !last.is_open && last.successor.is_none())
     }
 
-    fn gather(archive: &Archive) -> anyhow::Result<Self> {
+    /// None of them is closed yet, and none has its card's account.
+    pub(super) fn gather(archive: &Archive) -> anyhow::Result<Self> {
+        Self::gather_some(archive, None, usize::MAX)
+    }
+
+    /// The same for the `most` that have the lowest keys `after` this one.
+    fn gather_some(archive: &Archive, after: Option<ExceptionKey>, most: usize) -> anyhow::Result<Self> {
         let gather = |view: &archive::View| {
             let mut cases = Self(BTreeMap::new());
-            view.for_each_exception(|change| cases.add(change))?;
+            view.for_each_exception(|change| {
+                if change.exception_key() > after {
+                    cases.add(change);
+                }
+                if cases.0.len() > most {
+                    cases.0.pop_last();
+                }
+            })?;
             Ok(cases)
         };
         let mut cases = patiently(|| archive.read(gather))?;
         let resolutions = resolutions(archive)?;
-        cases.0.values_mut().for_each(|case| case.resolution = resolutions.get(&case.key).copied());
+        for (case, found) in
+            cases.0.values_mut().filter_map(|case| resolutions.get(&case.key).map(|it| (case, it)))
+        {
+            (case.resolution, case.is_bound) = (Some(found.choice), found.bound_on.is_some());
+            case.account = found.bound_on.or(case.account);
+        }
         Ok(cases)
     }
 
@@ -163,6 +204,7 @@ impl Cases {
             first_seen: time,
             last_seen: time,
             resolution: None,
+            is_bound: false,
             account: sent.exception.card.is_none().then_some(sent.account),
             is_open: true,
             successor: None,
@@ -175,9 +217,12 @@ impl Cases {
         }
     }
 
-    fn find_accounts(&mut self, connect: impl FnOnce() -> anyhow::Result<Sender>) -> anyhow::Result<()> {
-        let may_need_one = |case: &&mut Case| !matches!(case.resolution, Some(Choice::Dismiss));
-        let cases = self.0.values_mut().filter(may_need_one);
+    pub(super) fn find_accounts(
+        &mut self,
+        is_wanted: fn(&Case) -> bool,
+        connect: impl FnOnce() -> anyhow::Result<Sender>,
+    ) -> anyhow::Result<()> {
+        let cases = self.0.values_mut().filter(|case| is_wanted(case));
         let (cards, cases): (Vec<CardId>, Vec<_>) =
             cases.filter_map(|it| Some((it.sent.exception.card?, it))).unzip();
         if !cards.is_empty() {
@@ -188,12 +233,15 @@ impl Cases {
     }
 
     /// A remedy that has become an exception itself is that one's business.
-    fn close(&mut self, archive: &Archive) -> anyhow::Result<()> {
-        let keys = Vec::from_iter(self.0.keys().copied());
+    pub(super) fn close(&mut self, is_wanted: fn(&Case) -> bool, archive: &Archive) -> anyhow::Result<()> {
+        let keys = Vec::from_iter(self.0.values().filter(|case| is_wanted(case)).map(|case| case.key));
         for keys in keys.chunks(BATCH_KEYS) {
             let cases = keys.iter().map(|key| &self.0[key]);
             let remedies = Vec::from_iter(cases.filter_map(|it| Some((it.key, it.remedy(it.resolution)?))));
-            let records = records(archive, remedies.iter().map(|(_, it)| it.sent.name()))?;
+            let records = records(
+                archive,
+                remedies.iter().filter(|(key, _)| !self.0[key].is_bound).map(|(_, it)| it.sent.name()),
+            )?;
             for (key, remedy) in &remedies {
                 let record = records.get(&remedy.sent.name());
                 let successor = Some(remedy.sent.key()).filter(|it| it != key && self.0.contains_key(it));
@@ -202,26 +250,39 @@ impl Cases {
                 case.successor = successor;
             }
         }
-        let dismissed = self.0.values_mut().filter(|it| matches!(it.resolution, Some(Choice::Dismiss)));
-        dismissed.for_each(|case| case.is_open = false);
+        let done = self.0.values_mut().filter(|it| it.is_bound || it.resolution == Some(Choice::Dismiss));
+        done.for_each(|case| case.is_open = false);
         Ok(())
     }
 }
 
-/// The choice that stands for each exception that has one: the first that was copied to its account's shard, or else the first.
-pub(crate) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<ExceptionKey, Choice>> {
+/// The choice that stands for an exception.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Standing {
+    pub choice: Choice,
+    /// The account whose shard has done as chosen, and keeps the choice.
+    pub bound_on: Option<AccountId>,
+}
+
+/// That of each exception that has one. It is the one that its account's shard keeps, or else the first that was copied there, or else
+/// the one under its key.
+pub(crate) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<ExceptionKey, Standing>> {
     let gather = |view: &archive::View| {
         let mut found = Vec::new();
         view.for_each_exception(|change| {
-            if let (Some(Detail::Resolution(it)), Outcome::OK) = (change.detail.as_deref(), change.outcome) {
-                found.push((change.account.0 != it.key.0, Reverse(change.position), *it));
-            }
+            let (it, bound_on) = match (change.detail.as_deref(), change.outcome) {
+                (Some(Detail::Resolved(it)), _) => (it, Some(change.account)),
+                (Some(Detail::Resolution(it)), Outcome::OK) => (it, None),
+                _ => return,
+            };
+            let rank = (bound_on.is_some(), change.account.0 != it.key.0, Reverse(change.position));
+            found.push((rank, it.key, Standing { choice: it.choice, bound_on }));
         })?;
         Ok(found)
     };
     let mut found = patiently(|| archive.read(gather))?;
-    found.sort_by_key(|&(is_copy, earliness, _)| (is_copy, earliness));
-    Ok(found.into_iter().map(|(.., it)| (it.key, it.choice)).collect())
+    found.sort_by_key(|&(rank, ..)| rank);
+    Ok(found.into_iter().map(|(_, key, standing)| (key, standing)).collect())
 }
 
 /// The archive's record under each name, read once however often it is named. One that is too long to be read is left out, so

@@ -1,6 +1,6 @@
 //! Whether the rows that `clear` has left out have really been dealt with.
 //!
-//! A resolution is kept on the shard of its key, and its exception and its posting on that of their account. A loss can take either.
+//! Their resolutions are kept under their keys. Such a one is on the shard of its key, and its exception and its posting on that of their account. A loss can take either.
 
 use std::collections::BTreeMap;
 
@@ -20,8 +20,9 @@ pub fn confirm_resolved(sender: &mut Sender, archive: &Archive, rows: Vec<Sent>)
     let rows = BTreeMap::from_iter(rows.into_iter().map(|row| (row.key(), row)));
     let cases = Cases::read(archive, || Ok(sender.clone()))?;
     let lost = rows.iter().filter(|(key, _)| !cases.0.contains_key(key));
-    record(sender, &Vec::from_iter(lost.map(|(_, row)| row.clone())))?;
-    let unfinished = rows.keys().filter(|&&key| !cases.is_finished(key)).count();
+    let is_bound = record(sender, &Vec::from_iter(lost.map(|(_, row)| row.clone())))?;
+    let finished = rows.keys().map(|&key| cases.is_finished(key)).chain(is_bound).filter(|&it| it).count();
+    let unfinished = rows.len() - finished;
     ensure!(
         unfinished == 0,
         "{unfinished} of the resolved rows are not known to be posted; `clockwork exceptions` lists what needs a person"

@@ -8,10 +8,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use anyhow::ensure;
 use serde::Serialize;
 use types::feed::Change;
-use types::{AccountId, Choice, Event, ExceptionKey, Kind, Outcome, RequestId, Statement, UnixTime};
+use types::{
+    AccountId, Choice, Event, ExceptionKey, Kind, Outcome, RequestId, ResolvingMode, Statement, UnixTime,
+};
 
+use super::by_key::digests_by_key;
 use super::cases::{Name, records};
 use super::catch_up::catch_up;
+use super::command::send_choices;
 use super::{Case, Resolver, obstacle};
 use crate::bulk::patiently;
 use crate::clear::Quote;
@@ -32,6 +36,8 @@ impl Resolver<'_> {
     pub fn resolve_earlier(&mut self, only: Option<ExceptionKey>) -> anyhow::Result<EarlierTally> {
         if let Some(key) = only {
             ensure!(self.case(key)?.is_earlier_row(), "that exception is no row from before the upgrade");
+            let case = self.with_choice_by_key(self.case(key)?.clone(), Choice::Dismiss)?;
+            self.cases.0.insert(key, case);
         }
         let mut rows_of = HashMap::<_, u32>::new();
         let rows = self.cases.0.values().filter(|case| case.is_earlier_row());
@@ -42,26 +48,47 @@ impl Resolver<'_> {
         let is_plain =
             |case: &&Case| case.resolution.is_none() && rows_of[&(case.account, case.sent.purchase)] == 1;
         let plain = open.iter().filter(is_plain).filter_map(|case| Some((case.account?, case)));
-        let choices = self.judge(&Vec::from_iter(plain))?;
-        let mut chosen = self.choose(&choices)?;
-        let dismissed = chosen.iter().filter(|case| case.resolution == Some(Choice::Dismiss)).count() as u64;
+        let mut choices = self.judge(&Vec::from_iter(plain))?;
+        // A choice that only the ledger still has is left to a person.
+        let digests =
+            digests_by_key(&mut self.sender, &Vec::from_iter(choices.iter().map(|(it, _)| it.key)))?;
+        choices = choices
+            .into_iter()
+            .zip(digests)
+            .filter_map(|(it, digest)| digest.is_none().then_some(it))
+            .collect();
         // An interrupted run has made its choices already.
-        chosen.extend(open.iter().cloned());
-        chosen.retain(|case| matches!(case.resolution, Some(Choice::Earlier(_))));
-        let posted = self.carry_out(&chosen)?.iter().flatten().count() as u64;
+        let begun = open.iter().filter_map(|case| Some((case.clone(), case.resolution?)));
+        let begun = begun.filter(|(_, choice)| matches!(choice, Choice::Earlier(_)));
+        let endings = if self.is_finalized {
+            let mut endings = send_choices(&mut self.sender, self.archive, ResolvingMode::Apply, &choices)?;
+            for (case, choice) in begun {
+                endings.push(self.resolve_finalized(&case, choice)?);
+            }
+            endings
+        } else {
+            // Only the ledger can tell that a pending refund is from before the upgrade, and so that no gateway has made up its row.
+            choices
+                .retain(|(case, choice)| *choice == Choice::Dismiss || !case.sent.exception.event.is_refund);
+            choices.extend(begun);
+            self.choose_by_key(&choices)?
+        };
+        let count = |is_it: fn(&&Choice) -> bool| endings.iter().flatten().filter(is_it).count() as u64;
+        let (posted, dismissed) =
+            (count(|it| matches!(it, Choice::Earlier(_))), count(|it| **it == Choice::Dismiss));
         Ok(EarlierTally { posted, dismissed, left: open.len() as u64 - posted - dismissed })
     }
 
-    fn judge(&mut self, rows: &[(AccountId, &Case)]) -> anyhow::Result<Vec<(ExceptionKey, Choice)>> {
+    fn judge(&mut self, rows: &[(AccountId, &Case)]) -> anyhow::Result<Vec<(Case, Choice)>> {
         let reads =
             self.sender.settle(rows, |_| 0, |client, _, &(account, _)| client.read_statement(account))?;
         catch_up(&mut self.sender, self.archive)?;
         let judged =
             rows.iter().zip(reads).zip(self.histories(rows)?).filter_map(|((&(_, case), read), history)| {
                 let statement = read.decision.statement()?;
-                let choice = judge(case, &statement, &history?)?;
+                let choice = judge(case, &statement, &history?, self.posting_id(case))?;
                 let may_post = obstacle(&read.decision, case.sent.currency()).is_none();
-                (choice == Choice::Dismiss || may_post).then_some((case.key, choice))
+                (choice == Choice::Dismiss || may_post).then(|| (case.clone(), choice))
             });
         Ok(judged.collect())
     }
@@ -113,7 +140,7 @@ impl Resolver<'_> {
     }
 }
 
-fn judge(case: &Case, statement: &Statement, history: &[Change]) -> Option<Choice> {
+fn judge(case: &Case, statement: &Statement, history: &[Change], posting: RequestId) -> Option<Choice> {
     let (hold, row) = (case.sent.purchase, &case.sent.exception.event);
     // The last release left such a receipt for a row that it had matched with a posting. So this row may be a second one.
     if history.iter().any(|it| it.kind == Kind::CLOSE_HOLD && it.outcome != Outcome::OK) {
@@ -133,7 +160,7 @@ fn judge(case: &Case, statement: &Statement, history: &[Change]) -> Option<Choic
         }
         _ => false,
     };
-    (is_open && row.amount > 0).then_some(Choice::Earlier(case.posting_id()))
+    (is_open && row.amount > 0).then_some(Choice::Earlier(posting))
 }
 
 /// Whether the purchase can have no second payment. Shipments may well be equal, and so may the refunds that name one purchase.

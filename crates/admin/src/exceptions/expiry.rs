@@ -4,10 +4,11 @@ use anyhow::{bail, ensure};
 use archive::{Archive, ArchiveError, format_time};
 use types::UnixTime;
 
-use super::Cases;
+use super::unfinalized::FINALIZE;
+use super::{Cases, bind_choices_by_key};
 use crate::bulk::Sender;
 
-/// Fails if an open exception is from `before` this time.
+/// Fails if an open exception is from `before` this time, or a resolution that the shard of its account does not keep.
 pub fn prepare_expiry(
     archive: &Archive,
     before: UnixTime,
@@ -27,5 +28,11 @@ pub fn prepare_expiry(
             format_time(oldest.first_seen)
         );
     }
+    ensure!(
+        bind_choices_by_key(archive, connect)?
+            .iter()
+            .all(|case| case.resolution.is_none() || case.first_seen >= before),
+        "nothing was removed, since the ledger does not heed the resolutions of that time yet; {FINALIZE}"
+    );
     Ok(())
 }

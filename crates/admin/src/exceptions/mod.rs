@@ -1,13 +1,13 @@
 //! What could not be applied, and what a person does about it: `docs/operating/clearing.md`.
 //!
-//! An exception is only a record in the feed, so the archive is the list. A person's choice is a *resolution*, which the ledger keeps
-//! for good and lets nobody change. It is written before any money moves, and says under which ID that moves. So whoever carries it
-//! out, however often, sends the same request. The resolution is on the shard of its key, so a copy goes to the account's shard
-//! before the money does: a loss that leaves a posting then leaves its choice too. An exception is closed once the archive has what it or its resolution calls for.
+//! An exception is only a record in the feed, so the archive is the list. The list only suggests. A person's choice is a *resolution*:
+//! one command on the shard of the exception's account, which checks it, moves the money and keeps it for good, or does nothing.
+//! An exception is closed once the archive has its resolution, or its event as it was sent.
 
 mod by_key;
 mod cases;
 mod catch_up;
+mod command;
 mod confirm;
 mod earlier;
 mod expiry;
@@ -15,11 +15,13 @@ mod reasons;
 mod resolve;
 mod sent;
 mod unconfirmed;
+mod unfinalized;
 mod unknown_cards;
 
+pub use by_key::bind_choices_by_key;
 pub(crate) use by_key::digests_by_key;
-pub(crate) use cases::resolutions;
 pub use cases::{Case, Cases};
+pub(crate) use cases::{Standing, resolutions};
 pub use catch_up::await_archive;
 pub(crate) use confirm::confirm_resolved;
 pub use earlier::EarlierTally;

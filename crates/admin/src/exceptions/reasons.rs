@@ -32,25 +32,17 @@ pub fn explain(reason: Outcome) -> &'static str {
     }
 }
 
-/// Whether the same event may be applied when it is sent again, once the cause is mended.
-pub fn may_pass(reason: Outcome) -> bool {
+/// Whether the cause lies outside the event's purchase, so that the event belongs under its own ID once that is mended.
+pub fn is_mendable(reason: Outcome) -> bool {
     use Outcome as O;
-    [
-        O::NO_CURRENCY,
-        O::OTHER_CURRENCY,
-        O::NO_ACCOUNT,
-        O::UNKNOWN_CARD,
-        O::OUT_OF_RANGE,
-        O::INVALID,
-        O::FORBIDDEN,
-    ]
-    .contains(&reason)
+    [O::NO_CURRENCY, O::NO_ACCOUNT, O::UNKNOWN_CARD, O::OUT_OF_RANGE, O::FORBIDDEN].contains(&reason)
 }
 
 /// Whether the same event can never be applied, whoever sends it again.
 pub fn is_lasting(reason: Outcome) -> bool {
     use Outcome as O;
-    [O::ID_CONFLICT, O::AFTER_ROW, O::BEFORE_UPGRADE, O::NO_PURCHASE_ID, O::UNREADABLE].contains(&reason)
+    [O::ID_CONFLICT, O::OTHER_CURRENCY, O::AFTER_ROW, O::BEFORE_UPGRADE, O::NO_PURCHASE_ID, O::UNREADABLE]
+        .contains(&reason)
 }
 
 /// Why the account of this `summary` would take no event in `currency`.

@@ -1,16 +1,17 @@
-//! Making a person's choice, and carrying it out.
+//! Making a person's choice, and telling what became of it.
 
 use anyhow::{Context, anyhow, bail, ensure};
 use archive::Archive;
-use types::feed::Change;
-use types::{Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Resolution, Step};
+use types::{
+    Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Resolution, ResolvingMode, Step,
+};
 
-use super::by_key::keep_by_key;
-use super::cases::{Remedy, records, resolutions};
+use super::by_key::{bind_choices_by_key, digests_by_key, dismiss_unknown_card};
 use super::catch_up::catch_up;
-use super::reasons::{is_lasting, may_pass};
+use super::command::{Ending, is_finalized, send_choices};
+use super::reasons::{is_lasting, is_mendable};
 use super::{Case, Cases, explain, obstacle, record};
-use crate::bulk::{Sender, deliver};
+use crate::bulk::Sender;
 
 /// What a person wants done with an exception.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,45 +30,44 @@ pub struct Resolver<'a> {
     pub(super) sender: Sender,
     pub(super) archive: &'a Archive,
     pub(super) cases: Cases,
+    pub(super) is_finalized: bool,
 }
 
 impl<'a> Resolver<'a> {
-    /// Reads the exceptions.
+    /// Reads the exceptions. It fails if the archive is behind the ledger.
     pub fn new(mut sender: Sender, archive: &'a Archive) -> anyhow::Result<Self> {
+        let is_finalized = is_finalized(&mut sender)?;
         catch_up(&mut sender, archive)?;
-        Ok(Self { cases: Cases::read(archive, || Ok(sender.clone()))?, sender, archive })
+        bind_choices_by_key(archive, || Ok(sender.clone()))?;
+        Ok(Self { cases: Cases::read(archive, || Ok(sender.clone()))?, sender, archive, is_finalized })
     }
 
-    /// Does as wished, unless somebody has chosen otherwise. Returns what has become of the exception.
-    pub fn resolve(&mut self, key: ExceptionKey, wish: Wish) -> anyhow::Result<Case> {
-        let mut case = self.case(key)?.clone();
-        let choice = match wish {
+    /// Does as wished, unless somebody has chosen otherwise. Returns the choice, with the ID under which it was posted.
+    pub fn resolve(&mut self, key: ExceptionKey, wish: Wish) -> anyhow::Result<Choice> {
+        let wished = match wish {
             Wish::Dismiss => Choice::Dismiss,
             Wish::Purchase(purchase, step) => Choice::Purchase(purchase, step),
-            Wish::New => Choice::New(case.posting_id()),
+            Wish::New => Choice::New(self.posting_id(self.case(key)?)),
         };
-        if case.resolution.is_none() {
-            ensure!(
-                case.is_open,
-                "nothing was done, since that exception has been sent again and is no longer open"
-            );
-            if choice != Choice::Dismiss && self.vet(&case, choice)? {
-                // The ledger applies an event once, so this needs no resolution.
-                self.carry_out(&[case.clone()])?.remove(0)?;
-                return Ok(Case { is_open: false, ..case });
-            }
-            case = self.choose(&[(key, choice)])?.remove(0);
+        let mut case = self.with_choice_by_key(self.case(key)?.clone(), wished)?;
+        let choice = match case.resolution {
+            Some(standing) => expect_alike(&case, standing, wished)?,
+            None if case.is_open => self.vet(&case, wished)?,
+            None => bail!(SENT_AGAIN),
+        };
+        if case.is_open && choice == Choice::Dismiss && case.account.is_none() {
+            case.account = dismiss_unknown_card(&mut self.sender, &case.sent)?;
+            case.is_open = case.account.is_some();
         }
-        let standing = case.resolution.expect("a choice has been made");
-        ensure!(
-            option(standing) == option(choice),
-            "nothing was done, since that exception has been resolved with {}",
-            option(standing)
-        );
-        if case.is_open {
-            self.carry_out(&[case.clone()])?.remove(0)?;
+        if !case.is_open {
+            return Ok(choice);
         }
-        Ok(Case { is_open: false, ..case })
+        let ending = if self.is_finalized {
+            self.resolve_finalized(&case, choice)?
+        } else {
+            self.resolve_unfinalized(&case, choice)?
+        };
+        expect_alike(&case, ending.map_err(|reason| anyhow!(refusal(choice, reason)))?, choice)
     }
 
     pub(super) fn case(&self, key: ExceptionKey) -> anyhow::Result<&Case> {
@@ -75,16 +75,36 @@ impl<'a> Resolver<'a> {
         case.with_context(|| format!("the archive has no exception {key}; `clockwork exceptions` lists them"))
     }
 
-    /// A resolution is for good, so this refuses what is sure to fail. Returns whether to send the event as it was.
-    fn vet(&mut self, case: &Case, choice: Choice) -> anyhow::Result<bool> {
-        let Exception { event, reason, .. } = case.sent.exception;
+    /// The ID for a posting of its own. Before finalizing, a repeat after a loss must come to the same.
+    pub(super) fn posting_id(&self, case: &Case) -> RequestId {
+        if self.is_finalized { self.sender.client().new_id() } else { case.posting_id() }
+    }
+
+    /// Adds the choice that the ledger keeps under the case's key, if the archive lacks it. Its digest can only confirm a guess.
+    pub(super) fn with_choice_by_key(&mut self, case: Case, wished: Choice) -> anyhow::Result<Case> {
+        let key = case.key;
+        let digest = digests_by_key(&mut self.sender, &[key])?[0];
+        let (None, Some(digest)) = (case.resolution, digest) else { return Ok(case) };
+        let guesses =
+            [Choice::Dismiss, wished, Choice::New(case.posting_id()), Choice::Earlier(case.posting_id())];
+        let resolution = guesses.into_iter().find(|&choice| Resolution { key, choice }.digest() == digest);
+        ensure!(
+            resolution.is_some() || wished == Choice::Dismiss,
+            "nothing was done, since it has been given another purchase, and the archive no longer says which; --dismiss takes it off the list"
+        );
+        Ok(Case { resolution, ..case })
+    }
+
+    /// Refuses what no person can mean, and returns the choice to be made. The ledger checks the rest.
+    fn vet(&mut self, case: &Case, choice: Choice) -> anyhow::Result<Choice> {
+        let Exception { event, reason, ref note, .. } = case.sent.exception;
+        let Some((purchase, remedy)) = choice.remedy(event) else { return Ok(choice) };
         ensure!(
             event.class != EventClass::Request,
             "its sender was told that it failed, so it can only be dismissed"
         );
         ensure!(
-            reason != Outcome::UNREADABLE
-                && (reason != Outcome::FORBIDDEN || case.sent.exception.note.is_empty()),
+            reason != Outcome::UNREADABLE && (reason != Outcome::FORBIDDEN || note.is_empty()),
             "its message could not be understood, so it can only be dismissed"
         );
         let is_new = matches!(choice, Choice::New(_));
@@ -92,119 +112,97 @@ impl<'a> Resolver<'a> {
             !is_new || event.class == EventClass::Row,
             "only a row can be --new; give --purchase and --step"
         );
-        let remedy = case.remedy(Some(choice)).with_context(|| refusal(Outcome::UNKNOWN_CARD))?;
-        let sent = &remedy.sent;
+        ensure!(purchase.millis() > 0, "nothing was done, since that is no life-cycle ID");
         ensure!(
-            event.needs_an_issuer() || !sent.exception.event.needs_an_issuer(),
+            event.needs_an_issuer() || !remedy.needs_an_issuer(),
             "nothing was done, since it is only about a pending refund; give a step from A01 to A99"
         );
-        sent.exception.event.check().map_err(|why| anyhow!("nothing was done, since {why}"))?;
-        let summary = self.sender.settle([&sent.account], |_| 0, |client, _, &it| client.read_summary(it))?;
-        if let Some(reason) = obstacle(&summary[0].decision, sent.currency()) {
-            bail!(refusal(reason));
+        remedy.check().map_err(|why| anyhow!("nothing was done, since {why}"))?;
+        let account = case.account.with_context(|| refusal(choice, Outcome::UNKNOWN_CARD))?;
+        let summary = self.sender.settle([&account], |_| 0, |client, _, &it| client.read_summary(it))?;
+        if let Some(reason) =
+            obstacle(&summary[0].decision, case.sent.currency().filter(|_| !event.is_full_reversal()))
+        {
+            bail!(refusal(choice, reason));
         }
-        if choice == Choice::Purchase(case.sent.purchase, event.step) {
-            ensure!(!case.is_earlier_row(), refusal(reason));
-            return Ok(true);
-        }
-        // Its sender may send it again at any time, and it would then be applied beside its copy.
-        if may_pass(reason) && case.sent.purchase != RequestId(0) {
+        ensure!(choice != case.own_choice() || !case.is_earlier_row(), refusal(choice, reason));
+        // Under its own ID it meets the other messages of its purchase, which would otherwise be posted beside it.
+        if is_mendable(reason) && note.is_empty() && choice != case.own_choice() {
             ensure!(
                 is_new,
                 "nothing was done, since it can be applied under its own ID and step; give those, or --dismiss"
             );
-            return Ok(true);
+            return Ok(case.own_choice());
         }
-        let own = (sent.account, case.sent.purchase);
-        let records = records(self.archive, [own, sent.name()])?;
-        if is_new && !case.is_earlier_row() {
-            ensure!(
-                !records.get(&own).is_none_or(|it| takes_captures(it)),
-                "nothing was done, since a gateway may still capture this payment from the row's hold, and it would be posted twice; \
-                 give that hold as --purchase with a free --step, after reversing any capture that is this payment, or clearing the row of any that is not"
-            );
-        }
-        ensure!(
-            is_lasting(reason) || case.sent.purchase == RequestId(0),
-            "nothing was done, since it may yet be applied under its own ID and step; give those, or --dismiss"
-        );
-        ensure!(
-            !records.get(&sent.name()).is_some_and(|it| remedy.is_among(it)),
-            "nothing was done, since that step has just such an event already; give a free step, or --dismiss if this is its copy"
-        );
-        ensure!(
-            !self.cases.0.contains_key(&sent.key()),
-            "nothing was done, since that would be exception {}",
-            sent.key()
-        );
-        Ok(false)
+        Ok(choice)
     }
 
-    /// Writes these choices where none has been made, and returns the cases with whichever stand.
-    pub(super) fn choose(&mut self, choices: &[(ExceptionKey, Choice)]) -> anyhow::Result<Vec<Case>> {
-        let wished = Vec::from_iter(choices.iter().map(|&(key, choice)| Resolution { key, choice }));
-        keep_by_key(&mut self.sender, &wished)?;
-        catch_up(&mut self.sender, self.archive)?;
-        let standing = resolutions(self.archive)?;
-        let case = |(key, _): &(_, _)| {
-            Some(Case { resolution: Some(*standing.get(key)?), ..self.cases.0[key].clone() })
-        };
-        let cases: Option<_> = choices.iter().map(case).collect();
-        cases.context("nothing was done, since another choice has been made, which the archive no longer has")
-    }
-
-    /// Copies each choice to its account's shard, and fails unless it is the first there.
-    fn copy_choices(&mut self, cases: &[Case]) -> anyhow::Result<()> {
-        let copy =
-            |case: &Case| Some((case.account?, Resolution { key: case.key, choice: case.resolution? }));
-        let copies = Vec::from_iter(cases.iter().filter_map(copy));
-        self.sender.settle(
-            &copies,
-            |_| 0,
-            |client, id, &(account, it)| client.copy_resolution(account, id, it),
-        )?;
-        catch_up(&mut self.sender, self.archive)?;
-        let standing = resolutions(self.archive)?;
-        ensure!(
-            copies.iter().all(|(_, it)| standing.get(&it.key) == Some(&it.choice)),
-            "nothing was posted, since a loss has let somebody choose otherwise; see `clockwork exceptions`"
-        );
-        Ok(())
-    }
-
-    /// Sends what each case calls for. Whatever fails becomes an exception in its turn.
-    pub(super) fn carry_out(&mut self, cases: &[Case]) -> anyhow::Result<Vec<anyhow::Result<()>>> {
-        self.copy_choices(cases)?;
-        let remedies = cases.iter().enumerate().filter_map(|(index, case)| {
-            case.remedy(case.resolution).map(|Remedy { order, sent }| (order, (index, sent)))
-        });
-        let (orders, sent): (Vec<_>, Vec<_>) = remedies.unzip();
-        let (mut results, mut unrecorded) = (Vec::from_iter(cases.iter().map(|_| Ok(()))), Vec::new());
-        for ((index, mut sent), reply) in
-            sent.into_iter().zip(deliver(&mut self.sender, self.archive, &orders)?)
-        {
-            let reason = reply.outcome();
-            if ![Outcome::OK, Outcome::NOTHING_TO_REVERSE].contains(&reason) {
-                sent.exception.reason = reason;
-                results[index] =
-                    Err(anyhow!("it is now exception {}, `{reason}`: {}", sent.key(), explain(reason)));
-                unrecorded.push(sent);
+    pub(super) fn resolve_finalized(&mut self, case: &Case, choice: Choice) -> anyhow::Result<Ending> {
+        let chosen = [(case.clone(), choice)];
+        match send_choices(&mut self.sender, self.archive, ResolvingMode::Apply, &chosen)?[0] {
+            // A choice that is kept under its key stands, whether it has been carried out before or cannot be.
+            Err(reason) if case.resolution.is_some() && reason != Outcome::LEDGER_FULL => {
+                let has_failed = ![Outcome::ALREADY_POSTED, Outcome::RESOLVED].contains(&reason);
+                let failure = has_failed.then(|| self.leave_successor(case, choice, reason)).transpose()?;
+                let ending = send_choices(&mut self.sender, self.archive, ResolvingMode::Keep, &chosen)?[0];
+                failure.map_or(Ok(ending), Err)
             }
+            // Whoever chooses again must know why it cannot be applied now, or that it may have been.
+            Err(reason)
+                if choice == case.own_choice()
+                    || (reason == Outcome::TOO_OLD && !is_lasting(case.sent.exception.reason)) =>
+            {
+                record(&mut self.sender, &[case.sent.clone().with_reason(reason)])?;
+                Ok(Err(reason))
+            }
+            ending => Ok(ending),
         }
-        record(&mut self.sender, &unrecorded)?;
-        Ok(results)
+    }
+
+    /// Makes an exception of a remedy that has failed although its choice stands. Returns what to tell the person.
+    pub(super) fn leave_successor(
+        &mut self,
+        case: &Case,
+        choice: Choice,
+        reason: Outcome,
+    ) -> anyhow::Result<anyhow::Error> {
+        let remedy = case.remedy(Some(choice)).with_context(|| refusal(choice, reason))?;
+        let sent = remedy.sent.with_reason(reason);
+        record(&mut self.sender, std::slice::from_ref(&sent))?;
+        Ok(anyhow!("it is now exception {}, `{reason}`: {}", sent.key(), explain(reason)))
     }
 }
 
-/// Whether the purchase with this `record` is one that a gateway captures, and has had no final row to stop that.
-fn takes_captures(record: &[Change]) -> bool {
-    let is_plain = |it: &Change| it.outcome == Outcome::OK && (it.kind.opens_hold() || it.kind.captures());
-    let mut events = record.iter().filter_map(Change::fact).map(|fact| fact.event);
-    record.iter().any(is_plain) && !events.any(|it| it.class == EventClass::Row && it.is_final)
+const SENT_AGAIN: &str = "nothing was done, since that exception has been sent again and is no longer open";
+
+/// Returns the `standing` choice, if that is what was `wished` but for the ID of a posting.
+fn expect_alike(case: &Case, standing: Choice, wished: Choice) -> anyhow::Result<Choice> {
+    if option(standing) == option(wished) {
+        return Ok(standing);
+    }
+    ensure!(standing != case.own_choice(), SENT_AGAIN);
+    bail!("nothing was done, since that exception has been resolved with {}", option(standing))
 }
 
-fn refusal(reason: Outcome) -> String {
-    format!("nothing was done, since {}", explain(reason))
+fn refusal(choice: Choice, reason: Outcome) -> String {
+    let why = match (choice, reason) {
+        (Choice::New(_), Outcome::MAY_BE_CAPTURED) => {
+            "a gateway may still capture this payment from the row's hold, and it would be posted twice; give that hold as --purchase \
+             with a free --step, after reversing any capture that is this payment, or clearing the row of any that is not"
+        }
+        (_, Outcome::ALREADY_POSTED) => {
+            "that step has just such an event already; give a free step, or --dismiss if this is its copy"
+        }
+        (_, Outcome::RESOLVED) => {
+            "just such an event of that step has been resolved; give another step, or --dismiss"
+        }
+        (_, Outcome::NOTHING_TO_REVERSE) => {
+            "it would take nothing back from that step; give the step of the message that it reverses, or --dismiss"
+        }
+        (_, Outcome::LEDGER_FULL) => "its shard has no memory left for the choice; raise `account_memory`",
+        _ => explain(reason),
+    };
+    format!("nothing was done, since {why} (`{reason}`)")
 }
 
 /// The options of `clockwork resolve` that make this choice.

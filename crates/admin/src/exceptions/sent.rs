@@ -1,6 +1,6 @@
 //! An exception with all that its request says.
 
-use anyhow::ensure;
+use anyhow::bail;
 use edge::Order;
 use types::feed::{Change, Detail};
 use types::{
@@ -46,6 +46,11 @@ impl Sent {
         self.annotations.get().currency
     }
 
+    pub(super) fn with_reason(mut self, reason: Outcome) -> Self {
+        self.exception.reason = reason;
+        self
+    }
+
     pub(super) fn name(&self) -> Name {
         (self.account, self.purchase)
     }
@@ -66,14 +71,15 @@ fn reference_of(annotations: Annotations) -> Annotations {
     Annotations { currency, category, retrieval_number, merchant, ..Annotations::default() }
 }
 
-/// Writes exceptions to the feed that the ledger has not written by itself.
-pub fn record(sender: &mut Sender, exceptions: &[Sent]) -> anyhow::Result<()> {
+/// Writes exceptions to the feed that the ledger has not written by itself. Returns for each whether it has been resolved instead.
+pub fn record(sender: &mut Sender, exceptions: &[Sent]) -> anyhow::Result<Vec<bool>> {
     let replies = sender.settle_once(exceptions, |client, sent| {
         let client = client.with_annotations(&sent.reference());
         client.record_exception(sent.account, sent.purchase, &sent.exception)
     })?;
-    for outcome in replies.iter().map(client::Reply::outcome) {
-        ensure!(outcome == Outcome::OK, "the ledger answers `{outcome}` to an exception; run this again");
-    }
-    Ok(())
+    let is_resolved = |reply: &client::Reply| match reply.outcome() {
+        outcome @ (Outcome::OK | Outcome::RESOLVED) => Ok(outcome == Outcome::RESOLVED),
+        outcome => bail!("the ledger answers `{outcome}` to an exception; run this again"),
+    };
+    replies.iter().map(is_resolved).collect()
 }

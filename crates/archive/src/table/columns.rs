@@ -163,7 +163,7 @@ fn event_of(change: &Change) -> Option<Event> {
     match change.detail.as_deref()? {
         Detail::Event { event, .. } => Some(*event),
         Detail::Exception(exception) => Some(exception.event),
-        Detail::Resolution(_) => None,
+        Detail::Resolution(_) | Detail::Resolved(_) => None,
     }
 }
 

@@ -3,11 +3,12 @@
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use admin::backup::Backup;
-use admin::exceptions::prepare_expiry;
+use admin::exceptions::{Cases, prepare_expiry};
 use anyhow::{Context, ensure};
 use archive::{Archive, Limits, Options, Place, Writer, format_time, parse_time};
 use client::feed::Sources;
@@ -129,10 +130,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);
-        let (archive, writer) = (Archive::at(place.clone()), writer.clone());
+        let (archive, writer) = (Arc::new(Archive::at(place.clone())), writer.clone());
+        let open = count_open_exceptions(archive.clone())?;
         thread::Builder::new()
             .name("monitor".into())
-            .spawn(move || http::serve(listener, move |path| page(&archive, &writer, path)))?;
+            .spawn(move || http::serve(listener, move |path| page(&archive, &writer, &open, path)))?;
     }
     let &Args { until_now, accept_gap, .. } = args;
     let options = Options { until_now, accept_gap, confirms: is_awaited(&cluster, &place) };
@@ -164,8 +166,25 @@ fn is_awaited(cluster: &Cluster, place: &Place) -> bool {
     false
 }
 
+/// Starts a thread that keeps the count. The last count stands while the archive cannot be read.
+fn count_open_exceptions(archive: Arc<Archive>) -> anyhow::Result<Arc<AtomicUsize>> {
+    let open = Arc::new(AtomicUsize::new(0));
+    let count = open.clone();
+    thread::Builder::new().name("exceptions".into()).spawn(move || {
+        loop {
+            let began = Instant::now();
+            match Cases::count_open(&archive) {
+                Ok(found) => count.store(found, Ordering::Relaxed),
+                Err(error) => tracing::warn!("cannot count the open exceptions: {error:#}"),
+            }
+            thread::sleep((20 * began.elapsed()).clamp(Duration::from_secs(5), Duration::from_secs(300)));
+        }
+    })?;
+    Ok(open)
+}
+
 /// It reads the manifest, and so tells what an edge would find.
-fn page(archive: &Archive, writer: &Writer, path: &str) -> Response {
+fn page(archive: &Archive, writer: &Writer, open: &AtomicUsize, path: &str) -> Response {
     if path != "/metrics" {
         return Response::text(Response::NOT_FOUND, "try /metrics");
     }
@@ -185,6 +204,8 @@ fn page(archive: &Archive, writer: &Writer, path: &str) -> Response {
     page.gauge("archive_archivers", "How many archivers share this archive", status.archivers.len());
     let help = "How many sequences of late changes a lookup reads. It grows while merging is behind";
     page.gauge("archive_late_runs", help, status.late_runs);
+    let help = "How many exceptions wait for a person. It stops counting at some tens of thousands";
+    page.gauge("archive_open_exceptions", help, open.load(Ordering::Relaxed));
     page.counter("archive_exceptions", "The exceptions that this archiver has archived", writer.exceptions());
     Response { status: Response::OK, content_type: Exposition::CONTENT_TYPE, body: page.finish() }
 }

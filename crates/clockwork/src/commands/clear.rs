@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use admin::bulk::again_if_outrun;
 use admin::clear::{Clearing, Poster, RowType, Summary};
+use admin::exceptions::bind_choices_by_key;
 use anyhow::{Context, ensure};
 
 use super::exceptions::{Books, currency};
@@ -81,7 +82,11 @@ fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
         clearing.names_cards.then(|| load_key(&cluster, args.card_key.as_deref())?.context(needed));
     let card_key = card_key.transpose()?;
 
-    let poster = Poster::new(Books::sender(&cluster, args.rate)?, &archive, card_key.as_ref())?;
+    let sender = Books::sender(&cluster, args.rate)?;
+    if !args.dry_run {
+        bind_choices_by_key(&archive, || Ok(sender.clone()))?;
+    }
+    let poster = Poster::new(sender, &archive, card_key.as_ref())?;
     let report = args.report.clone().unwrap_or_else(|| args.file.with_added_extension("report"));
     let summary = clearing.post(&poster, Some(&*report).filter(|_| !args.dry_run))?;
     if args.json {

@@ -6,7 +6,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use admin::bulk::Sender;
-use admin::exceptions::{Case, Cases, Unconfirmed, await_archive, explain, option, unconfirmed};
+use admin::exceptions::{
+    Case, Cases, Unconfirmed, await_archive, bind_choices_by_key, explain, option, unconfirmed,
+};
 use anyhow::Context;
 use archive::{Archive, Place, format_time, parse_time};
 use config::Cluster;
@@ -47,15 +49,6 @@ impl Books {
     pub fn sender(cluster: &Cluster, rate: NonZero<u32>) -> anyhow::Result<Sender> {
         Ok(Sender::new(connect_for_a_file(cluster)?, rate, &cluster.settings))
     }
-}
-
-/// Returns up to when the archive is complete.
-fn await_end(archive: &Archive) -> anyhow::Result<UnixTime> {
-    let through = await_archive(archive, TIME_TO_CATCH_UP)?;
-    Ok(through.unwrap_or_else(|through| {
-        tracing::warn!("the archive ends at {}; see that `clockwork archive` runs", format_time(through));
-        through
-    }))
 }
 
 #[derive(Debug, clap::Args)]
@@ -112,7 +105,11 @@ struct Total<'a> {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (cluster, archive) = args.books.open()?;
-    let through = await_end(&archive)?;
+    let reached = await_archive(&archive, TIME_TO_CATCH_UP)?;
+    let through = reached.unwrap_or_else(|through| {
+        tracing::warn!("the archive ends at {}; see that `clockwork archive` runs", format_time(through));
+        through
+    });
     if let Some(days) = args.unconfirmed {
         let until = UnixTime((through.0 + 1).saturating_sub(u64::from(days) * 86_400_000_000_000));
         let postings = unconfirmed(&archive, args.from.unwrap_or_default()..until)?;
@@ -126,6 +123,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let reasons =
             std::collections::BTreeSet::from_iter(open.iter().map(|case| case.sent.exception.reason.0));
         reasons.into_iter().map(Outcome).for_each(|reason| say!("{reason}: {}.", explain(reason)));
+    }
+    // An archiver cannot read cards, so only this ends its alert for a card that has been linked.
+    if reached.is_ok() && cases.has_closed_unseen() {
+        bind_choices_by_key(&archive, || Books::sender(&cluster, RATE))?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use admin::exceptions::{Case, EarlierTally, Resolver, Wish};
+use admin::exceptions::{EarlierTally, Resolver, Wish};
 use anyhow::ensure;
 use serde_json::json;
 use types::{Choice, ExceptionKey, RequestId, Step};
@@ -56,18 +56,16 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         None if args.new => Wish::New,
         None => Wish::Dismiss,
     };
-    args.show(&resolver.resolve(key, wish)?);
+    args.show(key, resolver.resolve(key, wish)?);
     Ok(ExitCode::SUCCESS)
 }
 
 impl Args {
-    fn show(&self, case: &Case) {
-        let purchase = match case.resolution {
-            Some(Choice::Dismiss) => None,
-            Some(Choice::Purchase(purchase, _) | Choice::New(purchase)) => Some(purchase),
-            _ => Some(case.sent.purchase),
+    fn show(&self, key: ExceptionKey, choice: Choice) {
+        let purchase = match choice {
+            Choice::Dismiss => None,
+            Choice::Purchase(id, _) | Choice::New(id) | Choice::Earlier(id) => Some(format!("{:032x}", id.0)),
         };
-        let (key, purchase) = (case.key, purchase.map(|id| format!("{:032x}", id.0)));
         match purchase {
             _ if self.json => {
                 let result = if purchase.is_some() { "applied" } else { "dismissed" };

@@ -2,15 +2,18 @@
 
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
-use std::{fs, thread};
+use std::{env, fs, thread};
 
 use harness::Layout;
-use harness::rig::Harness;
+use harness::rig::{Harness, Release};
 use rustix::process::Signal;
-use types::{Choice, Grid, Lineage, Outcome, RequestId, Resolution};
+use types::{
+    AccountId, Annotations, Choice, Currency, Event, EventClass, Grid, Lineage, Outcome, RequestId,
+    Resolution, Step,
+};
 
 use crate::backup::SMALL;
-use crate::support::{Background, CommandLine, PAIR, clockwork, eventually};
+use crate::support::{BINARY, Background, CommandLine, PAIR, clockwork, eventually};
 
 const OPENING: i64 = 1_000_000;
 const CARDS: [&str; 2] = ["4111111111111111", "5105105105105100"];
@@ -207,9 +210,15 @@ fn a_dismissed_row_of_an_unknown_card_is_not_posted_after_a_change_of_key() {
     assert_eq!(taken(&harness, 1), 0);
 }
 
+fn issuer(harness: &Harness) -> client::Client {
+    eventually("a gateway", || {
+        harness.connect(harness.cluster().credentials_for(tls::Role::Issuer).unwrap()).ok()
+    })
+}
+
 /// Leaves what a `resolve` leaves that is killed after its first step, on a cluster that is not finalized.
 fn keep_by_key(harness: &Harness, key: &str, choice: Choice) {
-    let client = harness.connect(harness.cluster().credentials_for(tls::Role::Issuer).unwrap()).unwrap();
+    let client = issuer(harness);
     let resolution = Resolution { key: key.parse().unwrap(), choice };
     eventually("the choice", || {
         (client.resolve(client.new_id(), resolution).wait().outcome() == Outcome::OK).then_some(())
@@ -239,7 +248,48 @@ fn a_resolution_that_was_interrupted_stays_open_until_it_is_run_again() {
     assert_eq!((open_keys(&harness).len(), taken(&harness, 1)), (0, 11));
 }
 
-/// A resolution is kept on the shard of its key, and its exception and posting on that of its account. So some rows lose each.
+#[test]
+fn resolutions_from_before_an_upgrade_is_finalized_bind_every_sender_afterward() {
+    let layout = Layout::small(Grid::new(2, 2)).with_feed().set("archive", "archive");
+    let previous = env::var_os("CLOCKWORK_PREVIOUS").expect("`cargo xtask test` builds the previous release");
+    let mut harness =
+        Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
+    harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();
+    harness.kill_everything();
+    for process in harness.local().processes() {
+        harness.install(process, Release::New);
+    }
+    harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();
+    let _archiver = Background::start(harness.path(), "archive --to archive");
+    let open = |account| {
+        harness.decide(&format!("open --account {account} --balance {OPENING} --currency 978")).exits(0)
+    };
+    open(1);
+    let day = sales(0..2, 2, NEW);
+    write(&harness, "day.csv", &day);
+    write(&harness, "other.csv", day.replace("\n1,1,", "\n1,10,"));
+    harness.run("clear day.csv").says("`no_account`").exits(1);
+    harness.run("clear other.csv").says("`id_conflict`").exits(1);
+    let [no_account, conflict] = &open_keys(&harness)[..] else { panic!("two exceptions are open") };
+    harness.run(&format!("resolve {conflict} --new")).exits(0);
+    harness.run(&format!("resolve {no_account} --dismiss")).fails_with("upgrade --finalize");
+    keep_by_key(&harness, no_account, Choice::Dismiss);
+    assert_eq!(open_keys(&harness).len(), 0);
+
+    eventually("the finalizing", || (harness.run("upgrade --finalize").code == Some(0)).then_some(()));
+    open(2);
+    let purchase = RequestId(u128::from_str_radix(day.split(',').nth_back(2).unwrap(), 16).unwrap());
+    let row = Event::new(Step::P01, EventClass::Row, 1).digesting("1").ending_hold_unless(false);
+    let client = issuer(&harness)
+        .with_annotations(&Annotations { currency: Currency::new(978), ..Annotations::default() });
+    let is_its_answer = |it: &Outcome| [Outcome::OK, Outcome::RESOLVED].contains(it);
+    let outcome = eventually("an answer", || {
+        Some(client.event(AccountId(2), purchase, row).wait().outcome()).filter(is_its_answer)
+    });
+    harness.run("clear other.csv").exits(0);
+    assert_eq!((outcome, taken(&harness, 1), taken(&harness, 2)), (Outcome::RESOLVED, 11, 0));
+}
+
 /// Whoever finds an exception open again then chooses otherwise.
 #[test]
 fn resolved_rows_are_posted_once_after_one_shard_has_lost_its_part_of_them() {

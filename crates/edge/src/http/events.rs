@@ -145,7 +145,11 @@ async fn event_by_card(
     let refusal = match find_by_id(&caller, card).await {
         Ok(linked) => {
             let order = body.on(Account(linked.account.0), id).order(linked.is_blocked);
-            return ask(&caller, order).await.on_account(linked.account);
+            let answer = match exceptions::heed_dismissal(&caller, vec![card], &order).await {
+                Ok(()) => ask(&caller, order).await,
+                Err(refusal) => Answer::new(Kind::EVENT, Reply::Refused(refusal)),
+            };
+            return answer.on_account(linked.account);
         }
         Err(refusal) => refusal,
     };

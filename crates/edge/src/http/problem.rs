@@ -132,6 +132,11 @@ fn wording(outcome: Outcome) -> (StatusCode, &'static str, &'static str) {
             "The purchase began before the upgrade",
             "it has moved no money; an event is now an exception, and a posting or capture is left to its clearing row",
         ),
+        Outcome::RESOLVED => (
+            StatusCode::CONFLICT,
+            "The event has been resolved",
+            "a person has dismissed it, or applied it elsewhere; do not send it again",
+        ),
         _ if (Outcome::OTHER_CURRENCY..=Outcome::OUT_OF_RANGE).contains(&outcome) => (
             StatusCode::CONFLICT,
             "The event cannot be applied",

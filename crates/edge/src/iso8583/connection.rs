@@ -108,6 +108,14 @@ async fn perform(task: &Task, caller: &Caller) -> Ending {
     if let Deed::Report(exception) = &task.deed {
         return exceptions::record(caller, &order, exception.reason).await.into();
     }
+    if let Some((cards, number)) =
+        caller.cards().zip(task.card).filter(|_| task.exception_without_account().is_some())
+    {
+        let ids = cards.key().card_ids(number).collect();
+        if let Err(refusal) = exceptions::heed_dismissal(caller, ids, &order).await {
+            return Reply::Refused(refusal).into();
+        }
+    }
     let currency = match read_currency(task, card.account, caller).await {
         Ok(currency) => currency,
         Err(refusal) => return Reply::Refused(refusal).into(),

@@ -158,7 +158,7 @@ fn response_code(outcome: Outcome) -> &'static str {
         Outcome::OVER_PAYMENT_CAP | Outcome::OVER_DAILY_CAP => "61",
         Outcome::FROZEN | Outcome::CARD_BLOCKED => "62",
         Outcome::TOO_MANY_HOLDS => "65",
-        Outcome::ID_CONFLICT | Outcome::AFTER_ROW | Outcome::MAY_BE_CAPTURED => "94",
+        Outcome::ID_CONFLICT | Outcome::AFTER_ROW | Outcome::MAY_BE_CAPTURED | Outcome::RESOLVED => "94",
         Outcome::ARCHIVE_DAMAGED => "96",
         _ => match outcome.class() {
             types::Class::Decided => "05",

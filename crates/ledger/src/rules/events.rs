@@ -23,7 +23,9 @@ impl State {
     /// Returns the event's stored response, old or new, or the refusal.
     pub(super) fn take_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
         let id = valid.command.request.id;
-        if self.is_before_upgrade(id) {
+        if self.choice_for(&valid.command, (id, event, 0), valid.currency).is_some() {
+            return Err(Outcome::RESOLVED);
+        } else if self.is_before_upgrade(id) {
             return self.take_earlier_event(valid, event);
         }
         let mut purchase = match self.purchase(valid, id) {
@@ -101,14 +103,14 @@ impl State {
     }
 
     /// The answer that the event has under its purchase's ID, if that is not forgotten.
-    fn remembered_answer(&self, valid: &Valid, event: &Event) -> Option<StoredResponse> {
+    pub(super) fn remembered_answer(&self, valid: &Valid, event: &Event) -> Option<StoredResponse> {
         let remembered = self.idempotency_table.chain(&self.hash_key, &valid.command.key).entries;
         let first = remembered.into_iter().find(|stored| stored.event() == Some(*event))?;
         Some(self.as_answer(&first, valid.command.request.id))
     }
 
     /// The answer that the event has had within the last retry window, if its ID was old by then.
-    fn marked(&self, valid: &Valid, event: &Event) -> Option<StoredResponse> {
+    pub(super) fn marked(&self, valid: &Valid, event: &Event) -> Option<StoredResponse> {
         let marks =
             self.idempotency_table.latest_stand_ins(&self.hash_key, &valid.command.key, valid.now_millis);
         let mark = marks.into_iter().find(|mark| mark.event() == Some(*event))?;

@@ -10,6 +10,7 @@
 mod beside_events;
 mod events;
 mod records;
+mod resolving;
 mod room;
 mod short_way;
 
@@ -26,6 +27,7 @@ use crate::earlier::Earlier;
 use crate::idempotency::{Detail, Framed, IdempotencyTable, RequestKey, StoredResponse};
 use crate::live_account::{Decided, LiveAccount};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
+use crate::resolutions::Resolutions;
 use crate::tidying::Tidying;
 use crate::trail::{Balances, Notes};
 use crate::undo::{UndoStep, Value};
@@ -55,6 +57,7 @@ enum Change<'a> {
     Instruction(Instruction),
     Event(Event),
     Resolve(ExceptionKey),
+    ResolveEvent,
     Card(CardId, CardRequest),
 }
 
@@ -70,6 +73,7 @@ impl<'a> Change<'a> {
             Kind::REVERSE_PART => Some(Self::Reverse { leaving: amount }),
             Kind::EVENT => Event::parse(request).map(Self::Event),
             Kind::RESOLVE => Resolution::parse(request).map(|it| Self::Resolve(it.key)),
+            Kind::RESOLVE_EVENT => Some(Self::ResolveEvent),
             Kind::OPEN => {
                 let (limit, profile) = payload.split_first_chunk()?;
                 Some(Self::Open { balance: amount.cast_signed(), limit: i64::from_le_bytes(*limit), profile })
@@ -86,7 +90,7 @@ impl<'a> Change<'a> {
         match self {
             Self::Authorize(_) | Self::Credit(_) => request.amount,
             Self::Reverse { leaving } => leaving,
-            Self::Event(_) => 0,
+            Self::Event(_) | Self::ResolveEvent => 0,
             Self::Open { .. }
             | Self::WriteProfile(_)
             | Self::Instruction(_)
@@ -130,6 +134,7 @@ pub struct State {
     pub accounts: Accounts,
     pub profiles: Profiles,
     pub idempotency_table: IdempotencyTable,
+    pub resolutions: Resolutions,
     /// Of the entry that is being applied, if the ledger leaves trails.
     pub notes: Option<Notes>,
     /// See [`Start::upgraded_millis`](crate::Start::upgraded_millis). No command changes it.
@@ -165,6 +170,7 @@ impl State {
             accounts: Accounts::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
             profiles: Profiles::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
             idempotency_table: IdempotencyTable::new(settings, memory)?,
+            resolutions: Resolutions::new(),
             notes: None,
             upgraded_millis: 0,
             lineage: Lineage::default(),
@@ -206,6 +212,7 @@ impl State {
             accounts,
             profiles,
             idempotency_table,
+            resolutions,
             first_shard: _,
             scope: _,
             tidying: _,
@@ -222,6 +229,7 @@ impl State {
         accounts.undo_step(undo_step);
         profiles.undo_step(undo_step);
         idempotency_table.undo_step(undo_step);
+        resolutions.undo_step(undo_step);
         budgets.undo_step(undo_step);
         if undo_step == UndoStep::Undo {
             self.share_out_budgets();
@@ -236,7 +244,11 @@ impl State {
     /// This cannot overflow. Without a check for that, it costs nothing where it is not used.
     #[inline(always)]
     fn bytes_without_annexes(&self) -> u64 {
-        self.accounts.count().wrapping_mul(ACCOUNT_BYTES).wrapping_add(self.profiles.charged_bytes())
+        self.accounts
+            .count()
+            .wrapping_mul(ACCOUNT_BYTES)
+            .wrapping_add(self.profiles.charged_bytes())
+            .wrapping_add(self.resolutions.charged_bytes())
     }
 
     fn has_room_for_any_request(&self) -> bool {
@@ -361,7 +373,12 @@ impl State {
             } else {
                 Answer::undecided(Outcome::INVALID)
             };
+        } else if command.request.kind.base() == Kind::RESOLVE_EVENT {
+            return self.resolve_event(command, framed, now_millis);
         } else if command.request.kind.base() == Kind::EXCEPTION {
+            if self.is_resolved_exception(command) {
+                return Answer::undecided(Outcome::RESOLVED);
+            }
             self.note_exception(command, position, now_millis);
             return carried_out;
         }
@@ -434,13 +451,29 @@ impl State {
         framed: Framed,
         now_millis: u64,
     ) -> Result<StoredResponse, Outcome> {
+        let valid = self.validate(command, framed, now_millis)?;
+        let answered = self.change_valid(&valid);
+        if let (Change::Event(event), Err(refusal)) = (valid.change, answered)
+            && event.is_exception(refusal)
+        {
+            self.note_exception(command, self.position(framed), now_millis);
+        }
+        answered
+    }
+
+    fn validate<'a>(
+        &self,
+        command: &Command<'a>,
+        framed: Framed,
+        now_millis: u64,
+    ) -> Result<Valid<'a>, Outcome> {
         let Unwrapped { request, annotations, late } = command.request.unwrapped().ok_or(Outcome::INVALID)?;
         let change =
             Change::parse(&request).filter(|_| is_timely(request.id, now_millis)).ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
         let Annotations { currency, is_card_blocked, is_retry_only, is_row, is_vouched, author, .. } =
             annotations;
-        let valid = Valid {
+        Ok(Valid {
             command,
             change,
             terms,
@@ -454,16 +487,15 @@ impl State {
             framed,
             now_millis,
             rules: self.rules,
-        };
-        if let Change::Event(event) = change {
-            let taken = self.take_event(&valid, event);
-            if taken.is_err_and(|refusal| event.is_exception(refusal)) {
-                self.note_exception(&command, self.position(framed), now_millis);
-            }
-            return taken;
+        })
+    }
+
+    fn change_valid(&mut self, valid: &Valid) -> Result<StoredResponse, Outcome> {
+        if let Change::Event(event) = valid.change {
+            return self.take_event(valid, event);
         }
-        match (self.change_in_time(&valid), &valid.late) {
-            (Err(Outcome::TOO_OLD), Some(late)) => self.change_late(&valid, late),
+        match (self.change_in_time(valid), &valid.late) {
+            (Err(Outcome::TOO_OLD), Some(late)) => self.change_late(valid, late),
             (answered, _) => answered,
         }
     }

@@ -15,6 +15,7 @@ mod outcomes;
 mod purchases;
 mod resharding;
 mod residues;
+mod resolutions;
 mod sizes;
 mod snapshots;
 mod splits;

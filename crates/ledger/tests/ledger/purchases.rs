@@ -188,7 +188,8 @@ fn a_senders_exception_may_have_any_id_and_is_resolved_in_one_way_for_good() {
         let change = shard.take_changes().pop().unwrap();
         assert_eq!((change.id, change.detail), (id, Some(Box::new(Detail::Exception(exception.clone())))));
     }
-    // A copy beside an account is neither kept nor compared.
+    // A copy beside an account is neither kept nor compared. Later rules take none.
+    shard.rules = types::RulesVersion::SPLITS;
     for (account, choice, outcome) in [
         (Some(AccountId(5)), Choice::New(RequestId(1)), Outcome::OK),
         (None, Choice::Dismiss, Outcome::OK),

@@ -16,8 +16,10 @@ pub enum Detail {
     },
     /// An event that was not applied.
     Exception(Exception),
-    /// What a person has chosen for one of those.
+    /// What a person has chosen for one of those. That need not have been done.
     Resolution(Resolution),
+    /// The choice that the shard of its account has carried out, and holds to.
+    Resolved(Resolution),
 }
 
 impl Detail {
@@ -36,6 +38,10 @@ impl Detail {
                 out.push(3);
                 resolution.encode(out);
             }
+            Self::Resolved(resolution) => {
+                out.push(4);
+                resolution.encode(out);
+            }
         }
     }
 
@@ -49,6 +55,7 @@ impl Detail {
             }),
             2 => Exception::decode(reader).map(Self::Exception),
             3 => Resolution::decode(reader).map(Self::Resolution),
+            4 => Resolution::decode(reader).map(Self::Resolved),
             _ => Err(Malformed("a change's detail is unknown")),
         }
     }

@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
+use admin::exceptions::{await_archive, bind_choices_by_key};
 use anyhow::{Context, bail, ensure};
 use arbiter::{Arbiter, ClusterRecord, VoterStatus};
+use archive::{Archive, ArchiveError, Place, format_time};
 use config::Cluster;
 use net::versions::CALLER_REMEMBERED_FOR;
 use serde_json::json;
@@ -16,6 +18,7 @@ use types::{Version, VersionState, Versions};
 use super::output_mode::OutputMode;
 use super::wait::Timeout;
 use crate::cluster_file::ClusterFile;
+use crate::commands::exceptions::{Books, RATE};
 use crate::output::table;
 use crate::releases::{Kind, Program, Releases};
 
@@ -145,7 +148,26 @@ impl Upgrade<'_> {
         self.args
             .output_mode
             .say(format!("Every shard uses version {target}. No process can go back to an earlier version."));
-        Ok(())
+        self.bind_resolutions().context(
+            "the shards do not heed the exceptions' earlier resolutions yet; run this again where it has the archive and an issuer's certificate",
+        )
+    }
+
+    /// Gives each resolution that the archive has to the shard of its account, which then refuses its event from any sender.
+    fn bind_resolutions(&self) -> anyhow::Result<()> {
+        let Some(place) = &self.cluster.archive else { return Ok(()) };
+        let archive = Archive::at(Place::at(place)?).of_cluster(self.cluster.id);
+        if let Err(error @ ArchiveError::Absent(_)) = archive.progress() {
+            tracing::warn!("{error}; the next `clear` or `resolve` gives the shards any earlier resolutions");
+            return Ok(());
+        }
+        if let Err(end) = await_archive(&archive, SETTLED_AFTER)? {
+            tracing::warn!(
+                "the archive ends at {}; the next `clear` or `resolve` gives the shards any later resolutions",
+                format_time(end)
+            );
+        }
+        bind_choices_by_key(&archive, || Books::sender(&self.cluster, RATE)).map(drop)
     }
 
     fn cancel(&mut self) -> anyhow::Result<()> {

@@ -116,7 +116,7 @@ fn fields_of(change: &Change, detail: &Detail) -> serde_json::Value {
         Detail::Exception(exception) => {
             of_event(&exception.event, ("key", json!(change.exception_key().map(|key| key.to_string()))))
         }
-        Detail::Resolution(resolution) => {
+        Detail::Resolution(resolution) | Detail::Resolved(resolution) => {
             let (choice, purchase, step) = match resolution.choice {
                 Choice::Dismiss => ("dismiss", None, None),
                 Choice::Purchase(purchase, step) => ("purchase", Some(purchase), Some(step.to_string())),

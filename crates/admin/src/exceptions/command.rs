@@ -1,0 +1,153 @@
+//! Sending the ledger's command that resolves an exception, with the archive's records where the ledger has forgotten its own.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use archive::{Archive, ArchiveError, Settlement};
+use client::Reply;
+use types::{
+    AccountId, Choice, Event, EventClass, Exception, ExceptionKey, Lineage, Outcome, RequestId, Resolution,
+    Resolving, ResolvingMode, Step,
+};
+
+use super::Case;
+use super::reasons::is_lasting;
+use crate::bulk::{Sender, patiently};
+
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
+
+/// The choice that stands for an exception, or why there is none.
+pub(super) type Ending = Result<Choice, Outcome>;
+
+/// One command, through all its attempts.
+struct Attempt<'a> {
+    case: &'a Case,
+    account: AccountId,
+    command: Resolving,
+    lacked_room: bool,
+    ending: Option<Ending>,
+}
+
+/// Whether the cluster's rules have the command, as they have once the upgrade from release 0.3 is finalized.
+pub(super) fn is_finalized(sender: &mut Sender) -> anyhow::Result<bool> {
+    let any = Exception::new(Event::new(Step::P01, EventClass::Row, 0), Outcome::UNKNOWN);
+    let resolution = Resolution { key: ExceptionKey(0), choice: Choice::Dismiss };
+    let read = Resolving::new(ResolvingMode::Read, resolution, RequestId(0), &any);
+    let replies = sender.settle_once([&read], |client, it| {
+        client.send(it.request(AccountId(0), client.new_id(), &mut Vec::new()))
+    })?;
+    Ok(replies[0].outcome() != Outcome::INVALID)
+}
+
+/// Has each case's shard do as chosen. The feed then has whichever choice stands.
+pub(super) fn send_choices(
+    sender: &mut Sender,
+    archive: &Archive,
+    mode: ResolvingMode,
+    choices: &[(Case, Choice)],
+) -> anyhow::Result<Vec<Ending>> {
+    let mut attempts = Vec::new();
+    for &(ref case, choice) in choices {
+        let command = Resolving::new(
+            mode,
+            Resolution { key: case.key, choice },
+            case.sent.purchase,
+            &case.sent.exception,
+        );
+        let account = case.account.context("an exception's card leads to no account")?;
+        attempts.push(Attempt { case, account, command, lacked_room: false, ending: None });
+    }
+    let mut gained_at = Instant::now();
+    while let mut open = Vec::from_iter(attempts.iter_mut().filter(|it| it.ending.is_none()))
+        && !open.is_empty()
+    {
+        let replies = sender.settle_once(&open, |client, it| {
+            let client = client.with_annotations(&it.case.sent.reference());
+            client.send(it.command.request(it.account, client.new_id(), &mut Vec::new()))
+        })?;
+        if replies.iter().any(|reply| reply.outcome() == Outcome::ARCHIVE_BEHIND) {
+            thread::sleep(BETWEEN_ATTEMPTS);
+        }
+        for (attempt, reply) in open.iter_mut().zip(replies) {
+            attempt.ending = match reply {
+                Reply::Decided(decision) => match Resolution::in_answer(&decision.payload) {
+                    Some(standing) => Some(Ok(standing.choice)),
+                    // This is the remedy's answer, and the feed has the remedy. The command's repeat adds the choice.
+                    None if decision.is_ok() || attempt.counts_without_room(decision.outcome) => None,
+                    None => Some(Err(decision.outcome)),
+                },
+                Reply::Refused(Outcome::TOO_OLD | Outcome::ARCHIVE_BEHIND) => {
+                    attempt.bring_records(sender, archive, reply.outcome())?
+                }
+                reply => Some(Err(reply.outcome())),
+            };
+        }
+        if open.iter().any(|it| it.ending.is_some()) {
+            gained_at = Instant::now();
+        }
+        ensure!(
+            gained_at.elapsed() < Sender::TIMEOUT,
+            "the archive is behind the ledger; see that `clockwork archive` runs, and run this again"
+        );
+    }
+    Ok(attempts.into_iter().filter_map(|it| it.ending).collect())
+}
+
+impl Attempt<'_> {
+    /// Whether the remedy may be an advice that counts, although its hold has found no room. One more attempt tells.
+    fn counts_without_room(&mut self, outcome: Outcome) -> bool {
+        [Outcome::LEDGER_FULL, Outcome::TOO_MANY_HOLDS].contains(&outcome)
+            && !std::mem::replace(&mut self.lacked_room, true)
+    }
+
+    /// Adds what the archive has, after this `refusal`. Returns the ending if no further attempt could change it.
+    fn bring_records(
+        &mut self,
+        sender: &mut Sender,
+        archive: &Archive,
+        refusal: Outcome,
+    ) -> anyhow::Result<Option<Ending>> {
+        let lineage =
+            sender.settle([&self.account], |_| 0, |client, _, &it| client.send(Lineage::request(it)))?;
+        let settle = |choice| {
+            let Some(remedy) = self.case.remedy(choice) else { return Ok(None) };
+            patiently(|| match archive.settle_all(&[(remedy.order.request(), &lineage[0].decision)]) {
+                Err(ArchiveError::TooMany) => Ok(Some(Settlement::Reply(Reply::Refused(Outcome::TOO_OLD)))),
+                found => Ok(found?.pop()),
+            })
+        };
+        let (choice, reason) = (self.command.resolution.choice, self.case.sent.exception.reason);
+        let brought = |it: &Resolving| (it.mode, it.own_record.is_some(), it.remedys_record.is_some());
+        let (before, own, remedys) = (brought(&self.command), settle(None)?, settle(Some(choice))?);
+        let behind = Some(Settlement::Reply(Reply::Refused(Outcome::ARCHIVE_BEHIND)));
+        if own == behind || remedys == behind {
+            thread::sleep(BETWEEN_ATTEMPTS);
+            return Ok(None);
+        }
+        // Whoever chooses for such an exception knows that it may have been posted, or else it cannot have been.
+        let is_vouched = choice == Choice::Dismiss
+            || reason == Outcome::TOO_OLD
+            || is_lasting(reason)
+            || self.case.resolution.is_some();
+        match own.filter(|_| self.command.note == 0) {
+            Some(Settlement::Send(late)) => self.command.own_record = Some(late),
+            Some(Settlement::Reply(Reply::Decided(_))) => {
+                // It has been applied as it was sent, which the feed is now to say.
+                (self.command.mode, self.command.resolution.choice) =
+                    (ResolvingMode::Keep, self.command.own_choice());
+                return Ok(None);
+            }
+            _ if is_vouched => self.command.mode = ResolvingMode::Vouch,
+            _ => {}
+        }
+        match remedys {
+            Some(Settlement::Send(late)) => self.command.remedys_record = Some(late),
+            Some(Settlement::Reply(Reply::Decided(first))) if first.outcome != Outcome::OVERFLOW => {
+                return Ok(Some(Err(Outcome::ALREADY_POSTED)));
+            }
+            _ => {}
+        }
+        Ok((refusal == Outcome::TOO_OLD && brought(&self.command) == before).then_some(Err(refusal)))
+    }
+}

@@ -1,0 +1,170 @@
+//! The events that a person has resolved, each with the choice. They are kept for good, on the shards of their accounts.
+//!
+//! A resolution never changes, and only a split takes one away. So they lie in the order of their making, and a snapshot is
+//! however many there were when it began.
+
+use std::num::Wrapping;
+
+use types::{AccountId, Choice, Currency, Event, Malformed, Reader, RequestId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::image::{STEP_BYTES, Sum};
+use crate::undo::{Array, Map, UndoStep, Value};
+use crate::{Part, PartKey};
+
+/// What a resolution is charged of `account_memory`.
+pub const RESOLUTION_BYTES: u64 = 256;
+
+/// One resolved event.
+#[derive(Clone, Copy, Debug)]
+pub struct Resolved {
+    pub account: AccountId,
+    pub purchase: RequestId,
+    pub event: Event,
+    /// As it was named. The account may have got its own only since.
+    pub currency: Option<Currency>,
+    /// See [`Resolving::note`](types::Resolving::note).
+    pub note: u64,
+    pub choice: Choice,
+}
+
+impl Resolved {
+    /// Appends `account u64 | purchase u128 | event | currency u16, or 0 | note u64 | choice`.
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend(self.account.0.to_le_bytes());
+        out.extend(self.purchase.0.to_le_bytes());
+        self.event.encode(out);
+        out.extend(self.currency.map_or(0, Currency::code).to_le_bytes());
+        out.extend(self.note.to_le_bytes());
+        self.choice.encode(out);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            account: AccountId(reader.u64()?),
+            purchase: RequestId(reader.u128()?),
+            event: Event::decode(reader)?,
+            currency: Currency::new(reader.u16()?),
+            note: reader.u64()?,
+            choice: Choice::decode(reader)?,
+        })
+    }
+}
+
+pub struct Resolutions {
+    /// None of these is `None`.
+    all: Array<Vec<Option<Resolved>>>,
+    /// Each one's account, purchase and place.
+    index: Map<(AccountId, RequestId, usize), ()>,
+    sum: Value<Sum>,
+    snapshot: Snapshot,
+}
+
+#[derive(Default)]
+struct Snapshot {
+    /// The places that it has yet to write.
+    owed: std::ops::Range<usize>,
+    /// What those refer to, if a split has come since it began.
+    before_split: Option<Array<Vec<Option<Resolved>>>>,
+    sum: Sum,
+    part_bytes: usize,
+    parts: u32,
+    bytes: Vec<u8>,
+}
+
+impl Resolutions {
+    pub fn new() -> Self {
+        Self {
+            all: Array::new(Vec::new()),
+            index: Map::new(),
+            sum: Value::default(),
+            snapshot: Snapshot::default(),
+        }
+    }
+
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
+        let Self { all, index, sum, snapshot: _ } = self;
+        all.undo_step(undo_step);
+        index.undo_step(undo_step);
+        sum.undo_step(undo_step);
+    }
+
+    #[inline(always)]
+    pub fn charged_bytes(&self) -> u64 {
+        (self.all.len() as u64).wrapping_mul(RESOLUTION_BYTES)
+    }
+
+    pub fn sum(&self) -> Sum {
+        *self.sum
+    }
+
+    /// In the order of their making, which is the same on every replica.
+    pub fn iter(&self) -> impl Iterator<Item = &Resolved> {
+        self.all.iter().flatten()
+    }
+
+    /// Those that were sent under this account and ID.
+    pub fn of_purchase(&self, account: AccountId, purchase: RequestId) -> impl Iterator<Item = &Resolved> {
+        let places = self.index.range((account, purchase, 0)..=(account, purchase, usize::MAX));
+        places.filter_map(|(&(.., place), ())| self.all[place].as_ref())
+    }
+
+    pub fn add(&mut self, resolved: Resolved) {
+        let mut bytes = Vec::new();
+        resolved.encode(&mut bytes);
+        *self.sum += Wrapping(xxh3_64(&bytes));
+        self.index.insert((resolved.account, resolved.purchase, self.all.len()), ());
+        self.all.push(Some(resolved));
+    }
+
+    /// Keeps only those of the accounts that are `own`. This cannot be undone.
+    pub fn narrow(&mut self, is_own: impl Fn(AccountId) -> bool) {
+        let Self { all, mut snapshot, .. } = std::mem::replace(self, Self::new());
+        all.iter().flatten().filter(|it| is_own(it.account)).for_each(|it| self.add(*it));
+        if !snapshot.owed.is_empty() {
+            snapshot.before_split.get_or_insert(all);
+        }
+        self.snapshot = snapshot;
+    }
+
+    pub fn begin_snapshot(&mut self, part_bytes: usize) {
+        self.snapshot =
+            Snapshot { owed: 0..self.all.len(), sum: *self.sum, part_bytes, ..Snapshot::default() };
+    }
+
+    /// Returns false if there was nothing left to write.
+    pub fn step_snapshot(&mut self) -> bool {
+        let Snapshot { owed, before_split, bytes, part_bytes, .. } = &mut self.snapshot;
+        let (all, before) = (before_split.as_ref().unwrap_or(&self.all), bytes.len());
+        while bytes.len() < (before + STEP_BYTES).min(*part_bytes).max(before + 1)
+            && let Some(place) = owed.next()
+        {
+            all[place].iter().for_each(|it| it.encode(bytes));
+        }
+        bytes.len() > before
+    }
+
+    pub fn take_part(&mut self) -> Option<Part> {
+        let Snapshot { owed, bytes, part_bytes, parts, .. } = &mut self.snapshot;
+        let is_ready = !bytes.is_empty() && (bytes.len() >= *part_bytes || owed.start == owed.end);
+        is_ready.then(|| {
+            *parts += 1;
+            Part { key: PartKey::Resolutions(*parts - 1), bytes: std::mem::take(bytes) }
+        })
+    }
+
+    /// Lists its parts, and returns their digest.
+    pub fn finish_snapshot(&mut self, keys: &mut Vec<PartKey>) -> Sum {
+        let Snapshot { parts, sum, .. } = std::mem::take(&mut self.snapshot);
+        keys.extend((0..parts).map(PartKey::Resolutions));
+        sum
+    }
+
+    pub fn load(&mut self, part: &[u8]) -> Result<(), Malformed> {
+        let mut reader = Reader::new(part);
+        while !reader.is_empty() {
+            self.add(Resolved::decode(&mut reader)?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,247 @@
+//! A person's choice for an exception: Rule 8 of purchases.
+//!
+//! An event is applied, or it is resolved, and never both. One command sees that it has been neither, applies the remedy and keeps
+//! the choice. If the remedy is refused, is a repeat or would change nothing, no choice is kept. The reason that the exception's
+//! sender gave has no part in this.
+
+use cards::{Admission, Record};
+use types::{
+    Annotations, Answer, Choice, Currency, Event, EventClass, Exception, Fact, Kind, Outcome, Request,
+    RequestId, Resolution, Resolving, ResolvingMode, Unwrapped,
+};
+
+use super::{Change, Command, MOST_BYTES_ADDED, State, Valid};
+use crate::annex::History;
+use crate::idempotency::{Framed, StoredResponse};
+use crate::resolutions::{RESOLUTION_BYTES, Resolved};
+
+/// What a command has come to, unless it is declined or refused.
+enum Ending {
+    /// It has moved no money. It has this outcome, and this choice stands.
+    Stands(Outcome, Option<Choice>),
+    /// Its remedy has been decided in its place.
+    Remedy(StoredResponse),
+}
+
+impl State {
+    /// The choice that stands for this event, or for the exception that has this `note` too.
+    pub(super) fn choice_for(
+        &self,
+        command: &Command,
+        (purchase, event, note): (RequestId, Event, u64),
+        currency: Option<Currency>,
+    ) -> Option<Choice> {
+        let meant = |named: Option<Currency>| {
+            let own = || self.find_account(command).and_then(|row| self.accounts.get(row).currency());
+            named.or_else(own).filter(|_| !event.is_full_reversal())
+        };
+        let is_it =
+            |it: &&Resolved| (it.event, it.note) == (event, note) && meant(it.currency) == meant(currency);
+        self.resolutions.of_purchase(command.request.account, purchase).find(is_it).map(|it| it.choice)
+    }
+
+    /// Whether the command records an exception that has been resolved. One that names an unknown card has no account to go by.
+    pub(super) fn is_resolved_exception(&self, command: &Command) -> bool {
+        let choice = || {
+            let Unwrapped { request, annotations, .. } = command.request.unwrapped()?;
+            let exception = Exception::parse(&request).filter(|it| it.card.is_none())?;
+            self.choice_for(
+                command,
+                (request.id, exception.event, exception.note_digest()),
+                annotations.currency,
+            )
+        };
+        choice().is_some()
+    }
+
+    pub(super) fn resolve_event(&mut self, command: &Command, framed: Framed, now_millis: u64) -> Answer<'_> {
+        let annotations = command.request.split().expect("it is valid").1;
+        let ending = self.validate(command, framed, now_millis).and_then(|valid| {
+            let resolving = Resolving::parse(&valid.command.request).expect("it is valid");
+            Ok((resolving.resolution.key, self.decide_choice(&valid, &annotations, &resolving)?))
+        });
+        let outcome = match ending {
+            Ok((_, Ending::Remedy(stored_response))) => return self.answer(&stored_response),
+            Ok((key, Ending::Stands(outcome, choice))) => {
+                choice.into_iter().for_each(|choice| Resolution { key, choice }.encode(&mut self.payload));
+                outcome
+            }
+            Err(decline) if decline.class() == types::Class::Decided => decline,
+            Err(refusal) => return Answer::undecided(refusal),
+        };
+        let balance =
+            self.find_account(command).map_or(0, |row| self.live(row, now_millis).balances().available);
+        Answer { outcome, position: self.position(framed), balance, payload: &self.payload }
+    }
+
+    fn decide_choice(
+        &mut self,
+        valid: &Valid,
+        annotations: &Annotations,
+        resolving: &Resolving,
+    ) -> Result<Ending, Outcome> {
+        let &Resolving { mode, resolution: Resolution { choice, .. }, purchase, event, note, .. } = resolving;
+        let stands = |standing| {
+            Ending::Stands(
+                if standing == choice { Outcome::OK } else { Outcome::ALREADY_RESOLVED },
+                Some(standing),
+            )
+        };
+        match self.choice_for(&valid.command, (purchase, event, note), valid.currency) {
+            standing if mode == ResolvingMode::Read => return Ok(Ending::Stands(Outcome::OK, standing)),
+            Some(standing) => return Ok(stands(standing)),
+            None => {}
+        }
+        let is_own = note == 0 && choice == resolving.own_choice();
+        // The remedy may take some too, for a hold.
+        let bytes = RESOLUTION_BYTES + MOST_BYTES_ADDED;
+        self.make_room(bytes, 0);
+        if !self.has_space_for(bytes) {
+            return Err(Outcome::LEDGER_FULL);
+        }
+        let mut ending = stands(choice);
+        if mode != ResolvingMode::Keep {
+            let own = self.about(valid, purchase, event, resolving.own_record.clone());
+            let record = self.own_record(&own, resolving);
+            if note == 0 && self.is_applied(&own, event, record.as_ref().ok().and_then(Option::as_ref)) {
+                return Ok(stands(resolving.own_choice()));
+            }
+            let record = record?;
+            if let Some(remedy) = choice.remedy(event) {
+                let request = self.remedy_for(&own, annotations, resolving, remedy, record.as_ref())?;
+                let decided = self.apply_remedy(valid, resolving, request)?;
+                ending = Ending::Remedy(decided);
+                // An event counts although its hold has found no room.
+                if decided.kind != Kind::EVENT && decided.outcome != Outcome::OK {
+                    return Ok(ending);
+                }
+            }
+        }
+        // Its purchase's record keeps that one, and gives its repeats their first answer.
+        if !is_own {
+            let (account, currency) = (valid.command.request.account, valid.currency);
+            self.make_room(RESOLUTION_BYTES, 0);
+            self.resolutions.add(Resolved { account, purchase, event, currency, note, choice });
+        }
+        Ok(ending)
+    }
+
+    /// What `valid` would be if it were this event of the purchase `id`, as far as is needed to find that one's record.
+    fn about<'a>(
+        &self,
+        valid: &Valid<'a>,
+        id: RequestId,
+        event: Event,
+        late: Option<types::Late>,
+    ) -> Valid<'a> {
+        let request = Request { kind: Kind::EVENT, id, ..valid.command.request };
+        let command = Command { request, key: self.key_of(valid, id), ..valid.command };
+        Valid { command, change: Change::Event(event), late, ..*valid }
+    }
+
+    /// The record of the event's own purchase. `None` if there can be none, or a person's word stands for it.
+    fn own_record(&self, own: &Valid, resolving: &Resolving) -> Result<Option<Record>, Outcome> {
+        if resolving.note != 0 || self.is_before_upgrade(resolving.purchase) {
+            return Ok(None);
+        }
+        match self.purchase(own, resolving.purchase) {
+            Err(Outcome::TOO_OLD) if resolving.mode == ResolvingMode::Vouch => Ok(None),
+            purchase => Ok(Some(purchase?.record(own.rules))),
+        }
+    }
+
+    /// A request is an exception only as a conflict, so one like it in the record is not this one.
+    fn is_applied(&self, own: &Valid, event: Event, record: Option<&Record>) -> bool {
+        let currency = self.find_account(&own.command).and_then(|row| self.accounts.get(row).currency());
+        let is_known = match record {
+            Some(record) => matches!(record.admit(&event, false), Admission::Repeat(_)),
+            None => self.remembered_answer(own, &event).or_else(|| self.marked(own, &event)).is_some(),
+        };
+        let has_its_currency = event.is_full_reversal() || own.currency.is_none() || own.currency == currency;
+        is_known && has_its_currency && event.class != EventClass::Request
+    }
+
+    /// The encoded request that carries out the choice, or why that could post a payment twice, or would do nothing.
+    fn remedy_for(
+        &self,
+        own: &Valid,
+        annotations: &Annotations,
+        resolving: &Resolving,
+        (id, event): (RequestId, Event),
+        record: Option<&Record>,
+    ) -> Result<Vec<u8>, Outcome> {
+        let &Resolving { purchase, note, resolution: Resolution { choice, .. }, .. } = resolving;
+        let is_row = event.class == EventClass::Row;
+        let open = self.hold(&own.command, purchase).filter(|hold| hold.expires_millis > own.now_millis);
+        // A row with a note has only quoted the fields from which the last release made an ID.
+        let (is_earlier, is_quoted) = (self.is_before_upgrade(purchase), note != 0);
+        // Any gateway can note a pending refund, so no rule credits one that may have been noted for the purpose.
+        let may_credit = is_earlier && open.is_some_and(|it| event.amount.unsigned_abs() <= it.remaining);
+        let takes_captures = record
+            .map_or(open.is_some_and(|it| it.history != History::Events), Record::may_capture_another_row);
+        let posting = match choice {
+            _ if event.class == EventClass::Request => return Err(Outcome::INVALID),
+            Choice::New(_) | Choice::Earlier(_) if !is_row => return Err(Outcome::INVALID),
+            Choice::Earlier(_) if !(is_earlier || is_quoted) || (event.is_refund && !may_credit) => {
+                return Err(Outcome::UNKNOWN_HOLD);
+            }
+            Choice::Earlier(_) if open.is_none_or(|it| it.captured > 0) => {
+                return Err(Outcome::MAY_BE_CAPTURED);
+            }
+            Choice::Earlier(_) => Some(Some(purchase)),
+            Choice::New(_) if is_earlier || is_quoted => Some((!is_quoted).then_some(purchase)),
+            Choice::New(_) if takes_captures => return Err(Outcome::MAY_BE_CAPTURED),
+            _ => None,
+        };
+        if event.class == EventClass::Reversal && choice != resolving.own_choice() {
+            let target = self.about(own, id, event, resolving.remedys_record.clone());
+            if !self.is_before_upgrade(id)
+                && !reverses_anything(&self.purchase(&target, id)?.record(own.rules), event)
+            {
+                return Err(Outcome::NOTHING_TO_REVERSE);
+            }
+        }
+        let (account, mut encoded) = (own.command.request.account, Vec::new());
+        let (for_posting, for_event) = (&mut [0; _], &mut [0; _]);
+        let request = match posting {
+            Some(hold) => event.as_posting(hold).request(account, id, for_posting),
+            None => event.request(account, id, for_event),
+        };
+        let is_row = posting.flatten().is_some();
+        let annotations =
+            Annotations { is_row, is_vouched: is_row && matches!(choice, Choice::New(_)), ..*annotations };
+        request.annotate(&annotations, &mut Vec::new()).encode(&mut encoded);
+        Ok(encoded)
+    }
+
+    /// Decides the `encoded` request in the place of the command, where the feed then has it.
+    fn apply_remedy(
+        &mut self,
+        valid: &Valid,
+        resolving: &Resolving,
+        encoded: Vec<u8>,
+    ) -> Result<StoredResponse, Outcome> {
+        let request = types::Requests::new(&encoded).next().filter(|it| it.is_valid_under(self.rules));
+        let request = request.ok_or(Outcome::INVALID)?;
+        let command = Command { request, key: self.key_of(valid, request.id), ..valid.command };
+        let late = resolving.remedys_record.clone();
+        let remedy = Valid { late, ..self.validate(&command, valid.framed, valid.now_millis)? };
+        let decided = self.change_valid(&remedy)?;
+        if decided.framed != valid.framed {
+            let has_counted = decided.kind.base() == Kind::EVENT || decided.outcome == Outcome::OK;
+            return Err(if has_counted { Outcome::ALREADY_POSTED } else { decided.outcome });
+        }
+        let position = self.position(valid.framed);
+        if let Some(notes) = &mut self.notes {
+            notes.remedies.push((position, encoded));
+        }
+        Ok(decided)
+    }
+}
+
+/// One that its record does not take as new has another answer coming.
+fn reverses_anything(record: &Record, reversal: Event) -> bool {
+    let money = |record: &Record| (record.standing(reversal.step), record.held());
+    record.admit(&reversal, false) != Admission::New
+        || money(record) != money(&record.with(Fact::of(reversal)))
+}

@@ -1,0 +1,168 @@
+//! The command that resolves an exception, and the table of its choices. Its races are searched in `testing/purchases`.
+
+use clockwork_ledger::{PartKey, RESOLUTION_BYTES};
+use types::EventClass::{Advice, Request, Reversal, Row};
+use types::feed::Detail;
+use types::{
+    AccountId, Choice, Currency, Event, Exception, ExceptionKey, Instruction, Kind, Outcome, RequestId,
+    Resolution, Resolving, ResolvingMode, Settings, ShardId, Step,
+};
+
+use crate::purchases::event_of;
+use crate::resharding::reshard;
+use crate::support::{Ask, START_MILLIS, Shard};
+
+const EUROS: u16 = 978;
+const KEY: ExceptionKey = ExceptionKey(77);
+
+fn id(number: u128) -> RequestId {
+    RequestId::new(START_MILLIS, number << 40)
+}
+
+fn row(amount: i64) -> Event {
+    Event { is_final: true, ..Event::new(Step::P01, Row, amount) }
+}
+
+/// These accounts have 100 euros each.
+fn shard(settings: Settings, accounts: u64) -> Shard {
+    let mut shard = Shard::new(settings);
+    let openings =
+        (1..=accounts).map(|account| Ask::open(account, id(99), 100, 0, &[]).annotated(EUROS, false));
+    shard.apply_frames(&[&Vec::from_iter(openings)]);
+    shard.ledger.leave_trails();
+    shard
+}
+
+pub fn choose(account: u64, purchase: RequestId, event: Event, choice: Choice) -> Ask {
+    choose_for(account, purchase, &Exception::new(event, Outcome::BEFORE_UPGRADE), choice)
+}
+
+fn choose_for(account: u64, purchase: RequestId, exception: &Exception, choice: Choice) -> Ask {
+    let command = Resolving::new(ResolvingMode::Apply, Resolution { key: KEY, choice }, purchase, exception);
+    Ask::from(command.request(AccountId(account), id(98), &mut Vec::new())).annotated(EUROS, false)
+}
+
+#[test]
+fn the_feed_has_the_remedy_and_then_the_choice_each_with_the_balance() {
+    let shard = &mut shard(Settings::default(), 1);
+    let (choice, exception) = (Choice::New(id(2)), Exception::new(row(7), Outcome::TOO_OLD));
+    let asks = [
+        choose(1, id(1), row(7), choice),
+        choose(1, id(1), row(7), choice),
+        choose(1, id(1), row(7), Choice::Dismiss),
+        event_of(1, id(1), row(7), 0),
+        exception.request(AccountId(1), id(1), &mut Vec::new()).into(),
+    ];
+    let outcomes = Vec::from_iter(shard.apply_frames(&[&asks]).iter().map(|reply| reply.outcome));
+    assert_eq!(
+        outcomes,
+        [Outcome::OK, Outcome::OK, Outcome::ALREADY_RESOLVED, Outcome::RESOLVED, Outcome::RESOLVED]
+    );
+    let [remedy, told @ ..] = &shard.take_changes()[..] else { panic!("the feed is empty") };
+    assert_eq!((remedy.kind, remedy.id, remedy.posted_change, told.len()), (Kind::EVENT, id(2), -7, 2));
+    for it in told {
+        let detail = Some(Box::new(Detail::Resolved(Resolution { key: KEY, choice })));
+        assert_eq!((it.kind, it.balance, it.posted_change, &it.detail), (Kind::RESOLVE, 93, 0, &detail));
+    }
+}
+
+#[test]
+fn a_dismissal_binds_before_its_account_exists_but_neither_a_corrected_currency_nor_another_note() {
+    let shard = &mut shard(Settings::default(), 0);
+    let unread = Exception { note: "0220".into(), ..Exception::new(row(9), Outcome::UNREADABLE) };
+    shard.apply_frames(&[&[
+        choose(1, id(1), row(7), Choice::Dismiss),
+        choose(1, id(2), row(8), Choice::Dismiss).annotated(840, false),
+        choose_for(1, id(3), &unread, Choice::Dismiss),
+        Ask::open(1, id(4), 100, 0, &[]),
+        Ask::instruct(1, id(5), Instruction::SetCurrency(Currency::new(EUROS).unwrap())),
+    ]]);
+    let outcomes =
+        [(1, 7), (2, 8), (3, 9)].map(|(it, amount)| shard.ask(&event_of(1, id(it), row(amount), 0)).outcome);
+    assert_eq!(outcomes, [Outcome::RESOLVED, Outcome::OK, Outcome::OK]);
+}
+
+#[test]
+fn a_remedy_that_would_do_nothing_keeps_no_choice() {
+    let shard = &mut shard(Settings::default(), 1);
+    let (advice, reversal) = (Event::new(Step::P01, Advice, 5), Event::new(Step::P01, Reversal, 40));
+    shard.ask(&event_of(1, id(1), Event::new(Step::A01, Request, 90), EUROS));
+    shard.ask(&event_of(1, id(2), advice, EUROS));
+    let mut give = |event, purchase, step: &str| {
+        let exception =
+            Exception { note: "no field 62".into(), ..Exception::new(event, Outcome::NO_PURCHASE_ID) };
+        let reply = shard.ask(&choose_for(
+            1,
+            RequestId(0),
+            &exception,
+            Choice::Purchase(purchase, step.parse().unwrap()),
+        ));
+        (reply.outcome, reply.balance)
+    };
+    assert_eq!(give(advice, id(2), "P01"), (Outcome::ALREADY_POSTED, 5));
+    assert_eq!(give(reversal, id(1), "A02"), (Outcome::NOTHING_TO_REVERSE, 5));
+    assert_eq!(give(reversal, id(1), "A01"), (Outcome::OK, 55));
+    assert_eq!(give(advice, id(2), "P02"), (Outcome::OK, 50));
+}
+
+#[test]
+fn no_rule_credits_a_pending_refund_from_after_the_upgrade() {
+    let shard = &mut shard(Settings::default(), 1);
+    shard.ask(&Ask::instruct(1, id(1), Instruction::AuthorizeRefund { amount: 500, lifetime_millis: 1_000 }));
+    for note in ["", "quoted"] {
+        let refund = Exception::new(Event { is_refund: true, ..row(500) }, Outcome::BEFORE_UPGRADE);
+        let reply = shard.ask(&choose_for(
+            1,
+            id(1),
+            &Exception { note: note.into(), ..refund },
+            Choice::Earlier(id(2)),
+        ));
+        assert_eq!((reply.outcome, reply.balance), (Outcome::UNKNOWN_HOLD, 100));
+    }
+}
+
+#[test]
+fn a_full_ledger_neither_keeps_the_choice_nor_moves_its_money() {
+    let shard = &mut shard(Settings { account_memory: 40 * RESOLUTION_BYTES, ..Settings::default() }, 1);
+    let replies =
+        Vec::from_iter((1..50).map(|it| shard.ask(&choose(1, id(it), row(1), Choice::New(id(it + 100))))));
+    let kept = replies.iter().take_while(|reply| reply.outcome == Outcome::OK).count();
+    assert!(
+        replies[kept..]
+            .iter()
+            .all(|it| (it.outcome, it.balance) == (Outcome::LEDGER_FULL, 100 - kept as i64))
+    );
+    assert!((1..40).contains(&kept), "{kept}");
+}
+
+#[test]
+fn choices_last_through_an_undo_a_checkpoint_a_split_during_that_and_a_restore() {
+    const ACCOUNTS: u64 = 40;
+    let dismissals =
+        |purchase| Vec::from_iter((1..=ACCOUNTS).map(|it| choose(it, id(purchase), row(7), Choice::Dismiss)));
+    let is_resolved = |shard: &mut Shard, account, purchase| {
+        shard.ask(&event_of(account, id(purchase), row(7), EUROS)).outcome == Outcome::RESOLVED
+    };
+    let mut halves = [false, true].map(|is_child| {
+        let mut shard = shard(Settings::default(), ACCOUNTS);
+        shard.apply_frames(&[&dismissals(1)]);
+        let (digest, applied) = (shard.ledger.state_digest(), shard.ledger.applied());
+        shard.apply_speculatively(&shard.entry_after(applied, &[&dismissals(2)]));
+        assert_ne!(shard.ledger.state_digest(), digest);
+        shard.ledger.undo_after(applied.slot);
+
+        shard.ledger.begin_snapshot(512);
+        shard.apply_frames(&[&dismissals(3)]);
+        shard.split(ShardId(9), is_child);
+        shard.apply_frames(&[]);
+        assert!(shard.finish_snapshot().contains(&PartKey::Resolutions(2)));
+        assert_eq!(shard.load().unwrap().state_digest(), digest);
+        shard
+    });
+    let bytes: u64 = halves.iter().map(|half| half.ledger.stats().account_bytes).sum();
+    let whole = &mut reshard(0, Settings::default(), &mut halves, |_| true).unwrap();
+    assert_eq!(whole.ledger.stats().account_bytes, bytes);
+    for account in 1..=ACCOUNTS {
+        assert_eq!([1, 2, 3].map(|purchase| is_resolved(whole, account, purchase)), [true, false, true]);
+    }
+}
