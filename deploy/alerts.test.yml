@@ -673,7 +673,23 @@ tests:
         exp_alerts:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
-              summary: "a has used over 90% of account_memory"
+              summary: "a has used over 90% of account_memory, or of its part for holds"
+              runbook: docs/operating/runbook.md#clockworkaccountmemoryshort
+
+  - name: fires when holds have filled their part of a memory that is mostly free
+    interval: 15s
+    input_series:
+      - series: clockwork_holds{job="clockwork", instance="a"}
+        values: 91x80
+      - series: clockwork_holds_limit{job="clockwork", instance="a"}
+        values: 100x80
+    alert_rule_test:
+      - alertname: ClockworkAccountMemoryShort
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a has used over 90% of account_memory, or of its part for holds"
               runbook: docs/operating/runbook.md#clockworkaccountmemoryshort
 
   - name: fires when the log is 75% full, but not for 65%

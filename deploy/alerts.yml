@@ -4,16 +4,30 @@
 groups:
   - name: clockwork
     rules:
+      - record: clockwork:role
+        # A process that is down exports nothing, so its role is carried forward for as long as it is a target. One that has never
+        # answered goes by the name of its job, as prometheus.yml has it.
+        expr: |
+          (
+            group by (job, instance, role) (
+              label_replace(clockwork_ready, "role", "ledger", "", "")
+                or label_replace(clockwork_voter_chains, "role", "voter", "", "")
+                or label_replace(clockwork_edge_ready, "role", "edge", "", "")
+                or label_replace(clockwork_archive_complete_timestamp_seconds, "role", "archive", "", "")
+            ) * time()
+              or on (job, instance) topk by (job, instance) (1, last_over_time(clockwork:role[1d]))
+              or on (job, instance) 0 * group by (job, instance, role) (
+                label_replace(up{job=~"clockwork.*-(voter|edge|archive)s?"}, "role", "$1", "job", ".*-(voter|edge|archive)s?")
+              )
+          ) and on (job, instance) up
+
       - alert: ClockworkNotServing
         # A job that has had only voters, edges or archivers is no cluster, whatever its name.
         expr: |
           count by (job) (up{job=~"clockwork.*"})
             unless count by (job) (clockwork_ready * clockwork_entry_point == 1)
             unless (
-              count by (job) (
-                last_over_time(clockwork_voter_chains[1d]) or last_over_time(clockwork_edge_ready[1d])
-                  or last_over_time(clockwork_archive_complete_timestamp_seconds[1d])
-              ) unless count by (job) (last_over_time(clockwork_ready[1d]))
+              count by (job) (clockwork:role) unless count by (job) (clockwork:role{role="ledger"})
             )
         for: 15s
         labels: { severity: critical }
@@ -64,7 +78,7 @@ groups:
 
       - alert: ClockworkRequestsFailing
         expr: |
-          sum by (job) (rate(clockwork_answers_total{outcome=~"unavailable|overloaded|unknown"}[1m]))
+          sum by (job) (rate(clockwork_answers_total{outcome=~"unavailable|overloaded|unknown|ledger_full"}[1m]))
             > 0.01 * sum by (job) (rate(clockwork_answers_total[1m]))
         for: 1m
         labels: { severity: critical }
@@ -81,10 +95,9 @@ groups:
           runbook: docs/operating/runbook.md#clockworkarbiterdown
 
       - alert: ClockworkVotersFew
-        # A voter that is down exports nothing, so the voters are counted by what they exported in the last day.
         expr: |
-          count by (job) ((last_over_time(clockwork_voter_chains[1d]) and on (job, instance) up) unless clockwork_voter_chains)
-            >= ceil(count by (job) (last_over_time(clockwork_voter_chains[1d]) and on (job, instance) up) / 2) - 1
+          count by (job) (clockwork:role{role="voter"} unless on (job, instance) clockwork_voter_chains)
+            >= ceil(count by (job) (clockwork:role{role="voter"}) / 2) - 1
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -250,11 +263,11 @@ groups:
           runbook: docs/operating/runbook.md#clockworkidmemoryshort
 
       - alert: ClockworkAccountMemoryShort
-        expr: clockwork_account_memory_bytes > 0.9 * clockwork_account_memory_limit_bytes
+        expr: clockwork_account_memory_bytes > 0.9 * clockwork_account_memory_limit_bytes or clockwork_holds > 0.9 * clockwork_holds_limit
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has used over 90% of account_memory"
+          summary: "{{ $labels.instance }} has used over 90% of account_memory, or of its part for holds"
           runbook: docs/operating/runbook.md#clockworkaccountmemoryshort
 
       - alert: ClockworkLogFilling
@@ -305,7 +318,7 @@ groups:
           runbook: docs/operating/runbook.md#clockworkfeedisshort
 
       - alert: ClockworkNoArchiver
-        expr: count by (job) (last_over_time(clockwork_archive_complete_timestamp_seconds[1d]) and on (job, instance) up) unless count by (job) (clockwork_archive_complete_timestamp_seconds)
+        expr: count by (job) (clockwork:role{role="archive"}) unless count by (job) (clockwork_archive_complete_timestamp_seconds)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -321,7 +334,7 @@ groups:
           runbook: docs/operating/runbook.md#clockworkarchivebehind
 
       - alert: ClockworkNoEdgeReady
-        expr: count by (job) (last_over_time(clockwork_edge_ready[1d]) and on (job, instance) up) unless count by (job) (clockwork_edge_ready == 1)
+        expr: count by (job) (clockwork:role{role="edge"}) unless count by (job) (clockwork_edge_ready == 1)
         for: 15s
         labels: { severity: critical }
         annotations:

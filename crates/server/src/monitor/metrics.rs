@@ -338,6 +338,11 @@ impl Subject<'_> {
         let Some(ledger) = &status.ledger else { return };
         page.gauge("accounts", "Open accounts in this shard", ledger.accounts);
         page.gauge("holds", "Open holds in this shard", ledger.holds);
+        page.gauge(
+            "holds_limit",
+            "How many holds fit in their part of account_memory",
+            budgets.account_memory / ledger::HOLDS_PART_OF_MEMORY / ledger::HOLD_BYTES,
+        );
         page.gauge("account_memory_bytes", "How much of account_memory is taken", ledger.account_bytes);
         page.gauge(
             "idempotency_entries",
