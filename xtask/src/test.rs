@@ -57,11 +57,10 @@ fn run_all(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     side_by_side(
         tally,
         |tally| test_rust(&["--package", BINARY], tally),
-        |tally| {
-            test_end_to_end(&tools, args.filter.as_deref(), tally)?;
-            regressions::show_open_bugs(args.filter.as_deref(), tally)
-        },
-    )
+        |tally| test_end_to_end(&tools, args.filter.as_deref(), tally),
+    )?;
+    // Several of these put a cluster under heavy load, so nothing runs beside them.
+    regressions::show_open_bugs(&tools, args.filter.as_deref(), tally)
 }
 
 /// Runs two suites at once, or in turn on a small machine.
