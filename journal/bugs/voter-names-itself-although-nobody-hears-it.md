@@ -14,6 +14,6 @@ After the fix the hung voter stayed dropped. The woken one took the seat once, a
 
 **An option that was not taken.** Voters could refuse a record whose addresses differ from their files. Such a record may already be accepted somewhere, and must then be finished, so the chain would stall.
 
-**What remains.** A voter that reaches itself and the others, but which they cannot reach, still adds itself after each drop. This was read in the code, and not staged.
+**What remains.** A voter that reaches itself and the others, but which they cannot reach, still adds itself after each drop. This was read in the code, and not staged. It was [fixed later](one-voters-suspicion-changes-the-quorum.md).
 
 **Tests.** `a_voter_that_answers_nothing_stays_dropped_although_its_steward_runs` and `a_replaced_voter_that_starts_again_takes_no_seat_from_its_successor`.

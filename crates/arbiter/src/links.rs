@@ -15,6 +15,7 @@ use std::{io, thread};
 use config::Cluster;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use net::{Link, NetError};
+use register::timing::SLOW_ROUND;
 use register::{Ask, Peer, Reply, Request};
 use tls::{Credentials, Identity};
 use types::{MachineTime, Moment, WrongRelease};
@@ -101,6 +102,7 @@ impl Links {
         let caller = Caller {
             peer: peer.clone(),
             link: Link::new(peer.address.clone(), self.voter.clone(), TERMS, self.credentials.clone())
+                .patient_when_fresh(SLOW_ROUND)
                 .at_distance(self.added_round_trips.get(&peer.id.0).copied().unwrap_or_default()),
             queue,
             replies: self.replies.0.clone(),
@@ -238,7 +240,7 @@ mod tests {
 
     fn read(chain: Chain, step: u64) -> Request {
         let tag = Tag { asker: Incarnation(1), step };
-        Request { tag, chain, base: Some(Rank::default()), shown: None, ask: Ask::Read }
+        Request::new(tag, chain, Some(Rank::default()), None, Ask::Read)
     }
 
     #[test]

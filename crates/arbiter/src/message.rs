@@ -2,7 +2,7 @@
 
 use config::{Cluster, VoterConfig};
 use net::{Link, NetError, Service, Terms};
-use register::{Peer, Reply, Request, Seat, Summary, VoterId};
+use register::{Misses, Peer, Reply, Request, Seat, Summary, VoterId};
 use serde::{Deserialize, Serialize};
 use types::{Grid, MachineTime, VersionState, Versions};
 
@@ -64,6 +64,9 @@ pub struct Status {
     pub speaks: Versions,
     /// What its latest record of the cluster says of versions.
     pub versions: Option<VersionState>,
+    /// Whom its steward misses.
+    #[serde(default)]
+    pub misses: Misses,
 }
 
 /// How an operator wants a voter's process to end.

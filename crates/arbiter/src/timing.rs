@@ -5,11 +5,17 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use types::{Moment, UnixTime};
 
-/// A read or a swap that takes longer is given up.
+/// A read or a swap that takes longer is given up, unless voters have lately replied too late.
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Once a write has taken this long, reads wait for it too. Members then do not seal for a swap that the voter could not store.
 pub const SLOW_WRITE: Duration = Duration::from_millis(50);
+
+/// A voter proves its disk with an empty write this often.
+pub(crate) const PROVE_DISK_EVERY: Duration = Duration::from_secs(3);
+
+/// Once any write has taken this long, the voter answers nothing until it ends.
+pub(crate) const HUNG_WRITE: Duration = Duration::from_secs(3);
 
 /// When many chains are read at once, each further one adds this much.
 pub(crate) const TIMEOUT_PER_CHAIN: Duration = Duration::from_millis(4);

@@ -45,9 +45,9 @@ pub fn addresses_on<'a>(
     Ok(addresses.as_chunks().0.to_vec())
 }
 
-/// The first of the usual ports on `host` that `cluster` leaves free for one more process.
-pub fn first_free_port(cluster: &Cluster, host: &str) -> u16 {
-    free_ports(cluster, host, FIRST_PORT).next().unwrap_or(FIRST_PORT)
+/// The first of the usual ports on `host` that `cluster` leaves free for one more process. A node that is `moving` frees its own.
+pub fn first_free_port(cluster: &Cluster, host: &str, moving: Option<&str>) -> u16 {
+    free_ports(cluster, host, FIRST_PORT, moving).next().unwrap_or(FIRST_PORT)
 }
 
 /// As [`addresses_on`], but it passes over the ports that `cluster` uses.
@@ -59,15 +59,21 @@ pub fn free_addresses_on(
     let mut addresses = Vec::new();
     for (index, host) in hosts.iter().enumerate() {
         let earlier = hosts[..index].iter().filter(|&it| it == host).count();
-        let port = free_ports(cluster, host, first_port).nth(earlier).unwrap_or(u16::MAX);
+        let port = free_ports(cluster, host, first_port, None).nth(earlier).unwrap_or(u16::MAX);
         addresses.extend(addresses_on([&**host], port)?);
     }
     Ok(addresses)
 }
 
-fn free_ports(cluster: &Cluster, host: &str, first_port: u16) -> impl Iterator<Item = u16> {
+fn free_ports(
+    cluster: &Cluster,
+    host: &str,
+    first_port: u16,
+    moving: Option<&str>,
+) -> impl Iterator<Item = u16> {
     let of_voters = cluster.voters.iter().flat_map(VoterConfig::addresses);
-    let taken = cluster.processes().flat_map(NodeConfig::addresses).chain(of_voters);
+    let staying = cluster.processes().filter(|it| Some(&*it.name) != moving);
+    let taken = staying.flat_map(NodeConfig::addresses).chain(of_voters);
     let taken = taken.map(|(_, address)| address).chain(cluster.edges.iter().map(|edge| &edge.metrics));
     let taken: Vec<_> = taken.filter(|it| it.host().eq_ignore_ascii_case(host)).map(Address::port).collect();
     let is_free =

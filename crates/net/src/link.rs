@@ -36,18 +36,33 @@ pub struct Link<A> {
     credentials: Credentials,
     kept: Option<Connection>,
     added_round_trip: Duration,
+    added_patience: Duration,
 }
 
 impl<A: Destination> Link<A> {
     /// Connects at the first call. `address` is resolved again for every new connection.
     pub fn new(address: A, server: Identity, terms: Terms, credentials: Credentials) -> Self {
-        Self { address, server, terms, credentials, kept: None, added_round_trip: Duration::ZERO }
+        Self {
+            address,
+            server,
+            terms,
+            credentials,
+            kept: None,
+            added_round_trip: Duration::ZERO,
+            added_patience: Duration::ZERO,
+        }
     }
 
     /// Makes the server seem a `round_trip` further away, for sites that are played on one machine.
     #[must_use]
     pub fn at_distance(self, round_trip: Duration) -> Self {
         Self { added_round_trip: round_trip, ..self }
+    }
+
+    /// Waits so much longer for the first reply on each connection. A server that has just shaken hands is slow, and not gone.
+    #[must_use]
+    pub fn patient_when_fresh(self, added_patience: Duration) -> Self {
+        Self { added_patience, ..self }
     }
 
     /// Sends `request` and waits for the reply. One timeout covers connecting too, but not the first lookup of a name.
@@ -63,7 +78,7 @@ impl<A: Destination> Link<A> {
         let left = deadline.saturating_duration_since(Instant::now());
         let (address, deadline) = (self.look_up()?, Instant::now() + left);
         let fresh = self.dial(address, deadline)?;
-        self.call_on(fresh, deadline, request)
+        self.call_on(fresh, deadline + self.added_patience, request)
     }
 
     /// Connects now unless it has a connection, so that the next call need not.

@@ -1,8 +1,11 @@
 //! What proposers and voters say to each other. Any message may be lost, late or repeated.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use types::{Incarnation, MachineTime, VersionState};
 
+use crate::attendance::FEWEST_MISSES;
 use crate::{Chain, Rank, Record, Seat};
 
 /// Orders the rounds that try to follow one record. No two rounds have the same.
@@ -36,6 +39,16 @@ pub struct Request {
     pub shown: Option<Record>,
     /// What is asked.
     pub ask: Ask,
+    /// In a steward's survey, whom it misses. Its own voter passes that on.
+    #[serde(default)]
+    pub misses: Misses,
+}
+
+impl Request {
+    /// One that tells of no misses.
+    pub fn new(tag: Tag, chain: Chain, base: Option<Rank>, shown: Option<Record>, ask: Ask) -> Self {
+        Self { tag, chain, base, shown, ask, misses: Misses::default() }
+    }
 }
 
 /// What a voter can be asked.
@@ -66,6 +79,33 @@ pub struct Reply {
     pub versions: Option<VersionState>,
     /// What it says.
     pub answer: Answer,
+    /// In reply to a survey. Releases before 0.4 send none, and so agree to no drop.
+    #[serde(default)]
+    pub contacts: Contacts,
+}
+
+/// What a voter knows of who reaches whom (V8).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Contacts {
+    /// Whom its steward misses.
+    pub misses: Misses,
+    /// The lives that have surveyed it since its own steward last did.
+    pub surveyors: BTreeSet<Incarnation>,
+}
+
+/// How many of one steward's surveys in a row these lives have missed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Misses(pub(crate) BTreeMap<Incarnation, u32>);
+
+impl Misses {
+    /// Whether the voter in `seat` has missed too many for a lost message or a slow sync.
+    pub fn has_lost(&self, seat: &Seat) -> bool {
+        self.of(seat) >= FEWEST_MISSES
+    }
+
+    pub(crate) fn of(&self, seat: &Seat) -> u32 {
+        self.0.get(&seat.life.incarnation).copied().unwrap_or(0)
+    }
 }
 
 /// What a voter can say.

@@ -108,6 +108,11 @@ impl Record {
         self.seats.contains(seat)
     }
 
+    /// Whether it lists that voter at that address, in any life.
+    pub(crate) fn lists(&self, peer: &Peer) -> bool {
+        self.seats.iter().any(|seat| seat.peer == *peer)
+    }
+
     /// Whether it lists each voter once, and enough of them for a quorum, and can have a successor.
     pub fn is_plausible(&self) -> bool {
         self.seats.is_sorted_by(|a, b| a.peer.id < b.peer.id)
@@ -128,6 +133,13 @@ impl Record {
     /// What the cluster's record says of versions.
     pub fn versions(&self) -> Option<VersionState> {
         versions_in(&self.value)
+    }
+
+    /// Drops a voter, unless that would leave too few.
+    pub(crate) fn drop_seat(&mut self, voter: VoterId) {
+        if self.seats.len() > self.fewest_seats() {
+            self.seats.retain(|seat| seat.peer.id != voter);
+        }
     }
 
     /// Lists `seat`, in place of any other life of its voter.

@@ -9,29 +9,24 @@ use std::time::Duration;
 
 use types::Moment;
 
+use crate::attendance::{Attendance, Report};
 use crate::record::everybody;
 use crate::timing::{SURVEY_EVERY, UPKEEP_TIMEOUT};
 use crate::{
     Answer, Ask, Call, Chain, Peer, Proposer, Rank, Reply, Request, Seat, Summary, Tag, Upkeep, VoterId,
 };
 
-/// However soon replicas are replaced, a voter is not dropped for fewer missed surveys.
-const FEWEST_MISSES: u32 = 3;
-
 /// One life of a voter's steward. It reaches all voters by messages, its own too.
 #[derive(Clone, Debug)]
 pub struct Steward {
-    upkeep: Upkeep,
+    seat: Seat,
+    f: u8,
     directory: Vec<Peer>,
-    misses_to_drop: u32,
     proposers: BTreeMap<Chain, Proposer>,
+    /// How many surveys have begun, and when the next does.
+    surveys: u64,
     survey_at: Moment,
-    /// Who has replied since the last survey began.
-    present: BTreeSet<VoterId>,
-    /// How many surveys in a row each listed voter has missed.
-    misses: BTreeMap<VoterId, u32>,
-    /// How many surveys have begun since its own voter last replied, in this life.
-    own_misses: u32,
+    attendance: Attendance,
     /// The records for which each voter had accepted a successor when it last replied.
     pending: BTreeMap<VoterId, BTreeSet<(Chain, Rank)>>,
     requests: VecDeque<(Peer, Request)>,
@@ -40,16 +35,14 @@ pub struct Steward {
 impl Steward {
     /// The steward of the voter in `seat`, whose cluster file has the voters in `directory`.
     pub fn new(seat: Seat, directory: Vec<Peer>, f: u8, replace_after: Duration) -> Self {
-        let surveys = replace_after.as_nanos().div_ceil(SURVEY_EVERY.as_nanos());
         Self {
-            upkeep: Upkeep { seat, may_move: directory.len() == 1, f, silent: Vec::new() },
+            attendance: Attendance::new(seat.clone(), replace_after),
+            seat,
+            f,
             directory,
-            misses_to_drop: u32::try_from(surveys).unwrap_or(u32::MAX).max(FEWEST_MISSES),
             proposers: BTreeMap::new(),
+            surveys: 0,
             survey_at: Moment(0),
-            present: BTreeSet::new(),
-            misses: BTreeMap::new(),
-            own_misses: 0,
             pending: BTreeMap::new(),
             requests: VecDeque::new(),
         }
@@ -63,13 +56,12 @@ impl Steward {
 
     /// Takes the f of a cluster file that has changed.
     pub fn set_f(&mut self, f: u8) {
-        self.upkeep.f = f;
+        self.f = f;
     }
 
-    /// Takes whether another steward has lately surveyed its voter. One that has been replaced at another address is asked no
-    /// more, and so does not take its seat back, whatever its own cluster file says.
-    pub fn set_surveyed(&mut self, is_surveyed: bool) {
-        self.upkeep.may_move = is_surveyed || self.directory.len() == 1;
+    /// Whether its voter is out of touch with others, so that its own records prove nothing.
+    pub fn is_cut_off(&self) -> bool {
+        self.attendance.is_cut_off()
     }
 
     /// When [`tick`](Self::tick) next has something to do. There always is such a time.
@@ -96,18 +88,21 @@ impl Steward {
 
     /// Takes a voter's reply.
     pub fn handle(&mut self, now: Moment, reply: Reply) {
-        if reply.tag.asker != self.upkeep.seat.life.incarnation {
+        if reply.tag.asker != self.seat.life.incarnation {
             return;
         }
-        let voter = reply.from.peer.id;
-        if reply.from == self.upkeep.seat {
-            self.own_misses = 0;
-        }
-        self.present.insert(voter);
-        self.misses.remove(&voter);
-        self.upkeep.silent.retain(|&it| it != voter);
+        self.attendance.hear(&reply.from);
         if let Answer::Survey(summaries) = &reply.answer {
-            self.review(now, voter, summaries);
+            let ranks: BTreeMap<Chain, Rank> = summaries.iter().map(|it| (it.chain, it.rank)).collect();
+            let abandoned = self.abandoned(reply.from.peer.id, summaries);
+            if reply.tag.step == self.surveys {
+                self.attendance.take_report(Report {
+                    seat: reply.from,
+                    ranks: ranks.clone(),
+                    contacts: reply.contacts,
+                });
+            }
+            self.review(now, &ranks, &abandoned);
         } else if let Some(proposer) = self.proposers.get_mut(&reply.chain) {
             proposer.handle(now, reply);
             self.requests.extend(std::iter::from_fn(|| proposer.poll_request()));
@@ -115,46 +110,49 @@ impl Steward {
     }
 
     fn survey(&mut self) {
-        self.own_misses = self.own_misses.saturating_add(1);
         let records = self.proposers.values().filter_map(Proposer::latest);
         let listed: Vec<&Seat> = records.flat_map(|it| &it.seats).collect();
-        let voters: BTreeSet<VoterId> = listed.iter().map(|seat| seat.peer.id).collect();
-        let present = std::mem::take(&mut self.present);
-        // A steward that hears few is itself cut off, and must not drop the others when it returns.
-        let is_in_touch = 2 * voters.intersection(&present).count() > voters.len();
-        let missed = |&voter| (voter, self.misses.get(&voter).map_or(1, |it| it.saturating_add(1)));
-        self.misses = voters.difference(&present).filter(|_| is_in_touch).map(missed).collect();
-        self.upkeep.silent =
-            self.misses.iter().filter(|it| *it.1 >= self.misses_to_drop).map(|it| *it.0).collect();
-
-        let tag = Tag { asker: self.upkeep.seat.life.incarnation, step: 0 };
-        let request = Request { tag, chain: Chain::Cluster, base: None, shown: None, ask: Ask::Survey };
+        self.attendance.end_survey(&listed);
+        self.surveys += 1;
+        let tag = Tag { asker: self.seat.life.incarnation, step: self.surveys };
+        let misses = self.attendance.misses().clone();
+        let request = Request { misses, ..Request::new(tag, Chain::Cluster, None, None, Ask::Survey) };
         let peers = everybody(&self.directory, listed.into_iter());
         self.requests.extend(peers.into_iter().map(|peer| (peer, request.clone())));
     }
 
-    fn review(&mut self, now: Moment, voter: VoterId, summaries: &[Summary]) {
-        let ranks: BTreeMap<Chain, Rank> = summaries.iter().map(|it| (it.chain, it.rank)).collect();
+    /// The chains in which `voter` has had the same unfinished successor for two surveys.
+    fn abandoned(&mut self, voter: VoterId, summaries: &[Summary]) -> BTreeSet<Chain> {
         let pending: BTreeSet<_> =
             summaries.iter().filter(|it| it.is_pending).map(|it| (it.chain, it.rank)).collect();
         let earlier = self.pending.insert(voter, pending.clone()).unwrap_or_default();
-        let abandoned: BTreeSet<Chain> = pending.intersection(&earlier).map(|&(chain, _)| chain).collect();
+        pending.intersection(&earlier).map(|&(chain, _)| chain).collect()
+    }
+
+    /// Tends the chains that need it, by the `ranks` that one voter has.
+    fn review(&mut self, now: Moment, ranks: &BTreeMap<Chain, Rank>, abandoned: &BTreeSet<Chain>) {
         for &chain in ranks.keys() {
-            let (own, directory) = (self.upkeep.seat.life.incarnation, &self.directory);
+            let (own, directory) = (self.seat.life.incarnation, &self.directory);
             self.proposers
                 .entry(chain)
                 .or_insert_with(|| Proposer::new(chain, own, directory.clone(), UPKEEP_TIMEOUT));
         }
         // A voter that does not reply, as when its disk hangs, must stay dropped.
-        if self.own_misses >= FEWEST_MISSES {
+        if self.attendance.misses_own_voter() {
             return;
         }
+        let upkeep = Upkeep { seat: self.seat.clone(), surveyors: self.attendance.surveyors(), f: self.f };
         for (chain, proposer) in self.proposers.iter_mut().filter(|(_, it)| !it.is_busy()) {
-            let is_settled = proposer.latest().is_some_and(|record| {
-                ranks.get(chain) == Some(&record.rank) && self.upkeep.is_met_by(record)
+            let is_settled = proposer
+                .latest()
+                .is_some_and(|record| ranks.get(chain) == Some(&record.rank) && upkeep.is_met_by(record));
+            let reseat = proposer.latest().and_then(|record| {
+                let to = self.attendance.seats_for(record);
+                (to != record.seats).then(|| Call::Reseat { from: record.seats.clone(), to })
             });
-            if !is_settled || abandoned.contains(chain) {
-                proposer.start(now, Call::Tend(self.upkeep.clone()));
+            let tend = || (!is_settled || abandoned.contains(chain)).then(|| Call::Tend(upkeep.clone()));
+            if let Some(call) = reseat.or_else(tend) {
+                proposer.start(now, call);
                 self.requests.extend(std::iter::from_fn(|| proposer.poll_request()));
             }
         }

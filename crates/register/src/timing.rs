@@ -19,6 +19,12 @@ pub const BACKOFF_ROUND_TRIPS: u32 = 4;
 /// A step that takes longer than this has met a pause or a slow disk, as no voter may be further away.
 pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(100);
 
+/// The most time that a round is given for slow disks. It has two syncs, each of which may wait for an earlier one.
+pub const SLOW_ROUND: Duration = Duration::from_secs(4);
+
+/// Calls get that time for this long after a voter has replied too late.
+pub const PATIENT_FOR: Duration = Duration::from_secs(10);
+
 /// Promises that were got in advance are used for this long, and some round trips. Later a rival may well have outbid them.
 pub const PROMISES_KEPT: Duration = Duration::from_millis(200);
 

@@ -7,9 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
-use types::{MachineTime, VersionState};
+use types::{Incarnation, MachineTime, VersionState};
 
-use crate::{Answer, Ask, Ballot, Chain, Record, Reply, Request, Seat, Summary};
+use crate::attendance::FEWEST_MISSES;
+use crate::{Answer, Ask, Ballot, Chain, Contacts, Misses, Record, Reply, Request, Seat, Summary};
+
+/// One for each number that a voter can have.
+const MOST_SURVEYORS: usize = 256;
 
 /// All that a voter keeps of one chain.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,6 +46,9 @@ pub struct Voter {
     chains: BTreeMap<Chain, ChainState>,
     changed: BTreeSet<Chain>,
     versions: Option<VersionState>,
+    /// Whom its steward missed at its last survey, and how often each other life has surveyed it since.
+    misses: Misses,
+    surveys: BTreeMap<Incarnation, u32>,
 }
 
 impl Voter {
@@ -49,7 +56,14 @@ impl Voter {
     pub fn new(seat: Seat, stored: impl IntoIterator<Item = ChainState>) -> Self {
         let chains: BTreeMap<_, _> = stored.into_iter().map(|state| (state.chain, state)).collect();
         let versions = chains.get(&Chain::Cluster).and_then(|it| it.record.as_ref()?.versions());
-        Self { seat, chains, changed: BTreeSet::new(), versions }
+        Self {
+            seat,
+            chains,
+            changed: BTreeSet::new(),
+            versions,
+            misses: Misses::default(),
+            surveys: BTreeMap::new(),
+        }
     }
 
     /// What its latest record of the cluster says of versions.
@@ -82,6 +96,12 @@ impl Voter {
         self.states().filter_map(summary).collect()
     }
 
+    /// Whom its steward misses. The word of one that has stopped surveying it, while others go on, counts no more.
+    pub fn misses(&self) -> Misses {
+        let is_stale = self.surveys.values().any(|&surveys| surveys >= FEWEST_MISSES);
+        if is_stale { Misses::default() } else { self.misses.clone() }
+    }
+
     /// Rule V4: whether the reply to `request` may leave at once. A read promises nothing. It shows a record that has been chosen,
     /// and whether the voter has accepted a successor, and both are true whether or not the disk has them yet.
     pub fn needs_no_sync(request: &Request) -> bool {
@@ -98,12 +118,28 @@ impl Voter {
             clock,
             versions: self.versions,
             answer,
+            contacts: if request.ask == Ask::Survey {
+                self.note_survey(request)
+            } else {
+                Contacts::default()
+            },
         }
     }
 
     /// What has changed since the last call, and must be written.
     pub fn take_changes(&mut self) -> Vec<ChainState> {
         std::mem::take(&mut self.changed).iter().map(|chain| self.chains[chain].clone()).collect()
+    }
+
+    fn note_survey(&mut self, Request { tag, misses, .. }: &Request) -> Contacts {
+        let surveyors = self.surveys.keys().copied().collect();
+        if tag.asker == self.seat.life.incarnation {
+            (self.misses, self.surveys) = (misses.clone(), BTreeMap::new());
+        } else if self.surveys.len() < MOST_SURVEYORS {
+            let surveys = self.surveys.entry(tag.asker).or_default();
+            *surveys = surveys.saturating_add(1);
+        }
+        Contacts { misses: self.misses(), surveyors }
     }
 
     fn answer(&mut self, Request { chain, base, shown, ask, .. }: &Request) -> Answer {

@@ -1,21 +1,21 @@
 //! An operator's calls to single voters, which need no quorum.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::Duration;
 
 use config::{Cluster, VoterConfig};
 use net::{Link, NetError};
-use register::VoterId;
+use register::{Call, Chain, Rank, Summary, VoterId};
 use tls::{Credentials, Identity};
 use types::{Admission, Incarnation, VersionState, Versions, WrongRelease};
 
 use super::Arbiter;
 use crate::message::{self, FromVoter, Status, TERMS, ToVoter};
-use crate::timing::{POLL_EVERY, now};
+use crate::timing::{CALL_TIMEOUT, POLL_EVERY, now};
 use crate::{ArbiterError, Ending};
 
-/// What one voter says of itself.
+/// What one voter says of itself, and the others of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VoterStatus {
     /// The number in its name.
@@ -30,8 +30,10 @@ pub struct VoterStatus {
     pub error: Option<String>,
     /// How many chains the voters have between them.
     pub chains: usize,
-    /// In how many of them it has stored a record that names this life.
+    /// In how many of them it has stored a record that names this life, as the newest does.
     pub named: usize,
+    /// The voters that do not reach it.
+    pub missed_by: Vec<u8>,
     /// The release that it runs, if it can be talked with.
     pub release: Option<String>,
     /// The versions that it speaks, unless it is down.
@@ -40,13 +42,24 @@ pub struct VoterStatus {
     pub versions: Option<VersionState>,
 }
 
+impl VoterStatus {
+    /// Whether it would be [serving](VoterState::Serving) if the voter with this number were `gone`.
+    pub fn serves_without(&self, gone: u8) -> bool {
+        matches!(self.state, VoterState::Serving | VoterState::CutOff)
+            && self.number != gone
+            && self.missed_by.iter().all(|&it| it == gone)
+    }
+}
+
 /// How far a voter counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VoterState {
     /// Every record names it.
     Serving,
-    /// It is new or has restarted, and some record has yet to name it.
+    /// It is new, has restarted or has been dropped, and some record has yet to name it.
     Joining,
+    /// Every record names it, but another voter does not reach it.
+    CutOff,
     /// No voter that replies has a record.
     Empty,
     /// It does not reply.
@@ -61,6 +74,7 @@ impl VoterState {
         match self {
             Self::Serving => "serving",
             Self::Joining => "joining",
+            Self::CutOff => "cut off",
             Self::Empty => "empty",
             Self::Down => "down",
             Self::Incompatible => "incompatible",
@@ -69,7 +83,7 @@ impl VoterState {
 }
 
 impl Arbiter {
-    /// Asks every voter of the cluster file at once, within [`CALL_TIMEOUT`](crate::CALL_TIMEOUT).
+    /// Asks every voter of the cluster file at once, and judges each by what all of them say. It takes twice [`CALL_TIMEOUT`] at most.
     pub fn survey(&mut self) -> Vec<VoterStatus> {
         let (cluster, credentials) = (self.proposers.cluster(), &self.credentials);
         let ask = |voter| status_of(&mut link_to(voter, cluster.voter_identity(), credentials), voter);
@@ -77,30 +91,30 @@ impl Arbiter {
             let calls: Vec<_> = cluster.voters.iter().map(|voter| scope.spawn(move || ask(voter))).collect();
             calls.into_iter().map(|call| call.join().expect("a call does not panic")).collect()
         });
-        let chains = answers
-            .iter()
-            .flatten()
-            .flat_map(|it| &it.chains)
-            .map(|it| it.chain)
-            .collect::<BTreeSet<_>>()
-            .len();
-        let status = |(voter, answer): (&VoterConfig, Result<Status, NetError>)| {
-            let named = answer.iter().flat_map(|it| &it.chains).filter(|it| it.is_named).count();
+        let statuses: Vec<&Status> = answers.iter().flatten().collect();
+        let newest = self.read_disputed_chains(&statuses);
+        let (cluster, chains) = (self.proposers.cluster(), newest.len());
+        let status = |(voter, answer): (&VoterConfig, &Result<Status, NetError>)| {
+            let named = answer.as_ref().map_or(0, |it| self.count_named(it, &newest));
+            let has_lost_it =
+                |other: &&&Status| answer.as_ref().is_ok_and(|it| other.misses.has_lost(&it.seat));
+            let missed_by: Vec<_> = statuses.iter().filter(has_lost_it).map(|it| it.seat.peer.id.0).collect();
             let state = match answer {
                 Err(NetError::OtherVersion(_)) => VoterState::Incompatible,
                 Err(_) => VoterState::Down,
                 Ok(_) if chains == 0 => VoterState::Empty,
                 Ok(_) if named < chains => VoterState::Joining,
+                Ok(_) if !missed_by.is_empty() => VoterState::CutOff,
                 Ok(_) => VoterState::Serving,
             };
             let (incarnation, pid) =
                 answer.as_ref().ok().map(|it| (it.seat.life.incarnation, it.pid)).unzip();
-            let (release, speaks, versions) = match &answer {
+            let (release, speaks, versions) = match answer {
                 Ok(it) => (Some(it.release.clone()), Some(it.speaks), it.versions),
                 Err(NetError::OtherVersion(mismatch)) => (None, Some(mismatch.theirs), None),
                 Err(_) => (None, None, None),
             };
-            let error = answer.err().map(|error| error.to_string());
+            let error = answer.as_ref().err().map(ToString::to_string);
             VoterStatus {
                 number: voter.number,
                 state,
@@ -109,12 +123,35 @@ impl Arbiter {
                 error,
                 chains,
                 named,
+                missed_by,
                 release,
                 speaks,
                 versions,
             }
         };
-        cluster.voters.iter().zip(answers).map(status).collect()
+        cluster.voters.iter().zip(&answers).map(status).collect()
+    }
+
+    /// Fetches the records on which the voters differ, and returns the newest rank of every chain.
+    fn read_disputed_chains(&mut self, statuses: &[&Status]) -> BTreeMap<Chain, Rank> {
+        let ranks: BTreeSet<_> =
+            statuses.iter().flat_map(|it| &it.chains).map(|it| (it.chain, it.rank)).collect();
+        let newest: BTreeMap<_, _> = ranks.iter().copied().collect();
+        let disputed: BTreeSet<_> =
+            ranks.iter().filter(|(chain, rank)| newest[chain] != *rank).map(|it| it.0).collect();
+        // A read that finds no quorum has still been shown the record.
+        self.proposers
+            .call_all(disputed.into_iter().map(|chain| (chain, Call::Read)).collect(), CALL_TIMEOUT);
+        newest
+    }
+
+    /// A voter that has been dropped may not know it, and its own records go on naming it.
+    fn count_named(&self, status: &Status, newest: &BTreeMap<Chain, Rank>) -> usize {
+        let is_still_named = |own: &Summary| {
+            let latest = self.proposers.latest(own.chain).filter(|it| it.rank >= newest[&own.chain]);
+            latest.map_or(own.rank == newest[&own.chain], |it| it.names(&status.seat))
+        };
+        status.chains.iter().filter(|it| it.is_named && is_still_named(it)).count()
     }
 
     /// Waits until these voters have stored, for every chain, a record that names their running lives. Until then they may be
@@ -127,9 +164,14 @@ impl Arbiter {
                 |it: &VoterStatus| numbers.contains(&it.number) && it.state != VoterState::Serving;
             let Some(awaited) = self.survey().into_iter().find(is_awaited) else { return Ok(()) };
             if now() >= gives_up_at {
-                let why = awaited
-                    .error
-                    .unwrap_or_else(|| format!("{} of {} name it", awaited.named, awaited.chains));
+                let why = awaited.error.unwrap_or_else(|| {
+                    format!(
+                        "it is {}, and {} of {} name it",
+                        awaited.state.name(),
+                        awaited.named,
+                        awaited.chains
+                    )
+                });
                 return Err(ArbiterError::NotNamed(VoterId(awaited.number), why));
             }
             thread::sleep(POLL_EVERY);
@@ -165,7 +207,7 @@ pub fn check_release(cluster: &Cluster, credentials: &Credentials) -> Result<(),
             other => other.err()?.wrong_release().map(Err),
         }
     });
-    match net::first_answer(calls, crate::CALL_TIMEOUT).unwrap_or(Ok(())) {
+    match net::first_answer(calls, CALL_TIMEOUT).unwrap_or(Ok(())) {
         // These reasons pass, and the first voter to reply may not have heard that they have.
         first @ Err(WrongRelease::BeingRaised { .. } | WrongRelease::TooNew { .. }) => {
             let voters = super::connect(cluster, credentials.clone()).survey();

@@ -110,7 +110,7 @@ mod tests {
     /// Of a node of the shard, one of another, an operator and a voter, those who may.
     fn who_may(base: Option<Rank>, shown: Option<Record>, ask: Ask) -> Vec<&'static str> {
         let (own, tag) = (record(GUARD.cluster, 0, 0, 0), Tag { asker: Incarnation(1), step: 1 });
-        let request = Request { tag, chain: own.chain, base, shown, ask };
+        let request = Request::new(tag, own.chain, base, shown, ask);
         let callers = [
             ("r0s0", Role::Node),
             ("r0s1", Role::Node),
@@ -152,7 +152,7 @@ mod tests {
         let may_swap = |next: &Configuration, of_parent: &Record| {
             let (tag, ask) =
                 (Tag { asker: Incarnation(1), step: 1 }, Ask::Accept(Ballot::default(), with(1, next)));
-            let request = Request { tag, chain: reserved.chain, base: Some(reserved.rank), shown: None, ask };
+            let request = Request::new(tag, reserved.chain, Some(reserved.rank), None, ask);
             let records = |chain| [&reserved, of_parent].into_iter().find(|it| it.chain == chain).cloned();
             guard.allows(&Identity::new(GUARD.cluster, Role::Spare, "spare0").unwrap(), &request, &records)
         };

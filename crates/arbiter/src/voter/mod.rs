@@ -4,26 +4,25 @@ mod guard;
 pub mod log;
 mod monitor;
 mod part;
+mod steward;
 mod store;
 
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 use std::{process, thread};
 
 use config::{Address, Cluster, VoterConfig};
 use crossbeam_channel::{Sender, bounded};
 use guard::Guard;
 use net::Server;
-use register::{Ask, Seat, Steward, tolerance};
+use steward::Outlook;
 pub(crate) use store::Store;
-use tls::{Credentials, Identity, Role};
+use tls::{Identity, Role};
 use types::{Grid, Versions};
 
-use crate::links::{Links, Transport};
-use crate::message::{FromVoter, MOST_REQUESTS, Status, TERMS, ToVoter, directory_of};
-use crate::timing::{FOLLOW_EVERY, LAST_REPLY, now};
+use crate::message::{FromVoter, MOST_REQUESTS, Status, TERMS, ToVoter};
+use crate::timing::{LAST_REPLY, PROVE_DISK_EVERY};
 use crate::{ArbiterError, Ending};
 
 /// Two for each node of the largest grid, and as many stale streams of their former selves.
@@ -49,32 +48,47 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
     }
 
     let (ends, end) = bounded(1);
-    let guard = Guard { cluster: cluster.id, grid: cluster.grid };
-    let is_surveyed = Arc::new(AtomicBool::new(false));
+    let outlook = Arc::new(Outlook::new(cluster));
     let port = Port {
         cluster: cluster.clone(),
         number: voter.number,
         store: Arc::clone(&store),
-        guard,
-        is_surveyed: Arc::clone(&is_surveyed),
+        outlook: Arc::clone(&outlook),
         is_stopping: AtomicBool::new(false),
-        ends,
+        ends: ends.clone(),
     };
     thread::spawn(move || {
         server.run(move |session, message| port.handle(session.peer().identity(), message))
     });
     let (followed, seat, own) = (cluster.clone(), store.seat(), credentials.clone());
-    thread::spawn(move || run_steward(&followed, seat, own, &is_surveyed));
+    let (shared, proven) = (Arc::clone(&outlook), Arc::clone(&store));
+    thread::spawn(move || steward::run(&followed, seat, own, &shared));
+    thread::spawn(move || _ = ends.try_send(Err(prove_disk_until_it_fails(&proven))));
     let follower = std::sync::Mutex::new(cluster.follow());
     thread::spawn(move || {
         net::http::serve(metrics, move |path| {
-            monitor::get(path, &store, follower.lock().expect("a look does not panic").look(), &credentials)
+            monitor::get(
+                path,
+                &store,
+                outlook.is_cut_off(),
+                follower.lock().expect("a look does not panic").look(),
+                &credentials,
+            )
         })
     });
 
     let ending = end.recv().expect("the port is served for ever")?;
     thread::sleep(LAST_REPLY);
     Ok(ending)
+}
+
+fn prove_disk_until_it_fails(store: &Store) -> ArbiterError {
+    loop {
+        thread::sleep(PROVE_DISK_EVERY);
+        if let Err(error) = store.prove_disk() {
+            return error;
+        }
+    }
 }
 
 /// Fails if the voter has stored a version in use that this program does not speak.
@@ -93,9 +107,7 @@ struct Port {
     cluster: Cluster,
     number: u8,
     store: Arc<Store>,
-    guard: Guard,
-    /// Set by each survey of another voter's steward, and cleared when its own has been told.
-    is_surveyed: Arc<AtomicBool>,
+    outlook: Arc<Outlook>,
     is_stopping: AtomicBool,
     /// `serve` waits for the first only.
     ends: Sender<Result<Ending, ArbiterError>>,
@@ -109,13 +121,10 @@ impl Port {
         }
         let reply = match message {
             ToVoter::Requests(requests) if requests.len() <= MOST_REQUESTS => {
-                let own = || self.store.seat().life.incarnation;
-                if requests.iter().any(|it| it.ask == Ask::Survey && it.tag.asker != own()) {
-                    self.is_surveyed.store(true, Ordering::SeqCst);
-                }
+                let guard = Guard { cluster: self.cluster.id, grid: self.outlook.grid() };
                 let replies = self.store.handle(
                     &requests,
-                    |request| self.guard.allows(caller, request, &|chain| self.store.record(chain)),
+                    |request| guard.allows(caller, request, &|chain| self.store.record(chain)),
                     store::announce,
                 );
                 let replies = replies.and_then(|it| take_up_version(&self.store).map(|()| it));
@@ -133,6 +142,7 @@ impl Port {
                     release,
                     speaks,
                     versions,
+                    misses: self.store.misses(),
                 })
             }
             ToVoter::Stop(ending) if caller.role() == Role::Operator => {
@@ -154,29 +164,5 @@ impl Port {
             }
         };
         Some(reply)
-    }
-}
-
-fn run_steward(cluster: &Cluster, seat: Seat, credentials: Credentials, is_surveyed: &AtomicBool) -> ! {
-    let (mut links, mut follower) = (Links::new(cluster, credentials), cluster.follow());
-    let f_of = |cluster: &Cluster| tolerance(cluster.voters.len(), cluster.grid.replicas);
-    let replace_after = Duration::from_millis(cluster.tuning.replace_after_millis.into());
-    let mut steward = Steward::new(seat, directory_of(cluster), f_of(cluster), replace_after);
-    let mut follow_at = now() + FOLLOW_EVERY;
-    loop {
-        if now() >= follow_at {
-            let cluster = follower.look();
-            steward.set_directory(directory_of(cluster));
-            steward.set_f(f_of(cluster));
-            steward.set_surveyed(is_surveyed.swap(false, Ordering::SeqCst));
-            follow_at = now() + FOLLOW_EVERY;
-        }
-        steward.tick(now());
-        while let Some((peer, request)) = steward.poll_request() {
-            links.send(peer, request);
-        }
-        for reply in links.receive(steward.deadline().unwrap_or(follow_at)) {
-            steward.handle(now(), reply);
-        }
     }
 }

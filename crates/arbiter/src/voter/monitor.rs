@@ -12,14 +12,20 @@ use types::tagged;
 use super::Store;
 use crate::ClusterRecord;
 
-/// Answers a `GET` for a voter of `cluster`.
-pub(super) fn get(path: &str, store: &Store, cluster: &Cluster, credentials: &Credentials) -> Response {
+/// Answers a `GET` for a voter of `cluster`. One that `is_cut_off` cannot know whether its records are the latest.
+pub(super) fn get(
+    path: &str,
+    store: &Store,
+    is_cut_off: bool,
+    cluster: &Cluster,
+    credentials: &Credentials,
+) -> Response {
     let summaries = store.summaries();
     let record = store.record(Chain::Cluster).and_then(|it| tagged::decode(&it.value).ok());
     let reserved = record.map_or(0, |it: ClusterRecord| it.reservations.len());
     // Each first shard and each reserved number has a chain, and so has the cluster.
     let chains = summaries.len().max(usize::from(cluster.grid.shards) + reserved + 1);
-    let named = summaries.iter().filter(|it| it.is_named).count();
+    let named = summaries.iter().filter(|it| it.is_named && !is_cut_off).count();
     match path {
         "/metrics" => {
             let mut page = Exposition::default();
@@ -27,7 +33,7 @@ pub(super) fn get(path: &str, store: &Store, cluster: &Cluster, credentials: &Cr
             page.gauge("voter_chains", "How many chains of records the voter should have", chains);
             page.gauge(
                 "voter_chains_named",
-                "In how many of them the latest record names this run of the voter",
+                "In how many of them the latest record names this run of the voter, or 0 while it is cut off",
                 named,
             );
             page.counter("voter_syncs", "How often the voter has synced its log", store.syncs());
@@ -50,6 +56,7 @@ pub(super) fn get(path: &str, store: &Store, cluster: &Cluster, credentials: &Cr
             Response { status: Response::OK, content_type: Exposition::CONTENT_TYPE, body: page.finish() }
         }
         "/healthz" => Response::text(Response::OK, "alive"),
+        "/readyz" if is_cut_off => Response::text(Response::UNAVAILABLE, "cut off from other voters"),
         "/readyz" if named == chains => Response::text(Response::OK, "serving"),
         "/readyz" => {
             Response::text(Response::UNAVAILABLE, &format!("{named} of {chains} records name this voter"))

@@ -7,15 +7,16 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::Duration;
 
 use config::{Cluster, VoterConfig};
-use register::{Chain, ChainState, Life, Record, Reply, Request, Seat, Summary, Voter, VoterId};
+use register::{Chain, ChainState, Life, Misses, Record, Reply, Request, Seat, Summary, Voter, VoterId};
 use types::{Configuration, Incarnation, MachineTime, Moment, ReplicaId, VersionState};
 
 use super::log::Log;
 use crate::ArbiterError;
 use crate::message::peer_of;
-use crate::timing::{SLOW_WRITE, now, wall_clock};
+use crate::timing::{HUNG_WRITE, SLOW_WRITE, now, wall_clock};
 
 const NEVER_POISONED: &str = "nothing panics while it has the voter's lock";
 
@@ -36,6 +37,12 @@ struct State {
     writes_synced: u64,
     write_begun_at: Moment,
     has_failed: bool,
+}
+
+impl State {
+    fn is_stuck_for(&self, span: Duration) -> bool {
+        self.has_failed || (self.log.is_none() && now() - self.write_begun_at >= span)
+    }
 }
 
 impl Store {
@@ -71,6 +78,10 @@ impl Store {
 
     pub fn versions(&self) -> Option<VersionState> {
         self.state().voter.versions()
+    }
+
+    pub fn misses(&self) -> Misses {
+        self.state().voter.misses()
     }
 
     pub fn syncs(&self) -> u64 {
@@ -115,35 +126,52 @@ impl Store {
     }
 
     fn is_prompt(&self) -> bool {
-        let state = self.state();
-        state.log.is_some() || (!state.has_failed && now() - state.write_begun_at < SLOW_WRITE)
+        !self.state().is_stuck_for(SLOW_WRITE)
     }
 
-    /// Returns when every change up to now is durable.
+    /// Returns when every change up to now is durable, and the disk does not hang.
     pub fn wait_for_disk(&self) -> Result<(), ArbiterError> {
-        let failed = |error| ArbiterError::Disk(self.folder.clone(), error);
         let mut state = self.state();
         let awaited = state.writes_begun + u64::from(!state.unwritten.is_empty());
-        while state.writes_synced < awaited {
+        while state.writes_synced < awaited || state.is_stuck_for(HUNG_WRITE) {
             if state.has_failed {
-                return Err(failed(io::Error::other("a write has failed")));
+                return Err(ArbiterError::Disk(self.folder.clone(), io::Error::other("a write has failed")));
             }
-            let Some(mut log) = state.log.take() else {
+            if state.log.is_none() {
                 state = self.synced.wait(state).expect(NEVER_POISONED);
                 continue;
-            };
+            }
             let changes = std::mem::take(&mut state.unwritten).into_values().collect();
             state.writes_begun += 1;
-            state.write_begun_at = now();
-            drop(state);
-            let outcome = log.append(changes);
-            state = self.state();
-            self.synced.notify_all();
-            state.has_failed = outcome.is_err();
-            outcome.map_err(failed)?;
-            (state.log, state.writes_synced) = (Some(log), state.writes_begun);
+            state = self.write(state, changes)?;
+            state.writes_synced = state.writes_begun;
         }
         Ok(())
+    }
+
+    /// Writes and syncs no change, unless a write is under way. Otherwise an idle voter would learn that its disk has died only when
+    /// the quorum needs it. No reply waits for this, unless it hangs.
+    pub fn prove_disk(&self) -> Result<(), ArbiterError> {
+        let state = self.state();
+        if state.log.is_some() { self.write(state, Vec::new()).map(drop) } else { Ok(()) }
+    }
+
+    /// Appends to the log, which must be free, without the lock.
+    fn write<'a>(
+        &'a self,
+        mut state: MutexGuard<'a, State>,
+        changes: Vec<ChainState>,
+    ) -> Result<MutexGuard<'a, State>, ArbiterError> {
+        let mut log = state.log.take().expect("the caller has seen the log");
+        state.write_begun_at = now();
+        drop(state);
+        let outcome = log.append(changes);
+        state = self.state();
+        self.synced.notify_all();
+        state.has_failed = outcome.is_err();
+        outcome.map_err(|error| ArbiterError::Disk(self.folder.clone(), error))?;
+        state.log = Some(log);
+        Ok(state)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -192,7 +220,7 @@ mod tests {
 
     fn ask(store: &Store, shard: u16, ask: Ask) -> Result<Vec<Reply>, ArbiterError> {
         let (tag, chain) = (Tag { asker: Incarnation(1), step: 1 }, Chain::Shard(ShardId(shard)));
-        store.handle(&[Request { tag, chain, base: None, shown: None, ask }], |_| true, |_, _| {})
+        store.handle(&[Request::new(tag, chain, None, None, ask)], |_| true, |_, _| {})
     }
 
     const PREPARE: Ask = Ask::Prepare(Ballot { counter: 1, proposer: Incarnation(1) });
@@ -224,6 +252,15 @@ mod tests {
         store.state().write_begun_at = now();
         thread::sleep(SLOW_WRITE);
         assert!(!store.is_prompt());
+    }
+
+    #[test]
+    fn an_idle_voter_finds_that_its_disk_has_died() {
+        let (_folder, store) = &open();
+        store.prove_disk().unwrap();
+        store.state().log.as_mut().unwrap().break_disk();
+        assert!(store.prove_disk().is_err());
+        assert!(store.wait_for_disk().is_err() && ask(store, 0, Ask::Survey).is_err());
     }
 
     #[test]

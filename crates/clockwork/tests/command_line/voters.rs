@@ -115,6 +115,30 @@ fn a_replaced_voter_that_starts_again_takes_no_seat_from_its_successor() {
     harness.run("wait --seconds 90").exits(0);
 }
 
+/// Starts `voter` again, with a cluster file by which it does not find these `others`.
+fn cut_off_from(harness: &mut Harness, voter: &str, others: &[usize]) -> Background {
+    let mut changes = vec![Override::new("replace_after_millis", 3_000)];
+    for other in others.iter().map(|&it| &harness.cluster().voters[it]) {
+        let nowhere = format!("\"127.0.1.2:{}\"", other.address.port());
+        changes.push(Override::new(&format!("voters.{}.address", other.name), nowhere));
+    }
+    let draft = Draft::read(&harness.path().join("cluster.toml")).unwrap().with(&changes);
+    draft.write(&harness.path().join(format!("{voter}.toml"))).unwrap();
+    harness.kill(voter);
+    Background::start(harness.path(), &format!("arbiter --name {voter} --cluster {voter}.toml"))
+}
+
+#[test]
+fn a_voter_that_another_does_not_reach_keeps_its_seat_but_is_not_relied_on() {
+    let mut harness = calm(3);
+    let _cut = cut_off_from(&mut harness, "arbiter0", &[2]);
+    let states = json!(["serving", "serving", "cut off"]);
+    status_when(harness.path(), "the cut", |status| column(status, "state") == states);
+    harness.run("wait --seconds 1").exits(1);
+    harness.run("voter replace arbiter1 --host 127.0.1.1").fails_with("voters would serve");
+    assert_eq!(harness.count_in_log("arbiter1", "no longer lists arbiter2"), 0);
+}
+
 /// Each of the two commands begins that chain last.
 #[test]
 fn a_command_that_was_interrupted_before_the_clusters_own_chain_is_finished_by_running_it_again() {

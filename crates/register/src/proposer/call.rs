@@ -1,11 +1,13 @@
 //! What a proposer can be asked for, and the record that each call would put after the current one.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use types::{Configuration, MachineTime, UnixTime};
 
 use crate::quorum::most_tolerance;
 use crate::record::{configuration_in, versions_in};
-use crate::{Record, Seat, VoterId, value_of};
+use crate::{DiskId, Record, Seat, VoterId, value_of};
 
 /// Is given a new value and then the current one. No value may follow itself.
 pub type Follows = fn(&[u8], &[u8]) -> bool;
@@ -44,8 +46,15 @@ pub enum Call {
     },
     /// Drops a voter, unless that would leave too few.
     Remove(VoterId),
-    /// Brings the list of voters up to date.
+    /// Names a steward's own voter, and brings f up to date.
     Tend(Upkeep),
+    /// Drops silent voters and names those that reply, as one survey has found them.
+    Reseat {
+        /// The seats that the survey judged. A record with any others is left alone.
+        from: Vec<Seat>,
+        /// What takes their place.
+        to: Vec<Seat>,
+    },
 }
 
 impl Call {
@@ -89,7 +98,11 @@ impl Call {
             Self::Read | Self::Prepare | Self::Begin { .. } | Self::Rebuild { .. } => {}
             Self::Swap { value, follows } if follows(value, &current.value) => next.value = value.clone(),
             Self::Swap { .. } => {}
-            Self::Remove(voter) => drop_seat(&mut next, *voter),
+            Self::Remove(voter) => next.drop_seat(*voter),
+            Self::Reseat { from, to } if *from == current.seats && to.len() >= current.fewest_seats() => {
+                next.seats.clone_from(to)
+            }
+            Self::Reseat { .. } => {}
             Self::Tend(upkeep) => upkeep.apply(&mut next),
         }
         (next != *current).then_some(next)
@@ -105,12 +118,11 @@ fn compare(next: &[u8], current: &[u8], test: fn(&Configuration, &Configuration)
 pub struct Upkeep {
     /// That it is named in this life. So recovery, replacement and growth are one act.
     pub seat: Seat,
-    /// Whether it may take its seat from a life at another address. If not, such a record is left alone.
-    pub may_move: bool,
+    /// The voters that survey it. It takes a new seat only if one of them has a seat. So a voter that has been replaced or removed,
+    /// or that nobody reaches, stays out, whatever its own cluster file says.
+    pub surveyors: BTreeSet<DiskId>,
     /// The f of its cluster file. It lowers a record's only when the voter names itself, so that two files cannot take turns.
     pub f: u8,
-    /// That these voters are dropped.
-    pub silent: Vec<VoterId>,
 }
 
 impl Upkeep {
@@ -122,7 +134,9 @@ impl Upkeep {
     }
 
     fn apply(&self, record: &mut Record) {
-        if !self.may_move && record.seat(self.seat.peer.id).is_some_and(|it| it.peer != self.seat.peer) {
+        let is_alone = record.seats.iter().all(|it| it.peer.id == self.seat.peer.id);
+        let is_invited = record.seats.iter().any(|it| self.surveyors.contains(&it.life.disk));
+        if !(record.lists(&self.seat.peer) || is_invited || is_alone) {
             return;
         }
         if !record.names(&self.seat) {
@@ -130,15 +144,6 @@ impl Upkeep {
             record.f = record.f.min(self.f);
         }
         record.f = record.f.max(self.f.min(most_tolerance(record.seats.len())));
-        for &voter in self.silent.iter().filter(|&&it| it != self.seat.peer.id) {
-            drop_seat(record, voter);
-        }
-    }
-}
-
-fn drop_seat(record: &mut Record, voter: VoterId) {
-    if record.seats.len() > record.fewest_seats() {
-        record.seats.retain(|seat| seat.peer.id != voter);
     }
 }
 

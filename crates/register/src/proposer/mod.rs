@@ -10,6 +10,7 @@
 //! A chain's first record is chosen in the same way. Its base is no record, and its quorum is every voter of the cluster file.
 
 mod call;
+mod pace;
 mod round;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,15 +18,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use call::{Call, Follows, Found, Outcome, Upkeep};
+use pace::Pace;
 use round::Round;
 use types::planted::Bug;
 use types::{Digest, Incarnation, MachineTime, Moment};
 
 use crate::quorum::{is_quorum, most_tolerance};
 use crate::record::everybody;
-use crate::timing::{
-    BACKOFF_ROUND_TRIPS, LEAST_BACKOFF, LONGEST_ROUND_TRIP, MOST_BACKOFF, PROMISES_KEPT, RESEND,
-};
+use crate::timing::{LEAST_BACKOFF, MOST_BACKOFF, PROMISES_KEPT, RESEND};
 use crate::{Answer, Ask, Ballot, Chain, Peer, Rank, Record, Reply, Request, Seat, Tag, VoterId};
 
 /// Makes the calls of one process on one chain, one at a time.
@@ -42,8 +42,7 @@ pub struct Proposer {
     /// The highest counter of a ballot that it has used or met.
     counter: u64,
     steps: u64,
-    /// How long the last two steps took to get their quorums.
-    step_times: [Option<Duration>; 2],
+    pace: Pace,
     running: Option<Running>,
     /// A round on the base that has a quorum's promises, and has proposed nothing.
     prepared: Option<Round>,
@@ -78,7 +77,7 @@ impl Proposer {
             heard: BTreeMap::new(),
             counter: 0,
             steps: 0,
-            step_times: [None; 2],
+            pace: Pace::default(),
             running: None,
             prepared: None,
             requests: VecDeque::new(),
@@ -110,12 +109,12 @@ impl Proposer {
     pub fn start(&mut self, now: Moment, call: Call) {
         self.outcome = None;
         self.requests.clear();
-        let kept_for = PROMISES_KEPT + self.time_for_distance();
+        let kept_for = PROMISES_KEPT + self.pace.time_for_round();
         self.prepared.take_if(|round| now - round.began >= kept_for);
         let running = Running {
             call,
             first_step: self.steps + 1,
-            gives_up_at: now + self.timeout + self.time_for_distance(),
+            gives_up_at: now + self.timeout + self.pace.time_for_call(now),
             clocks: BTreeMap::new(),
             setbacks: 0,
             has_met_pending: false,
@@ -145,6 +144,7 @@ impl Proposer {
     pub fn tick(&mut self, now: Moment) {
         let Some(mut running) = self.running.take() else { return };
         if now >= running.gives_up_at {
+            self.pace.note_timeout(self.steps);
             let is_missing = self.base.is_none()
                 && !self.is_founding(&running)
                 && 2 * running.round.votes().count() > self.directory.len();
@@ -165,6 +165,7 @@ impl Proposer {
         if tag.asker != self.own || chain != self.chain {
             return;
         }
+        self.pace.note_reply(now, tag.step);
         self.heard.insert(from.peer.id, from.clone());
         let has_learned = matches!(&answer, Answer::Later(record) if self.learn(record));
         let Some(mut running) = self.running.take() else { return };
@@ -244,7 +245,7 @@ impl Proposer {
 
     fn request(&self, step: u64, ask: Ask, shows: bool) -> Request {
         let shown = self.base.as_ref().filter(|_| shows).cloned();
-        Request { tag: Tag { asker: self.own, step }, chain: self.chain, base: self.rank(), shown, ask }
+        Request::new(Tag { asker: self.own, step }, self.chain, self.rank(), shown, ask)
     }
 
     fn send(&mut self, now: Moment, round: &mut Round) {
@@ -309,22 +310,16 @@ impl Proposer {
     fn give_way(&self, now: Moment, running: &mut Running) {
         if running.round.retry_at.is_none() {
             let doubled = LEAST_BACKOFF.saturating_mul(2u32.saturating_pow(running.setbacks));
-            let span = doubled.max(now - running.round.began).min(MOST_BACKOFF) + self.time_for_distance();
+            let span = doubled.max(now - running.round.began).min(MOST_BACKOFF) + self.pace.time_for_round();
             let luck = self.random() as u8;
             running.round.retry_at = Some(now + span / 2 + span * u32::from(luck) / 256);
             running.setbacks += 1;
         }
     }
 
-    /// Without this, rivals with distant voters would each begin again before any round could end.
-    fn time_for_distance(&self) -> Duration {
-        let round_trip = self.step_times.into_iter().flatten().min().unwrap_or_default();
-        round_trip.min(LONGEST_ROUND_TRIP).saturating_sub(LEAST_BACKOFF) * BACKOFF_ROUND_TRIPS
-    }
-
     /// Goes on from a step that has its quorum.
     fn conclude(&mut self, now: Moment, mut running: Running) {
-        self.step_times = [Some(now - running.round.asked_at), self.step_times[0]];
+        self.pace.note_quorum(&running.round.ask, now - running.round.asked_at);
         let next = match running.round.ask.clone() {
             Ask::Accept(_, record) => return self.announce(now, running, record),
             // Rule V5: whatever may have been chosen is finished first.

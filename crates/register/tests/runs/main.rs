@@ -1,6 +1,7 @@
 //! What the model cannot show: that calls end, with late replies, stewards and many proposers. Every run also checks that no
 //! version has two records and that no call finds a stale one. `SEEDS=100000` runs more.
 
+mod seats;
 mod world;
 
 use std::time::Duration;
@@ -117,6 +118,26 @@ fn rivals_that_all_propose_at_once_all_learn_the_winner() {
 }
 
 #[test]
+fn rivals_get_through_although_most_voters_syncs_outlast_a_call() {
+    each_seed(|seed| {
+        let world = &mut World::begun(seed, 3, 2);
+        let sync = Duration::from_millis([300, 700, 1_000][seed as usize % 3]);
+        world.slow = [(0, sync), (1, sync)].into();
+        let callers: Vec<_> = (0..=seed % 2).map(|_| world.add_caller()).collect();
+        let deadline = world.now + sync * 20;
+        while callers.iter().any(|&it| world.count_of(it) == 0) {
+            for &caller in &callers {
+                if !world.is_calling(caller) {
+                    world.start_call(caller, count_on(0, caller));
+                }
+            }
+            world.run_for(Duration::from_millis(10));
+            assert!(world.now < deadline);
+        }
+    });
+}
+
+#[test]
 fn a_swap_that_loses_to_a_change_of_voters_goes_on() {
     each_seed(|seed| {
         let world = &mut World::begun(seed, 3, 2);
@@ -222,6 +243,7 @@ fn a_voter_that_answers_nothing_stays_dropped_although_its_steward_runs() {
 fn f_grows_with_the_cluster_file_as_far_as_the_voters_allow() {
     let world = &mut World::begun(0, 3, 2);
     (world.directory, world.f) = ((0..5).collect(), 2);
+    world.hand_out_directory();
     for (newcomer, f) in [(3, 1), (4, 2)] {
         world.start(newcomer);
         world.run_for(SETTLE);
@@ -250,6 +272,7 @@ fn a_caller_with_an_old_cluster_file_finds_the_voters_that_replaced_most_of_its_
     let stale = world.add_caller();
     for (old, new, after) in [(0, 3, [1, 2, 3]), (1, 4, [2, 3, 4])] {
         world.directory = after.into();
+        world.hand_out_directory();
         world.kill(old);
         world.start(new);
         world.run_for(SETTLE);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clockwork_register::{
-    Call, Chain, ChainState, DiskId, Found, Life, Peer, Proposer, Rank, Record, Reply, Request, Seat,
-    Steward, Voter, VoterId, tolerance,
+    Call, Chain, ChainState, Contacts, DiskId, Found, Life, Peer, Proposer, Rank, Record, Reply, Request,
+    Seat, Steward, Voter, VoterId, tolerance,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -55,6 +55,14 @@ pub struct World {
     pub trouble: f64,
     /// The voters that no request reaches.
     pub cut_off: Vec<usize>,
+    /// The first one's steward does not reach the second voter.
+    pub cuts: Vec<(usize, usize)>,
+    /// The voters whose replies have only what the released programs know.
+    pub released: Vec<usize>,
+    /// How long these voters' syncs take.
+    pub slow: BTreeMap<usize, Duration>,
+    /// When each voter's last sync begins and ends.
+    syncs: BTreeMap<usize, (Moment, Moment)>,
     callers: Vec<Caller>,
     network: BTreeMap<(Moment, u64), Message>,
     /// By generation and version, every record that a voter has stored or a call has found.
@@ -87,6 +95,10 @@ impl World {
             delay: Duration::from_millis(1),
             trouble: 0.0,
             cut_off: Vec::new(),
+            cuts: Vec::new(),
+            released: Vec::new(),
+            slow: BTreeMap::new(),
+            syncs: BTreeMap::new(),
             callers: Vec::new(),
             network: BTreeMap::new(),
             chosen: BTreeMap::new(),
@@ -118,6 +130,13 @@ impl World {
         let seat = Seat { peer: Peer { id: VoterId(voter as u8), address: String::new() }, life };
         let steward = Steward::new(seat.clone(), peers, self.f, REPLACE_AFTER);
         self.machines[voter].running = Some((Voter::new(seat, states), steward));
+    }
+
+    /// Gives the running voters the cluster file's list of voters.
+    pub fn hand_out_directory(&mut self) {
+        let peers = self.peers();
+        let running = self.machines.iter_mut().filter_map(|it| it.running.as_mut());
+        running.for_each(|(_, steward)| steward.set_directory(peers.clone()));
     }
 
     pub fn kill(&mut self, voter: usize) {
@@ -204,12 +223,12 @@ impl World {
         }
     }
 
-    fn send(&mut self, message: impl Fn() -> Message) {
+    fn send(&mut self, at: Moment, message: impl Fn() -> Message) {
         let usual = self.delay.mul_f64(self.random.random_range(0.5..1.0));
         let late = TIMEOUT.mul_f64(self.random.random_range(0.0..4.0));
         for (odds, delay) in [(1.0 - self.trouble, usual), (self.trouble, late)] {
             if self.random.random_bool(odds) {
-                self.network.insert((self.now + delay, self.random.random()), message());
+                self.network.insert((at + delay, self.random.random()), message());
             }
         }
     }
@@ -218,16 +237,25 @@ impl World {
         let (asker, to, request) = match message {
             Message::Reply(asker, reply) => return self.wake(asker, Some(reply)),
             Message::Request(_, to, _) if self.cut_off.contains(&to) => return,
+            Message::Request(Asker::Steward(from), to, _) if self.cuts.contains(&(from, to)) => return,
             Message::Request(asker, to, request) => (asker, to, request),
         };
         let Machine { disk, running: Some((voter, _)), is_behind } = &mut self.machines[to] else { return };
-        let reply = voter.handle(&request, MachineTime::fresh(to as u32, UnixTime(self.now.0)));
+        let mut reply = voter.handle(&request, MachineTime::fresh(to as u32, UnixTime(self.now.0)));
+        if self.released.contains(&to) {
+            reply.contacts = Contacts::default();
+        }
+        let (begins, ends) = self.syncs.entry(to).or_insert((self.now, self.now));
         if let Some(change) = voter.take_changes().pop() {
+            if *begins <= self.now {
+                *begins = self.now.max(*ends);
+                *ends = *begins + self.slow.get(&to).copied().unwrap_or_default();
+            }
             *is_behind &= !change.record.as_ref().is_some_and(|it| it.names(voter.seat()));
             disk.1 = vec![change.clone()];
             change.record.into_iter().for_each(|record| self.note_chosen(record));
         }
-        self.send(|| Message::Reply(asker, reply.clone()));
+        self.send(self.now.max(self.syncs[&to].1), || Message::Reply(asker, reply.clone()));
     }
 
     fn wake(&mut self, asker: Asker, reply: Option<Reply>) {
@@ -248,7 +276,7 @@ impl World {
             Asker::Caller(at) => self.callers[at].proposer.poll_request(),
             Asker::Steward(at) => self.machines[at].running.as_mut().and_then(|it| it.1.poll_request()),
         } {
-            self.send(|| Message::Request(asker, peer.id.0.into(), request.clone()));
+            self.send(self.now, || Message::Request(asker, peer.id.0.into(), request.clone()));
         }
         if let Asker::Caller(at) = asker
             && let Some(outcome) = self.callers[at].proposer.poll_outcome()

@@ -20,7 +20,7 @@ use super::output_mode::{OutputMode, name_list};
 use super::successor::{hand_over, is_counted, is_needed_as_copy, is_retired_replica};
 use super::wait::Timeout;
 use crate::cluster_file::{ClusterFile, names};
-use crate::hosts::{FIRST_PORT, addresses_on};
+use crate::hosts::{FIRST_PORT, addresses_on, first_free_port, free_addresses_on};
 use crate::output::table;
 use crate::placement::Placement;
 use crate::survey::survey;
@@ -42,9 +42,9 @@ pub struct MoveArgs {
     /// Do not have a spare copy the shard first. The old disk is then needed, should a replica fail before the new host has its copy
     #[arg(long)]
     drain_first: bool,
-    /// The first of its five ports there
-    #[arg(long, default_value_t = FIRST_PORT)]
-    port: u16,
+    /// The first of its five ports there [default: the first of 7400, 7410, ... that no other process has]
+    #[arg(long)]
+    port: Option<u16>,
     #[command(flatten)]
     timeout: Timeout,
     #[command(flatten)]
@@ -114,7 +114,7 @@ pub enum ReplicaCommand {
         hosts: Vec<String>,
         #[command(flatten)]
         site: NewSite,
-        /// The first port on each host. A node takes five
+        /// The first port on each host, unless the cluster file uses it. A node takes five
         #[arg(long, default_value_t = FIRST_PORT)]
         port: u16,
         #[command(flatten)]
@@ -138,7 +138,8 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     let path = &args.cluster.path;
     let process = before.find(&args.node)?;
     let moved = NodeSet::only(process);
-    let addresses = addresses_on([&*args.host.host], args.port)?;
+    let port = args.port.unwrap_or_else(|| first_free_port(&before, &args.host.host, Some(&args.node)));
+    let addresses = addresses_on([&*args.host.host], port)?;
     let draft = || {
         anyhow::Ok(
             args.host.place(&before, &args.node, Draft::read(path)?)?.with_node(&args.node, &addresses[0]),
@@ -252,7 +253,7 @@ fn add(
     let added = grid.nodes() - before.grid.nodes();
     let mut draft =
         site.place(added.iter().map(|it| grid.name(it)), with_replicas(file, &before, grid.replicas)?)?;
-    for (node, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), port)?) {
+    for (node, addresses) in added.iter().zip(free_addresses_on(&before, hosts, port)?) {
         let (name, peer) = (grid.name(node), grid.name(grid.node(ReplicaId(0), grid.shard_of(node))));
         draft = draft.with_node(&name, &addresses).with_folder_like(&name, &peer);
     }

@@ -10,7 +10,7 @@ use super::layout::{Change, NewSite, issue, load_alone, revoke, write};
 use super::output_mode::OutputMode;
 use super::wait::Timeout;
 use crate::cluster_file::ClusterFile;
-use crate::hosts::{FIRST_PORT, addresses_on};
+use crate::hosts::{FIRST_PORT, free_addresses_on};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -29,7 +29,7 @@ pub struct AddArgs {
     hosts: Vec<String>,
     #[command(flatten)]
     site: NewSite,
-    /// The first port on each host. A router takes five
+    /// The first port on each host, unless the cluster file uses it. A router takes five
     #[arg(long, default_value_t = FIRST_PORT)]
     port: u16,
     #[command(flatten)]
@@ -63,7 +63,7 @@ fn add(AddArgs { cluster: file, hosts, site, port, output_mode }: &AddArgs) -> a
     let grid = Grid { routers, ..before.grid };
     let added = grid.router_ids() - before.grid.router_ids();
     let mut draft = site.place(added.iter().map(|it| grid.name(it)), Draft::read(&file.path)?)?;
-    for (router, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), *port)?) {
+    for (router, addresses) in added.iter().zip(free_addresses_on(&before, hosts, *port)?) {
         draft = draft.with_node(&grid.name(router), &addresses);
     }
     let after = write(&draft, file, *output_mode)?;

@@ -104,7 +104,8 @@ fn remove(name: &str, file: &ClusterFile, output_mode: OutputMode) -> anyhow::Re
 impl PlaceArgs {
     fn draft(&self, cluster: &Cluster, number: u8) -> anyhow::Result<Draft> {
         let host = &*self.host.host;
-        let addresses = addresses_on([host], self.port.unwrap_or_else(|| first_free_port(cluster, host)))?;
+        let addresses =
+            addresses_on([host], self.port.unwrap_or_else(|| first_free_port(cluster, host, None)))?;
         let draft = Draft::read(&self.cluster.path)?.with_voter(number, &for_voter(&addresses[0]));
         self.host.place(cluster, &config::voter_name(number), draft)
     }
@@ -133,7 +134,7 @@ fn stop(arbiter: &mut Arbiter, voter: &VoterConfig, output_mode: OutputMode) -> 
         output_mode.say(format!("{name} does not answer. See that its old process stays off."));
         return Ok(());
     }
-    let others = all.iter().filter(|it| it.number != voter.number && it.state == VoterState::Serving).count();
+    let others = all.iter().filter(|it| it.serves_without(voter.number)).count();
     ensure!(
         2 * others > all.len(),
         "nothing was changed, as only {others} of {} voters would serve without {name}; see `clockwork status`",

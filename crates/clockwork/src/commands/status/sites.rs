@@ -11,8 +11,9 @@ impl Overview<'_> {
     /// The worst for each site that has any.
     fn site_risks(&self) -> Vec<SiteRisk> {
         let routers = self.routers.iter().filter(|(_, found)| takes_requests(found)).map(|(it, _)| *it);
-        let is_up =
-            |number| self.each_voter().any(|(it, status)| it.number == number && status.error.is_none());
+        let is_up = |number| {
+            self.voters.iter().any(|it| it.number == number && it.error.is_none() && it.named == it.chains)
+        };
         let mut risks = self.cluster.risks_to_all(routers.collect(), is_up);
         let statuses = self.nodes.iter().filter_map(|(node, _)| self.status_of(*node));
         risks.extend(statuses.flat_map(|status| Lineup::site_risks(self.cluster, status)));

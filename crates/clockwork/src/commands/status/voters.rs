@@ -63,6 +63,13 @@ format!("no shard can fail over: {error}"),
             VoterStatus { error: Some(error), .. } => {
                 Some(format!("cannot reach {name} at {address}: {error}"))
             }
+            VoterStatus { missed_by, .. } if !missed_by.is_empty() => {
+                let others: Vec<_> = missed_by.iter().copied().map(config::voter_name).collect();
+                Some(format!(
+                    "{name} is not reached by {}; mend that before you change any voter",
+                    others.join(", ")
+                ))
+            }
             VoterStatus { named, chains, .. } => (named < chains)
                 .then(|| format!("{name}: {named} of {chains} records name it; restart no other voter yet")),
         };

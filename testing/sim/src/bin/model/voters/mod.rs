@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use register::timing::RESEND;
 use register::{
-    Answer, Ask, Call, Chain, ChainState, DiskId, Found, Life, Peer, Proposer, Record, Reply, Request, Seat,
-    Tag, Upkeep, Voter, VoterId,
+    Answer, Ask, Call, Chain, ChainState, Contacts, DiskId, Found, Life, Peer, Proposer, Record, Reply,
+    Request, Seat, Tag, Upkeep, Voter, VoterId,
 };
 use stateright::{Model, Property};
 pub use suite::SUITE;
@@ -142,10 +142,13 @@ impl Bounds {
             Wish::Begin => Call::Begin { value, f: self.f },
             Wish::Name(voter) => Call::Tend(Upkeep {
                 seat: state.voters[voter].1.seat().clone(),
-                may_move: true,
+                surveyors: state.voters.iter().map(|it| it.1.seat().life.disk).collect(),
                 f: self.f,
-                silent: Vec::new(),
             }),
+            Wish::Reseat { staying } => Call::Reseat {
+                from: state.chosen.last().map(|it| it.1.seats.clone()).unwrap_or_default(),
+                to: state.voters[..staying].iter().map(|it| it.1.seat().clone()).collect(),
+            },
             Wish::Remove(voter) => Call::Remove(VoterId(voter as u8)),
         }
     }
@@ -191,7 +194,15 @@ impl State {
             let (tag, from) = (Tag { asker: own, step: 0 }, voter.1.seat().clone());
             proposer.handle(
                 Moment(0),
-                Reply { tag, chain: CHAIN, from, clock: clock(), versions: None, answer: Answer::Lacks },
+                Reply {
+                    tag,
+                    chain: CHAIN,
+                    from,
+                    clock: clock(),
+                    versions: None,
+                    contacts: Contacts::default(),
+                    answer: Answer::Lacks,
+                },
             );
         }
     }
@@ -324,6 +335,7 @@ impl Model for Bounds {
                             from,
                             clock: clock(),
                             versions: None,
+                            contacts: Contacts::default(),
                             answer: Answer::Later(first),
                         },
                     );
@@ -361,10 +373,7 @@ impl Model for Bounds {
             Step::Show { version, voter } => {
                 let record = (*state.chosen[version].1).clone();
                 let base = Some(record.rank);
-                next.deliver(
-                    voter,
-                    &Request { tag: NO_TAG, chain: CHAIN, base, shown: Some(record), ask: Ask::Read },
-                );
+                next.deliver(voter, &Request::new(NO_TAG, CHAIN, base, Some(record), Ask::Read));
             }
             Step::Restart { voter, disk } => self.restart(&mut next, voter, disk)?,
         }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use Wish::{Begin, Name, PreparedSwap, Read, Remove, Swap};
+use Wish::{Begin, Name, PreparedSwap, Read, Remove, Reseat, Swap};
 
 use super::Disk;
 
@@ -18,6 +18,10 @@ pub enum Wish {
     /// What that voter's steward asks for.
     Name(usize),
     Remove(usize),
+    /// A steward keeps so many voters, and names them in the lives that they have as its call begins.
+    Reseat {
+        staying: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +80,7 @@ pub const BLANK_DISKS: Bounds = Bounds { alone: 1, restarts: 3, behind: 3, disks
 pub const RECOVERY: Bounds = Bounds { wishes: &[Swap, Read, Name(0)], alone: 1, restarts: 2, ..OLD_DISKS };
 pub const OLD_DISKS: Bounds = Bounds { disks: &[Disk::First], ..RIVALS };
 
-pub const SUITE: [Bounds; 16] = [
+pub const SUITE: [Bounds; 19] = [
     Bounds { retries: 1, ..RIVALS },
     Bounds { restarts: 2, ..RIVALS },
     Bounds { retries: 1, restarts: 2, ..LEASE },
@@ -90,6 +94,9 @@ pub const SUITE: [Bounds; 16] = [
     Bounds { wishes: &[PreparedSwap, Read], restarts: 2, hasty_reads: true, ..OLD_DISKS },
     Bounds { wishes: &[Swap, Read, Read], alone: 1, hasty_reads: true, ..OLD_DISKS },
     Bounds { wishes: &[Remove(2), Read, Swap], alone: 1, hasty_reads: true, ..OLD_DISKS },
+    Bounds { wishes: &[Reseat { staying: 2 }, Swap], ..RIVALS },
+    Bounds { wishes: &[Reseat { staying: 3 }, Swap], restarts: 2, ..OLD_DISKS },
+    Bounds { wishes: &[Swap, Read, Reseat { staying: 3 }], ..RECOVERY },
     RECOVERY,
     Bounds { voters: 4, ..LEASE },
     Bounds { voters: 5, f: 2, wishes: &[Swap, Read], alone: 1, restarts: 3, behind: 2, ..OLD_DISKS },
