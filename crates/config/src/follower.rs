@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tls::Identity;
 use types::{EntryPoints, Grid, NodeSet};
 
-use crate::{Address, Cluster, ConfigError, Mistake, invalid, read};
+use crate::{Cluster, ConfigError, Mistake, invalid, read};
 
 /// A file system's times may be this coarse, so a file can change within it and keep its stamp.
 const COARSEST_TIMES: Duration = Duration::from_secs(3);
@@ -123,9 +123,10 @@ impl Cluster {
         let (mut follower, site) = (self.follow(), self.site_of_gateway());
         move || {
             let cluster = follower.look();
+            let processes = cluster.routers.iter().chain(&cluster.nodes).chain(&cluster.spares);
             EntryPoints {
                 grid: cluster.grid,
-                addresses: cluster.gateway_addresses().map(Address::to_string).collect(),
+                addresses: processes.map(|it| it.gateways.to_string()).collect(),
                 near: site.as_ref().map_or(NodeSet::EMPTY, |site| cluster.processes_in(site)),
             }
         }

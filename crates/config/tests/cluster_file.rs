@@ -201,7 +201,11 @@ fn gateways_are_sent_to_the_routers_once_a_running_cluster_has_some() {
     with("router0").write(&path).unwrap();
     assert_eq!(
         follow(),
-        (Grid { replicas: 2, shards: 1, routers: 1, spares: 0 }, vec!["127.0.1.1:2".to_owned()]).into()
+        (
+            Grid { replicas: 2, shards: 1, routers: 1, spares: 0 },
+            ["127.0.1.1:2", "127.0.0.1:7011", "127.0.0.1:7021"].map(String::from).to_vec()
+        )
+            .into()
     );
 }
 

@@ -203,7 +203,8 @@ impl NodeId {
 pub struct EntryPoints {
     /// The cluster's shape.
     pub grid: Grid,
-    /// A `host:port` for each of [`Grid::entry_points`].
+    /// A `host:port` for each of [`Grid::entry_points`]. Those of routers may be followed by those of all nodes and spares, which a
+    /// gateway then uses until the first router runs.
     pub addresses: Vec<String>,
     /// Those in the gateway's own site, if it has one.
     pub near: NodeSet,

@@ -90,10 +90,7 @@ fn migrate_on<D: Disk>(
         return Err(MigrateError::UsedVoter(voter.data_dir.clone()));
     }
     // A switch cannot be taken back, so the run that made the first one has chosen for all.
-    let chosen = shards
-        .iter()
-        .find_map(Shard::record)
-        .map_or(currency, |record| record.currency.and_then(Currency::new));
+    let chosen = shards.iter().find_map(|it| it.chosen).unwrap_or(currency);
     if currency.is_some() && currency != chosen {
         return Err(MigrateError::OtherCurrency);
     }

@@ -31,6 +31,8 @@ pub(super) struct Shard<'a, Replicas = ()> {
     work: Work,
     /// The folders that are not of this release.
     old_folders: Vec<PathBuf>,
+    /// If an earlier run has switched a folder: the currency that it gave, if any.
+    pub chosen: Option<Option<Currency>>,
     replicas: Replicas,
 }
 
@@ -40,7 +42,7 @@ type Replicas<D> = Vec<(PathBuf, Conversion<D>)>;
 impl<'a> Shard<'a> {
     /// Finds out how far the shard has come, and settles its cut if that is still open. This changes nothing.
     pub fn examine(cluster: &'a Cluster, old: &legacy::Cluster, id: ShardId) -> Result<Self, MigrateError> {
-        let (mut old_folders, mut has_switched, mut has_fresh, mut record) = (Vec::new(), false, false, None);
+        let (mut old_folders, mut chosen, mut has_fresh, mut record) = (Vec::new(), None, false, None);
         for folder in old.folders_of(id.0) {
             let found = conversion::examine(&folder)?;
             if found.identity.is_some_and(|it| (it.cluster, it.shard) != (cluster.id, id)) {
@@ -48,12 +50,15 @@ impl<'a> Shard<'a> {
             }
             match found.stage {
                 Stage::Old => old_folders.push(folder),
-                Stage::Switching | Stage::New => (has_switched, record) = (true, record.or(found.record)),
+                Stage::Switching | Stage::New => {
+                    chosen = Some(chosen.flatten().or(found.currency));
+                    record = record.or(found.record);
+                }
                 Stage::Fresh => has_fresh = true,
                 Stage::Unclaimed => {}
             }
         }
-        let work = match (has_switched, record) {
+        let work = match (chosen.is_some(), record) {
             (false, _) if has_fresh && old_folders.is_empty() => Work::Nothing,
             (false, _) => settle(cluster, old, id)?,
             (true, None) => old_folders
@@ -65,23 +70,19 @@ impl<'a> Shard<'a> {
                 None => Work::Switch(record),
             },
         };
-        Ok(Self { cluster, id, work, old_folders, replicas: () })
+        let chosen = chosen.or(matches!(work, Work::Nothing).then_some(None));
+        Ok(Self { cluster, id, work, old_folders, chosen, replicas: () })
     }
 
     pub fn is_unconverted(&self) -> bool {
         matches!(self.work, Work::Convert(..))
     }
 
-    /// The record by which an earlier run has begun to switch it.
-    pub fn record(&self) -> Option<&Record> {
-        if let Work::Switch(record) = &self.work { Some(record) } else { None }
-    }
-
     pub fn open<D: Disk>(
         self,
         open: impl Fn(&Path) -> Result<D, StoreError>,
     ) -> Result<Shard<'a, Replicas<D>>, MigrateError> {
-        let Self { cluster, id, work, old_folders, .. } = self;
+        let Self { cluster, id, work, old_folders, chosen, .. } = self;
         let members = match &work {
             Work::Convert(_, configuration) | Work::Switch(Record { configuration, .. }) => {
                 configuration.member_set()
@@ -94,7 +95,14 @@ impl<'a> Shard<'a> {
             let conversion = Conversion::open(open(&path)?, identity, cluster.settings, cluster.tuning)?;
             Ok((path, conversion))
         });
-        Ok(Shard { cluster, id, work, old_folders, replicas: replicas.collect::<Result<_, MigrateError>>()? })
+        Ok(Shard {
+            cluster,
+            id,
+            work,
+            old_folders,
+            chosen,
+            replicas: replicas.collect::<Result<_, MigrateError>>()?,
+        })
     }
 }
 
@@ -123,7 +131,7 @@ impl<D: Disk> Shard<'_, Replicas<D>> {
             // feed only up to that loss.
             let old_loss = configuration.first_old_loss.clone().filter(|_| !settled.feeds.contains(path));
             let limit = old_loss.map(|it| Ended { epoch: Epoch(u64::MAX), ..it });
-            replica.begin(if limit.is_some() { limit.as_slice() } else { &configuration.ended })?;
+            replica.begin(if limit.is_some() { limit.as_slice() } else { &configuration.ended }, currency)?;
         }
         let old = settled.replay(|blocks| {
             let blocks = Bytes::from(blocks);
@@ -157,11 +165,7 @@ impl<D: Disk> Shard<'_, Replicas<D>> {
             each(&|it| it.write_part(id, &part.bytes))
         })?;
         drop(ledger);
-        let record = Record {
-            checkpoint: Arc::new(checkpoint),
-            configuration: configuration.clone(),
-            currency: currency.map(Currency::code),
-        };
+        let record = Record { checkpoint: Arc::new(checkpoint), configuration: configuration.clone() };
         // The old state is given up for this one, so it must be known to load.
         for (_, replica) in &self.replicas {
             replica.check(&record)?.map_err(MigrateError::NotReadBack)?;

@@ -478,6 +478,9 @@ fn a_repeated_run_keeps_to_the_currency_with_which_the_first_folder_was_switched
         fs::remove_file(&sample.cluster.voters[0].data_dir).unwrap();
         assert!(migrate(&sample.cluster, euro).unwrap_err().to_string().contains("without that --currency"));
         assert!(!migrate(&sample.cluster, first).unwrap().is_empty());
+        // The command has yet to write the cluster file, and may be interrupted again.
+        assert!(migrate(&sample.cluster, first).unwrap().is_empty());
+        assert!(matches!(migrate(&sample.cluster, euro), Err(MigrateError::OtherCurrency)));
     }
 }
 

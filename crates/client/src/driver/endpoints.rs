@@ -100,9 +100,13 @@ impl Endpoints {
         Session::connect(&self.credentials, &Identity::node(self.cluster(), self.grid(), node))
     }
 
-    /// The `host:port` of `node`.
+    pub(super) fn knows_nodes(&self) -> bool {
+        self.directory.places().contains_key(&NodeId(0))
+    }
+
+    /// The `host:port` of `node`. It is empty for a node that was added after the source had stopped giving the nodes' addresses.
     pub(super) fn place(&self, node: NodeId) -> String {
-        self.directory.places()[&node].clone()
+        self.directory.places().get(&node).cloned().unwrap_or_default()
     }
 
     /// Where to dial `node`. It never waits.
@@ -114,12 +118,17 @@ impl Endpoints {
 impl Directory {
     fn update(&self, EntryPoints { grid, addresses, near }: EntryPoints) -> Result<(), Error> {
         let grid = Grid { shards: self.layout().0.shards, ..grid };
-        let entry_points =
-            if grid.routers == 0 { grid.size() + usize::from(grid.spares) } else { grid.routers.into() };
-        Error::check_address_count(grid, entry_points, addresses.len())?;
+        let with_disks = grid.size() + usize::from(grid.spares);
+        let entry_points = if grid.routers == 0 { with_disks } else { grid.routers.into() };
+        let has_nodes_too = grid.routers > 0 && addresses.len() == entry_points + with_disks;
+        Error::check_address_count(
+            grid,
+            if has_nodes_too { addresses.len() } else { entry_points },
+            addresses.len(),
+        )?;
         let is_new = |(node, place): &(NodeId, String)| self.places().get(node) != Some(place);
         let (nodes, places): (Vec<_>, Vec<_>) =
-            grid.entry_points().iter().zip(addresses).filter(is_new).unzip();
+            grid.router_ids().iter().chain(grid.with_disks().iter()).zip(addresses).filter(is_new).unzip();
         names::look_up_any(&places);
         self.places().extend(nodes.into_iter().zip(places));
         if std::mem::replace(&mut *self.layout(), (grid, near)) != (grid, near) {

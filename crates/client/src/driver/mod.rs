@@ -106,6 +106,9 @@ impl<T> Driver<T> {
         let (grid, near) = self.endpoints.layout();
         let mut gateway = Gateway::new(self.endpoints.cluster(), grid, options, rand::random());
         gateway.set_layout(grid, near);
+        if self.endpoints.knows_nodes() {
+            gateway.allow_nodes_before_routers();
+        }
         let index = GatewayIndex(self.entries.len());
         self.entries.push(GatewayEntry { gateway, connections: Vec::new(), is_stirred: false, timer: None });
         self.stir(index);

@@ -28,6 +28,7 @@ use types::{Answer, ClusterId, Grid, Moment, NodeId, NodeSet, Outcome, Request, 
 use self::link::Link;
 use self::links::{LinkId, LinkSet, Links, MAX_CANDIDATES};
 pub use self::ranking::kept_connections;
+use self::ranking::{ranking, ranking_with_nodes};
 use self::repeats::Repeats;
 use self::requests::Requests;
 use self::route::Route;
@@ -74,6 +75,16 @@ pub enum Action {
     Close(ConnectionId),
 }
 
+/// Whether a gateway uses the nodes of a grid that has routers. The cluster file names the first routers before they run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fallback {
+    /// It lacks the nodes' addresses, or a router has served it. The nodes may be too small for the routers' work.
+    Never,
+    /// It will if no router greets it.
+    Allowed,
+    InUse,
+}
+
 /// One gateway. `T` is the caller's token, which comes back with each request's end.
 ///
 /// After any `submit` or `handle_*`, and at [`Gateway::next_deadline`], call [`Gateway::advance`], and then
@@ -88,6 +99,8 @@ pub struct Gateway<T> {
     /// The links that requests were last entrusted to.
     usable: LinkSet,
     route: Route,
+    layout: (Grid, NodeSet),
+    fallback: Fallback,
     requests: Requests<T>,
     repeats: Repeats,
     /// The send window that the queued requests wait for.
@@ -101,11 +114,13 @@ pub struct Gateway<T> {
 impl<T> Gateway<T> {
     /// A gateway with no connections yet. IDs are drawn from `seed`, so no two gateways may share one.
     pub fn new(cluster: ClusterId, grid: Grid, options: Options, seed: u64) -> Self {
-        let mut links = Links::default();
+        let (mut links, order) = (Links::default(), ranking(grid, NodeSet::EMPTY, options.number));
         Self {
             cluster,
             options,
-            route: Route::new(grid, NodeSet::EMPTY, options, &mut links, LinkSet::EMPTY),
+            route: Route::new(grid, &order, options, &mut links, LinkSet::EMPTY),
+            layout: (grid, NodeSet::EMPTY),
+            fallback: Fallback::Never,
             links,
             open: LinkSet::EMPTY,
             usable: LinkSet::EMPTY,
@@ -125,7 +140,17 @@ impl<T> Gateway<T> {
 
     /// The same for a gateway in a site, whose home is one of the `near` entry points.
     pub fn set_layout(&mut self, grid: Grid, near: NodeSet) {
-        self.route = Route::new(grid, near, self.options, &mut self.links, self.open).following(&self.route);
+        let rank =
+            if self.fallback == Fallback::InUse && grid.routers > 0 { ranking_with_nodes } else { ranking };
+        let order = rank(grid, near, self.options.number);
+        self.route =
+            Route::new(grid, &order, self.options, &mut self.links, self.open).following(&self.route);
+        self.layout = (grid, near);
+    }
+
+    /// Lets it use the nodes until a router has served it, if none can be reached.
+    pub fn allow_nodes_before_routers(&mut self) {
+        self.fallback = Fallback::Allowed;
     }
 
     /// A fresh ID: the time, and 80 random bits.
@@ -176,6 +201,7 @@ impl<T> Gateway<T> {
         self.requests.advance(now);
         self.watch_links(now);
         self.shun_laggards(now);
+        self.manage_fallback();
         self.choose_nodes(now);
         self.send_in_window(now);
     }
@@ -290,6 +316,24 @@ impl<T> Gateway<T> {
             if rivals.any(|rival| self.links[rival].overtakes(now, sent)) {
                 self.links[id].shun(now, &mut self.random);
             }
+        }
+    }
+
+    fn manage_fallback(&mut self) {
+        let (grid, near) = self.layout;
+        if self.fallback == Fallback::Never || grid.routers == 0 {
+            return;
+        }
+        let is_absent =
+            |id: LinkId| matches!(self.links[id].trouble(), Some(Trouble::Broken(_) | Trouble::Silent));
+        let was_in_use = self.fallback == Fallback::InUse;
+        if self.open.iter().any(|id| self.links[id].node().is_router() && self.links[id].is_usable()) {
+            self.fallback = Fallback::Never;
+        } else if self.route.candidates().all(is_absent) {
+            self.fallback = Fallback::InUse;
+        }
+        if was_in_use != (self.fallback == Fallback::InUse) {
+            self.set_layout(grid, near);
         }
     }
 

@@ -25,6 +25,12 @@ pub fn ranking(grid: Grid, near: NodeSet, number: u32) -> Vec<NodeId> {
     turns.copied().chain(by_number(grid, number).skip(homes.len())).take(MAX_CANDIDATES).collect()
 }
 
+/// The same for a grid whose routers have yet to be started. The nodes go on taking gateways until then.
+pub fn ranking_with_nodes(grid: Grid, near: NodeSet, number: u32) -> Vec<NodeId> {
+    let routers = ranking(grid, near, number).into_iter().take(kept_connections(grid));
+    routers.chain(ranking(Grid { routers: 0, ..grid }, near, number)).take(MAX_CANDIDATES).collect()
+}
+
 fn by_number(grid: Grid, number: u32) -> Box<dyn Iterator<Item = NodeId>> {
     if grid.routers == 0 {
         Box::new(nodes(grid, number).chain(spares(grid, number)))

@@ -18,11 +18,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
-use types::{Grid, Moment, NodeSet};
+use types::{Grid, Moment, NodeId};
 
 use super::backoff::Backoff;
 use super::links::{LinkId, LinkSet, Links};
-use super::ranking::{kept_connections, ranking};
+use super::ranking::kept_connections;
 use super::{NEVER, Options};
 
 /// How long the scout waits for a greeting before it tries the next node as well.
@@ -60,8 +60,8 @@ struct Scout {
 }
 
 impl Route {
-    pub fn new(grid: Grid, near: NodeSet, options: Options, links: &mut Links, open: LinkSet) -> Self {
-        let order = links.assign(&ranking(grid, near, options.number), open, options.patience);
+    pub fn new(grid: Grid, ranking: &[NodeId], options: Options, links: &mut Links, open: LinkSet) -> Self {
+        let order = links.assign(ranking, open, options.patience);
         let has_replica_sets = grid.routers == 0 && grid.replicas > 1;
         let links_to = |replica| {
             let is_in_set = |node| grid.home_member(node).is_some_and(|home| home.replica == replica);

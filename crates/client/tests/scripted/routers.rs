@@ -68,3 +68,28 @@ fn a_gateway_follows_any_number_of_changes_of_a_large_grid_and_loses_no_request(
         assert!(world.gateway.candidates().count() <= 32 && world.connected().len() <= 3);
     }
 }
+
+#[test]
+fn nodes_take_a_gateway_until_the_first_router_has_served_it_and_never_afterward() {
+    for routers in [1, 2, 5] {
+        let mut world = World::with(with_routers(routers), Options::default());
+        let set_routers = |world: &mut World, are_down| {
+            (0..routers).for_each(|number| world.nodes[router(number)].is_down = are_down);
+            world.crash(0);
+            world.run(millis(3_000));
+        };
+        set_routers(&mut world, true);
+        world.gateway.allow_nodes_before_routers();
+        world.run(millis(3_000));
+        for _ in 0..2 {
+            let node = world.gateway.active().unwrap();
+            assert!(!node.is_router());
+            world.crash(node.index());
+            world.run(millis(3_000));
+        }
+        set_routers(&mut world, false);
+        assert!(!world.connected().is_empty() && world.connected().iter().all(|&it| it >= router(0)));
+        set_routers(&mut world, true);
+        assert_eq!(world.gateway.active(), None);
+    }
+}

@@ -80,11 +80,6 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             )
         })?,
     };
-    ensure!(
-        args.currency.is_none() || !migrated.is_empty(),
-        "every shard had been converted already, so no account got a currency from this run; run it without the option to finish, and \
-         use `clockwork control currency` for accounts that have none"
-    );
     // Until the file has changed, no process of this release starts.
     if old.is_some() {
         draft.write(path)?;

@@ -162,6 +162,10 @@ fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNoti
     let (grid, mut configurations) = (cluster.grid, backup.summary().configurations_for(cluster)?);
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     let existing: Vec<_> = arbiter.report_all()?.into_iter().map(|report| report.configuration).collect();
+    ensure!(
+        existing.len() == configurations.len(),
+        "this cluster is not new, as one of its shards has been split"
+    );
     let epoch = configurations[0].epoch;
     existing
         .iter()

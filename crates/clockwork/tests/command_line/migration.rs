@@ -175,7 +175,7 @@ fn a_migration_or_a_restore_gives_a_currency_only_to_the_accounts_that_have_none
     };
     let (folder, _) = sample("etcd");
     clockwork(folder.path(), "migrate --currency 392").exits(0);
-    clockwork(folder.path(), "migrate --currency 840").fails_with("no account got a currency");
+    clockwork(folder.path(), "migrate --currency 840").fails_with("without that --currency");
     let migrated = Harness::restored(folder.path());
     assert_eq!([101, 102].map(|account| currency_in(&migrated, account)), [978, 392]);
 

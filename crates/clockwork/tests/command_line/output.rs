@@ -19,6 +19,8 @@ fn a_command_whose_output_is_lost_does_not_succeed_unless_its_reader_has_left() 
     assert!(run("wait --seconds 90", std::io::pipe().unwrap().1.into()).status.success());
     // An error would suggest that nothing was paid.
     let unless_refused =
-        || run("authorize --account 1 --amount 5", full()).status.code().filter(|&it| it != 4);
-    assert_eq!(eventually("a payment", unless_refused), 5);
+        || Some(run("authorize --account 1 --amount 5", full())).filter(|it| it.status.code() != Some(4));
+    let paid = eventually("a payment", unless_refused);
+    assert_eq!(paid.status.code(), Some(5));
+    assert!(String::from_utf8_lossy(&paid.stderr).contains(r#""id":""#));
 }

@@ -97,3 +97,23 @@ fn a_gateway_pays_on_every_shard_while_its_routers_pause_die_and_drain() {
     assert!(eventually("the drain", || harness.exit_status(third)).success());
     expect_payments(6, &[second, third]);
 }
+
+#[test]
+fn a_new_gateway_pays_while_the_first_routers_have_yet_to_be_started() {
+    let harness = Harness::serving();
+    harness.run(&format!("routers add --hosts 127.0.1.1,127.0.1.2 --port {}", harness.first_port())).exits(0);
+    harness.decide("authorize --account 1 --amount 5").exits(0);
+}
+
+#[test]
+fn an_addition_whose_certificates_cannot_be_written_leaves_the_cluster_file_alone() {
+    let harness = Harness::laid_out(&Layout::small(Grid::new(2, 1)));
+    for (kind, name) in [("routers", "router0"), ("spares", "spare0")] {
+        let (line, obstacle) =
+            (format!("{kind} add --hosts 127.0.1.1"), harness.cluster().certificates.folder.holder(name));
+        std::fs::create_dir_all(obstacle.join("in-the-way")).unwrap();
+        harness.run(&line).exits(1);
+        std::fs::remove_dir_all(obstacle).unwrap();
+        harness.run(&line).exits(0).says(&format!("--name {name}"));
+    }
+}

@@ -26,7 +26,7 @@ fn a_command_stops_when_its_split_is_cancelled() {
     let harness = cluster();
     let mut first = begin_stuck_split(&harness);
     harness.run("shard split --cancel").exits(0).says("is cancelled");
-    first.wait_for("another command has cancelled it");
+    first.wait_for("a repeat would split those again): another command has cancelled it");
     let parent = eventually("the configuration", || harness.configuration());
     assert!(parent.splits.is_empty() && parent.splitting.is_none());
 }
@@ -61,4 +61,19 @@ fn a_split_waits_for_a_router_that_is_down() {
     harness.kill("router0");
     harness.run("shard split --all --seconds 5").fails_with("router0 does not answer");
     assert_eq!(harness.configuration_of(ShardId(1)), None);
+}
+
+#[test]
+fn a_cluster_that_has_been_split_takes_no_restored_configuration() {
+    let (old, harness) = (Harness::serving(), cluster());
+    old.run(&format!("backup --to {}", harness.path().join("saved").display())).exits(0);
+    harness.run("shard split --all").exits(0);
+    harness.run("restore --from saved --configuration").fails_with("one of its shards has been split");
+}
+
+#[test]
+fn a_childs_only_witness_is_not_taken_for_a_further_replica() {
+    let harness = Harness::started(&calm(Grid { spares: 3, ..PAIR }).with_voters(5));
+    harness.run("shard split --all").exits(0);
+    harness.run("replica add --hosts 127.0.1.1").fails_with("must keep its witnesses; add 1");
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledger::Memory;
 use serde::{Deserialize, Serialize};
-use types::{Configuration, Ended, Epoch, Settings, Tuning};
+use types::{Configuration, Currency, Ended, Epoch, Settings, Tuning};
 
 use super::Store;
 use crate::error::survive;
@@ -22,6 +22,8 @@ use crate::{
 
 /// The name of the record.
 const RECORD: &str = "migration";
+/// Has the currency that accounts without one were given, if any. It outlasts the record, as the command may be repeated after that.
+const CURRENCY: &str = "migration-currency";
 
 /// The state that a prepared folder is to have.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,9 +32,6 @@ pub struct Record {
     pub checkpoint: Arc<Checkpoint>,
     /// The first under the new format. The checkpoint is at its last cut.
     pub configuration: Configuration,
-    /// The code of the currency that accounts without one were given.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub currency: Option<u16>,
 }
 
 /// Which format a folder has.
@@ -59,6 +58,8 @@ pub struct Examined {
     pub identity: Option<Identity>,
     /// What it was prepared for.
     pub record: Option<Record>,
+    /// What accounts without a currency were given then.
+    pub currency: Option<Currency>,
 }
 
 /// Reads the folder at `path`, and changes nothing.
@@ -80,7 +81,8 @@ pub fn examine(path: &Path) -> Result<Examined, StoreError> {
         _ => Stage::Fresh,
     };
     let identity = manifest.ok().flatten().map(|it| it.identity).or(written.ok().flatten());
-    Ok(Examined { stage, identity, record })
+    let currency = survive(checked::read(&folder, CURRENCY))?.ok().and_then(Currency::new);
+    Ok(Examined { stage, identity, record, currency })
 }
 
 /// A replica's folder that is being converted.
@@ -93,9 +95,13 @@ impl<D: Disk> Conversion<D> {
     }
 
     /// Begins to prepare it, perhaps anew. Blocks of its feed that lie past the cuts of the epochs that have `ended` are set aside.
-    pub fn begin(&self, ended: &[Ended]) -> Result<(), StoreError> {
+    pub fn begin(&self, ended: &[Ended], currency: Option<Currency>) -> Result<(), StoreError> {
         let Store { folder, feed, .. } = &self.0;
+        folder.remove(CURRENCY)?;
         self.finish()?;
+        if let Some(currency) = currency {
+            folder.replace(CURRENCY, &checked::encode(&currency.code()), Access::Buffered)?;
+        }
         feed.iter().try_for_each(|feed| feed.list(folder, ended).map(drop))
     }
 

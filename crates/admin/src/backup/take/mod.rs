@@ -52,8 +52,7 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
     if !place.is_empty()? {
         return Err(BackupError::NotEmpty(place.to_string()));
     }
-    let addresses = cluster.gateway_addresses();
-    let client = connect(&Endpoints::resolve(credentials.clone(), cluster.grid, addresses)?, limits)?;
+    let client = connect(&Endpoints::follow(credentials.clone(), cluster.follow_gateways())?, limits)?;
     let follower = RefCell::new(cluster.follow());
     // A child may be on spares that were added since the backup began.
     let copier = |shard| {

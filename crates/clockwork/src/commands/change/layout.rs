@@ -3,6 +3,7 @@
 //!
 //! A drain may take minutes, in which somebody may edit the file. So it is read again just before it is written.
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -244,11 +245,11 @@ fn add(
     );
     let grid = config::grid(replicas + 1, shards, routers.into(), spares.into())?;
     let children = if spares == 0 { 0 } else { Shards::learn(&before)?.ids().len() - usize::from(shards) };
-    let lacking = (children * usize::from(grid.replicas)).saturating_sub(spares.into());
+    let lacking = spares_lacking(&before, children, grid.replicas.into());
     ensure!(
         lacking == 0,
-        "nothing was changed, as each shard that comes from a split needs a spare for its new replica; add {lacking} with \
-         `clockwork spares add` first"
+        "nothing was changed, as each shard that comes from a split needs a spare for its new replica, and must keep its witnesses; \
+         add {lacking} on further machines with `clockwork spares add` first"
     );
     let added = grid.nodes() - before.grid.nodes();
     let mut draft =
@@ -265,8 +266,27 @@ fn add(
             grid.replicas
         )
     })?;
-    let after = write(&draft, file, output_mode)?;
-    let issued = issue(&after, added, output_mode)?;
+    add_processes(&draft, added, file, output_mode)
+}
+
+/// How many more spares so many `children` need to have this many `replicas`, and to outlast as many failures as before.
+fn spares_lacking(cluster: &Cluster, children: usize, replicas: usize) -> usize {
+    let roomy = cluster.spares.iter().filter(|it| !it.is_witness_only).count();
+    let machines =
+        BTreeSet::from_iter(cluster.grid.spare_ids().iter().map(|it| cluster.place_of(it).machine));
+    let of_a_child = if children == 0 { 0 } else { replicas + usize::from(cluster.settings.min_copies) - 1 };
+    (children * replicas).saturating_sub(roomy).max(of_a_child.saturating_sub(machines.len()))
+}
+
+/// The file is written last, so a command that was interrupted or has failed can be repeated.
+pub fn add_processes(
+    draft: &Draft,
+    added: NodeSet,
+    file: &ClusterFile,
+    output_mode: OutputMode,
+) -> anyhow::Result<()> {
+    let issued = issue(&draft.check(&file.path)?, added, output_mode)?;
+    let after = write(draft, file, output_mode)?;
     Change { new: added, issued, ..Change::default() }.tell(&after, file, output_mode);
     Ok(())
 }
@@ -489,7 +509,7 @@ pub fn revoke(cluster: &Cluster, nodes: NodeSet, output_mode: OutputMode) -> any
 }
 
 /// Returns the nodes for which it could be done here.
-pub fn issue(cluster: &Cluster, nodes: NodeSet, output_mode: OutputMode) -> anyhow::Result<NodeSet> {
+fn issue(cluster: &Cluster, nodes: NodeSet, output_mode: OutputMode) -> anyhow::Result<NodeSet> {
     let holders = identities(cluster, nodes);
     let Some(mut authority) = authority(cluster)? else {
         output_mode.say(format!(

@@ -6,7 +6,7 @@ use config::Draft;
 use types::Grid;
 
 use super::drain::drain;
-use super::layout::{Change, NewSite, issue, load_alone, revoke, write};
+use super::layout::{Change, NewSite, add_processes, load_alone, revoke, write};
 use super::output_mode::OutputMode;
 use super::wait::Timeout;
 use crate::cluster_file::ClusterFile;
@@ -66,10 +66,7 @@ fn add(AddArgs { cluster: file, hosts, site, port, output_mode }: &AddArgs) -> a
     for (router, addresses) in added.iter().zip(free_addresses_on(&before, hosts, *port)?) {
         draft = draft.with_node(&grid.name(router), &addresses);
     }
-    let after = write(&draft, file, *output_mode)?;
-    let issued = issue(&after, added, *output_mode)?;
-    Change { new: added, issued, ..Change::default() }.tell(&after, file, *output_mode);
-    Ok(())
+    add_processes(&draft, added, file, *output_mode)
 }
 
 fn remove(RemoveArgs { cluster: file, count, timeout, output_mode }: &RemoveArgs) -> anyhow::Result<()> {

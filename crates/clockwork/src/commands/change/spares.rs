@@ -4,7 +4,7 @@ use anyhow::ensure;
 use config::{Draft, Override};
 use types::{Grid, NodeId};
 
-use super::layout::{Change, NewSite, issue, load_alone, write};
+use super::layout::{NewSite, add_processes, load_alone};
 use super::output_mode::OutputMode;
 use crate::cluster_file::ClusterFile;
 use crate::hosts::{FIRST_PORT, free_addresses_on};
@@ -57,8 +57,5 @@ pub fn run(Command::Add(args): &Command) -> anyhow::Result<()> {
         draft = draft.with_node(&name, &addresses).with_folder_like(&name, &model);
         draft = draft.with_place_like(&name, neighbour.map(|it| &*it.name)).with(role.as_slice());
     }
-    let after = write(&site.place(added.iter().map(|it| grid.name(it)), draft)?, file, *output_mode)?;
-    let issued = issue(&after, added, *output_mode)?;
-    Change { new: added, issued, ..Change::default() }.tell(&after, file, *output_mode);
-    Ok(())
+    add_processes(&site.place(added.iter().map(|it| grid.name(it)), draft)?, added, file, *output_mode)
 }

@@ -274,6 +274,10 @@ impl Asking {
 
     fn print(&self, receipt: Receipt) -> ExitCode {
         say!("{}", if self.json { receipt.to_json().to_string() } else { receipt.to_string() });
+        if let Some(error) = crate::output::failure() {
+            // A retry needs the ID.
+            tracing::error!("cannot write the answer ({error}), which was {}", receipt.to_json());
+        }
         receipt.exit_code()
     }
 }

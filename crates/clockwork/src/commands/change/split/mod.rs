@@ -17,7 +17,7 @@ use config::Cluster;
 use serde_json::json;
 use server::admin::{self, Shards};
 use tls::Role;
-use types::{NodeSet, ShardId, ShardSet, Version};
+use types::{Configuration, NodeSet, ShardId, ShardSet, Version};
 
 use self::plan::Plan;
 use self::resources::Resources;
@@ -64,6 +64,8 @@ struct Splitter<'a> {
     args: &'a Args,
     cluster: Cluster,
     arbiter: Arbiter,
+    /// Whether another command has closed one of the orders that this one follows. A repeat would then make new orders.
+    has_lost_order: bool,
 }
 
 /// How far one split is.
@@ -79,7 +81,7 @@ enum Stage {
 pub fn run(Command::Split(args): &Command) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let arbiter = arbiter::connect(&cluster, cluster.credentials_for(Role::Operator)?);
-    let mut splitter = Splitter { args, cluster, arbiter };
+    let mut splitter = Splitter { args, cluster, arbiter, has_lost_order: false };
     if args.cancel { splitter.cancel() } else { splitter.split() }
 }
 
@@ -100,7 +102,11 @@ impl Splitter<'_> {
             self.patiently(|it| Ok(it.arbiter.order_splits(unordered, &configurations)?)).context(advice)?;
         orders.extend(&earlier);
         orders.sort_by_key(|it| it.child);
-        let shards = self.follow(&orders).with_context(|| format!("the split has not ended ({advice})"))?;
+        let shards = self.follow(&orders).with_context(|| {
+            let instead =
+                "`clockwork status` shows which shards have been split, and a repeat would split those again";
+            format!("the split has not ended ({})", if self.has_lost_order { instead } else { advice })
+        })?;
 
         let describe = |order @ &Reservation { parent, child, .. }: &Reservation| {
             let replicas = shards.replicas(child);
@@ -200,10 +206,9 @@ impl Splitter<'_> {
             let shards = self.patiently(Self::shards)?;
             // A cancellation closes the order and then ends the epoch. So the order is read after the epoch in which it is asked for.
             let record = self.patiently(Self::record)?;
-            let is_gone = |order: &Reservation| {
-                !shards.ids().contains(order.child) && record.orders().all(|it| it != *order)
-            };
-            let gone = Vec::from_iter(orders.iter().copied().filter(is_gone));
+            let closed = || orders.iter().copied().filter(|&order| record.orders().all(|it| it != order));
+            self.has_lost_order |= closed().next().is_some();
+            let gone = Vec::from_iter(closed().filter(|it| !shards.ids().contains(it.child)));
             if !gone.is_empty() {
                 let made = self.withdraw(&gone)?.ids();
                 ensure!(gone.iter().all(|it| made.contains(it.child)), "another command has cancelled it");
@@ -288,15 +293,16 @@ impl Splitter<'_> {
     /// Returns the shards once each of these splits, whose orders are closed, has either happened or never will.
     ///
     /// A replica may have been asked for a split that is in no configuration yet. That lasts for one epoch, so only a later epoch
-    /// shows that the split is given up.
+    /// shows that the split is given up. Release 0.3 ends no epoch for that, so its configuration has to do.
     fn withdraw(&mut self, splits: &[Reservation]) -> anyhow::Result<Shards> {
         let before = self.patiently(Self::shards)?;
         self.patiently(|it| {
             let shards = it.shards()?;
             let may_happen = |split: &&Reservation| {
                 let pair = before.configuration(split.parent).zip(shards.configuration(split.parent));
-                let is_given_up =
-                    pair.is_some_and(|(old, new)| new.epoch > old.epoch && new.splitting.is_none());
+                let is_given_up = pair.is_some_and(|(old, new)| {
+                    new.splitting.is_none() && (new.epoch > old.epoch || it.serves_with_0_3(&shards, new))
+                });
                 !is_given_up && !shards.ids().contains(split.child)
             };
             let parents = Vec::from_iter(splits.iter().filter(may_happen).map(|it| it.parent));
@@ -307,6 +313,19 @@ impl Splitter<'_> {
             });
             bail!("shard {} has yet to give up its split; see `clockwork status`", first.0)
         })
+    }
+
+    /// Whether every replica that is a member runs a release before 0.4, and still serves in the epoch of `parent`.
+    fn serves_with_0_3(&self, shards: &Shards, parent: &Configuration) -> bool {
+        let cluster = &self.cluster;
+        let does = |member| {
+            let release = admin::release(cluster, member, admin::CALL_TIMEOUT);
+            release.is_ok_and(|it| !it.speaks.contains(Version::CHECKED))
+                && admin::status(cluster, member)
+                    .is_ok_and(|it| it.is_serving && it.status.epoch == parent.epoch)
+        };
+        let members = members_of(shards, parent.shard) & self.cluster.grid.with_disks();
+        !members.is_empty() && survey(members, does).iter().all(|it| it.1)
     }
 
     fn record(&mut self) -> anyhow::Result<ClusterRecord> {
