@@ -8,7 +8,7 @@ Checks of the known limits and of the manual found it (`testing/regressions/know
 ended after an hour whatever had become of the exception.
 
 **Fix.** Each archiver that serves metrics counts the open exceptions in the archive, with the code of `clockwork exceptions`, and the alert fires while `clockwork_archive_open_exceptions` is above 0.
-An archiver may not read cards, so it cannot see that an unknown card's row has been posted since. `exceptions`, `resolve` and the next `clear` write that to the feed.
+An archiver may not read cards, so it cannot see that an unknown card's row has been posted since. `clockwork exceptions` writes that to the feed.
 
 **Rejected.** Counting in the ledger, where an exception deliberately takes no memory.
 

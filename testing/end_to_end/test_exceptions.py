@@ -112,14 +112,32 @@ def test_plain_requests_count_in_the_list_of_unconfirmed_postings(ada):
 
 
 def test_a_row_from_before_the_upgrade_is_not_dismissed_for_a_posting_that_has_had_its_row(ada):
-    ada.clear({"amount": 300, "sent_at": time.strftime("%m%d%H%M%S", time.gmtime()), "trace": 1, "acquirer": 4711, "terminal": "TILL 1"})
-    assert ada.curl.decide("POST", ada.account, "/holds", {"amount": 300}, ada.ids[0])["outcome"] == "ok"
+    quoted_row(ada)
     posting = ada.plain("/postings", 300, hold=ada.ids[0])
     # The receipt that the last release left for the first shipment's row.
     receipt = {"kind": "close_hold", "account": ada.account, "id": life_cycle(), "hold": posting}
     assert ada.curl.call("POST", "/v1/batch", {"requests": [receipt]}).body["answers"][0]["outcome"] == "unknown_hold"
     assert ada.resolve("--earlier").returncode == 0
     assert [it["key"] for it in ada.listed()] == ada.keys
+
+
+def quoted_row(ada, **more):
+    """Makes an exception of a row of 300 from before the upgrade, and places its hold."""
+    ada.clear({"amount": 300, "sent_at": time.strftime("%m%d%H%M%S", time.gmtime()), "trace": 1, "acquirer": 4711, "terminal": "TILL 1"} | more)
+    assert ada.curl.decide("POST", ada.account, "/holds", {"amount": 300}, ada.ids[0])["outcome"] == "ok"
+
+
+def test_a_row_from_before_the_upgrade_is_not_dismissed_for_a_posting_with_another_retrieval_number(ada):
+    quoted_row(ada, retrieval_number="SECOND")
+    ada.plain("/postings", 300, hold=ada.ids[0], reference={"retrieval_number": "FIRST"})
+    assert (ada.resolve("--earlier").returncode, [it["key"] for it in ada.listed()]) == (0, ada.keys)
+
+
+def test_a_row_from_before_the_upgrade_is_not_posted_beside_an_advice_that_a_person_has_posted(ada):
+    assert ada.line.ask(message("0220", ada.account, 300, f62=None))["39"] == "30"
+    assert ada.resolve(f"{ada.listed()[0]['key']} --purchase {life_cycle()} --step P01").returncode == 0
+    quoted_row(ada)
+    assert (ada.resolve("--earlier").returncode, ada.books()) == (0, (300, 300))
 
 
 def test_expiry_takes_no_open_exception_and_undoes_no_resolution(alone):
@@ -129,6 +147,7 @@ def test_expiry_takes_no_open_exception_and_undoes_no_resolution(alone):
     assert "2 of the open exceptions" in expire_all(ada).stderr
     assert [ada.resolve(it).returncode for it in (f"{ada.keys[0]} --dismiss", f"{key} --new")] == [0, 0]
     assert expire_all(ada).returncode == 0
+    assert "complete from 20" in ada.cluster.run("exceptions").stdout
     assert ada.curl.decide("PUT", ada.account, "/currency", {"currency": 978})["outcome"] == "ok"
     assert (ada.clear(dismissed), ada.books()) == (["resolved"], (0, 0))
     assert (alone.clear(moved), alone.listed(), alone.books()) == (["resolved"], [], (350, 0))

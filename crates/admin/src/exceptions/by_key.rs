@@ -42,24 +42,47 @@ pub(super) fn dismiss_unknown_card(sender: &mut Sender, sent: &Sent) -> anyhow::
     Ok(accounts_of(sender, &[card])?[0])
 }
 
-/// Binds the archive's choices that have been carried out. The event of an unknown card that has been applied since counts as one.
-/// Returns those that must wait for the upgrade to be finalized. It asks for a way to the cluster only if some choice is not bound.
+/// Binds the archive's choices that have been carried out. Returns those that must wait for the upgrade to be finalized.
+/// It asks for a way to the cluster only if some choice is not bound.
 pub fn bind_choices_by_key(
     archive: &Archive,
     connect: impl FnOnce() -> anyhow::Result<Sender>,
 ) -> anyhow::Result<Vec<Case>> {
-    let mut cases = Cases::gather(archive)?;
-    if !cases.0.values().any(Case::is_unbound) {
+    bind(|case| case.is_unbound() && case.resolution.is_some(), archive, connect)
+}
+
+/// Has the feed say which unknown cards' events have been applied since, as an archiver cannot read cards to see that.
+pub fn tell_of_linked_cards(
+    archive: &Archive,
+    connect: impl FnOnce() -> anyhow::Result<Sender>,
+) -> anyhow::Result<()> {
+    bind(|case| case.is_unbound() && case.resolution.is_none(), archive, connect).map(drop)
+}
+
+fn bind(
+    is_wanted: fn(&Case) -> bool,
+    archive: &Archive,
+    connect: impl FnOnce() -> anyhow::Result<Sender>,
+) -> anyhow::Result<Vec<Case>> {
+    let cases = Cases::gather(archive)?;
+    if !cases.0.values().any(is_wanted) {
         return Ok(Vec::new());
     }
     let sender = &mut connect()?;
-    let due = cases.due_for_binding(archive, sender)?;
+    let closed_among = |mut cases: Cases, sender: &Sender| {
+        cases.find_accounts(is_wanted, || Ok(sender.clone()))?;
+        cases.close(is_wanted, archive)?;
+        anyhow::Ok(Vec::from_iter(
+            cases.0.into_values().filter(|it| is_wanted(it) && !it.is_open && it.account.is_some()),
+        ))
+    };
+    let due = closed_among(cases, sender)?;
     if due.is_empty() || !is_finalized(sender)? {
         return Ok(due);
     }
     // The archive may show a posting that a loss has taken.
     catch_up(sender, archive)?;
-    let due = Cases::gather(archive)?.due_for_binding(archive, sender)?;
+    let due = closed_among(Cases::gather(archive)?, sender)?;
     let choices =
         Vec::from_iter(due.iter().map(|case| (case.clone(), case.resolution.unwrap_or(case.own_choice()))));
     if let Some(outcome) =
@@ -68,17 +91,4 @@ pub fn bind_choices_by_key(
         anyhow::bail!("the ledger cannot keep the earlier resolutions, as it answers `{outcome}`");
     }
     Ok(Vec::new())
-}
-
-impl Cases {
-    fn due_for_binding(&mut self, archive: &Archive, sender: &Sender) -> anyhow::Result<Vec<Case>> {
-        self.find_accounts(Case::is_unbound, || Ok(sender.clone()))?;
-        self.close(Case::is_unbound, archive)?;
-        Ok(self
-            .0
-            .values()
-            .filter(|it| it.is_unbound() && !it.is_open && it.account.is_some())
-            .cloned()
-            .collect())
-    }
 }

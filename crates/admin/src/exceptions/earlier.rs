@@ -3,13 +3,14 @@
 //! Two cases are plain enough to settle by rule: the hold is open and nothing has been posted, or just the row's amount has been.
 //! Both go by the names of the last release, which two purchases could share. So a name with more than one row is left to a person.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::ensure;
 use serde::Serialize;
 use types::feed::Change;
 use types::{
-    AccountId, Choice, Event, ExceptionKey, Kind, Outcome, RequestId, ResolvingMode, Statement, UnixTime,
+    AccountId, Choice, Event, EventClass, Exception, ExceptionKey, Kind, Outcome, RequestId, ResolvingMode,
+    Statement, UnixTime,
 };
 
 use super::by_key::digests_by_key;
@@ -45,8 +46,14 @@ impl Resolver<'_> {
         let open: Vec<_> =
             rows.filter(|it| it.is_open && only.is_none_or(|key| key == it.key)).cloned().collect();
 
-        let is_plain =
-            |case: &&Case| case.resolution.is_none() && rows_of[&(case.account, case.sent.purchase)] == 1;
+        // Such a message had no purchase to go to, so a person may have posted a row's payment under any ID.
+        let advised: HashSet<_> =
+            self.cases.0.values().filter(|it| is_posted_advice(it)).map(|it| it.account).collect();
+        let is_plain = |case: &&Case| {
+            case.resolution.is_none()
+                && rows_of[&(case.account, case.sent.purchase)] == 1
+                && !advised.contains(&case.account)
+        };
         let plain = open.iter().filter(is_plain).filter_map(|case| Some((case.account?, case)));
         let mut choices = self.judge(&Vec::from_iter(plain))?;
         // A choice that only the ledger still has is left to a person.
@@ -140,6 +147,15 @@ impl Resolver<'_> {
     }
 }
 
+/// Whether it is an advice that may be from before the upgrade, and that a person has had posted.
+fn is_posted_advice(case: &Case) -> bool {
+    let Exception { event, reason, .. } = case.sent.exception;
+    let is_posted = matches!(case.resolution, Some(Choice::Purchase(_, step)) if step.is_presentment());
+    is_posted
+        && event.class == EventClass::Advice
+        && [Outcome::BEFORE_UPGRADE, Outcome::NO_PURCHASE_ID].contains(&reason)
+}
+
 fn judge(case: &Case, statement: &Statement, history: &[Change], posting: RequestId) -> Option<Choice> {
     let (hold, row) = (case.sent.purchase, &case.sent.exception.event);
     // The last release left such a receipt for a row that it had matched with a posting. So this row may be a second one.
@@ -149,7 +165,13 @@ fn judge(case: &Case, statement: &Statement, history: &[Change], posting: Reques
     let credited: i128 = history.iter().map(|change| i128::from(change.posted_change)).sum();
     if credited != 0 {
         let has_its_amount = credited == i128::from(if row.is_refund { row.amount } else { -row.amount });
-        return (has_its_amount && is_one_payment(hold, row, statement, history)).then_some(Choice::Dismiss);
+        // Two purchases have one name if their terminal has used a trace number twice in a second.
+        let own = case.sent.reference().retrieval_number;
+        let mut numbers =
+            history.iter().map(|it| it.annotations().retrieval_number).filter(|it| !it.is_empty()).peekable();
+        let may_be_its_own = own.is_empty() || numbers.peek().is_none() || numbers.any(|it| it == own);
+        return (has_its_amount && may_be_its_own && is_one_payment(hold, row, statement, history))
+            .then_some(Choice::Dismiss);
     }
     // A statement does not list the pending refunds.
     let is_open = match history {

@@ -29,9 +29,7 @@ pub fn prepare_expiry(
         );
     }
     ensure!(
-        bind_choices_by_key(archive, connect)?
-            .iter()
-            .all(|case| case.resolution.is_none() || case.first_seen >= before),
+        bind_choices_by_key(archive, connect)?.iter().all(|case| case.first_seen >= before),
         "nothing was removed, since the ledger does not heed the resolutions of that time yet; {FINALIZE}"
     );
     Ok(())

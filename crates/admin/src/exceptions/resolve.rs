@@ -134,6 +134,11 @@ impl<'a> Resolver<'a> {
             );
             return Ok(case.own_choice());
         }
+        // One posting would close both.
+        let twin = case.remedy(Some(choice)).and_then(|it| self.cases.0.get(&it.sent.key()));
+        if let Some(twin) = twin.filter(|it| it.is_open && choice != case.own_choice()) {
+            bail!("nothing was done, since that would be exception {}", twin.key);
+        }
         Ok(choice)
     }
 

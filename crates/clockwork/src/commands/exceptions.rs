@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use admin::bulk::Sender;
 use admin::exceptions::{
-    Case, Cases, Unconfirmed, await_archive, bind_choices_by_key, explain, option, unconfirmed,
+    Case, Cases, Unconfirmed, await_archive, explain, option, tell_of_linked_cards, unconfirmed,
 };
 use anyhow::Context;
 use archive::{Archive, Place, format_time, parse_time};
@@ -110,32 +110,36 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         tracing::warn!("the archive ends at {}; see that `clockwork archive` runs", format_time(through));
         through
     });
+    let since = archive.read(|view| view.coverage()).ok().and_then(|coverage| coverage.since);
     if let Some(days) = args.unconfirmed {
         let until = UnixTime((through.0 + 1).saturating_sub(u64::from(days) * 86_400_000_000_000));
         let postings = unconfirmed(&archive, args.from.unwrap_or_default()..until)?;
-        args.show("unconfirmed", &Vec::from_iter(postings.iter().map(Item::of_posting)), through);
+        args.show("unconfirmed", &Vec::from_iter(postings.iter().map(Item::of_posting)), since, through);
         return Ok(ExitCode::SUCCESS);
     }
     let cases = Cases::read(&archive, || Books::sender(&cluster, RATE))?;
     let open = cases.open();
-    args.show("exceptions", &Vec::from_iter(open.iter().copied().map(Item::of_case)), through);
+    args.show("exceptions", &Vec::from_iter(open.iter().copied().map(Item::of_case)), since, through);
     if !args.json {
         let reasons =
             std::collections::BTreeSet::from_iter(open.iter().map(|case| case.sent.exception.reason.0));
         reasons.into_iter().map(Outcome).for_each(|reason| say!("{reason}: {}.", explain(reason)));
     }
     // An archiver cannot read cards, so only this ends its alert for a card that has been linked.
-    if reached.is_ok() && cases.has_closed_unseen() {
-        bind_choices_by_key(&archive, || Books::sender(&cluster, RATE))?;
+    if reached.is_ok()
+        && cases.has_closed_unseen()
+        && let Err(error) = tell_of_linked_cards(&archive, || Books::sender(&cluster, RATE))
+    {
+        tracing::warn!("the archivers still count some closed exceptions: {error:#}");
     }
     Ok(ExitCode::SUCCESS)
 }
 
 impl Args {
-    fn show(&self, subject: &str, items: &[Item], through: UnixTime) {
-        let (totals, through) = (totals(items), format_time(through));
+    fn show(&self, subject: &str, items: &[Item], since: Option<UnixTime>, through: UnixTime) {
+        let (totals, since, through) = (totals(items), since.map(format_time), format_time(through));
         if self.json {
-            let archive = json!({ "through_time": through });
+            let archive = json!({ "gapless_since": since, "through_time": through });
             return say!(
                 "{}",
                 json!({ subject: items, "open": items.len(), "totals": totals, "archive": archive })
@@ -166,7 +170,8 @@ impl Args {
             );
         }
         let what = if self.unconfirmed.is_some() { "without a row" } else { "open" };
-        say!("{} {what}. The archive is complete up to {through}.", count(items.len() as u64));
+        let since = since.map(|it| format!(" from {it}")).unwrap_or_default();
+        say!("{} {what}. The archive is complete{since} up to {through}.", count(items.len() as u64));
     }
 }
 
