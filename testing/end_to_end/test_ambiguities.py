@@ -195,6 +195,11 @@ def test_a_partial_reversal_that_has_the_step_of_an_increment_is_a_conflict(curl
     assert line.codes(about("0420", bar, f95=leaving(400)), bar) == ["00", "94"]
 
 
+def test_a_partial_approval_of_less_than_the_merchants_minor_unit_is_a_decline(curl, line, card):
+    sale = message("0200", card, 10, f49="840", f6=f"{200_000:012}", f51="978", f60="PARTIAL")
+    assert (line.codes(sale, again("0201", sale)), books(curl, card)) == (["51", "51"], (0, 0))
+
+
 def test_an_amount_without_a_currency_of_its_own_is_not_taken_for_the_billing_amount(curl, line, card):
     assert (line.codes(message("0200", card, 2_000, f49=None, f51="978")), books(curl, card)) == (["30"], (0, 0))
 

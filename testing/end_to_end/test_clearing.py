@@ -232,8 +232,8 @@ def test_a_plain_hold_is_cleared_by_its_id_and_a_capture_is_not_posted_again(req
     rows = [{"amount": 650, "hold": whole}, part, part, {"amount": 420, "hold": captured}, {"amount": 30, "type": "refund", "hold": refund}]
     assert ada.clear(*rows) == ["over_hold", "matched", "matched", "posted_before", "credited"]
     assert ada.clear(*reversed(rows)) == ["done_before"] * 5
-    assert ada.clear(part | {"amount": 50}, {"amount": 500, "hold": unclear}) == ["matched", "may_be_captured"]
-    assert ada.books()[0] == 650 + 250 + 420 + 420 - 30
+    assert ada.clear(part | {"amount": 50}, {"amount": 500, "hold": unclear}) == ["id_conflict", "may_be_captured"]
+    assert ada.books()[0] == 650 + 200 + 420 + 420 - 30
 
 
 @pytest.mark.parametrize("cluster_name", ["archived", "forgetful"])
@@ -253,12 +253,12 @@ def test_a_row_without_a_step_is_not_posted_again_however_it_is_edited(request, 
     for row in [*(part | edit for edit in edits), last | {"type": "partial"}, last | {"step": "P03"}, pair[1]]:
         assert (ada.clear(row), ada.books()) == (["id_conflict"], (830, 440)), row
 
-    # A person knows that Tuesday's is another shipment. One with another amount needs nobody, and nor does the last.
+    # A person knows that Tuesday's is another shipment. One with another amount or type may be a correction, and needs a person too.
     tuesday = part | {"note": "Tuesday"}
-    assert ada.clear(tuesday, part | {"amount": 5}) == ["id_conflict", "matched"]
+    assert ada.clear(tuesday, part | {"amount": 5}) == ["id_conflict"] * 2
     assert ada.resolve(f"{ada.keys[0]} --purchase {shipped} --step P02").returncode == 0
-    assert (ada.clear(tuesday), ada.books()) == (["resolved"], (935, 335))
-    assert (ada.clear(part | {"type": "purchase"}), ada.books()) == (["matched"], (1_035, 0))
+    assert (ada.clear(tuesday), ada.books()) == (["resolved"], (930, 340))
+    assert (ada.clear(part | {"type": "purchase"}), ada.books()) == (["id_conflict"], (930, 340))
 
 
 def test_a_row_of_a_plain_hold_is_not_posted_where_its_capture_cannot_see_it(ada):

@@ -88,7 +88,7 @@ fn changes(slot: u64, shape: Shape) -> impl Iterator<Item = Change> {
             terms: 0,
             cap_day: 0,
             hold: None,
-            detail: Some(Box::new(Detail::Event { event, approved: 0, counted: 0 })),
+            detail: Some(Box::new(Detail::Event { event, approved: 0, former_digest: 0, counted: 0 })),
             annotations: EncodedAnnotations::new(&Annotations {
                 currency: Currency::new(978),
                 category: Some(5_000 + (merchant % 300) as u16),

@@ -1,7 +1,7 @@
 //! Whether an event may join a record: Rules 1 and 5, and what is left to a person.
 
 use types::planted::Bug;
-use types::{Event, EventClass, Fact, Outcome, Part, Plain, Step};
+use types::{Event, EventClass, Fact, Outcome, Plain, Step};
 
 use crate::Record;
 
@@ -21,6 +21,18 @@ pub enum Admission {
 impl Record {
     /// `is_expired` says whether the hold's lifetime is over.
     pub fn admit(&self, event: &Event, is_expired: bool) -> Admission {
+        self.admit_sent(&Fact::of(*event), is_expired)
+    }
+
+    /// The same for an event with its former digest. Unless a person has chosen to apply it, ask whether the record
+    /// [doubts](Self::doubts) it too.
+    pub fn admit_sent(&self, sent: &Fact, is_expired: bool) -> Admission {
+        let event = &sent.event;
+        if let Some(first) =
+            self.facts().events().iter().find(|it| self.is_checked() && it.is_same_event(sent))
+        {
+            return Admission::Repeat(first.event);
+        }
         if let Some(first) = self.events().find(|other| has_one_identity(event, other)) {
             let is_same = first == event || Bug::IgnoreContent.is_planted();
             return if is_same {
@@ -31,7 +43,7 @@ impl Record {
         }
         let refusals = [
             (self.is_anothers(event) || self.mixes_up_a_step(event), Outcome::ID_CONFLICT),
-            (self.may_repeat_a_row(event), Outcome::ID_CONFLICT),
+            (self.may_repeat_a_row(sent), Outcome::ID_CONFLICT),
             (
                 event.class == EventClass::Reversal && self.has(event.step, EventClass::Row),
                 Outcome::AFTER_ROW,
@@ -69,25 +81,6 @@ impl Record {
         let clashes =
             |lowering: &Event, other: &Event| lowering.amount < 0 && other.class == EventClass::Request;
         self.of_step(event.step).iter().any(|it| clashes(event, &it.event) || clashes(&it.event, event))
-    }
-
-    /// Whether a row may be an earlier one of its amount, from a file that has been edited since. Only a row that was sent without a
-    /// step can be: a [`Part`], or the final row of a plain hold, which is `P01`.
-    fn may_repeat_a_row(&self, event: &Event) -> bool {
-        let may_be = |earlier: &Event| match (Part::of(event), Part::of(earlier)) {
-            (Some(part), Some(earlier)) => part.group != earlier.group,
-            (Some(part), None) => !(earlier.is_final && part.has_final),
-            // A last shipment often has the amount of the one before. A row without a digest has its step from a person.
-            (None, Some(_)) => !event.is_final && event.digest != 0,
-            (None, None) => {
-                matches!(self.facts().plain, Some(Plain::Hold | Plain::PendingRefund))
-                    && (event.is_final && earlier.is_final)
-                    && (event.digest != 0 && event.digest == earlier.digest)
-                    && [event.step, earlier.step].contains(&Step::P01)
-            }
-        };
-        let is_alike = |it: &&Event| (it.class, it.amount) == (EventClass::Row, event.amount);
-        event.class == EventClass::Row && self.events().filter(is_alike).any(may_be)
     }
 
     fn decline(&self, event: &Event, is_expired: bool) -> Option<Outcome> {

@@ -17,11 +17,13 @@
 mod admission;
 mod captures;
 mod daily_count;
+mod doubt;
 mod movement;
 mod record;
 
 pub use admission::Admission;
 pub use daily_count::DailyCount;
+pub use doubt::may_be_one_payment;
 pub use movement::{HOLD_LIFETIME_MILLIS, HoldNow, Movement};
 pub use record::Record;
 pub use types::{Capture, Event, EventClass, Fact, Facts, Plain, Step};

@@ -12,6 +12,7 @@ pub fn why_invalid(request: &Request<'_>) -> String {
     let amount = request.amount.cast_signed();
     let limit = request.payload.first_chunk().map(|&limit| i64::from_le_bytes(limit));
     match (request.kind, limit) {
+        (Kind::EVENT, _) if request.id.if_given().is_none() => "an ID that begins with 48 zero bits names no purchase".into(),
         _ if request.is_valid_under(RulesVersion::CURRENT) && annotations.has_description() => {
             "the time in its ID is over 60 s ahead of the ledger's, or it has a card or a merchant's name, which need \
              `clockwork upgrade --finalize`"

@@ -253,8 +253,8 @@ impl Trail {
         (fact, effect, has_hold): (Fact, Balances, bool),
     ) -> Change {
         let (request, usual) = self.annotated(request, answer).expect("it was decided");
-        let Fact { event, approved, cap_day, counted } = fact;
-        let detail = Some(Box::new(Detail::Event { event, approved, counted }));
+        let Fact { event, approved, former_digest, cap_day, counted } = fact;
+        let detail = Some(Box::new(Detail::Event { event, approved, former_digest, counted }));
         Change { hold: has_hold.then_some(request.id), cap_day, detail, ..with_effect(usual, effect) }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! The request's amount is the event's, as an `i64`, and its payload is `step u8 | flags u8 | fee i64 | digest u64`. The flags have
 //! the class in their two lowest bits, and then one bit each for a refund, a final event and a request that may be approved in part.
+//! The [former digest](crate::Fact::former_digest) of a row without a step may follow.
 
 use std::fmt;
 use std::str::FromStr;
@@ -235,8 +236,10 @@ impl Event {
 
     /// The event that a request without annotations carries. `None` if it is of another kind, or invalid.
     pub fn parse(request: &Request) -> Option<Self> {
-        let payload = request.payload.try_into().ok().filter(|_| request.kind == Kind::EVENT)?;
-        Self::from_payload(request.amount.cast_signed(), payload).ok().filter(|event| event.check().is_ok())
+        let (&payload, rest) = request.payload.split_first_chunk().filter(|_| request.kind == Kind::EVENT)?;
+        let event = Self::from_payload(request.amount.cast_signed(), payload).ok()?;
+        let is_whole = rest.is_empty() || (rest.len() == size_of::<u64>() && event.may_lack_its_step());
+        (is_whole && event.check().is_ok()).then_some(event)
     }
 
     /// All of it but the amount.
@@ -288,7 +291,7 @@ impl RequestId {
     }
 }
 
-/// The digest of a row that has no step. All that shows two equal shipments of a hold to be two is that one file has both.
+/// The digest that a row without a step has before rules 9. All that shows two equal shipments of a hold to be two is that one file has both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {
     /// Stands for all its file's rows that have no step, and have its hold and amount. The digest keeps the lowest 39 bits.

@@ -16,6 +16,8 @@ pub struct Fact {
     pub event: Event,
     /// What was approved of a request. Any other event has 0.
     pub approved: u64,
+    /// The digest that a [named](crate::RowName) row has under the rules before 9. Any other event has 0.
+    pub former_digest: u64,
     /// The account's own number for the day whose count against the daily cap it has changed, or 0.
     pub cap_day: u64,
     /// What it added to that count.
@@ -63,12 +65,14 @@ impl Fact {
 
     /// One that has had nothing approved and nothing counted.
     pub fn of(event: Event) -> Self {
-        Self { event, approved: 0, cap_day: 0, counted: 0 }
+        Self { event, approved: 0, former_digest: 0, cap_day: 0, counted: 0 }
     }
 
     /// Appends `step u8 | flags u8 | digest u64 | widths u16 | amount, fee, approved, cap day, counted`. Those five are packed.
+    /// A row has its former digest in place of what was approved.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let &Self { event, approved, cap_day, counted } = self;
+        let &Self { event, approved, former_digest, cap_day, counted } = self;
+        let approved = if event.class == EventClass::Row { former_digest } else { approved };
         out.extend(&event.payload()[..2]);
         out.extend(event.digest.to_le_bytes());
         append([zigzag(event.amount), zigzag(event.fee), approved, cap_day, zigzag(counted)], 0, out);
@@ -80,7 +84,9 @@ impl Fact {
         payload[..2].copy_from_slice(reader.bytes(2)?);
         let (digest, [amount, fee, approved, cap_day, counted]) = (reader.u64()?, take(reader)?);
         let event = Event { fee: unzigzag(fee), digest, ..Event::from_payload(unzigzag(amount), payload)? };
-        Ok(Self { event, approved, cap_day, counted: unzigzag(counted) })
+        let (approved, former_digest) =
+            if event.class == EventClass::Row { (0, approved) } else { (approved, 0) };
+        Ok(Self { event, approved, former_digest, cap_day, counted: unzigzag(counted) })
     }
 }
 
@@ -175,7 +181,7 @@ impl Facts {
                 let approved = if outcome == Outcome::OK { amount } else { 0 };
                 let counted = if cap_day == 0 { 0 } else { approved.cast_signed() };
                 // A plain request's amount is compared elsewhere, and is not kept if less was approved.
-                self.add(Fact { event: Event { amount: 0, ..event }, approved, cap_day, counted });
+                self.add(Fact { approved, cap_day, counted, ..Fact::of(Event { amount: 0, ..event }) });
             }
             Some(event) if kind.counts_as_reversal(outcome, cap_day) => self.add(Fact::of(event)),
             Some(_) => {}

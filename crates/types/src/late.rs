@@ -7,7 +7,7 @@
 
 use crate::feed::Change;
 use crate::{
-    Annotations, Applied, Branch, Currency, Event, Facts, FirstAttempt, Kind, Outcome, Posting, Reader,
+    Annotations, Applied, Branch, Currency, Event, Fact, Facts, FirstAttempt, Kind, Outcome, Posting, Reader,
     Request, RequestId, UnixTime,
 };
 
@@ -200,10 +200,10 @@ impl<'a> LateStep<'a> {
         let plain = Unwrapped { request: *request, annotations: Annotations::default(), late: None };
         let Unwrapped { request, annotations, .. } = request.unwrapped().unwrap_or(plain);
         let own = Own::among(request.id, changes);
-        let event = Event::parse(&request);
+        let event = Fact::sent_in(&request);
         let first = match event {
-            Some(event) => {
-                own.0.iter().copied().find(|change| change.fact().is_some_and(|it| it.event == event))
+            Some(sent) => {
+                own.0.iter().copied().find(|change| change.fact().is_some_and(|it| it.is_same_event(&sent)))
             }
             None => match own.repeated_by(&request) {
                 Ok(first) => first,

@@ -45,6 +45,7 @@ impl<'a> Request<'a> {
         match Event::parse(&request) {
             _ if !rules.has_kind(request.kind) => false,
             _ if annotations.has_description() && !may_be_described => false,
+            Some(_) if request.payload.len() > Event::BYTES && rules < RulesVersion::CHECKED => false,
             Some(event) => annotations.currency.is_some() || !event.needs_currency(),
             None => request.is_valid_unwrapped(rules),
         }
@@ -75,7 +76,7 @@ impl<'a> Request<'a> {
     /// Whether a router may pass it on, after [its own rewriting](Self::sent_by), while the cluster uses these `rules`.
     ///
     /// It must be valid, and still fit in a log once it is [for a retry only](Self::for_retry_only). And every release that knows
-    /// these rules must decide it alike.
+    /// these rules must decide it alike. An event must [name its purchase](crate::RequestId::if_given), whoever sends it.
     #[inline(always)]
     pub fn is_admissible_under(&self, rules: RulesVersion) -> bool {
         self.is_plain_authorization() || self.is_admissible_in_general(rules)
@@ -84,7 +85,10 @@ impl<'a> Request<'a> {
     #[inline(never)]
     fn is_admissible_in_general(self, rules: RulesVersion) -> bool {
         let longest = self.payload.len() + usize::from(self.kind.0 & Kind::ANNOTATED == 0);
-        longest <= Self::MAX_PAYLOAD_BYTES && self.is_valid_in_general(rules) && !self.divides_releases(rules)
+        longest <= Self::MAX_PAYLOAD_BYTES
+            && self.is_valid_in_general(rules)
+            && !self.divides_releases(rules)
+            && (self.kind.base() != Kind::EVENT || self.id.if_given().is_some())
     }
 
     /// Under the first rules, release 0.3 takes an exception with the reason `moved`, and 0.2 does not.
@@ -130,6 +134,14 @@ mod tests {
             assert_eq!(logged(odd, "till", RulesVersion::FIRST), None);
             assert!(logged(odd, "till", RulesVersion::SPLITS).is_some());
         }
+    }
+
+    #[test]
+    fn an_event_with_an_id_of_zeros_is_not_admitted() {
+        let row = Event::new(Step::P01, EventClass::Row, 5);
+        let is_admitted =
+            |id| row.request(AccountId(1), id, &mut [0; _]).is_admissible_under(RulesVersion::FIRST);
+        assert_eq!([RequestId(0), RequestId::new(1, 0)].map(is_admitted), [false, true]);
     }
 
     #[test]

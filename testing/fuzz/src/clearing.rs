@@ -82,7 +82,13 @@ impl ArchiveWord {
         let mut facts = Facts::default();
         for &(event, approved, counted) in &self.events {
             let (approved, counted) = (approved.value(), counted.value().cast_signed());
-            facts.add(Fact { event: event.event(), approved, cap_day: self.cap_day.into(), counted });
+            facts.add(Fact {
+                event: event.event(),
+                approved,
+                former_digest: approved,
+                cap_day: self.cap_day.into(),
+                counted,
+            });
         }
         self.captures
             .iter()

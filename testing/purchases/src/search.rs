@@ -4,7 +4,8 @@ use std::collections::HashSet;
 
 use cards::HOLD_LIFETIME_MILLIS;
 use types::{
-    Annotations, Class, Currency, Event, EventClass, Facts, Instruction, Kind, Outcome, Request, RequestId,
+    Annotations, Class, Currency, Event, EventClass, Fact, Facts, Instruction, Kind, Outcome, Request,
+    RequestId,
 };
 
 use crate::bank::{ACCOUNT, Bank, Reading, Reply, START_MILLIS, WINDOW_MILLIS};
@@ -179,11 +180,11 @@ impl Search<'_> {
         }
         let own_id =
             |number: usize| state.answers[number].as_ref().map_or(self.bank.fresh_id(number), |(_, id)| *id);
-        let (purchase, event, instruction) =
-            (purchase_id(message.purchase), &mut [0; Event::BYTES], &mut [0; 16]);
+        let (purchase, event, instruction) = (purchase_id(message.purchase), &mut Vec::new(), &mut [0; 16]);
         let plain = |kind, id, amount| Request { kind, id, account: ACCOUNT, amount, payload: &[] };
         let request = match message.ask {
-            Ask::Event(it) => it.request(ACCOUNT, purchase, event),
+            Ask::Event(it) => Fact { former_digest: message.former_digest, ..Fact::of(it) }
+                .request(ACCOUNT, purchase, event),
             Ask::Authorize(amount) => plain(Kind::AUTHORIZE, purchase, amount),
             Ask::ReverseLeaving(0) => plain(Kind::REVERSE, purchase, 0),
             Ask::ReverseLeaving(amount) => plain(Kind::REVERSE_PART, purchase, amount),

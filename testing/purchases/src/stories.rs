@@ -1,7 +1,7 @@
 //! The stories themselves.
 
-use types::EventClass::{Advice, Request, Reversal};
-use types::Step;
+use types::EventClass::{Advice, Request, Reversal, Row};
+use types::{Event, Part, RowName, Step};
 
 use crate::story::{Ask, Story};
 
@@ -153,4 +153,47 @@ pub fn plain() -> Vec<Story> {
     ];
     let ambiguous = ambiguous.map(|story| Story { is_ambiguous: true, ..story });
     clear.into_iter().chain(ambiguous).map(Story::done).collect()
+}
+
+/// A plain hold's rows without a step, with their copies and corrections, as this release and the last one send them.
+pub fn without_steps() -> Vec<Story> {
+    use RowName::{File, Reference};
+    // Each is its payment's number, its amount, whether it is final, its name unless the last release sends it, and its former group.
+    let part = |payment, name| (payment, 20, false, Some(name), 1);
+    let last = |payment, name| (payment, 20, true, Some(name), 1);
+    let earlier = (1, 20, false, None, 1);
+    let clear = [
+        vec![part(1, Reference(1)), part(2, Reference(2)), last(3, Reference(3))],
+        vec![part(1, File(1)), part(2, File(1)), last(3, File(1))],
+        vec![earlier, part(1, Reference(1))],
+    ];
+    let ambiguous = [
+        vec![part(1, Reference(1)), (1, 22, false, Some(Reference(1)), 2), last(1, Reference(1))],
+        vec![part(1, File(1)), (1, 22, false, Some(File(2)), 2), last(1, RowName::None)],
+        vec![part(1, File(1)), part(1, File(2)), part(1, Reference(3))],
+        vec![part(1, File(1)), part(2, File(2))],
+        vec![earlier, (1, 20, false, Some(Reference(1)), 2), last(1, Reference(1))],
+    ];
+    let with_row =
+        |mut story: Story, &(payment, amount, is_final, name, group): &(usize, _, _, Option<RowName>, _)| {
+            let former = Part { group, has_final: false, ordinal: payment as u32 }.digest();
+            let digest = name.map_or(former, |name| name.digest(former));
+            let step = if is_final { Step::P01 } else { Step::UNNUMBERED };
+            story.paid += if story.payments.len() < payment { amount } else { 0 };
+            let row = Event { is_final, digest, ..Event::new(step, Row, amount) };
+            story = story.ask("row without a step", Ask::Event(row), Some((payment, amount)));
+            story.messages.last_mut().expect("it has one").former_digest = name.map_or(0, |_| former);
+            if is_final { story.closing() } else { story }
+        };
+    let mut all = Vec::new();
+    for (rows, is_ambiguous) in clear.map(|it| (it, false)).into_iter().chain(ambiguous.map(|it| (it, true)))
+    {
+        let hold = Story::default().ask("place_hold", Ask::PlaceHold(70), None).heard(70).authorizes(70);
+        let story = Story { is_ambiguous, ..rows.iter().fold(hold, with_row) }.done();
+        if !is_ambiguous {
+            all.push(story.clone().ask("capture", Ask::Capture(20), Some((1, 20))));
+        }
+        all.push(story);
+    }
+    all
 }

@@ -28,6 +28,8 @@ pub struct Message {
     /// Which of the story's purchases has the ID that it carries.
     pub purchase: usize,
     pub ask: Ask,
+    /// That of a row without a step, or 0.
+    pub former_digest: u64,
     pub currency: u16,
     /// What we approved of it, if that reached the network. Later messages wait for it.
     pub heard: Option<u64>,
@@ -90,6 +92,7 @@ impl Story {
             label,
             purchase: 0,
             ask,
+            former_digest: 0,
             currency: EUROS,
             heard: None,
             waits_for,

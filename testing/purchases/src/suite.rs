@@ -93,6 +93,7 @@ pub fn suites(most: usize) -> Vec<(&'static str, Vec<Story>)> {
         ),
         ("copies in another currency", up_to(few - 1).map(Story::with_foreign_copies).collect()),
         ("plain requests", stories::plain()),
+        ("rows without a step", stories::without_steps()),
         ("two purchases", pairs(few, |story| story, false)),
         ("a purchase and a refund", pairs(few - 1, Story::into_refund, false)),
         ("one ID for two purchases", pairs(few, |story| story, true)),

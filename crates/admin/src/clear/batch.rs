@@ -20,10 +20,12 @@ use crate::link::find_cards;
 #[derive(Debug)]
 pub struct Poster<'a> {
     pub(super) sender: Sender,
-    archive: &'a Archive,
+    pub(super) archive: &'a Archive,
+    /// Whether the ledger's rules take named rows.
+    pub(super) is_finalized: bool,
     probes: Probes,
     /// Only if the file names cards.
-    card_key: Option<&'a CardKey>,
+    pub(super) card_key: Option<&'a CardKey>,
     unknown_cards: UnknownCards,
     /// The archive's choices. It has the copy of one that a loss has taken from the shard of its key.
     archived: BTreeMap<ExceptionKey, Standing>,
@@ -47,6 +49,7 @@ impl<'a> Poster<'a> {
         let unknown_cards =
             card_key.map(|key| UnknownCards::read(archive, key)).transpose()?.unwrap_or_default();
         Ok(Self {
+            is_finalized: exceptions::is_finalized(&mut sender)?,
             probes: Probes::find(&mut sender)?,
             sender,
             archive,
@@ -122,12 +125,17 @@ impl<'a> Poster<'a> {
         for (index, job) in jobs.iter().enumerate() {
             let cards = self.card_key.into_iter().flat_map(|key| key.card_ids(job.row().holder));
             for card in cards.map(Some).chain([None]) {
-                forms.push((index, card));
-                keys.push(job.as_exception(Outcome::UNKNOWN, card).key());
+                let former = job.row().as_sent().former_event().filter(|&it| it != job.row().event);
+                for event in former.into_iter().chain([job.row().event]) {
+                    let mut sent = job.as_exception(Outcome::UNKNOWN, card);
+                    sent.exception.event = event;
+                    keys.push(sent.key());
+                    forms.push((index, sent));
+                }
             }
         }
         let digests = exceptions::digests_by_key(sender, &keys)?;
-        for (((index, card), key), digest) in forms.into_iter().zip(keys).zip(digests) {
+        for (((index, sent), key), digest) in forms.into_iter().zip(keys).zip(digests) {
             let is_archived = self.archived.get(&key).is_some_and(|it| it.bound_on.is_none() || is_dry_run);
             if digest.is_none() && !is_archived {
                 continue;
@@ -135,7 +143,6 @@ impl<'a> Poster<'a> {
             let job = &mut jobs[index];
             (job.entry.verdict, job.entry.exception) = (Verdict::Resolved, Some(key));
             if digest != Some(Resolution { key, choice: Choice::Dismiss }.digest()) {
-                let sent = job.as_exception(Outcome::UNKNOWN, card);
                 self.left_out.lock().expect("a batch's panic has ended the run").push(sent);
             }
         }

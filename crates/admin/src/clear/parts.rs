@@ -1,8 +1,6 @@
-//! Numbering the rows that have no step.
+//! The digests that rows without a step have before rules 9, by which the rows that were posted or resolved then are still known.
 //!
-//! Two shipments of a hold may well be equal, and so may a row and its edited copy. So each such row says which group of equal rows
-//! its file has, in a way that sorting does not change. The ledger posts one group for each hold and amount, and leaves any other to
-//! a person.
+//! Each says which group of equal rows its file has, in a way that sorting does not change. They must stay exactly as they are.
 
 use std::collections::HashMap;
 

@@ -7,6 +7,7 @@ use std::{iter, panic, thread};
 
 use types::{Outcome, Position, UnixTime};
 
+use super::names::Names;
 use super::parts::Parts;
 use super::report::{Entry, Report, Verdict};
 use super::{Poster, Rows, Summary};
@@ -23,6 +24,7 @@ pub struct Clearing<'a, O> {
     observer: O,
     now: UnixTime,
     parts: Parts,
+    names: Names,
     /// Whether the rows have the numbers of cards, and not of accounts.
     pub names_cards: bool,
     /// How many rows are.
@@ -36,13 +38,14 @@ impl<'a, O: Observer> Clearing<'a, O> {
     pub fn read(file: &'a Path, mut observer: O) -> anyhow::Result<Self> {
         let (source, now) = (Source::at(file)?, wall_clock());
         let (mut rows, mut malformed, mut total) = (Rows::new(source.open()?, now)?, 0, 0);
-        let mut parts = Parts::default();
+        let (mut parts, mut names) = (Parts::default(), Names::default());
         observer.passed_over(rows.records.remarks());
         while let Some((line, row)) = rows.read()? {
             match row {
                 Ok(row) => {
                     total += u128::from(row.event.amount.unsigned_abs());
                     parts.add(line, &row)?;
+                    names.add(&row);
                 }
                 Err(flaw) => {
                     malformed += 1;
@@ -59,7 +62,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 row.iter().for_each(|row| parts.note_final(row));
             }
         }
-        Ok(Self { source, observer, now, parts, names_cards: rows.names_cards(), malformed, total })
+        Ok(Self { source, observer, now, parts, names, names_cards: rows.names_cards(), malformed, total })
     }
 
     /// Makes the second pass. Without a `report` it is a dry run.
@@ -67,7 +70,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         let is_dry_run = report.is_none();
         let mut books = Books::new(poster.sender.clone(), report.map(Report::create).transpose()?);
         let mut rows = Rows::new(self.source.open()?, self.now)?;
-        let Self { source, parts, observer, .. } = &mut self;
+        let Self { source, parts, names, observer, .. } = &mut self;
         thread::scope(|scope| {
             // One more batch waits at each end.
             let (begun, in_flight) = sync_channel(BATCHES_IN_FLIGHT - 2);
@@ -77,6 +80,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
                     let batch = batch.map(|row| row.map(|(line, row)| Entry::new(line, row)));
                     let mut entries = batch.collect::<anyhow::Result<Vec<_>>>()?;
                     entries.iter_mut().flat_map(|entry| &mut entry.row).for_each(|row| parts.number(row));
+                    poster.name_rows(&mut entries, names)?;
                     source.check_unchanged()?;
                     let is_last = entries.len() < BATCH_ROWS;
                     let batch = scope.spawn(move || poster.post(&mut entries, is_dry_run).map(|()| entries));

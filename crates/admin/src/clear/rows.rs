@@ -8,7 +8,8 @@ use edge::Order;
 use edge::http::Id;
 use serde::Serialize;
 use types::{
-    AccountId, Annotations, Currency, EncodedAnnotations, Event, EventClass, RequestId, Step, UnixTime,
+    AccountId, Annotations, Currency, EncodedAnnotations, Event, EventClass, Fact, RequestId, RowName, Step,
+    UnixTime,
 };
 
 use super::Quote;
@@ -83,6 +84,11 @@ pub struct Row {
     pub(super) holder: u64,
     pub(super) purchase: RequestId,
     pub(super) event: Event,
+    /// See [`Fact::former_digest`].
+    pub(super) former_digest: u64,
+    pub(super) reference: RowName,
+    /// Stands for its reference, retrieval number and note, if it has no step.
+    pub(super) content: Option<u64>,
     pub(super) annotations: EncodedAnnotations,
     /// If it has no ID. `purchase` is then the one that the last release would have made of this.
     pub(super) quote: Option<Box<Quote>>,
@@ -91,9 +97,18 @@ pub struct Row {
 impl Row {
     /// The request that posts it.
     pub fn order(&self, account: AccountId) -> Order {
+        let buffer = &mut Vec::new();
         Order::copy_of(
-            self.annotations.apply(self.event.request(account, self.purchase, &mut [0; _]), &mut Vec::new()),
+            self.annotations.apply(self.as_sent().request(account, self.purchase, buffer), &mut Vec::new()),
         )
+    }
+
+    pub(super) fn as_sent(&self) -> Fact {
+        Fact { former_digest: self.former_digest, ..Fact::of(self.event) }
+    }
+
+    pub(super) fn content_of([reference, retrieval_number, note]: [&[u8]; 3]) -> u64 {
+        Event::digest_of(&[without_leading_zeros(reference), without_leading_zeros(retrieval_number), note])
     }
 
     pub(super) fn currency(&self) -> Option<Currency> {
@@ -172,7 +187,7 @@ impl<R: Read> Rows<R> {
         self.records.has_column("card")
     }
 
-    /// The next row, with its line. One without a step has the digest of its content, and is yet to be [numbered](super::parts).
+    /// The next row, with its line. One without a step has the digest of its content, and is yet to be [named](super::names).
     pub fn read(&mut self) -> anyhow::Result<Option<(Line, Result<Row, Flaw>)>> {
         let Some(line) = self.records.advance()? else { return Ok(None) };
         Ok(Some((line, self.row())))
@@ -203,7 +218,26 @@ impl<R: Read> Rows<R> {
             (None, None) => return Err(Flaw::NoId),
         };
         let event = self.event(i64::from(life_cycle.is_none()), quote.is_some())?;
-        Ok(Row { holder, purchase, event, annotations: self.annotations()?, quote })
+        let (reference, content) = (RowName::of_reference(self.reference_digest()), self.content());
+        Ok(Row {
+            holder,
+            purchase,
+            event,
+            former_digest: 0,
+            reference,
+            content,
+            annotations: self.annotations()?,
+            quote,
+        })
+    }
+
+    fn reference_digest(&self) -> u64 {
+        Event::digest_of(&[without_leading_zeros(self.records.field("reference"))])
+    }
+
+    fn content(&self) -> Option<u64> {
+        let texts = ["reference", "retrieval_number", "note"].map(|it| self.records.field(it));
+        self.records.field("step").is_empty().then(|| Row::content_of(texts))
     }
 
     fn event(&self, least_amount: i64, is_quoted: bool) -> Result<Event, Flaw> {
@@ -223,12 +257,10 @@ impl<R: Read> Rows<R> {
             }
             _ => None,
         };
-        let reference = self.text("reference", MOST_REFERENCE_BYTES, Flaw::Reference)?;
+        self.text("reference", MOST_REFERENCE_BYTES, Flaw::Reference)?;
         let step = step.ok_or(Flaw::Step)?;
-        let [retrieval_number, note] = ["retrieval_number", "note"].map(|it| self.records.field(it));
-        let texts =
-            [without_leading_zeros(reference.as_bytes()), without_leading_zeros(retrieval_number), note];
-        let digest = Event::digest_of(if step == Step::UNNUMBERED { &texts } else { &texts[..1] });
+        let digest =
+            self.content().filter(|_| step == Step::UNNUMBERED).unwrap_or_else(|| self.reference_digest());
         Ok(Event { is_refund, is_final, digest, ..Event::new(step, EventClass::Row, amount) })
     }
 

@@ -106,7 +106,10 @@ impl Remedy {
         let request = self.order.request();
         let mut own = changes.iter().filter(|it| it.id == request.id && it.kind == request.kind.base());
         own.any(|change| match change.fact() {
-            Some(fact) => fact.event == self.sent.exception.event && self.has_currency_of(change),
+            Some(fact) => {
+                fact.is_same_event(&types::Fact::of(self.sent.exception.event))
+                    && self.has_currency_of(change)
+            }
             None => change.outcome == Outcome::OK,
         })
     }

@@ -13,7 +13,7 @@ use crate::clear::account_of_each_shard;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 /// Fails unless the archive comes to where each shard is now, in that shard's own history. No clock has a part in this.
-pub(super) fn catch_up(sender: &mut Sender, archive: &Archive) -> anyhow::Result<()> {
+pub fn catch_up(sender: &mut Sender, archive: &Archive) -> anyhow::Result<()> {
     let accounts = account_of_each_shard(sender)?;
     let reads =
         sender.settle(accounts.values(), |_| 0, |client, _, &it| client.send(Lineage::request(it)))?;

@@ -30,7 +30,7 @@ struct Attempt<'a> {
 }
 
 /// Whether the cluster's rules have the command, as they have once the upgrade from release 0.3 is finalized.
-pub(super) fn is_finalized(sender: &mut Sender) -> anyhow::Result<bool> {
+pub fn is_finalized(sender: &mut Sender) -> anyhow::Result<bool> {
     let any = Exception::new(Event::new(Step::P01, EventClass::Row, 0), Outcome::UNKNOWN);
     let resolution = Resolution { key: ExceptionKey(0), choice: Choice::Dismiss };
     let read = Resolving::new(ResolvingMode::Read, resolution, RequestId(0), &any);

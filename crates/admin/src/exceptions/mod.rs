@@ -23,6 +23,8 @@ pub use by_key::{bind_choices_by_key, tell_of_linked_cards};
 pub use cases::{Case, Cases};
 pub(crate) use cases::{Standing, resolutions};
 pub use catch_up::await_archive;
+pub(crate) use catch_up::catch_up;
+pub(crate) use command::is_finalized;
 pub(crate) use confirm::confirm_resolved;
 pub use earlier::EarlierTally;
 pub use expiry::prepare_expiry;

@@ -75,7 +75,13 @@ async fn read_requests(
         match receive(&bytes) {
             Handling::Ask(task, draft) => {
                 let caller = caller.clone();
-                tokio::spawn(async move { respond(draft.complete(&perform(&task, &caller).await)) });
+                tokio::spawn(async move {
+                    let mut ending = perform(&task, &caller).await;
+                    if draft.approves_nothing(&ending) {
+                        ending = decline_after_all(task, &caller).await;
+                    }
+                    respond(draft.complete(&ending));
+                });
             }
             Handling::Respond(response) => respond(response),
             Handling::Object(response) => {
@@ -125,6 +131,19 @@ async fn perform(task: &Task, caller: &Caller) -> Ending {
         (_, reply) => reply.into(),
     };
     Ending { currency, ..ending }
+}
+
+/// Takes back a partial approval of less than the merchant's minor unit, which no merchant would clear or reverse. Until that is
+/// decided, the request is in doubt.
+async fn decline_after_all(task: Task, caller: &Caller) -> Ending {
+    let Deed::Apply(request) = task.deed else { unreachable!("only an event is approved in part") };
+    let deed = Deed::Apply(Event::new(request.step, EventClass::Reversal, 0));
+    let mut ending = perform(&Task { deed, ..task }, caller).await;
+    match &mut ending.reply {
+        Reply::Decided(decision) => decision.outcome = Outcome::INSUFFICIENT_FUNDS,
+        undecided => *undecided = Reply::Unknown,
+    }
+    ending
 }
 
 /// The currency in which the balance must be shown, if the task gives the ledger none to compare with the account's.

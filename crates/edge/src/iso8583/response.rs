@@ -59,6 +59,13 @@ impl Draft {
         Some(Self { response: message.into_response()?, approval, most, objection })
     }
 
+    /// Whether the part that the ledger has approved comes to 0 in the merchant's currency.
+    pub(super) fn approves_nothing(&self, ending: &Ending) -> bool {
+        let Reply::Decided(decision) = &ending.reply else { return false };
+        let part = self.most.zip(decision.applied()).and_then(|(most, it)| most.approved_part(it.approved));
+        part.is_some_and(|(amount, _)| amount == 0)
+    }
+
     /// Adds what became of the task.
     pub fn complete(mut self, ending: &Ending) -> Message {
         let outcome = ending.reply.outcome();

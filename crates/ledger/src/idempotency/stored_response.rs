@@ -437,9 +437,9 @@ mod tests {
     #[test]
     fn the_longest_of_each_kind_fits_in_its_space() {
         let event = Event { fee: i64::MIN, ..Event::new(types::Step::P01, types::EventClass::Row, i64::MIN) };
-        let fact = Fact { event, approved: u64::MAX, cap_day: u64::MAX, counted: i64::MIN };
+        let fact = Fact { event, approved: 0, former_digest: u64::MAX, cap_day: u64::MAX, counted: i64::MIN };
         let [posted_change, held_change, arrears_change] = [i64::MIN; 3];
-        let applied = Applied { approved: u64::MAX, posted_change, held_change, arrears_change };
+        let applied = Applied { approved: 0, posted_change, held_change, arrears_change };
         let plain =
             Detail { day: Day((1 << 48) - 1), first_shard: Some(ShardId(511)), ..Detail::moved(u64::MAX) };
         let with_hold = Detail { hold: RequestId(u128::MAX), ..plain };

@@ -1,7 +1,9 @@
 //! What the ledger adds to the rules of `cards`: accounts and their currencies, first answers, and exceptions.
 
 use cards::{Admission, HOLD_LIFETIME_MILLIS, Record};
-use types::{Applied, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, RulesVersion, Step};
+use types::{
+    Applied, Choice, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, RulesVersion, Step,
+};
 
 use super::{State, Valid};
 use crate::accounts::Row;
@@ -23,7 +25,9 @@ impl State {
     /// Returns the event's stored response, old or new, or the refusal.
     pub(super) fn take_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
         let id = valid.command.request.id;
-        if self.choice_for(&valid.command, (id, event, 0), valid.currency).is_some() {
+        let sent = Fact::sent_in(&valid.command.request).expect("it carries the event");
+        let is_resolved = |event| self.choice_for(&valid.command, (id, event, 0), valid.currency).is_some();
+        if is_resolved(event) || sent.former_event().is_some_and(is_resolved) {
             return Err(Outcome::RESOLVED);
         } else if self.is_before_upgrade(id) {
             return self.take_earlier_event(valid, event);
@@ -38,8 +42,13 @@ impl State {
             }
         };
         let record = purchase.record(valid.rules);
-        let admission = record.admit(&event, id.millis() + HOLD_LIFETIME_MILLIS <= valid.now_millis);
-        if let Admission::Repeat(event) = admission {
+        let mut admission = record.admit_sent(&sent, id.millis() + HOLD_LIFETIME_MILLIS <= valid.now_millis);
+        if admission == Admission::New
+            && !valid.is_remedy
+            && (record.doubts(&sent) || self.may_be_resolved(valid, &sent))
+        {
+            admission = Admission::Refused(Outcome::ID_CONFLICT);
+        } else if let Admission::Repeat(event) = admission {
             let first = purchase.answer_to(&event).or_else(|| self.marked(valid, &event));
             return self.answer_again(valid, first.ok_or_else(|| unanswered(valid, &event))?);
         }
@@ -48,11 +57,25 @@ impl State {
         let decline = self.check_event(valid, &event, row, admission)?;
         let answer = self.file_event(valid, row, event, |live| match decline {
             Some(decline) => Ok((decline, Fact::of(event))),
-            None => live.take_event(id, &record, event),
+            None => (live.take_event(id, &record, event))
+                .map(|(outcome, fact)| (outcome, Fact { former_digest: sent.former_digest, ..fact })),
         })?;
         purchase.add(self.as_answer(&answer, id));
         row.into_iter().for_each(|row| self.live(row, valid.now_millis).keep_copy(id, &purchase));
         Ok(answer)
+    }
+
+    /// Whether a row without a step may be an edited copy of one that a person has resolved. One that was dismissed may come again
+    /// with its amount or its currency corrected.
+    fn may_be_resolved(&self, valid: &Valid, sent: &Fact) -> bool {
+        let Request { account, id, .. } = valid.command.request;
+        let has_no_step = sent.former_digest != 0 || sent.event.step == Step::UNNUMBERED;
+        has_no_step
+            && self.resolutions.of_purchase(account, id).any(|it| {
+                (it.event.class == EventClass::Row && it.event != sent.event)
+                    && (it.choice != Choice::Dismiss || it.event.amount == sent.event.amount)
+                    && cards::may_be_one_payment(sent, &Fact::of(it.event))
+            })
     }
 
     /// The decline of a request that is not to reach the funds. The error is the refusal of any event.

@@ -111,6 +111,8 @@ struct Valid<'a> {
     is_retry_only: bool,
     is_row: bool,
     is_vouched: bool,
+    /// Whether it carries out a person's choice.
+    is_remedy: bool,
     /// The name in its sender's certificate, if it records one.
     author: &'a str,
     late: Option<Late>,
@@ -482,6 +484,7 @@ impl State {
             is_retry_only,
             is_row,
             is_vouched,
+            is_remedy: false,
             author,
             late,
             framed,

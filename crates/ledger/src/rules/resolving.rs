@@ -225,7 +225,8 @@ impl State {
         let request = request.ok_or(Outcome::INVALID)?;
         let command = Command { request, key: self.key_of(valid, request.id), ..valid.command };
         let late = resolving.remedys_record.clone();
-        let remedy = Valid { late, ..self.validate(&command, valid.framed, valid.now_millis)? };
+        let remedy =
+            Valid { late, is_remedy: true, ..self.validate(&command, valid.framed, valid.now_millis)? };
         let decided = self.change_valid(&remedy)?;
         if decided.framed != valid.framed {
             let has_counted = decided.kind.base() == Kind::EVENT || decided.outcome == Outcome::OK;

@@ -277,3 +277,16 @@ fn a_refunds_advice_after_a_plain_reversal_is_left_to_a_person() {
     });
     assert_eq!(outcomes, [Outcome::OK, Outcome::ID_CONFLICT]);
 }
+
+#[test]
+fn a_row_with_a_former_digest_is_invalid_before_rules_9_and_then_repeats_that_row() {
+    let ends = before_and_after(Settings::default(), |shard| {
+        let (purchase, earlier) =
+            (shard.new_id(), Event { digest: 7, ..Event::new(Step::UNNUMBERED, Row, 30) });
+        shard.ask(&event_of(1, purchase, earlier, 978));
+        let named = types::Fact { former_digest: 7, ..types::Fact::of(Event { digest: 1 << 40, ..earlier }) };
+        let reply = shard.ask(&named.request(types::AccountId(1), purchase, &mut Vec::new()).into());
+        (reply.outcome, statement(shard).posted)
+    });
+    assert_eq!(ends, [(Outcome::INVALID, 70), (Outcome::OK, 70)]);
+}

@@ -138,8 +138,10 @@ impl Change {
 
     /// What it adds to its purchase's record, if it is an event.
     pub fn fact(&self) -> Option<Fact> {
-        let &Detail::Event { event, approved, counted } = self.detail.as_deref()? else { return None };
-        Some(Fact { event, approved, cap_day: self.cap_day, counted })
+        let &Detail::Event { event, approved, former_digest, counted } = self.detail.as_deref()? else {
+            return None;
+        };
+        Some(Fact { event, approved, former_digest, cap_day: self.cap_day, counted })
     }
 
     /// As [`Request::kind_to_permit`](crate::Request::kind_to_permit), for whoever wants to see it. An exception shows its event.

@@ -11,6 +11,8 @@ pub enum Detail {
         event: Event,
         /// What was approved of a request.
         approved: u64,
+        /// That of a row without a step, or 0.
+        former_digest: u64,
         /// What it added to the day's count against the daily cap.
         counted: i64,
     },
@@ -26,9 +28,9 @@ impl Detail {
     /// Appends it to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         match *self {
-            Self::Event { event, approved, counted } => {
+            Self::Event { event, approved, former_digest, counted } => {
                 out.push(1);
-                crate::Fact { event, approved, cap_day: 0, counted }.encode(out);
+                crate::Fact { event, approved, former_digest, cap_day: 0, counted }.encode(out);
             }
             Self::Exception(ref exception) => {
                 out.push(2);
@@ -51,6 +53,7 @@ impl Detail {
             1 => crate::Fact::decode(reader).map(|fact| Self::Event {
                 event: fact.event,
                 approved: fact.approved,
+                former_digest: fact.former_digest,
                 counted: fact.counted,
             }),
             2 => Exception::decode(reader).map(Self::Exception),

@@ -180,8 +180,10 @@ impl Rig {
                     (Change::EXPIRY, FeedPosition::of_expiry(slot, shard, index as usize));
             }
             (5, _) => {
-                (change.kind, change.detail) =
-                    (Kind::EVENT, Some(Detail::Event { event, approved: 0, counted: 7 }.into()))
+                (change.kind, change.detail) = (
+                    Kind::EVENT,
+                    Some(Detail::Event { event, approved: 0, former_digest: 0, counted: 7 }.into()),
+                )
             }
             (6, _) => {
                 let exception = Exception::new(event, Outcome::ID_CONFLICT);
