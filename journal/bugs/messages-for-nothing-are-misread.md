@@ -6,11 +6,14 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| An 0120 for 0 got `00`, and its hold stayed for a week. It lacked its currency, or had a bad field 39 or 62. | Whatever could not be read as undoing a step was taken for a verification's advice. | Only field 25 or 39 makes it one, or an approval with no field 62 at all. Any other is applied, or is an exception. |
+| An 0120 for 0 got `00`, and its hold stayed for a week. It lacked its currency, or had a bad field 39 or 62. | Whatever could not be read as undoing a step was taken for a verification's advice. | Only field 25 or 39 makes it one, or an approval with no ID. Any other is applied, or is an exception. |
 | A hold's partial reversal in an increment's step took the whole increment off. | Its billing amount fell by 0, and an advice of 0 is a decline. | It is acknowledged, and nothing is sent, as nothing is to move. |
 | A full reversal with zeros or blanks in field 49 was refused, and its debit stayed. | The currency was parsed before it was known not to matter. | Its value is ignored, as the manual says. |
 
 **Rejected.** Lowering the hold by one minor unit in the second case would make a conflict of it, but would move money that the message does not name.
+
+**Wrong at first.** The first fix asked whether field 62 was absent. An independent test of it showed that a verification's advice with zeros there then got `30`, and became an exception
+(`found/verification_advice_with_an_id_of_zeros_is_refused.py`). Zeros and blanks are now no ID.
 
 **Cost.** None. All three are in the edge, and need no finalizing.
 

@@ -116,6 +116,11 @@ fn life_cycle(message: &Message) -> Result<(RequestId, Step), Flaw> {
     read().ok_or(Flaw::NoLifeCycle)
 }
 
+/// Whether field 62 has anything in the place of the ID, sound or not. A network that has none may fill it with zeros or blanks.
+fn has_an_id(message: &Message) -> bool {
+    message.get(Field::LIFE_CYCLE).unwrap_or_default().iter().take(32).any(|byte| !b"0 ".contains(byte))
+}
+
 fn event(message: &Message, purpose: Purpose, step: Step) -> Result<Event, Objection> {
     let is_refund = purpose.transaction == Transaction::Refund;
     let class = if purpose.is_advice { EventClass::Advice } else { EventClass::Request };
@@ -170,7 +175,7 @@ fn is_verification(message: &Message, purpose: Purpose) -> Result<bool, Objectio
     // The advice of a decline may have an amount of 0 too, and so may that of a pump which sold nothing. Each undoes its request.
     let is_of_a_verification = match message.get(Field::RESPONSE_CODE) {
         Some(b"85") => true,
-        _ => message.get(Field::LIFE_CYCLE).is_none() && matches!(is_declined(message), Ok(false)),
+        _ => !has_an_id(message) && matches!(is_declined(message), Ok(false)),
     };
     Ok(is_for_a_hold && amount == Some(Some(0)) && (!purpose.is_advice || is_of_a_verification))
 }

@@ -114,6 +114,14 @@ fn an_advice_for_nothing_that_names_a_step_is_never_taken_for_a_verifications() 
 }
 
 #[test]
+fn a_verifications_advice_may_leave_its_id_unfilled() {
+    for unfilled in [format!("{:032}A01", 0), "0".repeat(35), " ".repeat(35)] {
+        let advice = encoded(120, "A01", &[(4, "000000000000"), (62, &unfilled)]);
+        assert!(matches!(receive(&advice), Handling::Respond(_)), "{unfilled}");
+    }
+}
+
+#[test]
 fn a_full_reversal_may_leave_its_currency_unfilled() {
     for unfilled in ["000", "   "] {
         assert_eq!(event(420, "P01", &[(49, unfilled)]), event(420, "P01", &[]));
