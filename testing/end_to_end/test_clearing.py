@@ -255,7 +255,7 @@ def test_a_row_without_a_step_is_not_posted_again_however_it_is_edited(request, 
 
     # A person knows that Tuesday's is another shipment. One with another amount or type may be a correction, and needs a person too.
     tuesday = part | {"note": "Tuesday"}
-    assert ada.clear(tuesday, part | {"amount": 5}) == ["id_conflict"] * 2
+    assert ada.clear(part | {"amount": 5}) == ada.clear(tuesday) == ["id_conflict"]
     assert ada.resolve(f"{ada.keys[0]} --purchase {shipped} --step P02").returncode == 0
     assert (ada.clear(tuesday), ada.books()) == (["resolved"], (930, 340))
     assert (ada.clear(part | {"type": "purchase"}), ada.books()) == (["id_conflict"], (930, 340))

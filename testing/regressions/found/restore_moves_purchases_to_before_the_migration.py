@@ -3,7 +3,8 @@
 Steps: two shards of c86cc828 stop 3 s apart, and are migrated. On the shard that stopped first, two purchases with IDs from 61.5 s after
 its cut are posted by their advices, at 300 each. The cluster is backed up, and restored to one shard. Then the first purchase is reversed,
 and the second's own authorization arrives late, as a plain request.
-Expected: 300 are given back, and the authorization moves nothing, as before the restore.
+Expected: 300 are given back, and the authorization moves nothing, as before the restore. If the advices were `before_upgrade`
+already, only the authorization is paid.
 Came: the reversal is refused as `before_upgrade`, and the authorization is debited on top of its advice.
 --control: it is restored to two shards. Needs CLOCKWORK_C86CC828.
 """
@@ -32,7 +33,7 @@ c.cli("migrate", "--currency", 978, check=True)
 c.reread()
 c.up(0)
 first, second = new_id(cut + 61_500), new_id(cut + 61_500)
-if (outcomes := [c.ask(*event(it, "advice", 300))[0] for it in (first, second)]) != [1, 1]:
+if (outcomes := [c.ask(*event(it, "advice", 300))[0] for it in (first, second)]) not in ([1, 1], [84, 84]):
     give_up(f"the advices have the outcomes {outcomes}")
 backup = c.dir + "/backup"
 c.cli("backup", "--to", backup, check=True)

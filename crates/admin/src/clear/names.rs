@@ -132,7 +132,10 @@ mod tests {
     #[test]
     fn a_rows_digest_is_the_same_in_every_version_and_in_any_order() {
         let mut lines = ["4,partial,100,74,", "4,partial,100,,a", "4,purchase,50,,", "4,purchase,50,,b"];
-        assert_eq!(digests(&lines, true), [0; 4]);
+        assert_eq!(
+            digests(&lines, true),
+            [9871998398776427800, 11724919897551905311, 11724919897510439968, 11724919897570565315]
+        );
         let forward = BTreeSet::from_iter(digests(&lines, true));
         lines.reverse();
         assert_eq!(BTreeSet::from_iter(digests(&lines, true)), forward);
