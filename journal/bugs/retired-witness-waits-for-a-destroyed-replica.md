@@ -1,8 +1,8 @@
 # A retired witness could not stand in again
 
-**What was left of this is now [a stated limit](../decisions/stalls-without-room.md), with an alarm and a scenario that passes.**
+**What was left of this has [since been fixed](retired-witness-without-room.md).**
 
-Severity: stall. Status: fixed in part.
+Severity: stall. Status: fixed.
 
 Of three replicas one was destroyed, and another was paused and returned. The logs went round, and the witness was destroyed. The second spare could not stand in, and the shard stopped until `replace_after_millis`.
 

@@ -1,7 +1,7 @@
 # What should become of the two stalls that need a disk without room?
 
 **Answer.** They are stated limits. Each raises an alarm that says what to do, and a scenario shows the alarm and the way out.
-**Date:** 2027-01-08. **Status:** stands. It follows [remaining-stalls.md](remaining-stalls.md).
+**Date:** 2027-01-08. **Status:** replaced by fixes of [the first](../bugs/recruit-of-a-source-without-room.md) and [the second](../bugs/retired-witness-without-room.md). It follows [remaining-stalls.md](remaining-stalls.md).
 
 ## The problem
 

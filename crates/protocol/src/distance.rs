@@ -35,6 +35,8 @@ impl Timing {
             head_start: self.head_start + trip * 2,
             joiner: self.joiner + first_call,
             close_behind: self.close_behind + trip * 2,
+            recruit_lag: self.recruit_lag + trip * 2,
+            recruit_wait: self.recruit_wait + first_call,
             // The frame and its confirmation may each be asked for twice.
             late_amid_losses: self.late_amid_losses + trip * 4,
             // A new member is late until it has read its epoch, which must stay well under a quarter of this.

@@ -125,6 +125,10 @@ pub struct Timing {
     pub greeting: Duration,
     /// A recruit of a split is no copy. So it is replaced after this short a silence, if another spare is free (5 s).
     pub silent_recruit: Duration,
+    /// A parent seals for a split only while no recruit's disk is further behind its commits than this (50 ms).
+    pub recruit_lag: Duration,
+    /// Its requests then wait no longer than this for the recruits' last entries (80 ms).
+    pub recruit_wait: Duration,
     /// An open replica reads the configuration this often (1 s), which renews its lease and shows it voters that are down.
     pub arbiter_watch: Duration,
     /// The same while it needs no lease and has had a reply (1 s, and longer from 32 shards on).
@@ -238,6 +242,8 @@ impl Timing {
             successor: millis(15_000),
             greeting: rest * 5,
             silent_recruit: hung * 5,
+            recruit_lag: slot * 50,
+            recruit_wait: slot * 80,
             arbiter_watch: millis(1_000),
             idle_arbiter_watch: millis(1_000) * settings.idle_call_spacing(),
             slowest_voter: millis(500),

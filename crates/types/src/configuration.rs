@@ -37,6 +37,9 @@ pub struct Configuration {
     pub fetched: BTreeMap<ReplicaId, Point>,
     /// For each witness among the members and the retired, the slot after which its stretch of the log begins.
     pub bases: BTreeMap<ReplicaId, Slot>,
+    /// Since version 16, earlier stretches that still count as copies, but that their witnesses may move from their logs to files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub closed_stretches: Vec<ClosedStretch>,
     /// The replica sets whose home node has been replaced in this shard, and by whom.
     pub replacements: BTreeMap<u8, ReplicaId>,
     /// The replica sets whose replica is away or shares a machine, and the spare that copies the shard to take its place.
@@ -83,6 +86,24 @@ pub struct Configuration {
     /// Only in a [reservation](Self::reservation): the shard from which this one may be split.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reserved_for: Option<ShardId>,
+}
+
+/// What a retired witness had when no log continued it any more (Rule 18).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClosedStretch {
+    /// Who has it.
+    pub witness: ReplicaId,
+    /// The slot after which it begins.
+    pub base: Slot,
+    /// Its last entry.
+    pub last: Point,
+}
+
+impl ClosedStretch {
+    /// Whether it has the entry after that of the slot `end`.
+    pub fn continues(&self, end: Slot) -> bool {
+        (self.base..self.last.slot).contains(&end)
+    }
 }
 
 /// A split that has yet to be decided.
@@ -147,6 +168,7 @@ impl Configuration {
             retired_from: BTreeMap::new(),
             fetched: BTreeMap::new(),
             bases: BTreeMap::new(),
+            closed_stretches: Vec::new(),
             replacements: BTreeMap::new(),
             recruits: BTreeMap::new(),
             places: BTreeMap::new(),
@@ -190,6 +212,7 @@ impl Configuration {
         self.ended.iter().all(|ended| ended.cut.slot < self.first_slot)
             && (self.members.is_empty() || !self.member_set().replicas().is_empty())
             && self.listed().witnesses() == self.bases.keys().copied().collect()
+            && self.with_closed_stretch().replicas().is_empty()
             && (self.replacements.iter().chain(&self.recruits))
                 .all(|(&set, replica)| usize::from(set) < Grid::MAX_REPLICAS && !replica.is_witness())
             && (self.members.is_empty() || self.first_slot > Slot(0))
@@ -307,7 +330,22 @@ impl Configuration {
         self.members.keys().copied().collect()
     }
 
-    /// The members and the retired: all whose disks the shard relies on.
+    /// The witnesses that have a closed stretch.
+    pub fn with_closed_stretch(&self) -> ReplicaSet {
+        self.closed_stretches.iter().map(|it| it.witness).collect()
+    }
+
+    /// The last entry of the stretches that `witness` has closed.
+    pub fn closed_through(&self, witness: ReplicaId) -> Option<Point> {
+        self.closed_stretches.iter().filter(|it| it.witness == witness).map(|it| it.last).max()
+    }
+
+    /// All whose disks the shard relies on.
+    pub fn relied_on(&self) -> ReplicaSet {
+        self.listed() | self.with_closed_stretch()
+    }
+
+    /// The members and the retired: all whose logs the shard relies on.
     pub fn listed(&self) -> ReplicaSet {
         self.members.keys().chain(self.retired.keys()).copied().collect()
     }

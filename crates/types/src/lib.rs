@@ -50,7 +50,9 @@ pub use answer::{Answer, Class, Outcome, Position, Posting, Results};
 pub use budgets::Budgets;
 pub use card::{CardId, CardRequest, LinkedCard};
 pub use codec::{Malformed, Reader};
-pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Ended, Fingerprint, Loss, Splitting};
+pub use configuration::{
+    ArbiterReply, ArbiterRequest, ClosedStretch, Configuration, Ended, Fingerprint, Loss, Splitting,
+};
 pub use entry::{Digest, Entry, Point, RulesVersion};
 pub use event::{Applied, Event, EventClass, Part, Step};
 pub use exception::{Choice, Exception, ExceptionKey, Resolution};

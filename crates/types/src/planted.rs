@@ -174,6 +174,8 @@ pub enum Bug {
     WitnessDropsStretch,
     /// Rule 18: a retired witness begins a new stretch.
     ListedWitnessSkips,
+    /// Rule 18: a witness begins a new stretch before it has saved the one that was closed.
+    ClosedStretchIsDropped,
     /// Rule 19: a witness whose disk was wiped during the epoch is believed in a cold start.
     TrustWipedWitness,
     /// A witness whose base has just moved judges its ring by the old base, and stays full.

@@ -39,8 +39,10 @@ pub struct Absences {
     overdue: ReplicaSet,
     given_up: ReplicaSet,
     stranded: ReplicaSet,
-    /// Since when the shard has been stopped for want of a witness that is there, and cannot catch up.
+    /// Since when the shard has been stopped for want of a copy that is there, and that only a vacant place lets it count.
     blocked_at: Option<Moment>,
+    /// The same for witnesses that only their stretches keep out, and who those are once that has lasted.
+    stranded_witnesses: (Option<Moment>, ReplicaSet),
 }
 
 impl Absence {
@@ -71,6 +73,10 @@ impl Absences {
         self.overdue
     }
 
+    pub fn stranded_witnesses(&self) -> ReplicaSet {
+        self.stranded_witnesses.1
+    }
+
     pub fn lost(&self) -> ReplicaSet {
         self.given_up | self.overdue.filter(|_| Bug::TimeEndsACopy.is_planted())
     }
@@ -95,7 +101,12 @@ impl Absences {
         let expected = (configuration.listed() | cx.replicas()).without(cx.me());
         self.away.retain(|&node, _| expected.contains(node));
         self.given_up = self.given_up & configuration.listed();
-        self.blocked_at = is_blocked_by_stretch(evidence).then(|| self.blocked_at.unwrap_or(cx.awake));
+        let stranded = stranded_without_room(evidence);
+        let since = (!stranded.is_empty()).then(|| self.stranded_witnesses.0.unwrap_or(cx.awake));
+        let has_lasted = since.is_some_and(|at| cx.since(at) >= cx.timing.hung);
+        self.stranded_witnesses = (since, stranded.filter(|_| has_lasted));
+        let is_blocked = is_blocked_by_stretch(evidence) || is_blocked_by_place(cx, evidence);
+        self.blocked_at = is_blocked.then(|| self.blocked_at.unwrap_or(cx.awake));
         let is_urgent = self.blocked_at.is_some_and(|at| cx.since(at) >= cx.timing.hung);
         self.overdue = expected.filter(|node| {
             let heard = peers.heard(node).filter(|heard| is_present(cx, heard));
@@ -113,7 +124,7 @@ impl Absences {
                 if heard.is_some() || is_hung { is_current(cx, evidence) } else { unseen.contains(node) };
             let elapsed = if counts && !is_gaining { elapsed } else { Duration::ZERO };
             absence.idle += elapsed;
-            let is_in_the_way = is_urgent && !node.is_witness() && configuration.retired.contains_key(&node);
+            let is_in_the_way = is_urgent && configuration.listed().replicas().contains(node);
             let limit = if is_in_the_way {
                 cx.timing.hung
             } else if heard.is_none() && is_dispensable_recruit(cx, evidence, node) {
@@ -141,20 +152,46 @@ impl Absences {
 /// Whether its epoch is sealed, and it hears a retired witness that could replace a replica, but whose stretch no log continues.
 ///
 /// That witness may not skip ahead while a retired replica is silent, so waiting for `replace_after` would only prolong the stop.
-fn is_blocked_by_stretch(Evidence { configuration, peers, own }: Evidence<'_>) -> bool {
+fn is_blocked_by_stretch(evidence: Evidence<'_>) -> bool {
+    matches!(evidence.own.standing, Standing::Sealed { .. })
+        && !stranded(evidence, |it| it.can_replace).is_empty()
+        && !Bug::StrandedWitnessIsAwaited.is_planted()
+}
+
+/// The stranded witnesses that cannot be recruited, if the shard has stopped. Only closing their stretches lets them stand in.
+fn stranded_without_room(evidence @ Evidence { configuration, own, .. }: Evidence<'_>) -> ReplicaSet {
+    let has_stopped = own.standing != Standing::Open || configuration.is_interim();
+    stranded(evidence, |it| {
+        has_stopped && !it.can_replace && matches!(it.unhealthy, None | Some(Unhealthy::Full))
+    })
+}
+
+/// The retired witnesses that it calls, whose stretches no log continues, and whose reports pass `test`.
+fn stranded(
+    Evidence { configuration, peers, own }: Evidence<'_>,
+    test: impl Fn(&Report) -> bool,
+) -> ReplicaSet {
     let listed = configuration.listed();
     let is_stranded = |report: &Report| {
         let Some(end) = report.standing.durable().map(|it| it.slot) else { return false };
         let continues = |it: &Report| it.log_from <= end && it.committed.slot > end;
-        report.can_replace
+        own.needs_copies
+            && test(report)
             && end < own.log_from
             && peers.such_that(listed, configuration.epoch, continues).is_empty()
     };
     let retired = (listed - configuration.member_set()).witnesses();
-    matches!(own.standing, Standing::Sealed { .. })
-        && own.needs_copies
-        && !peers.such_that(retired, configuration.epoch, is_stranded).is_empty()
-        && !Bug::StrandedWitnessIsAwaited.is_planted()
+    peers.such_that(retired, configuration.epoch, is_stranded)
+}
+
+/// Whether the shard has stopped for want of copies, while both the holder of a place and its recruit have a log to offer.
+fn is_blocked_by_place(cx: &Context, Evidence { configuration, peers, own }: Evidence<'_>) -> bool {
+    let has_log = |node| {
+        let report = if node == cx.me() { Some(own) } else { peers.report(node, configuration.epoch) };
+        report.is_some_and(|it| it.standing.durable().is_some())
+    };
+    let is_surplus = |(&set, &recruit)| has_log(configuration.holder_of(set)) && has_log(recruit);
+    own.standing != Standing::Open && own.needs_copies && configuration.recruits.iter().any(is_surplus)
 }
 
 /// Whether `node` is a recruit of a split, and a free spare could take its place.

@@ -40,6 +40,8 @@ pub struct View<'a> {
     pub overdue: ReplicaSet,
     /// Nodes that an operator has given up, and that count as failures (Rule 18).
     pub lost: ReplicaSet,
+    /// Retired witnesses whose stretches no log continues, while the shard has stopped for want of them.
+    pub stranded: ReplicaSet,
     /// The operator's leave for the shard to go on without its missing replicas.
     pub loss_accepted: Option<Consent>,
     /// The operator's wish for a split, or for its end.
@@ -111,9 +113,9 @@ fn plan_for_one_shard(view: View<'_>) -> Result<Plan, Stuck> {
     let (wanted, members) = view.make_up_copies(replicas, witnesses, anchors, cut);
     let mut members = view.one_on_each_machine_if_short(members, anchors);
     if !is_loss && view.copies(members) < view.copies_required(members, anchors) {
-        // Only an epoch can name a recruit, and only a recruit may be able to end the shortage. A full witness stays.
+        // Only an epoch can name a recruit or close a stretch, and nothing else may end the shortage. A full witness stays.
         members = view.one_on_each_machine_if_short(view.fill(members, anchors, anchors), anchors);
-        if !view.finds_new_recruit(members) {
+        if !view.finds_new_recruit(members) && !view.closes_stretch(members) {
             return Err(Stuck::TooFewCopies { shard });
         }
     }
@@ -161,6 +163,7 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
     let is_due = !(dropped.replicas() | (dropped & view.lost)).is_empty()
         || (needs_space && lists.floor() != old.floor())
         || (&places.recruits, &places.replacements) != (&old.recruits, &old.replacements)
+        || view.closes_stretch(members)
         || view.splitting(members, &places.recruits) != old.splitting
         || view.with_min_copies_for(members.replicas()).settings != old.settings
         || !(old.outside_replicas - view.outside_replicas(old)).is_empty();
@@ -174,7 +177,7 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
 impl<'a> View<'a> {
     /// The view of a proposer that holds nothing against anyone.
     pub fn calm(configuration: &'a Configuration, sets: u8, heard: &'a BTreeMap<ReplicaId, Heard>) -> Self {
-        let (shunned, overdue, lost) = Default::default();
+        let (shunned, overdue, lost, stranded) = Default::default();
         Self {
             configuration,
             sets,
@@ -183,6 +186,7 @@ impl<'a> View<'a> {
             shunned,
             overdue,
             lost,
+            stranded,
             loss_accepted: None,
             split_order: None,
         }
@@ -582,7 +586,7 @@ impl<'a> View<'a> {
         let first_slot = old.first_slot.max(cut.slot.next());
         assert!(ended.iter().all(|it| it.cut.slot < first_slot), "an epoch begins after every cut");
         // After a loss, what the others have is no longer known to be a beginning of the log.
-        let Retirement { retired, bases } =
+        let Retirement { retired, bases, closed_stretches } =
             if is_loss { Retirement::default() } else { self.retirement(members, cut) };
         let left_in = |it| if old.members.contains_key(it) { ended.last() } else { old.retired_from.get(it) };
         // One that is no longer listed may still have entries that a lost feed must be made from.
@@ -608,6 +612,7 @@ impl<'a> View<'a> {
             retired_from,
             fetched,
             bases,
+            closed_stretches,
             replacements,
             splitting: self.splitting(members, &recruits).filter(|_| !is_loss),
             recruits,

@@ -33,7 +33,7 @@ use crate::membership::peers::Heard;
 use crate::membership::plan::{Plan, View, plan, upkeep};
 use crate::membership::recover::Consent;
 use crate::membership::slowness::Slowness;
-use crate::transport::datagram::Standing;
+use crate::transport::datagram::{Report, Standing};
 use crate::{Cause, Event, Reason, SplitOrder, SplitRefusal, Stuck};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -373,9 +373,7 @@ impl Reconfiguration {
             return ReplicaSet::EMPTY;
         }
         let lagging = evidence.peers.such_that(due.replicas(), evidence.configuration.epoch, |report| {
-            let end = report.standing.durable().unwrap_or_default();
-            let behind = evidence.own.committed.slot.0.saturating_sub(end.slot.0);
-            behind as f32 > cx.timing.close_behind.div_duration_f32(cx.timing.slot)
+            lag_of(cx, evidence, report) > cx.timing.close_behind
         });
         // One that stutters, or whose datagrams come late, would miss its admission, or soon be evicted again. If members do
         // too, the host is to blame.
@@ -400,13 +398,14 @@ impl Reconfiguration {
             | self.due_recruits(cx, evidence)
     }
 
-    /// The recruits of a split are admitted into the child all together.
+    /// The recruits of a split are admitted into the child all together. The parent needs nothing of them, so it never seals for one that lags.
     fn due_recruits(&self, cx: &Context, evidence: Evidence<'_>) -> ReplicaSet {
         let Evidence { configuration, peers, .. } = evidence;
         let is_due = |it| {
-            let standing = peers.report(it, configuration.epoch).map(|report| report.standing);
-            matches!(standing, Some(Standing::Joining { ready: true, .. }))
-                && self.back_off.has_waited(cx, it)
+            peers.report(it, configuration.epoch).is_some_and(|report| {
+                matches!(report.standing, Standing::Joining { ready: true, .. })
+                    && lag_of(cx, evidence, report) <= cx.timing.recruit_lag
+            }) && self.back_off.has_waited(cx, it)
         };
         if configuration.splitting.is_none() || !configuration.split_recruits().iter().all(is_due) {
             return ReplicaSet::EMPTY;
@@ -549,6 +548,7 @@ impl Reconfiguration {
             shunned: self.repeat_offenders | self.slow() | self.cut_off(cx, evidence) | evidence.sick(cx),
             overdue: self.absences.overdue() | overdue,
             lost: self.absences.lost() | lost,
+            stranded: self.absences.stranded_witnesses(),
             loss_accepted: self.loss_accepted.filter(|_| !self.is_syncing),
             split_order: if let Some(Reason::Split(order)) = reason { Some(order) } else { self.split_order },
         }
@@ -568,7 +568,9 @@ impl Reconfiguration {
                 || (!is_invited && self.back_off.is_sidelined(cx, it))
         };
         let waiting: ReplicaSet = heard.keys().copied().filter(|&it| must_wait(it)).collect();
-        let waiting = waiting | evidence.sick(cx);
+        // Each member forgives a path at a time of its own, so only fresh trouble overrules the one that has sealed for a joiner.
+        let pardoned = self.invited(cx) - evidence.peers.with_path(..=Verdict::Failing);
+        let waiting = waiting | (evidence.sick(cx) - pardoned);
         if waiting.is_empty() || Bug::AdmitWhileEvicting.is_planted() {
             return Ok(planned);
         }
@@ -647,7 +649,8 @@ impl Reconfiguration {
         let is_unheard = !(left_out - evidence.own.hears).is_empty() && !plan.cold;
         // A standby that misses the same members is on this side.
         let seconders = (members - old).witnesses().filter(|it| evidence.misses_all(cx, it, left_out));
-        let fetching = plan.fetching | self.faltering(cx, evidence);
+        let awaited = plan.fetching | self.faltering(cx, evidence);
+        let fetching = awaited - evidence.configuration.split_recruits();
         [
             // A standby may know of a commit that the members' disks have lost (Rule 10).
             (plan.cold && evidence.misses_standby(cx), cx.timing.standbys_word),
@@ -655,6 +658,7 @@ impl Reconfiguration {
             // Those that are busy with their disks will be members when they are done.
             (!plan.sealing.is_empty() || (plan.cold && !plan.fetching.is_empty()), cx.timing.hung),
             (!fetching.is_empty(), self.back_off.wait_for(cx, fetching)),
+            (awaited != fetching, cx.timing.recruit_wait),
             // A replica that is left out although it is heard may only be a report behind.
             (is_heard, cx.timing.grace),
             // Of two sides of a partition the larger should win the swap, although it may wait for that reason too.
@@ -684,6 +688,13 @@ impl Reconfiguration {
         ];
         parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
     }
+}
+
+/// How far the disk of a joiner with this `report` is behind the commits.
+fn lag_of(cx: &Context, evidence: Evidence<'_>, report: &Report) -> Duration {
+    let end = report.standing.durable().unwrap_or_default();
+    cx.timing.slot
+        * u32::try_from(evidence.own.committed.slot.0.saturating_sub(end.slot.0)).unwrap_or(u32::MAX)
 }
 
 fn cause_heard(cx: &Context, Evidence { configuration, peers, .. }: Evidence<'_>) -> Option<Cause> {

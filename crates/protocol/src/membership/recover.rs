@@ -73,7 +73,10 @@ impl Testimony {
             || (configuration.members.contains_key(&replica) && !self.has_other_folder());
         let witnesses = configuration.listed().witnesses().iter().filter_map(|it| all.get(&it));
         let mut stretches = witnesses.filter_map(|it| Some(it.log_from?..it.standing.durable()?.slot));
-        is_counted && stretches.any(|stretch| stretch.contains(&end.slot))
+        let mut closed = configuration.closed_stretches.iter().filter(|it| it.continues(end.slot));
+        let is_saved =
+            closed.any(|it| all.get(&it.witness).and_then(|it| it.standing.durable()) >= Some(it.last));
+        is_counted && (is_saved || stretches.any(|stretch| stretch.contains(&end.slot)))
     }
 
     /// A configuration that is no older than any in whose epoch the node has confirmed an entry.
@@ -234,7 +237,7 @@ pub fn why_waiting(
 
 /// Those whose disks `configuration` counts on, or would, in a cluster with so many replica `sets`.
 pub fn holders(configuration: &Configuration, sets: u8) -> ReplicaSet {
-    configuration.roster(sets) | configuration.listed()
+    configuration.roster(sets) | configuration.relied_on()
 }
 
 /// Those whose word counts for an accepted loss: the `holders`, and any replica that has lost its place but still has a log.

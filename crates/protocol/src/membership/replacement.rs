@@ -2,8 +2,9 @@
 //!
 //! Each replica set has one place in a shard. When its holder is overdue, the configuration names a spare as the *recruit*
 //! for that place. The recruit copies the shard like any joiner. The place goes to whichever of the two is admitted
-//! first, and the other becomes a spare. A holder that shares a machine always yields to its recruit. One that is to be moved
-//! asks for a recruit itself, and keeps the place until it drains. A vacant place comes before that wish.
+//! first. The other becomes a spare, unless it is a recruit that another place can use. A holder that shares a machine always
+//! yields to its recruit. One that is to be moved asks for a recruit itself, and keeps the place until it drains.
+//! A vacant place comes before that wish.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +26,7 @@ impl View<'_> {
     pub(super) fn replacement(&self, members: ReplicaSet) -> Replacement {
         let (old, away) = (self.configuration, self.away() - members);
         let (mut replacements, mut recruits) = (old.replacements.clone(), BTreeMap::new());
+        let mut surplus = ReplicaSet::EMPTY;
         for (&set, &recruit) in &old.recruits {
             // Two shards may have recruited the same spare, which then serves only the first that it heard of.
             let is_taken = self.report(recruit.as_witness()).is_some_and(|report| !report.can_replace);
@@ -33,8 +35,12 @@ impl View<'_> {
             let is_apart = self.adds_a_copy(self.other_holders(set), recruit);
             if members.contains(recruit) {
                 replacements.insert(set, recruit);
-            } else if is_needed && is_apart && !is_taken && !away.contains(recruit) {
+            } else if is_taken || away.contains(recruit) {
+                continue;
+            } else if is_needed && is_apart {
                 recruits.insert(set, recruit);
+            } else {
+                surplus = surplus.with(recruit);
             }
         }
         // After an accepted loss, the only member may be one that had lost its place.
@@ -59,7 +65,7 @@ impl View<'_> {
             if is_vacant && knows_machines && (away.contains(old.holder_of(set)) || self.is_to_move(set)) {
                 let peers = members.replicas().without(old.holder_of(set));
                 let taken = peers | others | recruits.values().copied().collect();
-                recruits.extend(self.best_recruit(set, taken).map(|recruit| (set, recruit)));
+                recruits.extend(self.best_recruit(set, taken, surplus).map(|recruit| (set, recruit)));
             }
         }
         let mut lists = Replacement { replacements, recruits };
@@ -141,9 +147,9 @@ impl View<'_> {
         self.min_copies().max(in_files.unwrap_or_default().into())
     }
 
-    /// A spare with room or a replica that has lost its place, on another machine than the replicas in `taken`, and if
-    /// possible the home node of `set`, or else one in another zone.
-    fn best_recruit(&self, set: u8, taken: ReplicaSet) -> Option<ReplicaId> {
+    /// A `surplus` recruit, a spare with room or a replica that has lost its place, on another machine than the replicas in `taken`.
+    /// Best is one that has begun to copy, then the home node of `set`, and then one in another zone.
+    fn best_recruit(&self, set: u8, taken: ReplicaSet, surplus: ReplicaSet) -> Option<ReplicaId> {
         let is_fit =
             |report: &Report| matches!(report.unhealthy, None | Some(Unhealthy::Full | Unhealthy::Unsaved));
         let spares = self.such_that(|report| report.can_replace && is_fit(report)).witnesses();
@@ -154,10 +160,10 @@ impl View<'_> {
             self.configuration.set_of(replica).is_none()
                 && !(taken | self.configuration.split_recruits()).contains(replica)
         };
-        let fit = (spares | (former & self.configuration.listed()))
-            .filter(|it| is_free(it) && self.adds_a_copy(taken, it));
-        self.in_turn(fit)
-            .min_by_key(|&it| (it.as_replica().0 != set, self.shares_zone(taken, it)))
+        let surplus = (surplus - taken) & self.such_that(|it| is_fit(it) && !it.is_draining);
+        let free = surplus | (spares | (former & self.configuration.listed())).filter(is_free);
+        self.in_turn(free.filter(|it| self.adds_a_copy(taken, it)))
+            .min_by_key(|&it| (!surplus.contains(it), it.as_replica().0 != set, self.shares_zone(taken, it)))
             .map(ReplicaId::as_replica)
     }
 

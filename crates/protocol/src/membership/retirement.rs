@@ -13,13 +13,16 @@
 //! Only a real failure breaks such a chain. The replica at its start is then of no more use than a blank one, and is
 //! released, so that it may copy a checkpoint. Time breaks none, and neither does a new host that has a counted disk's name.
 //!
+//! A retired witness whose stretch no log continues cannot stand in again. If the shard has stopped for that, the stretch is *closed*:
+//! it goes on counting where it is in the chain, while its witness saves it in files and is a standby like any other.
+//!
 //! An epoch that answers nothing commits its entries on too few machines. Every later answer would rest on them. So they are a
 //! *gap*, and the shard answers again only with witnesses that close it.
 
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Epoch, Place, Point, ReplicaId, ReplicaSet, Slot};
+use types::{ClosedStretch, Configuration, Epoch, Place, Point, ReplicaId, ReplicaSet, Slot, Version};
 
 use crate::membership::plan::View;
 use crate::transport::datagram::{Report, Standing};
@@ -29,6 +32,7 @@ use crate::transport::datagram::{Report, Standing};
 pub struct Retirement {
     pub retired: BTreeMap<ReplicaId, Point>,
     pub bases: BTreeMap<ReplicaId, Slot>,
+    pub closed_stretches: Vec<ClosedStretch>,
 }
 
 impl Retirement {
@@ -38,7 +42,11 @@ impl Retirement {
     }
 
     fn of(configuration: &Configuration) -> Self {
-        Self { retired: configuration.retired.clone(), bases: configuration.bases.clone() }
+        Self {
+            retired: configuration.retired.clone(),
+            bases: configuration.bases.clone(),
+            closed_stretches: configuration.closed_stretches.clone(),
+        }
     }
 
     /// The earliest entry after which the log is on fewer machines than the state before it, or than `min_copies`.
@@ -54,9 +62,14 @@ impl Retirement {
             self.bases.get(&node).is_none_or(|&base| base <= end.slot)
                 && self.retired.get(&node).is_none_or(|last| last.slot > end.slot)
         };
-        let is_thin = |end: &Point| machines(listed.filter(|it| has_next(it, end))) < needed;
+        let is_thin = |end: &Point| {
+            let closed =
+                self.closed_stretches.iter().filter(|it| it.continues(end.slot)).map(|it| it.witness);
+            machines(listed.filter(|it| has_next(it, end)) | closed.collect()) < needed
+        };
         let floor = self.floor().filter(|_| !Bug::ThinStretchIsEnough.is_planted())?;
-        self.retired.values().copied().filter(|end| end.slot >= floor.slot).filter(is_thin).min()
+        let ends = self.retired.values().copied().chain(self.closed_stretches.iter().map(|it| it.last));
+        ends.filter(|end| end.slot >= floor.slot).filter(is_thin).min()
     }
 
     /// The earliest entry at which a retired replica's chain ends short of `cut`.
@@ -69,6 +82,7 @@ impl Retirement {
     /// How far the witnesses can continue a log that ends at `end`. Those that are not retired have the `cut`.
     fn reach(&self, mut end: Point, cut: Point) -> Point {
         let stretches = self.bases.iter().map(|(it, &base)| (base, *self.retired.get(it).unwrap_or(&cut)));
+        let stretches = stretches.chain(self.closed_stretches.iter().map(|it| (it.base, it.last)));
         while let Some((_, further)) =
             stretches.clone().find(|(base, last)| (*base..last.slot).contains(&end.slot))
         {
@@ -123,7 +137,10 @@ impl View<'_> {
             leavers.iter().filter_map(|it| Some((it, self.last_entry_of(it, cut)?))).collect();
         let witnesses = (members | retired.keys().copied().collect()).witnesses();
         let bases = witnesses.iter().map(|it| (it, self.base_of(it))).collect();
-        let mut lists = Retirement { retired, bases };
+        let is_gone =
+            |it| self.lost.contains(it) || self.disk_report(it).is_some_and(|it| it.standing.has_nothing());
+        let closed = self.configuration.closed_stretches.iter().filter(|it| !is_gone(it.witness));
+        let mut lists = Retirement { retired, bases, closed_stretches: closed.copied().collect() };
 
         let answered = match Bug::ShortEpochEndsACopy.is_planted() {
             true => cut,
@@ -151,19 +168,44 @@ impl View<'_> {
         };
         let is_needed =
             |it, last| floor.is_some_and(|floor| floor.slot < if may_have_cut(it) { cut } else { last }.slot);
-        let Retirement { retired, bases } = &mut lists;
+        let Retirement { retired, bases, closed_stretches } = &mut lists;
         retired.retain(|&it, &mut last| !it.is_witness() || is_needed(it, last));
+        closed_stretches.retain(|it| floor.is_some_and(|floor| floor.slot < it.last.slot));
+        let closing = retired.extract_if(.., |&it, _| self.may_close_stretch(it, members));
+        closed_stretches.extend(closing.map(|(witness, last)| ClosedStretch {
+            witness,
+            base: bases[&witness],
+            last,
+        }));
         bases.retain(|&it, _| members.contains(it) || retired.contains_key(&it));
         lists
     }
 
+    /// Whether these `members` are too few, and the `witness` could join them but for its stretch.
+    fn may_close_stretch(&self, witness: ReplicaId, members: ReplicaSet) -> bool {
+        let could_follow =
+            |it: &Report| it.standing.durable().is_some() && (members.replicas() - it.hears).is_empty();
+        self.stranded.witnesses().contains(witness)
+            && self.configuration.version >= Version::CHECKED
+            && self.configuration.retired.contains_key(&witness)
+            && self.copies(members) < self.min_copies()
+            && self.disk_report(witness).is_some_and(could_follow)
+    }
+
+    /// Whether an epoch with these `members` would close a stretch.
+    pub(super) fn closes_stretch(&self, members: ReplicaSet) -> bool {
+        self.stranded.iter().any(|it| self.may_close_stretch(it, members))
+    }
+
     /// Where the nodes are that `next` has a use for.
     pub(super) fn places(&self, next: &Configuration) -> BTreeMap<ReplicaId, Place> {
-        let place = |node| match next.retired.contains_key(&node) && self.disk_report(node).is_none() {
+        let place = |node| match (next.relied_on() - next.member_set()).contains(node)
+            && self.disk_report(node).is_none()
+        {
             true => self.configuration.places.get(&node).copied(),
             false => self.place_of(node),
         };
-        (next.listed() | next.roster(self.sets)).iter().filter_map(|it| Some((it, place(it)?))).collect()
+        (next.relied_on() | next.roster(self.sets)).iter().filter_map(|it| Some((it, place(it)?))).collect()
     }
 
     /// What a listed node says of the disk that is counted. One on another host speaks for that disk only if it has as much.
@@ -172,7 +214,10 @@ impl View<'_> {
         let has_moved = counted.is_some_and(|it| it.host != report.place.host);
         let has_as_much = || {
             let reaches_back = self.configuration.bases.get(&node).is_none_or(|&it| report.log_from <= it);
-            reaches_back && report.standing.durable().is_some_and(|it| it.slot >= self.listed_with(node).slot)
+            // No report shows a closed stretch.
+            reaches_back
+                && self.configuration.closed_through(node).is_none()
+                && report.standing.durable().is_some_and(|it| it.slot >= self.listed_with(node).slot)
         };
         (!has_moved || has_as_much() || Bug::NewHostEndsACopy.is_planted()).then_some(report)
     }

@@ -51,7 +51,8 @@ pub fn trim(
     // So a retired node keeps all that the configuration counts on (Rule 18).
     let fetched = configuration.fetched.get(&me).filter(|_| !Bug::FormerMembersCutIsForgotten.is_planted());
     let counted = configuration.retired.get(&me).or(fetched).copied();
-    let vouched = [Some(configuration.last_cut()), counted, own.map(|it| it.cut)];
+    let vouched =
+        [Some(configuration.last_cut()), counted, own.map(|it| it.cut), configuration.closed_through(me)];
     for point in vouched.into_iter().flatten().filter(|_| !Bug::TrimPastForgottenCut.is_planted()) {
         if tail.clone().any(|entry| entry.point == point) {
             committed = committed.max(point.slot);

@@ -17,8 +17,11 @@ impl Node {
         let trusted = copy.born_in() < self.epoch().max(Epoch(1))
             || (self.cx.is_witness() && Bug::TrustWipedWitness.is_planted());
         let is_skipping = copy.witness().is_some_and(Witness::is_skipping);
-        let ready =
-            catch_up.is_ready(&self.cx) && self.drain.is_none() && !is_skipping && !self.lacks_feed_to_join();
+        let ready = catch_up.is_ready(&self.cx)
+            && self.drain.is_none()
+            && !is_skipping
+            && !self.lacks_feed_to_join()
+            && !self.is_unreached_recruit();
         Standing::Joining { durable: copy.log().durable(), ready, trusted }
     }
 

@@ -34,9 +34,13 @@ impl Node {
 
     fn hears_router_of_own_site(&self) -> bool {
         let (cx, routers) = (&self.cx, self.cx.config.own_site & self.cx.grid().router_ids());
-        // An idle router goes through all the nodes in turn.
-        let lately = cx.timing.hung + cx.timing.ping_spacing * cx.grid().size() as u32;
+        let lately = self.longest_silence_of_router();
         routers.iter().filter_map(|it| self.routers.heard_at(it)).any(|at| cx.since(at) < lately)
+    }
+
+    /// An idle router goes through all the nodes in turn.
+    pub(super) fn longest_silence_of_router(&self) -> Duration {
+        self.cx.timing.hung + self.cx.timing.ping_spacing * self.cx.grid().size() as u32
     }
 
     /// Leaves out the `sources` to which the path is poor, unless they are the only ones. A stream waits long for each lost packet.

@@ -51,6 +51,14 @@ impl Node {
         self.configuration.as_ref().is_some_and(|it| self.is_split_recruit_in(it))
     }
 
+    /// Whether it is a recruit that no router has reached lately. Its child would take half of the accounts out of service for good.
+    pub(super) fn is_unreached_recruit(&self) -> bool {
+        let (cx, reached_at) = (&self.cx, self.routers.reached_at(false));
+        cx.follows_parent()
+            && cx.grid().routers > 0
+            && reached_at.is_none_or(|at| cx.since(at) >= self.longest_silence_of_router())
+    }
+
     fn is_split_recruit_in(&self, configuration: &Configuration) -> bool {
         configuration.splitting.as_ref().is_some_and(|it| it.child == self.shard())
             && configuration.split_recruits().contains(self.id())

@@ -6,7 +6,7 @@
 
 use storage::Job;
 use types::planted::Bug;
-use types::{Configuration, Epoch, Point, ReplicaSet, ShardId};
+use types::{Configuration, Epoch, Point, ReplicaSet, ShardId, Version};
 
 use super::{CatchUp, LocalCopy, Node, Rebuild, Role, ShardState};
 use crate::membership::{keep, retirement};
@@ -41,9 +41,9 @@ impl Node {
         self.configuration.as_ref().is_some_and(is_listed) || self.is_split_recruit()
     }
 
-    /// Whether its shard counts on it, as a member or a retired one.
+    /// Whether its shard counts on it, as a member, as a retired one or for a closed stretch.
     pub fn is_listed(&self) -> bool {
-        self.configuration.as_ref().is_some_and(|it| it.listed().contains(self.cx.me()))
+        self.configuration.as_ref().is_some_and(|it| it.relied_on().contains(self.cx.me()))
     }
 
     /// Whether the arbiter's configuration has given this replica's place to another.
@@ -143,8 +143,11 @@ impl Node {
             }
             return;
         }
-        let is_stranded =
-            is_called && end < reach && !self.can_replace && configuration.listed().contains(self.cx.me());
+        let is_stranded = configuration.version < Version::CHECKED
+            && is_called
+            && end < reach
+            && !self.can_replace
+            && configuration.listed().contains(self.cx.me());
         if self.duty.has_become_stranded(&self.cx, is_stranded) {
             self.cx.tell(Event::StretchStranded { end });
         }

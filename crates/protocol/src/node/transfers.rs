@@ -24,6 +24,13 @@ impl Node {
         if is_known && let TransferRequest::PastEntries { epoch, after } = request.request {
             return self.serve_past_entries((request.from, call), epoch, after);
         }
+        if let TransferRequest::Entries { epoch, after, .. } = request.request
+            && is_known
+            && after < self.report.log_from
+            && self.closed_stretches_after(after).contains(self.cx.me())
+        {
+            return self.serve_past_entries((request.from, call), epoch, after);
+        }
         match (&self.shard_state, &self.configuration) {
             (ShardState::Loaded(copy, _), Some(configuration)) if is_known => {
                 self.source.handle_call(
@@ -200,10 +207,12 @@ impl Node {
         // Sealed logs differ in length, and the cut may be the end of any of them.
         let furthest =
             (usual & reaching & longer).filter(|_| self.cx.is_witness() || !Bug::FollowShortLog.is_planted());
+        // No report shows whether a closed stretch is still there, so its witness is asked in turn with those that have a checkpoint.
+        let closed = self.closed_stretches_after(end) & (longer - unreadable);
         // If nobody reaches back, a replica is told so and copies a checkpoint, and a witness skips ahead.
         let too_late = match self.cx.is_witness() {
             true => usual,
-            false => usual.replicas() | (self.checkpoint_sources() & longer),
+            false => usual.replicas() | (self.checkpoint_sources() & longer) | closed,
         };
         let from_retired = ((retired & reaching & longer) - unreadable)
             .filter(|_| configuration.listed().contains(self.cx.me()));
@@ -212,7 +221,13 @@ impl Node {
         let choices = [from_retired.filter(|_| are_hung), furthest, usual & reaching, from_retired, too_late];
         let nodes = choices.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default();
         let nodes = if self.cx.is_witness() && !(nodes & prompt).is_empty() { nodes & prompt } else { nodes };
-        Sources { nodes, partial: retired.filter(|_| !members.is_empty()) }
+        Sources { nodes, partial: (retired | (closed - members)).filter(|_| !members.is_empty()) }
+    }
+
+    /// The witnesses with a closed stretch that has the entry after that of the slot `end`.
+    fn closed_stretches_after(&self, end: Slot) -> ReplicaSet {
+        let closed = self.configuration.iter().flat_map(|it| &it.closed_stretches);
+        closed.filter(|it| it.continues(end)).map(|it| it.witness).collect()
     }
 
     /// Whether it is a replica with a witness among its sources that has the entries after its end.

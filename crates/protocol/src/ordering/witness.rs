@@ -134,26 +134,29 @@ impl Witness {
         self.saver.release(cx, coverage, self.log.committed().min(self.log.durable()));
     }
 
-    /// The last entry that its log must keep for the feed, if there is one. What it logs as a mere standby is no copy.
-    fn owed_to_feed(&self, cx: &Context, configuration: &Configuration) -> Option<Point> {
+    /// The last entry that its log must keep for the feed or as a closed stretch, unless that is saved. What it logs as a mere standby is no copy.
+    fn owed(&self, cx: &Context, configuration: &Configuration) -> Option<Point> {
         let end = self.log.committed().min(self.log.durable());
         let is_listed = configuration.listed().contains(cx.me());
         let end = if is_listed { end } else { end.min(configuration.last_cut()) };
         let has_feed = cx.config.tuning.feed_bytes > 0 && !Bug::WitnessDropsWhatTheFeedNeeds.is_planted();
-        (has_feed && !self.is_corrupt && end.slot > self.saver.safe().slot).then_some(end)
+        let closed =
+            configuration.closed_through(cx.me()).filter(|_| !Bug::ClosedStretchIsDropped.is_planted());
+        let owed = has_feed.then_some(end).max(closed.map(|last| last.min(self.log.durable())));
+        owed.filter(|owed| !self.is_corrupt && owed.slot > self.saver.safe().slot)
     }
 
-    /// Returns whether the feed can do without its whole log, and otherwise works toward that.
+    /// Returns whether the shard can do without its whole log, and otherwise works toward that.
     pub fn save_all(&mut self, cx: &mut Context, configuration: &Configuration, is_called: bool) -> bool {
-        if let Some(owed) = self.owed_to_feed(cx, configuration) {
+        if let Some(owed) = self.owed(cx, configuration) {
             self.saver.save(cx, &self.log.file, owed, is_called);
         }
-        self.owed_to_feed(cx, configuration).is_none()
+        self.owed(cx, configuration).is_none()
     }
 
     /// How far toward `latest` the feed lets the base move. Entries are saved only once the ring needs the space.
     fn base_for_feed(&mut self, cx: &mut Context, configuration: &Configuration, latest: Point) -> Point {
-        let Some(owed) = self.owed_to_feed(cx, configuration) else { return latest };
+        let Some(owed) = self.owed(cx, configuration) else { return latest };
         if self.is_half_full() {
             self.saver.save(cx, &self.log.file, owed.min(latest), true);
         }

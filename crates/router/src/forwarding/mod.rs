@@ -588,10 +588,12 @@ impl Forwarder {
         self.shard_map.is_some() && self.routes.iter().filter(|it| it.exists()).any(is_open)
     }
 
-    /// Whether every shard has left its site for being sick. No two sites can be left by all, so some routers always stay.
+    /// Whether a shard has left its site for being sick, and none has a member there. The members' sites keep their routers.
     pub fn is_in_sick_site(&self) -> bool {
+        let routes = || self.routes.iter().filter(|route| route.exists());
         self.cx.config.tuning.min_sites.is_some()
-            && self.routes.iter().all(|route| !route.exists() || route.has_left_own_site(&self.cx))
+            && routes().any(|route| route.has_left_own_site(&self.cx))
+            && routes().all(|route| route.is_served_from_elsewhere(&self.cx))
     }
 
     /// Whether it is an entry point that is still opening its routes. Gateways would be refused for the last of them.

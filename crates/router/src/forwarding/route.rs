@@ -345,6 +345,14 @@ impl Route {
         self.targets.iter().any(|it| Some(it.id) == sick && cx.config.own_site.contains(it.node))
     }
 
+    /// Whether the shard serves with no member replica in this router's site.
+    pub fn is_served_from_elsewhere(&self, cx: &Context) -> bool {
+        self.choice(cx).is_some_and(|index| {
+            let members = cx.config.grid.nodes_of(self.shard, self.targets[index].view.members);
+            (members & cx.config.own_site).is_empty()
+        })
+    }
+
     pub fn longest_round_trip(&self) -> Duration {
         self.targets.iter().filter_map(Target::delay).max().unwrap_or_default() * 2
     }

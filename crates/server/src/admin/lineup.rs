@@ -49,7 +49,7 @@ impl Lineup {
             epoch: configuration.epoch,
             members: processes(configuration.member_set()),
             witnesses: processes(configuration.member_set().witnesses()),
-            retired: processes(configuration.retired.keys().copied().collect()),
+            retired: processes(configuration.relied_on() - configuration.member_set()),
             recruits: processes(configuration.recruits.values().copied().collect()),
             roster: processes(configuration.roster(grid.replicas)),
             min_copies: configuration.settings.min_copies,

@@ -27,7 +27,7 @@ impl Roles {
             shard,
             replicas: processes(members.replicas()),
             witnesses: processes(members.witnesses()),
-            retired: processes(configuration.retired.keys().copied().collect()),
+            retired: processes(configuration.relied_on() - members),
             holders: processes((0..grid.replicas).map(|set| configuration.holder_of(set)).collect()),
             recruits: processes(
                 configuration.recruits.values().copied().collect::<ReplicaSet>()

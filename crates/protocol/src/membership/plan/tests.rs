@@ -72,6 +72,7 @@ impl Scene {
             lost: ReplicaSet::EMPTY,
             loss_accepted: self.loss_accepted,
             split_order: None,
+            stranded: ReplicaSet::EMPTY,
         })
     }
 

@@ -226,6 +226,17 @@ impl CatchUp {
             Some(TransferReply::Entries(log_range)) => {
                 self.handle_log_range(cx, log, source, log_range, (at, is_stale))
             }
+            // They are of a closed stretch, so the log goes on after them.
+            Some(TransferReply::Committed { entries, .. })
+                if entries.first().is_some_and(|it| it.follows(log.end())) =>
+            {
+                let committed = entries.last().map_or(Slot(0), |it| it.point.slot);
+                let durable = Point { slot: committed.next(), ..Point::default() };
+                let (lag_bytes, covered_bytes, next_starts) = Default::default();
+                let log_range =
+                    LogRange { entries, committed, durable, lag_bytes, covered_bytes, next_starts };
+                self.handle_log_range(cx, log, source, log_range, (at, is_stale))
+            }
             _ if is_stale => Ok(()),
             Some(TransferReply::Gone) => {
                 self.leave_source(cx);

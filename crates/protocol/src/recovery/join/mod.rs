@@ -39,6 +39,14 @@ pub fn choose_source(current: Option<ReplicaId>, last: ReplicaId, sources: Repli
     current.filter(|&node| sources.contains(node)).or_else(next)
 }
 
+/// The rate of a copy that would go at `bytes_per_s`, once its source has had to let go of so many earlier attempts.
+///
+/// A source without room keeps a checkpoint only until the load has replaced it. A copy that is paced more slowly than that would
+/// begin again for ever, which costs the disk and the link more than a quick one, and ends with a full witness.
+fn hurried(bytes_per_s: u64, copies_lost: u8) -> u64 {
+    bytes_per_s.saturating_mul(4u64.saturating_pow(copies_lost.into()))
+}
+
 /// How long `left` bytes will take, if `done` took `elapsed`.
 fn time_left(done: u64, elapsed: Duration, left: u64) -> Option<Duration> {
     Duration::try_from_secs_f64(elapsed.as_secs_f64() * left as f64 / done as f64).ok()

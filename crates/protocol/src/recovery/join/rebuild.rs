@@ -16,7 +16,7 @@ use types::planted::Bug;
 use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot, Version};
 
 use super::feed_copy::{FeedCopy, FeedEnds};
-use super::{CatchUp, choose_source, time_left};
+use super::{CatchUp, choose_source, hurried, time_left};
 use crate::context::{Context, Pace};
 use crate::membership::keep;
 use crate::ordering::replica::{MAX_THROTTLE, Replica};
@@ -325,7 +325,8 @@ impl Rebuild {
                     && let Some(id) = copying.wanted.pop()
                 {
                     if tuning.is_copy_rate_fixed {
-                        self.pace.spend(cx.awake, id.bytes(), tuning.copy_bytes_per_s);
+                        let rate = hurried(tuning.copy_bytes_per_s, self.replicas_lost);
+                        self.pace.spend(cx.awake, id.bytes(), rate);
                     }
                     copying.calls.insert(cx.call(source, TransferRequest::Part(id)), (id, cx.awake));
                 }

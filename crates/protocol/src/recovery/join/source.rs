@@ -10,6 +10,7 @@ use types::{Configuration, Entry, Moment, ReplicaId, ReplicaSet, Slot};
 
 use super::backlog::Backlog;
 use super::followers::Followers;
+use super::hurried;
 use super::spare_rate::SpareRate;
 use crate::context::{Context, Pace};
 use crate::membership::peers::Peers;
@@ -68,6 +69,8 @@ impl Witnessed {
 pub struct Source {
     backlog: Backlog,
     pins: BTreeMap<ReplicaId, Pin>,
+    /// How often it has let each joiner go for lack of room, since that last caught up.
+    copies_lost: BTreeMap<ReplicaId, u8>,
     followers: Followers,
     /// The slot after which it keeps the entries for those.
     followers_need: Option<Slot>,
@@ -163,10 +166,12 @@ impl Source {
 
     /// Where the operator has set a rate, the joiner keeps to that.
     fn serve_parts(&mut self, cx: &mut Context) {
+        let lost = self.pins.keys().filter_map(|joiner| self.copies_lost.get(joiner)).max();
+        let rate = hurried(self.spare_rate.bytes_per_s(), lost.copied().unwrap_or(0));
         while (cx.config.tuning.is_copy_rate_fixed || self.pace.allows(cx.awake))
             && let Some((call, id)) = self.wanted.pop_front()
         {
-            self.pace.spend(cx.awake, id.bytes(), self.spare_rate.bytes_per_s());
+            self.pace.spend(cx.awake, id.bytes(), rate);
             cx.run(Job::ReadPart { reader: call.0, id });
         }
     }
@@ -177,7 +182,17 @@ impl Source {
         older.map(|checkpoint| checkpoint.bytes()).sum()
     }
 
+    fn note_lost_copies(&mut self, joiners: ReplicaSet) {
+        for joiner in joiners.filter(|it| !self.pins.contains_key(&it)).iter() {
+            let lost = self.copies_lost.entry(joiner).or_default();
+            *lost = lost.saturating_add(1);
+        }
+    }
+
     fn unpin_absent(&mut self, cx: &Context, peers: &Peers) {
+        let is_level = |it: Standing| it.is_member() || matches!(it, Standing::Joining { ready: true, .. });
+        self.copies_lost
+            .retain(|&joiner, _| peers.heard(joiner).is_some_and(|it| !is_level(it.report.standing)));
         self.pins.retain(|&joiner, pin| {
             let report = peers.heard(joiner).map(|heard| heard.report);
             if report.is_some_and(|report| {
@@ -225,6 +240,7 @@ impl Source {
             pin.checkpoint.is_some() && witnessed.has(pin.after)
         });
         if !joiners.is_empty() {
+            self.note_lost_copies(joiners);
             cx.tell(Event::Unpinned(cx.names(joiners)));
         }
     }
@@ -246,6 +262,7 @@ impl Source {
         if (exceeds_budget || fills_disk) && !Bug::PinBeyondBudget.is_planted() {
             let unpinned = self.pins.extract_if(.., |_, pin| pin.is_left_to_witness);
             let joiners = unpinned.fold(ReplicaSet::EMPTY, |joiners, (joiner, _)| joiners.with(joiner));
+            self.note_lost_copies(joiners);
             cx.tell(Event::NoRoomForCheckpoint(cx.names(joiners)));
         } else if self.measured_after.replace(published.image.applied.slot)
             != Some(published.image.applied.slot)

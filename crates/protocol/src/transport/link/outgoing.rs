@@ -7,6 +7,8 @@ use types::planted::Bug;
 
 /// This many lost rounds of one retransmission, each sent K+1 times, are not bad luck.
 const DOUBTFUL_ROUNDS: u32 = 8;
+/// The longest run of losses that a link learns to outlast.
+const LONGEST_BURST: u32 = 63;
 
 /// A range of the stream that goes into one datagram. It may be empty.
 #[derive(Clone, Debug, Default)]
@@ -29,6 +31,7 @@ pub struct Outgoing {
     /// Retransmissions under way, each with the number of its datagram. The receiver asks in every frame, so without
     /// this a gap would be sent once for each slot of the round trip.
     retransmitting: Vec<(u64, Range<u64>)>,
+    /// K, until longer runs of losses have held up the stream.
     loss_bound: u32,
     /// How many more times the next piece of a retransmission is sent.
     repeats: u32,
@@ -143,6 +146,10 @@ impl Outgoing {
     pub fn take_doubt(&mut self) -> bool {
         let is_doubtful = self.rounds_lost >= DOUBTFUL_ROUNDS && !Bug::NoPathProbe.is_planted();
         self.rounds_lost %= DOUBTFUL_ROUNDS;
+        // A burst may take the start of every frame, where the retransmissions are, and spare the heartbeat at its end.
+        if is_doubtful && self.loss_bound < LONGEST_BURST {
+            self.loss_bound = (2 * self.loss_bound + 1).min(LONGEST_BURST);
+        }
         is_doubtful
     }
 

@@ -238,6 +238,15 @@ fn holding_entries_back_costs_no_copy() {
 }
 
 #[test]
+fn closing_a_stretch_costs_no_copy() {
+    let mut model = Witnesses::new(witnesses::Bounds { replicas: 3, ..witnesses::Bounds::CLOSING });
+    let Findings { broken, witnessed, .. } = walk(&model, 0..MOST_WALKS / 5);
+    assert_eq!((broken, witnessed.contains(&witnesses::STANDS_IN_AGAIN)), (None, true));
+    model.bug = Some(Bug::ClosedStretchIsDropped);
+    assert_eq!(broken_promise(walk(&model, 0..MOST_WALKS)), witnesses::SURVIVES);
+}
+
+#[test]
 fn no_answer_is_trimmed_after_more_short_epochs_than_a_configuration_lists() {
     let mut model = Witnesses::new(witnesses::Bounds { forgets_cuts: true, ..witnesses::Bounds::DEEP });
     assert_kept("one cut kept", Findings { witnessed: vec![], ..walk(&model, 0..MOST_WALKS) }, &[]);

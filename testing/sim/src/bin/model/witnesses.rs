@@ -37,6 +37,7 @@ use crate::world::{Role, Shared};
 const MOST_INCARNATIONS: u64 = 2;
 
 pub const ANSWERS_STAND: &str = "no cut leaves out an answered entry";
+pub const STANDS_IN_AGAIN: &str = "member with a closed stretch";
 pub const SURVIVES: &str = "the log survives the failures that are left";
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,6 +63,8 @@ pub struct Bounds {
     pub replaces: bool,
     /// How many entries a witness can hold, if there is a limit.
     pub ring: Option<u8>,
+    /// Whether a plan that is short of copies closes the stretches of the retired witnesses.
+    pub closes_stretches: bool,
     /// Whether an unhealthy holder may make up the copies beside the recruit that takes its place. It takes more steps than a search
     /// has, and costs no copy.
     pub allows_displaced_member: bool,
@@ -88,6 +91,8 @@ struct Node {
     born_in: Epoch,
     /// What a retired witness has skipped to.
     vouched: Log,
+    /// The entries that a witness has saved in files, with a bit for each slot.
+    saved: u64,
 }
 
 /// A report, in as few bytes as will do.
@@ -172,9 +177,11 @@ impl Bounds {
         shares_machine: false,
         replaces: false,
         ring: None,
+        closes_stretches: false,
         allows_displaced_member: false,
     };
     pub const ONE_SPARE: Self = Self { spares: 1, ..Self::TWO_SPARES };
+    pub const CLOSING: Self = Self { closes_stretches: true, epochs: 12, entries: 6, ..Self::TWO_SPARES };
     pub const ONE_FAILURE: Self = Self { entries: 1, failures: 1, ..Self::ONE_SPARE };
 
     /// Each spends its states on something else.
@@ -222,6 +229,7 @@ impl fmt::Display for Bounds {
         f.write_str(if self.forgets_cuts { ", one cut kept" } else { "" })?;
         f.write_str(if self.has_feed { ", a feed" } else { "" })?;
         f.write_str(if self.replaces { ", replacement" } else { "" })?;
+        f.write_str(if self.closes_stretches { ", closed stretches" } else { "" })?;
         self.ring.map_or(Ok(()), |entries| write!(f, ", witnesses that hold {entries}"))?;
         f.write_str(if self.shares_machine { ", a spare beside a replica" } else { "" })
     }
@@ -272,7 +280,8 @@ impl Witnesses {
         overdue: ReplicaSet,
         lost: ReplicaSet,
     ) -> Option<Shared> {
-        let view = View { overdue, lost, ..View::calm(&old, self.bounds.replicas, heard) };
+        let stranded = old.listed().witnesses().filter(|_| self.bounds.closes_stretches);
+        let view = View { overdue, lost, stranded, ..View::calm(&old, self.bounds.replicas, heard) };
         let mut next = plan(view).ok()?.configuration;
         next.lineage.clear();
         if self.bounds.forgets_cuts {
@@ -335,8 +344,14 @@ impl Witnesses {
     fn act(&self, world: &mut World, mut node: Node, act: Act) -> Option<Node> {
         let (tree, configuration, me) = (&world.tree, node.configuration, node.id);
         let reborn = Node { incarnation: Incarnation(node.incarnation.0 + 1), role: Role::Joiner, ..node };
-        let blank =
-            Node { base: Log::EMPTY, committed: Log::EMPTY, log: Log::EMPTY, vouched: Log::EMPTY, ..reborn };
+        let blank = Node {
+            base: Log::EMPTY,
+            committed: Log::EMPTY,
+            log: Log::EMPTY,
+            vouched: Log::EMPTY,
+            saved: 0,
+            ..reborn
+        };
         match act {
             Act::Confirm | Act::Fetch(_) if self.has_no_space(tree, &node) => return None,
             Act::Confirm => node.log = self.confirm(&mut world.tree, &node)?,
@@ -365,6 +380,12 @@ impl Witnesses {
                 let to = world.node(from).committed;
                 let is_allowed = keep::may_skip(&configuration, me, tree.slot(node.log), tree.point(to));
                 (me.is_witness() && is_allowed).then_some(())?;
+                // `Witness::save_all`.
+                let closed =
+                    configuration.closed_through(me).filter(|_| !Bug::ClosedStretchIsDropped.is_planted());
+                let owed =
+                    tree.slot(node.base).0 + 1..=closed.unwrap_or_default().slot.min(tree.slot(node.log)).0;
+                node.saved = owed.fold(node.saved, |saved, slot| saved | 1 << slot);
                 (node.base, node.committed, node.log) = (to, to, to);
             }
             Act::SkipAsRetired => {
@@ -494,7 +515,7 @@ impl Witnesses {
 
     /// Whether the listed nodes on other machines than `destroyed` can bring a replica to the end of `log`.
     fn can_rebuild(&self, world: &World, destroyed: &[u16], log: Log) -> bool {
-        let (tree, listed) = (&world.tree, world.configuration.listed() - world.lost);
+        let (tree, listed) = (&world.tree, world.configuration.relied_on() - world.lost);
         let survives =
             |it: &&Node| listed.contains(it.id) && !destroyed.contains(&self.bounds.machine(it.id));
         let survivors = world.nodes.iter().filter(survives).filter(|it| it.role != Role::Empty);
@@ -502,8 +523,13 @@ impl Witnesses {
             let kept = self.learn(tree, *it, world.configuration).log;
             tree.slot(tree.beginnings(kept).find(|&it| tree.begins_with(log, it)).unwrap_or(Log::EMPTY))
         };
+        let saved = survivors.clone().filter(|it| world.configuration.closed_through(it.id).is_some());
+        let saved = saved.fold(0, |all, it| all | it.saved);
+        let slots = 1..u64::from(u64::BITS - saved.leading_zeros());
+        let saved =
+            slots.filter(|slot| saved >> slot & 1 == 1).map(|slot| (true, Slot(slot - 1), Slot(slot)));
         let stretches: Vec<_> =
-            survivors.map(|it| (it.id.is_witness(), tree.slot(it.base), shared(it))).collect();
+            survivors.map(|it| (it.id.is_witness(), tree.slot(it.base), shared(it))).chain(saved).collect();
         let mut reached = stretches.iter().filter(|it| !it.0).map(|it| it.2).max();
         while let Some(&(_, _, end)) = stretches.iter().find(|it| (Some(it.1)..Some(it.2)).contains(&reached))
         {
@@ -610,6 +636,7 @@ impl Model for Witnesses {
                 log,
                 born_in: Epoch(0),
                 vouched: Log::EMPTY,
+                saved: 0,
             }
         };
         let (tree, words, restarts, failed, lost) = Default::default();
@@ -681,6 +708,10 @@ impl Model for Witnesses {
             }),
             Property::sometimes("retired witness", |_, world: &World| {
                 world.configuration.retired.keys().any(|it| it.is_witness())
+            }),
+            Property::sometimes(STANDS_IN_AGAIN, |_, world: &World| {
+                let again = world.configuration.with_closed_stretch() & world.configuration.member_set();
+                again.iter().any(|it| world.node(it).saved != 0)
             }),
             Property::sometimes("base moved", |_, world: &World| {
                 world.nodes.iter().any(|it| {

@@ -162,7 +162,8 @@ impl Splitter<'_> {
             let shards = it.shards()?;
             let begun = earlier.iter().filter(|&&order| it.stage(&shards, order) != Stage::Due);
             let due = parents - begun.map(|order| order.parent).collect();
-            let resources = Resources::survey(&it.cluster, &shards, due);
+            let others = record.orders().filter(|order| !due.contains(order.parent)).map(|order| order.child);
+            let resources = Resources::survey(&it.cluster, &shards, due, others.collect());
             match Plan::make(&it.cluster, &resources.at_best()) {
                 Ok(_) => {
                     it.expect_spares_known()?;
@@ -224,7 +225,7 @@ impl Splitter<'_> {
             ensure!(setbacks < MOST_SETBACKS, "it was given up {setbacks} times; see the spares' logs");
             if due.is_empty() {
                 none_due_at = Instant::now();
-            } else if let asked = self.ask(&shards, &due)
+            } else if let asked = self.ask(&shards, &record, &due)
                 && none_due_at.elapsed() > self.args.timeout.at_most(PATIENCE).duration()
             {
                 asked?;
@@ -242,7 +243,8 @@ impl Splitter<'_> {
             let longest = self.args.timeout.duration();
             ensure!(
                 moved_at.elapsed() < longest,
-                "it has made no progress for {longest:?}; see `clockwork status`"
+                "it has made no progress for {longest:?}; the new replicas must have prompt disks, and reach each other and a router; \
+                 see `clockwork status`"
             );
             thread::sleep(BETWEEN_LOOKS);
         }
@@ -277,9 +279,13 @@ impl Splitter<'_> {
     }
 
     /// Has one member of each parent begin its split.
-    fn ask(&self, shards: &Shards, orders: &[Reservation]) -> anyhow::Result<()> {
+    fn ask(&self, shards: &Shards, record: &ClusterRecord, orders: &[Reservation]) -> anyhow::Result<()> {
         let (cluster, parents) = (&self.cluster, orders.iter().map(|it| it.parent).collect());
-        let plan = Plan::make(cluster, &Resources::survey(cluster, shards, parents))?;
+        // Two commands may have checked at once. The one with the lower number then has the first claim to the room.
+        let is_ahead =
+            |it: &Reservation| !orders.contains(it) && orders.iter().any(|own| it.child < own.child);
+        let ahead = record.orders().filter(is_ahead).map(|it| it.child).collect();
+        let plan = Plan::make(cluster, &Resources::survey(cluster, shards, parents, ahead))?;
         let ask = |&Reservation { parent, child, .. }: &Reservation| {
             let member = members_of(shards, parent).iter().find(|&it| cluster.grid.with_disks().contains(it));
             let (member, configuration) = member

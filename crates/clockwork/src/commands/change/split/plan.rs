@@ -58,11 +58,17 @@ impl<'a> Plan<'a> {
         // Children get consecutive numbers, and each pool of those goes to the next group of spares.
         let (children, pool) = (self.resources.parents.len(), usize::from(Grid::POOL_SHARDS));
         let served = children.min(children.div_ceil(pool * groups) * pool);
-        let copy = self.chosen.get(&spare).map_or(0, |it| self.copy_of(self.resources.parents[it]).1);
-        let needed = self.cluster.tuning.witness_bytes.saturating_mul(served as u64).saturating_add(copy);
+        let need_of = |spare| {
+            let copy = self.chosen.get(&spare).map_or(0, |it| self.copy_of(self.resources.parents[it]).1);
+            let logs = served + self.resources.logs_to_come.get(&spare).unwrap_or(&0);
+            self.cluster.tuning.witness_bytes.saturating_mul(logs as u64).saturating_add(copy)
+        };
+        let host = |process| self.cluster.node(process).frames.host();
+        let neighbours = self.cluster.grid.spare_ids().filter(|it| children > 0 && host(it) == host(spare));
+        let needed = neighbours.iter().map(need_of).fold(0, u64::saturating_add);
         ensure!(
             needed <= space.free_disk,
-            "{} would need {} of free disk with the new shards' witnesses, and has {}; free some, or lower witness_bytes",
+            "the host of {} would need {} of free disk with the new shards' witnesses, and has {}; free some, or lower witness_bytes",
             self.cluster.grid.name(spare),
             size(needed),
             size(space.free_disk)
@@ -266,6 +272,11 @@ mod tests {
 
     /// The spares of each child if all shards, of 1,000 bytes each, are split. Or else the refusal.
     fn doubling(cluster: &Cluster, free_disk: u64) -> String {
+        doubling_after(0, cluster, free_disk)
+    }
+
+    /// The same after so many `earlier` splits, whose children have no witnesses yet.
+    fn doubling_after(earlier: usize, cluster: &Cluster, free_disk: u64) -> String {
         let (grid, none) = (cluster.grid, NodeSet::EMPTY);
         let taken = Budgets { account_memory: 0, id_memory: 1_000 };
         let parent =
@@ -274,6 +285,7 @@ mod tests {
         let resources = Resources {
             parents: grid.first_shards().map(|it| (it, parent(it))).collect(),
             space: grid.spare_ids().iter().map(|it| (it, space)).collect(),
+            logs_to_come: grid.spare_ids().iter().map(|it| (it, earlier)).collect(),
             replicas: grid.nodes(),
             passing: none,
             witnesses: none,
@@ -316,8 +328,10 @@ mod tests {
     fn every_standby_needs_room_for_the_childrens_witnesses() {
         let mut cluster = Cluster { reserve_disk: true, ..cluster(2, "a b c d e", false) };
         (cluster.tuning.log_bytes, cluster.tuning.witness_bytes) = (0, 50_000);
-        assert_eq!(doubling(&cluster, 101_000), "spare0,spare1 spare2,spare3");
-        assert_refused(&cluster, 100_999, "with the new shards' witnesses");
+        assert_eq!(doubling(&cluster, 504_000), "spare0,spare1 spare2,spare3");
+        assert_refused(&cluster, 503_999, "with the new shards' witnesses");
+        assert_eq!(doubling_after(1, &cluster, 754_000), "spare0,spare1 spare2,spare3");
+        assert!(doubling_after(1, &cluster, 753_999).contains("with the new shards' witnesses"));
     }
 
     #[test]

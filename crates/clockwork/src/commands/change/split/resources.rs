@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use config::Cluster;
 use server::admin::{self, Shards, Space};
-use types::{Buckets, Budgets, Configuration, NodeId, NodeSet, ShardId, ShardSet};
+use types::{Buckets, Budgets, Configuration, NodeId, NodeSet, ShardId, ShardSet, Slot};
 
 use crate::survey::survey;
 
@@ -21,8 +21,10 @@ pub struct Resources {
     pub silent: NodeSet,
     /// Those that found their machines too small for a replica when they started.
     pub small: NodeSet,
-    /// What each of the others has.
+    /// What each spare has that answers.
     pub space: BTreeMap<NodeId, Space>,
+    /// For how many children of earlier splits, decided or not, each has yet to make a witness's log.
+    pub logs_to_come: BTreeMap<NodeId, usize>,
 }
 
 /// A shard that is to be split.
@@ -37,7 +39,8 @@ pub struct Parent {
 }
 
 impl Resources {
-    pub fn survey(cluster: &Cluster, shards: &Shards, parents: ShardSet) -> Self {
+    /// `ordered` are the children that other commands have asked for first.
+    pub fn survey(cluster: &Cluster, shards: &Shards, parents: ShardSet, ordered: ShardSet) -> Self {
         let grid = cluster.grid;
         let of_parents: NodeSet = parents.iter().flat_map(|it| shards.replicas(it).iter()).collect();
         let reports = survey(grid.spare_ids() | of_parents, |it| admin::process_status(cluster, it).ok());
@@ -62,7 +65,14 @@ impl Resources {
             }
         };
         let silent = grid.spare_ids().filter(|it| !reports.contains_key(&it));
-        let space = survey(grid.spare_ids() - replicas - silent, |it| admin::space(cluster, it).ok());
+        let space = survey(grid.spare_ids() - silent, |it| admin::space(cluster, it).ok());
+        let unborn = shards.configurations().filter_map(|it| Some(it.splitting.as_ref()?.child));
+        let children = ordered | unborn.chain(shards.ids().iter().filter(|&it| grid.is_child(it))).collect();
+        let logs_to_come = reports.iter().filter(|(it, _)| it.is_spare()).map(|(&spare, report)| {
+            let made = report.witnesses.iter().filter(|it| it.durable.slot > Slot(0)).map(|it| it.shard);
+            let missing = (children - made.collect()).iter();
+            (spare, missing.filter(|&child| grid.spares_of(child).contains(spare)).count())
+        });
         Self {
             parents: shards
                 .configurations()
@@ -74,11 +84,12 @@ impl Resources {
             witnesses: in_any_shard(&|it| it.listed().witnesses()),
             silent: silent | space.iter().filter(|(_, space)| space.is_none()).map(|it| it.0).collect(),
             small: grid.spare_ids().filter(|it| reports.get(&it).is_some_and(|it| !it.has_room)),
+            logs_to_come: logs_to_come.collect(),
             space: space.into_iter().filter_map(|(it, space)| Some((it, space?))).collect(),
         }
     }
 
-    /// What there would be if every process that is down came back.
+    /// What there would be if every process that is down came back, and no other split took more.
     pub fn at_best(&self) -> Self {
         Self {
             parents: self
@@ -89,6 +100,7 @@ impl Resources {
             replicas: self.replicas - self.passing,
             witnesses: NodeSet::EMPTY,
             silent: NodeSet::EMPTY,
+            logs_to_come: BTreeMap::new(),
             ..self.clone()
         }
     }

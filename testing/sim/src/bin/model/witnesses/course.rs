@@ -23,7 +23,10 @@ impl Bounds {
 
     pub const HOLDING_BACK: Self = Self { has_feed: true, forgets_cuts: true, restarts: 4, ..Self::DEEP };
 
-    pub const WALKED: [Self; 9] = [
+    pub const WALKED: [Self; 12] = [
+        Self::CLOSING,
+        Self { spares: 2, epochs: 12, closes_stretches: true, ..Self::HOLDING_BACK },
+        Self { replicas: 3, failures: 2, restarts: 2, ..Self::CLOSING },
         Self::HOLDING_BACK,
         Self { spares: 2, ring: Some(2), has_feed: true, ..Self::DEEP },
         Self { replicas: 3, spares: 2, failures: 2, ..Self::HOLDING_BACK },
