@@ -176,3 +176,22 @@ def test_a_batch_records_its_exceptions_side_by_side(tmp_path):
         row = {"kind": "event", "account": 1, "step": "P01", "class": "row", "amount": 5, "currency": 978}
         # One after another, these would take half an hour.
         assert begin_batch(edge, [row | {"id": life_cycle()} for _ in range(1_000)]).status == 200
+
+
+def test_status_fails_and_names_each_process_whose_revocation_list_has_gone_back(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--shards 1") as cluster:
+        path, names = tmp_path / "certificates/revoked.pem", {"r0s0", "r1s0", "edge"}
+        before = path.read_text()
+        cluster.run("certificate revoke gateway")
+        eventually("the new list", lambda: all("has taken up" in (tmp_path / f"{it}.log").read_text() for it in names))
+        after = path.read_text()
+
+        def named():
+            return {note.split(":")[0] for note in cluster.status()["notes"] if "revoked.pem" in note}
+
+        path.write_text(before)
+        eventually("the notes", lambda: named() == names)
+        ran = cluster.run("status", check=False)
+        assert ran.returncode == 1, ran
+        path.write_text(after)
+        eventually("their end", lambda: cluster.run("status", check=False).returncode == 0)

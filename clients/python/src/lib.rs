@@ -5,6 +5,7 @@
 //! If it waited for the interpreter's lock, a busy program would make it miss its nodes' pings.
 
 mod archive;
+mod card_key;
 mod gateway;
 mod ids;
 mod mailbox;
@@ -31,6 +32,7 @@ mod _native {
     use crate::{
         ArchiveError, ConnectError, Error,
         archive::Archive,
+        card_key::read_card_key,
         gateway::{Gateway, Terms, read_cluster_file},
         ids::new_id,
         mailbox::Mailbox,

@@ -519,6 +519,7 @@ impl Driver {
             datagrams: self.outside.datagrams.stats(),
             timings: Timings { answer: self.outside.router.latencies(), ..self.timings.clone() },
             faults: self.faults.clone(),
+            lacks_revocation_list: false,
         }
     }
 }

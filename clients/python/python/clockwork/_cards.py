@@ -6,12 +6,12 @@ import hmac
 from collections.abc import Generator, Iterable, Sequence
 from dataclasses import replace
 from os import PathLike
-from pathlib import Path
 from typing import TYPE_CHECKING, Self, TypeVar
 from uuid import UUID
 
 from ._batches import Undecided
 from ._ids import new_id
+from ._native import read_card_key
 from ._replies import Decision, Outcome, Refused, Unknown
 
 if TYPE_CHECKING:
@@ -30,7 +30,7 @@ class CardKey:
 
     def __init__(self, path: str | PathLike[str]) -> None:
         """Reads a file that `clockwork card new-key` wrote."""
-        self._keys = [bytes.fromhex(line) for line in Path(path).read_text().split()]
+        self._keys = [bytes.fromhex(line) for line in read_card_key(path).split()]
         if {len(key) for key in self._keys} != {_KEY_BYTES}:
             raise ValueError("a card key is 64 hexadecimal digits, from `clockwork card new-key`")
 

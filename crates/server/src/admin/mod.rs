@@ -73,6 +73,9 @@ pub struct Report<S> {
     /// What its clock and network layers inject.
     #[serde(default, deserialize_with = "types::tagged::or_default")]
     pub faults: Faults,
+    /// Whether it cannot use its `revoked.pem`.
+    #[serde(default)]
+    pub lacks_revocation_list: bool,
 }
 
 impl ProcessReport {
@@ -133,6 +136,7 @@ impl ProcessReport {
             datagrams,
             timings,
             faults,
+            lacks_revocation_list,
         } = self;
         let status = status?;
         Some(Report {
@@ -151,6 +155,7 @@ impl ProcessReport {
             datagrams,
             timings,
             faults,
+            lacks_revocation_list,
         })
     }
 }

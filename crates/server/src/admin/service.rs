@@ -25,6 +25,7 @@ struct AdminService {
     cluster: Cluster,
     directory: Directory,
     me: Identity,
+    credentials: Credentials,
     /// A router on its own has no disk.
     disk_faults: Option<DiskFaults>,
     inbox: Inbox,
@@ -41,14 +42,22 @@ pub(crate) fn serve(
 ) -> Result<(), NodeError> {
     let (me, directory) = (credentials.identity().clone(), directory.clone());
     let cluster = Cluster::clone(&directory.cluster());
-    let server = Server::new(listener, TERMS, credentials, MAX_CONNECTIONS).map_err(NodeError::Resources)?;
+    let server =
+        Server::new(listener, TERMS, credentials.clone(), MAX_CONNECTIONS).map_err(NodeError::Resources)?;
     let server = if disk_faults.is_some() {
         feed::add_to(server, cluster.archiver.clone(), inbox.clone())
     } else {
         server
     };
-    let admin_service =
-        AdminService { cluster, directory, me, disk_faults, inbox, leaving_since: Mutex::default() };
+    let admin_service = AdminService {
+        cluster,
+        directory,
+        me,
+        credentials,
+        disk_faults,
+        inbox,
+        leaving_since: Mutex::default(),
+    };
     threads::spawn("admin-accept", Priority::Normal, move || {
         server.run(move |session, request| admin_service.answer(session.peer().identity(), request))
     })
@@ -61,7 +70,10 @@ impl AdminService {
             return Some(Reply::Refused(reason));
         }
         match request {
-            Request::Status => self.ask(Order::Report).map(|report| Reply::Status(Box::new(report))),
+            Request::Status => self.ask(Order::Report).map(|report| {
+                let lacks_revocation_list = self.credentials.lacks_revocation_list();
+                Reply::Status(Box::new(ProcessReport { lacks_revocation_list, ..report }))
+            }),
             Request::Configuration => self.ask(Order::Configuration).map(Reply::Configuration),
             Request::Testify(shard) => self.ask(|done| Order::Testify(shard, done)).map(Reply::Testimonies),
             Request::Room => self.ask(Order::Report).map(|report| Reply::Room(self.room(&report))),

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use server::admin::CALL_TIMEOUT;
 use types::Version;
 
-/// A health page has a few headers and one line, and the metrics begin with the release.
+/// A health page has a few headers and one line, and the metrics begin with the release and the revocation list.
 const LONGEST_PAGE: u64 = 4 << 10;
 
 pub struct Edge<'a> {
@@ -17,6 +17,7 @@ pub struct Edge<'a> {
     /// Why it does not serve.
     pub trouble: Option<String>,
     pub release: Option<String>,
+    pub lacks_revocation_list: bool,
 }
 
 impl<'a> Edge<'a> {
@@ -28,8 +29,10 @@ impl<'a> Edge<'a> {
             }
             Err(error) => ("down", Some(format!("cannot reach it at {}: {error}", config.metrics))),
         };
-        let release = (state != "down").then(|| edge_release(config)).flatten().map(|(release, _)| release);
-        Self { config, state, trouble, release }
+        let metrics = (state != "down").then(|| get(config, "/metrics").ok()).flatten().unwrap_or_default();
+        let release = release_in(&metrics).map(|(release, _)| release);
+        let lacks_revocation_list = metrics.lines().any(|it| it == "clockwork_edge_lacks_revocation_list 1");
+        Self { config, state, trouble, release, lacks_revocation_list }
     }
 
     pub fn to_json(&self) -> Value {
@@ -40,7 +43,10 @@ impl<'a> Edge<'a> {
 
 /// The release that an edge runs, and the newest version that this speaks.
 pub fn edge_release(config: &EdgeConfig) -> Option<(String, Version)> {
-    let page = get(config, "/metrics").ok()?;
+    release_in(&get(config, "/metrics").ok()?)
+}
+
+fn release_in(page: &str) -> Option<(String, Version)> {
     let sample = page.lines().find_map(|line| line.strip_prefix("clockwork_version_newest{release=\""))?;
     let (release, newest) = sample.split_once("\"} ")?;
     Some((release.escape_debug().to_string(), Version(newest.parse().ok()?)))

@@ -1,10 +1,11 @@
-//! `clockwork status`. It prints whatever it finds, and succeeds only if every shard serves, gateways have a router, and the
-//! voters have a quorum.
+//! `clockwork status`. It prints whatever it finds, and succeeds only if every shard serves, gateways have a router, the
+//! voters have a quorum, and every process can use its revocation list.
 
 mod archivers;
 mod copies;
 mod edges;
 mod extremes;
+mod revocations;
 mod sites;
 mod versions;
 mod voters;
@@ -64,7 +65,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             say!("\n{}", notes.join("\n"));
         }
     }
-    Ok(if overview.is_serving() && overview.has_quorum() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let is_well =
+        overview.is_serving() && overview.has_quorum() && overview.notes_on_revocations().is_empty();
+    Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 struct Overview<'a> {
@@ -354,6 +357,7 @@ impl<'a> Overview<'a> {
         notes.extend(self.notes_on_sites());
         notes.extend(self.notes_on_copies());
         notes.extend(self.notes_on_versions());
+        notes.extend(self.notes_on_revocations());
         for (node, report) in self.nodes.iter().chain(&self.spares).chain(&self.routers) {
             let named = |remark| format!("{}: {remark}", self.cluster.grid.name(*node));
             match report {
