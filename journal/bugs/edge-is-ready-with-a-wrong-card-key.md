@@ -12,4 +12,4 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 
 **Test.** `test_an_edge_that_starts_in_an_outage_is_ready_only_once_its_file_has_the_right_key`, and `testing/regressions/purchases/edge_is_ready_with_a_wrong_card_key.py`.
 
-**Cost.** An edge that starts while a shard with a fingerprint is down is not ready until that shard returns. It still answers whoever calls it.
+**Cost.** An edge that starts while a shard with a fingerprint is down is [ready 5 s later](edge-is-not-ready-while-a-shard-is-down.md). It answers whoever calls it before.

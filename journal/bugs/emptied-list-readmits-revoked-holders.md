@@ -14,7 +14,7 @@ It says so in a comment in `authorities.pem`, and a process that finds the comme
 
 **Rejected.** Refusing every empty file would stop all existing clusters that have revoked nobody. A copy in each data folder would not cover routers, edges or gateways, which have none.
 
-**Test.** `a_list_that_is_emptied_or_goes_back_readmits_nobody_and_is_reported`, `the_lists_of_a_retired_authority_are_not_missed`, `test_status_fails_and_names_each_process_whose_revocation_list_has_gone_back`, and `testing/regressions/leads/emptied_revocation_list_readmits_a_revoked_holder.py`.
+**Test.** `a_list_that_is_emptied_or_goes_back_readmits_nobody_and_is_reported`, `the_lists_of_a_retired_authority_are_not_missed`, `test_status_and_restart_fail_for_each_process_whose_revocation_list_has_gone_back`, and `testing/regressions/leads/emptied_revocation_list_readmits_a_revoked_holder.py`.
 
 **Cost.** An operator's own authority can no longer take a revocation back from a running process.
 

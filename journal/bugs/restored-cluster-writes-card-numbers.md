@@ -8,7 +8,7 @@ Severity: security. Status: fixed. Date: 2027-01-09.
 
 **Cause.** Those commands make a test cluster with no card key, in which an edge takes a card's number for its account's. That choice went by the cluster file alone, although the ledger knows whether it has a key.
 
-**Fix.** An edge without a key asks the ledger for a fingerprint before each card. If there is one, it refuses all cards as `wrong_card_key`, and is not ready. If the ledger does not answer within 250 ms, its earlier answer stands, and without any the card is refused.
+**Fix.** An edge without a key asks the ledger for a fingerprint before each card. If there is one, it refuses all cards as `wrong_card_key`, and is not ready. If the ledger does not answer, [the card is refused](keyless-edge-takes-silence-for-no-key.md).
 `restore` and `dev` say where to put the old key, and `dev` takes it up.
 
 **Rejected.** A new key for the restored cluster would be as wrong as none. Ending the edge would also end its HTTP service, which needs no key.

@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import secrets
+import shutil
 import signal
 
 import duckdb
@@ -246,6 +247,18 @@ def test_an_edge_that_starts_in_an_outage_is_ready_only_once_its_file_has_the_ri
     eventually("the comparison", is_found_out)
     (keyed.folder / "own.key").write_text((keyed.folder / "card.key").read_text())
     eventually("readiness", lambda: page(edge, "/readyz")[0] == 200)
+
+
+def test_an_edge_takes_up_a_newer_file_that_is_not_the_newest(keyed):
+    link(Curl(keyed.http), 1)
+    shutil.copy(keyed.folder / "card.key", keyed.folder / "own.key")
+    line, number = Line(keyed.start_edge("--card-key own.key").iso8583), new_card_number()
+    keyed.run("card change-key")
+    keyed.request("card link --account 1", input=number)
+    second = (keyed.folder / "card.key").read_text()
+    keyed.run("card change-key")
+    (keyed.folder / "own.key").write_text(second)
+    assert line.codes(message("0200", number, 1)) == ["00"]
 
 
 def test_an_edge_without_a_key_takes_no_card_once_the_ledger_has_one(cluster, curl, account):

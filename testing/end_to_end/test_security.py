@@ -178,9 +178,10 @@ def test_a_batch_records_its_exceptions_side_by_side(tmp_path):
         assert begin_batch(edge, [row | {"id": life_cycle()} for _ in range(1_000)]).status == 200
 
 
-def test_status_fails_and_names_each_process_whose_revocation_list_has_gone_back(tmp_path):
+def test_status_and_restart_fail_for_each_process_whose_revocation_list_has_gone_back(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options="--shards 1") as cluster:
         path, names = tmp_path / "certificates/revoked.pem", {"r0s0", "r1s0", "edge"}
+        names |= {voter["name"] for voter in cluster.status()["voters"]}
         before = path.read_text()
         cluster.run("certificate revoke gateway")
         eventually("the new list", lambda: all("has taken up" in (tmp_path / f"{it}.log").read_text() for it in names))
@@ -193,5 +194,21 @@ def test_status_fails_and_names_each_process_whose_revocation_list_has_gone_back
         eventually("the notes", lambda: named() == names)
         ran = cluster.run("status", check=False)
         assert ran.returncode == 1, ran
+        for name in sorted(names - {"edge"}):
+            refused = cluster.run(f"restart {name}", check=False)
+            assert refused.returncode == 1 and "which a restart would forget" in refused.stderr, refused
         path.write_text(after)
         eventually("their end", lambda: cluster.run("status", check=False).returncode == 0)
+
+
+def test_a_chunked_body_takes_only_the_space_of_what_has_come(cluster, card):
+    edge = cluster.start_edge()
+    calls = [http.client.HTTPConnection(edge.http.removeprefix("http://"), timeout=TIMEOUT) for _ in range(300)]
+    for call in calls:
+        call.putrequest("POST", f"/v1/accounts/{card}/authorizations")
+        for header in ("Content-Type", "application/json"), ("Idempotency-Key", new_key()), ("Transfer-Encoding", "chunked"):
+            call.putheader(*header)
+        call.endheaders(b"1\r\n{\r\n")
+    calls[-1].send(b"0\r\n\r\n")
+    assert calls[-1].getresponse().status == 400
+    edge.kill()

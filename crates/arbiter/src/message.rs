@@ -67,6 +67,9 @@ pub struct Status {
     /// Whom its steward misses.
     #[serde(default)]
     pub misses: Misses,
+    /// Whether it cannot use its `revoked.pem`.
+    #[serde(default)]
+    pub lacks_revocation_list: bool,
 }
 
 /// How an operator wants a voter's process to end.

@@ -155,6 +155,12 @@ impl CardKey {
         Ok(self.fit_with(&self.read_fingerprints(client).await?.0))
     }
 
+    /// Whether the file has every key of the ledger's that `other` has.
+    pub async fn covers(&self, other: &Self, client: &Client) -> Result<bool, Outcome> {
+        let (known, _) = other.read_fingerprints(client).await?;
+        Ok(other.fingerprints().filter(|it| known.contains(it)).all(|it| self.fingerprints().any(|own| own == it)))
+    }
+
     /// Puts the file's fingerprints in the ledger, as must be done before a card is linked. It needs an issuer's role.
     pub async fn register(&self, client: &Client) -> Result<(), Outcome> {
         loop {

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use tls::Identity;
+use tls::Credentials;
 use types::{EntryPoints, Grid, NodeSet};
 
 use crate::{Cluster, ConfigError, Mistake, invalid, read};
@@ -82,16 +82,22 @@ impl Cluster {
         self.file.as_ref().map_or_else(|| Ok(self.clone()), |path| self.successor(&read(path)?, path))
     }
 
-    /// Fails unless the process of `identity` would start again, in the same folder. A running process ignores a mistake in its files,
+    /// Fails unless the process with these `credentials` would start again, in the same folder and with the same revocations.
+    /// A running process ignores a mistake in its files,
     /// and one that starts cannot. A restart in another folder would be the loss of a disk that others still count on.
     pub fn check_restart(
         &self,
-        identity: &Identity,
+        credentials: &Credentials,
         folder_in: impl Fn(&Self) -> Option<&Path>,
     ) -> Result<(), String> {
         let refusal = |error: &dyn Display| format!("it would not start again: {error}");
         let next = self.read_again().map_err(|it| refusal(&it))?;
-        next.credentials_of(identity).map_err(|it| refusal(&it))?;
+        next.credentials_of(credentials.identity()).map_err(|it| refusal(&it))?;
+        if let Err(error) = credentials.refresh()
+            && credentials.lacks_revocation_list()
+        {
+            return Err(format!("it might let a revoked holder in again: {error}"));
+        }
         match [self, &next].map(|it| folder_in(it).map(|it| it.canonicalize().unwrap_or_else(|_| it.into())))
         {
             [Some(_), None] => Err(refusal(&"its cluster file no longer has it")),

@@ -148,7 +148,7 @@ impl Cards {
         }
     }
 
-    /// Takes up the file, unless it is no better than the key in use, as a copy that was cut short is not. Returns whether
+    /// Takes up the file, unless it finds fewer cards than the key in use, as a copy that was cut short does. Returns whether
     /// the key in use is then the file's.
     async fn reload(&self, client: &Client) -> bool {
         let (file, old) = (self.file.clone(), self.key());
@@ -157,12 +157,12 @@ impl Cards {
         };
         let Some(key) = changed else { return true };
         let Ok(fit) = key.fit(client).await else { return false };
-        let mut state = self.state();
-        let is_better = fit.finds_every_card() || (fit, state.fit) == (KeyFit::Outdated, Some(KeyFit::Wrong));
-        if is_better {
+        let is_as_good = fit.finds_every_card() || (fit == KeyFit::Outdated && key.covers(&self.key(), client).await == Ok(true));
+        if is_as_good {
+            let mut state = self.state();
             (state.key, state.fit) = (Arc::new(key), Some(fit));
         }
-        is_better
+        is_as_good
     }
 }
 

@@ -4,12 +4,8 @@
 //! has the fingerprint of a key, such an edge takes no card.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use client::{CardKey, Client, Outcome};
-
-/// How long a message waits for the ledger before an earlier answer stands in, so that one failed shard does not stop all cards.
-const LONGEST_WAIT: Duration = Duration::from_millis(250);
 
 /// What the ledger has said of card keys.
 #[derive(Debug, Default)]
@@ -21,11 +17,7 @@ pub(crate) struct Keyless {
 impl Keyless {
     /// Fails unless a card's number may go into the ledger.
     pub(crate) async fn check(&self, client: &Client) -> Result<(), Outcome> {
-        let is_in_use = match self.lacks_key() {
-            Some(true) => true,
-            Some(false) => CardKey::is_in_use(&client.with_timeout(LONGEST_WAIT)).await.unwrap_or(false),
-            None => CardKey::is_in_use(client).await?,
-        };
+        let is_in_use = self.has_one.load(Relaxed) || CardKey::is_in_use(client).await?;
         if !is_in_use {
             self.had_none.store(true, Relaxed);
             return Ok(());

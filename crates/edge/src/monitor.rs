@@ -1,8 +1,8 @@
 //! What a monitoring system or a load balancer sees: `/metrics`, `/healthz` and `/readyz`.
 
 use std::net::TcpListener;
-use std::sync::{Arc, OnceLock, mpsc};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use client::{Client, KeyFit};
@@ -15,14 +15,20 @@ use crate::closing::Closing;
 
 /// Threads that leave a task waiting this long are stuck.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
+/// If the cluster has served for this long without a comparison of the card key, a shard with a fingerprint is down. Other edges
+/// are then no better off, and the other shards' cards must have one.
+const LONGEST_COMPARISON: Duration = Duration::from_secs(5);
 
 /// Whether the cluster takes this edge's requests.
 #[derive(Debug, Default)]
-pub struct Readiness(OnceLock<Client>);
+pub struct Readiness {
+    client: OnceLock<Client>,
+    served_since: Mutex<Option<Instant>>,
+}
 
 impl Readiness {
     pub fn follow(&self, client: Client) {
-        _ = self.0.set(client);
+        _ = self.client.set(client);
     }
 
     /// Why callers should use another edge, if they should.
@@ -32,8 +38,13 @@ impl Readiness {
         } else if key == Some(KeyFit::Wrong) {
             return Some("wrong card key");
         }
-        let unserved = (!self.0.get().is_some_and(Client::is_served)).then_some("no node serves");
-        unserved.or(key.is_none().then_some("the card key has not been compared with the cluster's yet"))
+        let mut served_since = self.served_since.lock().expect("nothing panics while it has the lock");
+        if !self.client.get().is_some_and(Client::is_served) {
+            *served_since = None;
+            return Some("no node serves");
+        }
+        let is_early = served_since.get_or_insert_with(Instant::now).elapsed() < LONGEST_COMPARISON;
+        (key.is_none() && is_early).then_some("the card key has not been compared with the cluster's yet")
     }
 }
 

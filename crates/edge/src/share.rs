@@ -178,6 +178,11 @@ impl Charge {
         self.share.charge(0, 0, bytes)
     }
 
+    /// Takes over the memory of `other`, which is the same holder's.
+    pub(crate) fn absorb(&mut self, mut other: Self) {
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
+
     fn applied(self) -> Self {
         self.apply(AtomicUsize::fetch_add);
         self

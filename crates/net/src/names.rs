@@ -10,41 +10,57 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{process, thread};
 
+use once_cell::race::OnceBox;
+
 /// A name that is in use is looked up again this long after its last lookup ended.
 const FRESH_FOR: Duration = Duration::from_millis(250);
 /// How long a lookup is waited for when there is another answer to go on with.
 const PATIENCE: Duration = Duration::from_millis(20);
 const NEVER_POISONED: &str = "nothing panics while it holds the names";
 
-static NAMES: Names = Names::new(ask_the_system);
-
 /// Where to dial `host:port`. It waits long only for a name that this process has never looked up.
 pub fn look_up(address: &str) -> io::Result<SocketAddr> {
-    NAMES.wait_for(&[address]);
-    NAMES.last_known(address)
+    look_up_any(&[address]);
+    last_known(address)
 }
 
 /// The same, without any wait. It fails until the name's first lookup has ended.
 pub fn last_known(address: &str) -> io::Result<SocketAddr> {
-    NAMES.last_known(address)
+    names_of(process::id()).last_known(address)
 }
 
 /// Looks up all these at once, and waits until one has an address or all have failed.
 pub fn look_up_any(addresses: &[impl AsRef<str>]) {
-    NAMES.wait_for(addresses);
+    names_of(process::id()).wait_for(addresses);
 }
 
-fn ask_the_system(host: &str) -> io::Result<SocketAddr> {
-    choose((host, 0).to_socket_addrs()?)
+/// A forked child begins anew. It lacks its parent's threads, which may have been in a lookup or have held the lock.
+fn names_of(id: u32) -> &'static Names {
+    struct Process {
+        id: u32,
+        names: Names,
+        child: OnceBox<Process>,
+    }
+    static FIRST: OnceBox<Process> = OnceBox::new();
+    let new = || Box::new(Process { id, names: Names::new(ask_the_system), child: OnceBox::new() });
+    let mut process = FIRST.get_or_init(new);
+    while process.id != id {
+        process = process.child.get_or_init(new);
+    }
+    &process.names
+}
+
+fn ask_the_system(host: &str) -> io::Result<Vec<SocketAddr>> {
+    (host, 0).to_socket_addrs().map(Vec::from_iter)
 }
 
 /// IPv4 comes first, so that every machine makes the same choice.
-fn choose(found: impl Iterator<Item = SocketAddr>) -> io::Result<SocketAddr> {
-    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| io::Error::other("it has no address"))
+fn choose(found: Vec<SocketAddr>) -> io::Result<SocketAddr> {
+    found.into_iter().min_by_key(SocketAddr::is_ipv6).ok_or_else(|| io::Error::other("it has no address"))
 }
 
 struct Names {
-    ask: fn(&str) -> io::Result<SocketAddr>,
+    ask: fn(&str) -> io::Result<Vec<SocketAddr>>,
     hosts: Mutex<Hosts>,
     answered: Condvar,
 }
@@ -58,12 +74,10 @@ struct Host {
     /// When the lookup that is under way began.
     asked_at: Option<Instant>,
     answered_at: Option<Instant>,
-    /// The process that began it. A forked child inherits the record, but not the thread.
-    asker: u32,
 }
 
 impl Names {
-    const fn new(ask: fn(&str) -> io::Result<SocketAddr>) -> Self {
+    const fn new(ask: fn(&str) -> io::Result<Vec<SocketAddr>>) -> Self {
         Self { ask, hosts: Mutex::new(BTreeMap::new()), answered: Condvar::new() }
     }
 
@@ -107,12 +121,11 @@ impl Names {
     /// Begins a lookup, unless one is under way or has just ended.
     fn refresh<'a>(&'static self, hosts: &'a mut Hosts, name: &str) -> &'a Host {
         let host = hosts.entry(name.into()).or_default();
-        let is_asking = host.asked_at.is_some() && host.asker == process::id();
-        if !is_asking && host.answered_at.is_none_or(|at| at.elapsed() >= FRESH_FOR) {
+        if host.asked_at.is_none() && host.answered_at.is_none_or(|at| at.elapsed() >= FRESH_FOR) {
             let name = name.to_owned();
-            (host.asked_at, host.asker) = (Some(Instant::now()), process::id());
+            host.asked_at = Some(Instant::now());
             let asking = thread::Builder::new().name("look-up".into()).spawn(move || {
-                let answer = (self.ask)(&name);
+                let answer = (self.ask)(&name).and_then(choose);
                 self.hosts().entry(name).or_default().take(answer);
                 self.answered.notify_all();
             });
@@ -154,7 +167,7 @@ mod tests {
     fn a_name_follows_its_host_and_keeps_its_address_while_lookups_fail_or_hang() {
         static LOOKUPS: AtomicU8 = AtomicU8::new(0);
         static NAMES: Names = Names::new(|_| match LOOKUPS.fetch_add(1, Relaxed) {
-            count @ (0 | 1) => Ok(([10, 0, 0, count], 0).into()),
+            count @ (0 | 1) => Ok(vec![([10, 0, 0, count], 0).into()]),
             2 => Err(ErrorKind::NotFound.into()),
             _ => never(),
         });
@@ -171,14 +184,24 @@ mod tests {
 
     #[test]
     fn a_name_with_addresses_of_both_kinds_is_dialled_by_ipv4() {
-        let both = ["[::1]:7", "127.0.0.1:7"].map(|it| it.parse().unwrap());
-        assert_eq!(choose(both.into_iter()).unwrap(), both[1]);
+        static NAMES: Names = Names::new(|_| Ok(["[::1]:0", "127.0.0.1:0"].map(|it| it.parse().unwrap()).into()));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("both:{}", listener.local_addr().unwrap().port());
+        NAMES.wait_for(&[&address]);
+        std::net::TcpStream::connect(NAMES.last_known(&address).unwrap()).unwrap();
+    }
+
+    #[test]
+    fn a_forked_child_does_not_need_its_parents_lock() {
+        let _held = names_of(u32::MAX).hosts();
+        assert!(names_of(u32::MAX - 1).hosts.try_lock().is_ok());
+        assert!(names_of(u32::MAX).hosts.try_lock().is_err());
     }
 
     #[test]
     fn a_name_that_is_lost_or_hangs_holds_up_no_other() {
         static NAMES: Names = Names::new(|name| match name {
-            "good" => Ok(([10, 0, 0, 1], 0).into()),
+            "good" => Ok(vec![([10, 0, 0, 1], 0).into()]),
             "lost" => Err(ErrorKind::NotFound.into()),
             _ => never(),
         });

@@ -97,6 +97,14 @@ fn a_reader_may_get_a_long_reply_but_not_send_a_long_request() {
 }
 
 #[test]
+fn a_link_dials_a_name_by_ipv4() {
+    let server = Echo::start(1);
+    let name = format!("localhost:{}", server.address.port());
+    let mut link = Link::new(name, arbiter(), TERMS, server.fixture.credentials("r0s0"));
+    assert_eq!(link.call::<String>(&"hello").unwrap(), "hello");
+}
+
+#[test]
 fn a_long_or_malformed_message_ends_only_its_own_stream() {
     let server = Echo::start(4);
     let mut bystander = server.connection();

@@ -20,6 +20,12 @@ use crate::{Serial, TrustError};
 /// PEM pass over it.
 pub(crate) const NEVER_EMPTY: &str = "# revoked.pem is never empty";
 
+/// The first and the last line of a file with several lists. They show a copy that has ended between two of those.
+pub(crate) const FIRST_LINE: &str = "# The lists begin here";
+pub(crate) const LAST_LINE: &str = "# The lists end here";
+/// How the name of a built-in authority begins.
+pub(crate) const BUILT_IN: &str = "Clockwork";
+
 /// What one process has read in `revoked.pem`.
 #[derive(Default)]
 pub(crate) struct Lists {
@@ -35,6 +41,8 @@ pub(crate) struct Revocations {
     serials: BTreeMap<Vec<u8>, BTreeSet<Serial>>,
     /// The date of the newest list.
     dated: Option<i64>,
+    /// The issuers whose lists only ever grow.
+    built_in: BTreeSet<Vec<u8>>,
 }
 
 impl Lists {
@@ -55,12 +63,20 @@ impl Lists {
                     .insert(serial.clone());
             }
         }
-        if self.sound.as_ref().is_some_and(|(_, before)| read.falls_short_of(before)) {
-            return Err(file.unusable("it lacks revocations that it had, which a restart would forget"));
+        if file.has_line(FIRST_LINE) && !file.has_line(LAST_LINE) {
+            return Err(file.unusable("its end is cut off"));
+        } else if let Some(serial) = self.sound.as_ref().and_then(|(_, before)| read.lost_of(before)) {
+            return Err(file.unusable(format!(
+                "it lacks revocations that it had, such as that of {serial}, which a restart would forget"
+            )));
         }
         self.sound = Some((file, read));
         Ok(())
     }
+}
+
+fn is_built_in(name: &str) -> bool {
+    matches!(Vec::from_iter(name.split(' '))[..], [BUILT_IN, cluster, "authority", _] if u128::from_str_radix(cluster, 16).is_ok())
 }
 
 impl Revocations {
@@ -69,6 +85,9 @@ impl Revocations {
         for der in file.nothing_but::<CertificateRevocationListDer>("revocation list")? {
             let (_, list) = x509_parser::parse_x509_crl(&der).map_err(|error| file.unusable(error))?;
             revocations.dated = revocations.dated.max(Some(list.last_update().timestamp()));
+            if list.issuer().iter_common_name().any(|it| it.as_str().is_ok_and(is_built_in)) {
+                revocations.built_in.insert(list.issuer().as_raw().into());
+            }
             let serials = revocations.serials.entry(list.issuer().as_raw().into()).or_default();
             for entry in list.iter_revoked_certificates() {
                 if entry.extensions().iter().any(|extension| extension.oid == OID_X509_EXT_ISSUER) {
@@ -86,10 +105,11 @@ impl Revocations {
         self.serials.iter().flat_map(|(issuer, serials)| serials.iter().map(|serial| (&issuer[..], serial)))
     }
 
-    /// A newer list may leave out what has expired, and a new authority takes over the serials of one that is retired.
-    fn falls_short_of(&self, before: &Self) -> bool {
+    /// A newer list of an operator's own may leave out what has expired, and a new authority takes over the serials of one that is retired.
+    fn lost_of<'a>(&self, before: &'a Self) -> Option<&'a Serial> {
         let serials = BTreeSet::from_iter(self.serials.values().flatten());
-        self.dated <= before.dated && before.each().any(|(_, serial)| !serials.contains(serial))
+        let must_stay = |issuer| self.dated <= before.dated || before.built_in.contains::<[u8]>(issuer);
+        before.each().find(|(issuer, serial)| must_stay(issuer) && !serials.contains(serial)).map(|it| it.1)
     }
 
     pub(crate) fn has(&self, issuer: &[u8], serial: &Serial) -> bool {

@@ -347,12 +347,15 @@ def read_feed(c, start):
             for slot, place, _, account, i, _, _, _, _, balance, *_ in struct.iter_unpack('<QqQQ16s16sqqqqBBB5x', r.stdout)]
 
 def read_archive(folder):
-    rows = []
+    rows, ends = [], {}
     for name in sorted(glob.glob(folder + '/changes/*/*.parquet')):
         try: table = pyarrow.parquet.read_table(pyarrow.BufferReader(open(name, 'rb').read()), columns=['slot', 'place', 'id', 'account', 'balance']).to_pydict()
         except pyarrow.ArrowException as error: raise Broken(f'{name} is damaged: {error}')
-        rows += list(zip(table['slot'], table['place'], (int.from_bytes(i, 'big') for i in table['id']), table['account'], table['balance']))
-    return sorted(rows)  # Each shard has its own progress, so the files overlap.
+        for row in sorted(zip(table['slot'], table['place'], (int.from_bytes(i, 'big') for i in table['id']), table['account'], table['balance'])):
+            shard = row[1] >> 32
+            expect(ends.get(shard, ()) < row[:2], f'{name} repeats a position of shard {shard}, or is out of order')
+            ends[shard] = row[:2]; rows.append(row)
+    return sorted(rows)  # Each shard has its own progress, so the files are in order only within a shard.
 
 def check_history(load, history):
     """Replays the history on a model, and compares each answer, each balance and each retry with that."""
@@ -742,17 +745,19 @@ def cut_tools(rng, kind):
         revoke = lambda: ['certificate', 'revoke', 'gateway', '--cluster', file]
         bench.sweep('certificate revoke', revoke, template, again(revoke, lambda: is_revoked('gateway')))
 
-        files = 0
+        files = 0; c.cli('open', '--account', ACCOUNTS, '--balance', 0, '--currency', 978, check=True)
         def clear():
-            nonlocal files; files += 1; return clear_again()
+            nonlocal files; files += 1
+            with open(f'{TOP}/day{files}.csv', 'w') as rows:
+                rows.write('account,amount,currency,type,life_cycle,step,reference\n' + ''.join(f'{ACCOUNTS},1,978,refund,{lib.key()},P01,r{files}-{n}\n' for n in range(3000)))
+            return clear_again()
         def clear_again():
-            with open(f'{TOP}/day{files}.csv', 'w') as rows: rows.write('account,amount,type,note\n' + f'0,1,refund,{files}\n' * 3000)
-            return ['clear', '--cluster', c.file, f'{TOP}/day{files}.csv', '--report', bench.at + '/report', '--rate', 100000]
+            return ['clear', '--cluster', c.file, f'{TOP}/day{files}.csv', '--archive', source.archive, '--report', bench.at + '/report', '--rate', 100000]
         def check_clear(has_ended):
             r = run(*clear_again())
-            if r.returncode: succeed(*clear_again()[:4])
-            got = {}; load.send([(3, lib.new_id(), 0)], got)
-            expect([*got.values()][0][2] == balances[0] + 3000 * files, 'a row was posted twice, or not at all')
+            if r.returncode: succeed(*clear_again()[:6])
+            got = {}; load.send([(3, lib.new_id(), ACCOUNTS)], got)
+            expect([*got.values()][0][2] == 3000 * files, 'a row was posted twice, or not at all')
             expect(r.returncode == 0, 'the same command fails: ' + r.stderr.strip()[-200:])
         bench.sweep('clear', clear, None, check_clear)
 

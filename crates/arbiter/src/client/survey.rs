@@ -40,6 +40,8 @@ pub struct VoterStatus {
     pub speaks: Option<Versions>,
     /// What its latest record of the cluster says of versions.
     pub versions: Option<VersionState>,
+    /// Whether it cannot use its `revoked.pem`.
+    pub lacks_revocation_list: bool,
 }
 
 impl VoterStatus {
@@ -127,6 +129,7 @@ impl Arbiter {
                 release,
                 speaks,
                 versions,
+lacks_revocation_list: answer.as_ref().is_ok_and(|it| it.lacks_revocation_list),
             }
         };
         cluster.voters.iter().zip(&answers).map(status).collect()

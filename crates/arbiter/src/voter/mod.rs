@@ -18,7 +18,7 @@ use guard::Guard;
 use net::Server;
 use steward::Outlook;
 pub(crate) use store::Store;
-use tls::{Identity, Role};
+use tls::{Credentials, Identity, Role};
 use types::{Grid, Versions};
 
 use crate::message::{FromVoter, MOST_REQUESTS, Status, TERMS, ToVoter};
@@ -51,6 +51,7 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
     let outlook = Arc::new(Outlook::new(cluster));
     let port = Port {
         cluster: cluster.clone(),
+        credentials: credentials.clone(),
         number: voter.number,
         store: Arc::clone(&store),
         outlook: Arc::clone(&outlook),
@@ -105,6 +106,7 @@ fn listen(address: &Address) -> Result<TcpListener, ArbiterError> {
 
 struct Port {
     cluster: Cluster,
+    credentials: Credentials,
     number: u8,
     store: Arc<Store>,
     outlook: Arc<Outlook>,
@@ -143,11 +145,12 @@ impl Port {
                     speaks,
                     versions,
                     misses: self.store.misses(),
+lacks_revocation_list: self.credentials.lacks_revocation_list(),
                 })
             }
             ToVoter::Stop(ending) if caller.role() == Role::Operator => {
                 if ending == Ending::Restart
-                    && let Err(why) = self.cluster.check_restart(&self.cluster.voter_identity(), |it| {
+                    && let Err(why) = self.cluster.check_restart(&self.credentials, |it| {
                         Some(&it.voter(self.number)?.data_dir)
                     })
                 {

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::fmt::{self, Display};
 use std::marker::PhantomData;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -21,6 +22,7 @@ use utoipa::openapi::path::{Parameter, ParameterIn};
 use utoipa::openapi::{RefOr, Required, Schema};
 use utoipa::{IntoParams, PartialSchema};
 
+use super::memory::BodySpace;
 use super::value::{Account, FRACTION, has_fraction};
 use super::{Id, Key, Problem};
 use crate::caller::Caller;
@@ -177,17 +179,24 @@ async fn read_body(request: Request) -> Result<Bytes, Problem> {
             "send the body without Content-Encoding",
         ));
     }
-    match timeout(BODY_TIMEOUT, Limited::new(request.into_body(), MAX_BODY_BYTES).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(Problem::new(
-            StatusCode::PAYLOAD_TOO_LARGE,
-            format!("keep the body to {MAX_BODY_BYTES} bytes"),
-        )),
-        Ok(Err(error)) => Err(Problem::malformed("body", error)),
-        Err(_) => {
-            Err(Problem::new(StatusCode::REQUEST_TIMEOUT, format!("send the body in {BODY_TIMEOUT:?}")))
-        }
+    timeout(BODY_TIMEOUT, collect_body(request)).await.unwrap_or_else(|_| {
+        Err(Problem::new(StatusCode::REQUEST_TIMEOUT, format!("send the body in {BODY_TIMEOUT:?}")))
+    })
+}
+
+async fn collect_body(mut request: Request) -> Result<Bytes, Problem> {
+    let space: Arc<BodySpace> = request.extensions_mut().remove().expect("every call has space");
+    let (mut body, mut bytes) = (Limited::new(request.into_body(), MAX_BODY_BYTES), Vec::new());
+    let problem = |error: axum::BoxError| match error.is::<LengthLimitError>() {
+        true => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, format!("keep the body to {MAX_BODY_BYTES} bytes")),
+        false => Problem::malformed("body", error),
+    };
+    while let Some(frame) = body.frame().await {
+        let part = frame.map_err(problem)?.into_data().unwrap_or_default();
+        space.admit(&part).await?;
+        bytes.extend_from_slice(&part);
     }
+    Ok(bytes.into())
 }
 
 fn is_json(content_type: &HeaderValue) -> bool {

@@ -4,14 +4,14 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use axum::body::{Body, Bytes};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
-use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
+use hyper::body::{Body as HttpBody, Frame, SizeHint};
 use types::{Outcome, Request};
 
 use super::input::MAX_BODY_BYTES;
@@ -25,10 +25,29 @@ const COPIES_OF_A_READ: usize = 7;
 /// A body is in memory several times: as it came, as it is parsed, and as requests and their answers.
 const COPIES_OF_A_BODY: usize = 4;
 
-/// What a call may take while it is read and carried out. A body of unknown length counts once, at its longest.
-pub(super) fn needed_for(body: &Incoming) -> usize {
-    let length = body.size_hint().exact();
-    length.map_or(MAX_BODY_BYTES, |length| length.min(MAX_BODY_BYTES as u64) as usize * COPIES_OF_A_BODY)
+/// What a call may take while it is read and carried out.
+pub(super) struct BodySpace {
+    share: Arc<Share>,
+    has_length: bool,
+    charge: Mutex<Charge>,
+}
+
+impl BodySpace {
+    /// A body with a length counts whole from now on.
+    pub(super) async fn reserve(share: &Arc<Share>, length: Option<u64>) -> Result<Arc<Self>, Problem> {
+        let bytes = length.unwrap_or(0).min(MAX_BODY_BYTES as u64) as usize;
+        let charge = Mutex::new(reserve(share, bytes * COPIES_OF_A_BODY).await?);
+        Ok(Arc::new(Self { share: Arc::clone(share), has_length: length.is_some(), charge }))
+    }
+
+    /// Any other counts as it comes.
+    pub(super) async fn admit(&self, part: &[u8]) -> Result<(), Problem> {
+        if !self.has_length {
+            let more = reserve(&self.share, part.len() * COPIES_OF_A_BODY).await?;
+            self.charge.lock().expect("nothing panics while it has the lock").absorb(more);
+        }
+        Ok(())
+    }
 }
 
 /// The most that the answer to a request of a batch can take.

@@ -24,6 +24,7 @@ use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -34,7 +35,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 pub use cards::Card;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -89,14 +90,14 @@ impl Server {
             if !may_be_from_a_page(request.headers(), is_secure) {
                 request.extensions_mut().insert(caller.clone());
             }
-            let needed = memory::needed_for(request.body());
-            let response = self.0.call(request);
+            let (routes, length) = (&self.0, request.body().size_hint().exact());
             async move {
-                let _reserved = match memory::reserve(caller.share(), needed).await {
-                    Ok(charge) => charge,
+                let space = match memory::BodySpace::reserve(caller.share(), length).await {
+                    Ok(space) => space,
                     Err(problem) => return Ok(problem.into_response()),
                 };
-                let response = response.await?;
+                request.extensions_mut().insert(Arc::clone(&space));
+                let response = routes.call(request).await?;
                 if MALFORMED.contains(&response.status()) {
                     caller.count_malformed();
                 }

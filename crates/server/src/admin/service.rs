@@ -163,7 +163,7 @@ impl AdminService {
                 Err("faults are off; set allow_faults = true in [testing] of its cluster file, and start it again".into())
             }
             Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
-            Request::Drain(AfterDrain::Restart) => self.cluster.check_restart(&self.me, |cluster| {
+            Request::Drain(AfterDrain::Restart) => self.cluster.check_restart(&self.credentials, |cluster| {
                 let me = self.me.as_node(cluster.grid).filter(|me| !me.is_router())?;
                 Some(&cluster.node(me).data_dir)
             }),

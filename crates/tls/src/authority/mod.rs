@@ -18,7 +18,7 @@ use types::{ClusterId, Grid};
 use self::signer::{CERTIFICATE, REVOCATION_LIST, Signer};
 use crate::files::{PemFile, Readers, replace, section};
 use crate::identity::DOMAIN;
-use crate::revocations::NEVER_EMPTY;
+use crate::revocations::{FIRST_LINE, LAST_LINE, NEVER_EMPTY};
 use crate::{Certificate, Folder, Identity, Role, Serial, TrustError};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -167,6 +167,15 @@ impl Authority {
         Ok(self.revoked.len() - before)
     }
 
+    /// Guards what an earlier release has revoked against a damaged list, as each revocation does. Returns whether that has changed any file.
+    pub fn guard_earlier_revocations(&mut self) -> Result<bool, TrustError> {
+        let is_due = !self.revoked.is_empty() && !PemFile::read(&self.folder.authorities())?.has_line(NEVER_EMPTY);
+        if is_due {
+            self.revoke(|_| false)?;
+        }
+        Ok(is_due)
+    }
+
     /// Makes a new key that is trusted beside the old ones, and signs everything from now on.
     pub fn add_signer(&mut self) -> Result<(), TrustError> {
         self.signers.push(Signer::generate(self.cluster)?);
@@ -284,6 +293,9 @@ impl Authority {
         let mut text = self.other_lists.clone();
         for signer in &self.signers {
             text += &signer.list(&self.revoked)?;
+        }
+        if self.signers.len() > 1 || !self.other_lists.is_empty() {
+            text = format!("{FIRST_LINE}\n{text}{LAST_LINE}\n");
         }
         replace(&self.own_file(REVOKED), &text, Readers::Anyone)?;
         replace(&self.folder.revoked(), &text, Readers::Anyone)

@@ -12,6 +12,7 @@ use types::ClusterId;
 
 use super::DAY;
 use crate::files::section;
+use crate::revocations::BUILT_IN;
 use crate::{Identity, Role, Serial, TrustError};
 
 pub(super) const CERTIFICATE: &str = "CERTIFICATE";
@@ -31,7 +32,7 @@ pub(super) struct Signer {
 impl Signer {
     /// A new key. Its name is its own, because lists are matched to their signers by name.
     pub(super) fn generate(cluster: ClusterId) -> Result<Self, TrustError> {
-        let name = format!("Clockwork {cluster} authority {:08x}", rand::random::<u32>());
+        let name = format!("{BUILT_IN} {cluster} authority {:08x}", rand::random::<u32>());
         let mut params = params(&name, SystemTime::now() + SIGNER_LIFETIME);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyCertSign, CrlSign];

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
 use clockwork_tls::fixture::{CLUSTER, Fixture, GRID, pair};
-use clockwork_tls::{Authority, Credentials, DEFAULT_LIFETIME, SessionError, TrustError};
+use clockwork_tls::{Authority, Credentials, DEFAULT_LIFETIME, Folder, SessionError, TrustError};
 
 use crate::objection;
 
@@ -163,4 +163,39 @@ fn an_authority_is_not_retired_while_a_holder_depends_on_it() {
     renew(&fixture, "r0s0", DEFAULT_LIFETIME);
     pair(&fixture.credentials("gateway"), &fixture.credentials("r0s0")).unwrap();
     assert!(matches!(fixture.authority().retire_old_signers(), Err(TrustError::NotRenewed(_))));
+}
+
+/// Leaves the folder as release 0.3 writes it.
+fn drop_guards(folder: &Folder) {
+    fs::remove_file(folder.authority().join("revoked.pem")).unwrap();
+    let text = fs::read_to_string(folder.authorities()).unwrap();
+    fs::write(folder.authorities(), text.split_once('\n').unwrap().1).unwrap();
+}
+
+#[test]
+fn an_earlier_releases_revocations_are_guarded_and_until_then_their_loss_is_reported() {
+    for is_guarded in [false, true] {
+        let fixture = Fixture::default();
+        revoke(&fixture, "gateway");
+        drop_guards(&fixture.folder());
+        let node = fixture.credentials("r0s0");
+        assert!(!is_guarded || fixture.authority().guard_earlier_revocations().unwrap());
+        fs::write(fixture.folder().revoked(), "").unwrap();
+        // A list's date is in seconds.
+        thread::sleep(Duration::from_secs(1));
+        revoke(&fixture, "issuer");
+        assert_eq!((node.refresh().is_ok(), node.lacks_revocation_list()), (is_guarded, !is_guarded));
+    }
+}
+
+#[test]
+fn no_process_starts_with_a_part_of_the_lists() {
+    let fixture = Fixture::default();
+    fixture.authority().add_signer().unwrap();
+    let folder = fixture.folder();
+    let whole = fs::read(folder.revoked()).unwrap();
+    for length in 0..=whole.len() {
+        fs::write(folder.revoked(), &whole[..length]).unwrap();
+        assert_eq!(Credentials::load(&folder, &folder.holder("r0s0")).is_ok(), length + 1 >= whole.len(), "{length}");
+    }
 }

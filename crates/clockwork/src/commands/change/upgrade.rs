@@ -12,7 +12,7 @@ use archive::{Archive, ArchiveError, Place, format_time};
 use config::Cluster;
 use net::versions::CALLER_REMEMBERED_FOR;
 use serde_json::json;
-use tls::Role;
+use tls::{Authority, Role, TrustError};
 use types::{Version, VersionState, Versions};
 
 use super::output_mode::OutputMode;
@@ -148,9 +148,22 @@ impl Upgrade<'_> {
         self.args
             .output_mode
             .say(format!("Every shard uses version {target}. No process can go back to an earlier version."));
+        self.guard_revocations();
         self.bind_resolutions().context(
             "the shards do not heed the exceptions' earlier resolutions yet; run this again where it has the archive and an issuer's certificate",
         )
+    }
+
+    fn guard_revocations(&self) {
+        let folder = &self.cluster.certificates.folder;
+        match Authority::open(folder, self.cluster.id).and_then(|mut it| it.guard_earlier_revocations()) {
+            Ok(false) | Err(TrustError::NoAuthority(_)) => {}
+            Ok(true) => self.args.output_mode.say(format!(
+                "Copy {} to every host, so that no process starts with an emptied revocation list.",
+                folder.authorities().display()
+            )),
+            Err(error) => tracing::warn!("{error}; if any certificate is revoked, repeat one `certificate revoke`"),
+        }
     }
 
     /// Gives each resolution that the archive has to the shard of its account, which then refuses its event from any sender.
