@@ -459,6 +459,11 @@ impl Annexes {
         Some(Purchase::from_bytes(id, bytes).expect("a copy is written here, or checked as it is loaded"))
     }
 
+    /// The length of that copy, or 0 if there is none.
+    pub fn copy_length(&self, account: AccountId, id: RequestId) -> usize {
+        self.copies.get(&(account, id)).map_or(0, |bytes| bytes.len())
+    }
+
     /// Replaces an open hold's copy, or drops it if the new one does not fit. `free_bytes` are left of `account_memory`.
     pub fn keep_copy(&mut self, account: &mut Account, id: RequestId, bytes: &[u8], free_bytes: u64) {
         let (freed, needed) = (self.drop_copy(account, id), COPY_BYTES + bytes.len() as u64);

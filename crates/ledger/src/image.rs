@@ -87,6 +87,13 @@ pub struct Totals {
     pub bytes_since_checkpoint: u64,
     /// See [`Start::upgraded_millis`](crate::Start::upgraded_millis).
     pub upgraded_millis: u64,
+    /// For reading purchases' records. It stays 0 under the earlier rules, whose images and digests lack it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub effort_spent: u64,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 impl Totals {
@@ -98,13 +105,15 @@ impl Totals {
             horizon_millis,
             bytes_since_checkpoint,
             upgraded_millis,
+            effort_spent,
         } = *self;
         let totals =
             [accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint, upgraded_millis];
         let sums = [sums.accounts.0, sums.profiles.0, sums.pages.0];
-        Digest::default()
+        let digest = Digest::default()
             .then(totals.map(u64::to_le_bytes).as_flattened())
-            .then(sums.map(u64::to_le_bytes).as_flattened())
+            .then(sums.map(u64::to_le_bytes).as_flattened());
+        if effort_spent == 0 { digest } else { digest.then(&effort_spent.to_le_bytes()) }
     }
 }
 

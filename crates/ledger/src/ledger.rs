@@ -123,6 +123,7 @@ impl Ledger {
     ) -> Result<Self, OutOfMemory> {
         let mut state = State::new(shard, settings, hash_key, memory)?;
         state.upgraded_millis = image.totals.upgraded_millis;
+        *state.effort_spent = image.totals.effort_spent;
         image.scope.iter().for_each(|scope| state.narrow(Scope::clone(scope)));
         Ok(Self {
             state,
@@ -591,6 +592,7 @@ impl Ledger {
             horizon_millis: self.state.idempotency_table.horizon_millis(),
             bytes_since_checkpoint: self.newest().bytes_since_checkpoint,
             upgraded_millis: self.state.upgraded_millis,
+            effort_spent: *self.state.effort_spent,
         }
     }
 }

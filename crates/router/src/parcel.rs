@@ -82,6 +82,7 @@ pub(crate) enum Doubt {
     None,
     /// The sequencer had framed it in an earlier epoch. That frame came before this one or never, so the ledger would have
     /// recognized the retry, unless the horizon has passed it since. For a late request, that is the horizon passing the archive's end.
+    /// Nor does it recognize an event whose record it is too busy to read.
     IfForgotten,
     /// It may have been applied, or may yet be.
     MayHaveLanded,
@@ -92,7 +93,9 @@ impl Doubt {
     fn voids(self, outcome: Outcome) -> bool {
         match self {
             Self::None => false,
-            Self::IfForgotten => matches!(outcome, Outcome::TOO_OLD | Outcome::ARCHIVE_BEHIND),
+            Self::IfForgotten => {
+                matches!(outcome, Outcome::TOO_OLD | Outcome::ARCHIVE_BEHIND | Outcome::OVERLOADED)
+            }
             Self::MayHaveLanded => outcome.class() == Class::Refused,
         }
     }

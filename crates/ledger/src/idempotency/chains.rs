@@ -64,13 +64,14 @@ impl IdempotencyTable {
             if !is_full {
                 break;
             }
-            chain.end = RequestKey::new(
-                hash_key,
-                first.account,
-                derived(hash_key, first.id, first.id.millis(), link),
-            );
+            chain.end = key_of_link(hash_key, first, link);
         }
         chain
+    }
+
+    /// Whether a chain has more than two links. It takes one search.
+    pub fn is_long(&self, hash_key: &HashKey, first: &RequestKey) -> bool {
+        !self.all_under(&key_of_link(hash_key, first, 2)).is_empty()
     }
 
     /// Files a note under the ID of `hold`, unless the last one about its request says the same, or they are too many to be of use.
@@ -134,6 +135,10 @@ impl IdempotencyTable {
             self.remember(reservation(), &key, &answer.as_stand_in(key.id, now_millis));
         }
     }
+}
+
+fn key_of_link(hash_key: &HashKey, first: &RequestKey, link: u64) -> RequestKey {
+    RequestKey::new(hash_key, first.account, derived(hash_key, first.id, first.id.millis(), link))
 }
 
 /// An ID with this time that stands for `id`. The real one is not kept, so whoever could make two of them collide would get another

@@ -71,6 +71,7 @@ impl State {
             }
             (None, row) => row.is_some_and(|row| self.accounts.get(row).may_have_row_of(hold)),
         };
+        self.afford_record(valid, hold)?;
         let purchase = may_have_events.then(|| self.purchase(valid, hold)).transpose();
         let purchase = purchase
             .or_else(|refusal| if self.needs_record(valid, hold) { Err(refusal) } else { Ok(None) })?;

@@ -8,6 +8,7 @@
 //! A purchase's [events] are decided by the rules of `cards`, with its [whole record](records).
 
 mod beside_events;
+mod effort;
 mod events;
 mod records;
 mod resolving;
@@ -149,6 +150,8 @@ pub struct State {
     swept_for_room: u64,
     /// Lent to the latest answer.
     payload: Vec<u8>,
+    /// How much effort has been used or has lapsed since slot 0, as of the last request that took any.
+    pub effort_spent: Value<u64>,
 }
 
 impl State {
@@ -179,6 +182,7 @@ impl State {
             rules: RulesVersion::CURRENT,
             swept_for_room: 0,
             payload: Vec::new(),
+            effort_spent: Value::new(0),
         };
         state.share_out_budgets();
         Ok(state)
@@ -227,12 +231,14 @@ impl State {
             rules: _,
             swept_for_room: _,
             payload: _,
+            effort_spent,
         } = self;
         accounts.undo_step(undo_step);
         profiles.undo_step(undo_step);
         idempotency_table.undo_step(undo_step);
         resolutions.undo_step(undo_step);
         budgets.undo_step(undo_step);
+        effort_spent.undo_step(undo_step);
         if undo_step == UndoStep::Undo {
             self.share_out_budgets();
         }
@@ -495,6 +501,7 @@ impl State {
 
     fn change_valid(&mut self, valid: &Valid) -> Result<StoredResponse, Outcome> {
         if let Change::Event(event) = valid.change {
+            self.afford_record(valid, valid.command.request.id)?;
             return self.take_event(valid, event);
         }
         match (self.change_in_time(valid), &valid.late) {
@@ -517,7 +524,11 @@ impl State {
         if let Some(first) = self.first_answer(valid, &recalled)? {
             return self.answer_again(valid, first);
         }
-        let all = if recalled.is_empty() { Vec::new() } else { table.chain(&self.hash_key, key).entries };
+        let mut all = Vec::new();
+        if !recalled.is_empty() {
+            self.afford_record(valid, key.id)?;
+            all = self.idempotency_table.chain(&self.hash_key, key).entries;
+        }
         let earlier = Earlier::stored(&all);
         let beside = self.prepare(valid, &earlier, all.iter().any(|stored| stored.kind == Kind::EVENT))?;
         let table = &mut self.idempotency_table;

@@ -40,10 +40,10 @@ proptest! {
     #[test]
     fn a_changed_image_causes_no_panic(byte: Index, new: Vec<u8>) {
         let shard = checkpointed();
-        let mut bytes = postcard::to_stdvec(&shard.image).unwrap();
+        let mut bytes = types::tagged::encode(&shard.image);
         let place = byte.index(bytes.len());
         bytes.splice(place..=place, new.into_iter().take(10));
-        if let Ok(image) = postcard::from_bytes::<clockwork_ledger::Image>(&bytes)
+        if let Ok(image) = types::tagged::decode::<clockwork_ledger::Image>(&bytes)
             && let Ok(mut loader) = Loader::new(SHARD, &shard.settings, HASH_KEY, &Memory::default(), &image)
             && image.parts.iter().zip(shard.parts.values()).all(|(key, part)| loader.add(*key, part).is_ok())
             && let Ok(loaded) = loader.finish()

@@ -363,3 +363,33 @@ fn a_purchase_from_before_the_upgrade_is_left_to_a_person_unless_its_reversal_en
         .map(|after| send(shard, RequestId::new(START_MILLIS + after, 1), "A01", Request, 1).outcome);
     assert_eq!(outcomes, [Outcome::BEFORE_UPGRADE, Outcome::OK]);
 }
+
+#[test]
+fn a_shard_reads_records_only_so_fast_and_still_decides_the_requests_that_need_none() {
+    let shard = &mut shard(Settings::default());
+    let [long, short, payment, new] = [(); 4].map(|()| shard.new_id());
+    let step =
+        |id, number| event_of(1, id, Event::new(format!("A{number:02}").parse().unwrap(), Request, 1), EUROS);
+    let steps = Vec::from_iter((1..=64).map(|number| step(long, number)).chain([step(short, 1)]));
+    assert!(shard.apply_frames(&[&steps]).iter().all(|reply| reply.outcome == Outcome::OK));
+    (0..32).for_each(|_| _ = shard.apply_frames(&[]));
+    let honest = [Ask::new(Kind::AUTHORIZE, 1, payment, 1), step(new, 1)];
+    let captures = (0..2_000).map(|_| Ask::instruct(1, shard.new_id(), Instruction::Capture(long, 500)));
+    for (flood, read) in [
+        (Vec::from_iter(captures), 128),
+        (vec![Ask::new(Kind::AUTHORIZE, 1, long, 1); 2_000], 4),
+        (vec![step(long, 64); 2_000], 4),
+        (vec![Ask::new(Kind::AUTHORIZE, 1, short, 1); 2_000], 128),
+        (vec![step(short, 1); 2_000], 2_000),
+    ] {
+        let (frame, before) = ([&flood[..], &honest].concat(), shard.ledger.applied());
+        let undone = shard.apply_speculatively(&shard.entry_after(before, &[&frame]));
+        shard.ledger.undo_after(before.slot);
+        let replies = shard.apply_frames(&[&frame]);
+        assert!(replies == undone);
+        shard.snapshot(4096);
+        shard.ledger = shard.load().unwrap();
+        assert_eq!(replies[..2_000].iter().filter(|it| it.outcome != Outcome::OVERLOADED).count(), read);
+        assert!(replies[2_000..].iter().all(|reply| reply.outcome == Outcome::OK));
+    }
+}
