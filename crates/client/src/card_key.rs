@@ -158,7 +158,10 @@ impl CardKey {
     /// Whether the file has every key of the ledger's that `other` has.
     pub async fn covers(&self, other: &Self, client: &Client) -> Result<bool, Outcome> {
         let (known, _) = other.read_fingerprints(client).await?;
-        Ok(other.fingerprints().filter(|it| known.contains(it)).all(|it| self.fingerprints().any(|own| own == it)))
+        Ok(other
+            .fingerprints()
+            .filter(|it| known.contains(it))
+            .all(|it| self.fingerprints().any(|own| own == it)))
     }
 
     /// Puts the file's fingerprints in the ledger, as must be done before a card is linked. It needs an issuer's role.

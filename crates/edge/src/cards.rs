@@ -157,7 +157,8 @@ impl Cards {
         };
         let Some(key) = changed else { return true };
         let Ok(fit) = key.fit(client).await else { return false };
-        let is_as_good = fit.finds_every_card() || (fit == KeyFit::Outdated && key.covers(&self.key(), client).await == Ok(true));
+        let is_as_good = fit.finds_every_card()
+            || (fit == KeyFit::Outdated && key.covers(&self.key(), client).await == Ok(true));
         if is_as_good {
             let mut state = self.state();
             (state.key, state.fit) = (Arc::new(key), Some(fit));

@@ -184,7 +184,8 @@ mod tests {
 
     #[test]
     fn a_name_with_addresses_of_both_kinds_is_dialled_by_ipv4() {
-        static NAMES: Names = Names::new(|_| Ok(["[::1]:0", "127.0.0.1:0"].map(|it| it.parse().unwrap()).into()));
+        static NAMES: Names =
+            Names::new(|_| Ok(["[::1]:0", "127.0.0.1:0"].map(|it| it.parse().unwrap()).into()));
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = format!("both:{}", listener.local_addr().unwrap().port());
         NAMES.wait_for(&[&address]);

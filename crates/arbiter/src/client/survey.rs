@@ -129,7 +129,7 @@ impl Arbiter {
                 release,
                 speaks,
                 versions,
-lacks_revocation_list: answer.as_ref().is_ok_and(|it| it.lacks_revocation_list),
+                lacks_revocation_list: answer.as_ref().is_ok_and(|it| it.lacks_revocation_list),
             }
         };
         cluster.voters.iter().zip(&answers).map(status).collect()

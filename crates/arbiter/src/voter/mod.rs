@@ -145,14 +145,14 @@ impl Port {
                     speaks,
                     versions,
                     misses: self.store.misses(),
-lacks_revocation_list: self.credentials.lacks_revocation_list(),
+                    lacks_revocation_list: self.credentials.lacks_revocation_list(),
                 })
             }
             ToVoter::Stop(ending) if caller.role() == Role::Operator => {
                 if ending == Ending::Restart
-                    && let Err(why) = self.cluster.check_restart(&self.credentials, |it| {
-                        Some(&it.voter(self.number)?.data_dir)
-                    })
+                    && let Err(why) = self
+                        .cluster
+                        .check_restart(&self.credentials, |it| Some(&it.voter(self.number)?.data_dir))
                 {
                     return Some(FromVoter::Refused(why));
                 }

@@ -188,7 +188,9 @@ async fn collect_body(mut request: Request) -> Result<Bytes, Problem> {
     let space: Arc<BodySpace> = request.extensions_mut().remove().expect("every call has space");
     let (mut body, mut bytes) = (Limited::new(request.into_body(), MAX_BODY_BYTES), Vec::new());
     let problem = |error: axum::BoxError| match error.is::<LengthLimitError>() {
-        true => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, format!("keep the body to {MAX_BODY_BYTES} bytes")),
+        true => {
+            Problem::new(StatusCode::PAYLOAD_TOO_LARGE, format!("keep the body to {MAX_BODY_BYTES} bytes"))
+        }
         false => Problem::malformed("body", error),
     };
     while let Some(frame) = body.frame().await {

@@ -169,7 +169,8 @@ impl Authority {
 
     /// Guards what an earlier release has revoked against a damaged list, as each revocation does. Returns whether that has changed any file.
     pub fn guard_earlier_revocations(&mut self) -> Result<bool, TrustError> {
-        let is_due = !self.revoked.is_empty() && !PemFile::read(&self.folder.authorities())?.has_line(NEVER_EMPTY);
+        let is_due =
+            !self.revoked.is_empty() && !PemFile::read(&self.folder.authorities())?.has_line(NEVER_EMPTY);
         if is_due {
             self.revoke(|_| false)?;
         }

@@ -196,6 +196,10 @@ fn no_process_starts_with_a_part_of_the_lists() {
     let whole = fs::read(folder.revoked()).unwrap();
     for length in 0..=whole.len() {
         fs::write(folder.revoked(), &whole[..length]).unwrap();
-        assert_eq!(Credentials::load(&folder, &folder.holder("r0s0")).is_ok(), length + 1 >= whole.len(), "{length}");
+        assert_eq!(
+            Credentials::load(&folder, &folder.holder("r0s0")).is_ok(),
+            length + 1 >= whole.len(),
+            "{length}"
+        );
     }
 }

@@ -162,7 +162,9 @@ impl Upgrade<'_> {
                 "Copy {} to every host, so that no process starts with an emptied revocation list.",
                 folder.authorities().display()
             )),
-            Err(error) => tracing::warn!("{error}; if any certificate is revoked, repeat one `certificate revoke`"),
+            Err(error) => {
+                tracing::warn!("{error}; if any certificate is revoked, repeat one `certificate revoke`")
+            }
         }
     }
 
