@@ -51,6 +51,9 @@ pub struct Status {
     /// The nodes whose frames arrive.
     #[serde(with = "types::node_list")]
     pub hears: NodeSet,
+    /// The routers on their own that it has heard lately.
+    #[serde(default, with = "types::node_list")]
+    pub hears_routers: NodeSet,
     /// How many replicas it knows of.
     pub replicas: u8,
     /// How far it has come in leaving, if it has been asked to.

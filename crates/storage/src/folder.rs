@@ -134,6 +134,16 @@ impl<D: Disk> Folder<D> {
         self.sync_directory(ROOT)
     }
 
+    /// Writes, syncs and removes a scratch file. A full disk passes, as the files that have their space still work.
+    pub fn probe(&self) -> Result<(), StoreError> {
+        let name = format!("{SCRATCH}/probe");
+        self.remove(&name)?;
+        match self.create(&name, 1, Access::Buffered).and_then(|file| file.write_whole(&[1])) {
+            Ok(()) | Err(StoreError::Full { .. }) => self.remove(&name),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Reads a file that has no right to be longer than `most_bytes`. The buffer ends in arbitrary padding,
     /// so the length is returned.
     pub fn read(

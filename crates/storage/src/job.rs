@@ -110,6 +110,8 @@ pub enum Job {
     RemoveBacklog(Vec<BacklogFile>),
     /// Say how much of the disk is free.
     MeasureSpace,
+    /// Write and sync a file that nothing reads, to find out whether the disk still works. One runs at a time.
+    Probe,
     /// Copy committed entries of a witness's log to a file of their own. One runs at a time.
     SaveEntries {
         /// Which.
@@ -244,6 +246,8 @@ pub enum Done {
         /// The parts to keep that are there and intact.
         present: Vec<PartId>,
     },
+    /// Of `Probe`.
+    Probed,
     /// Of `Erase`.
     Erased,
     /// Of `SetAside`.

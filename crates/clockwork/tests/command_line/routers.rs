@@ -117,3 +117,20 @@ fn an_addition_whose_certificates_cannot_be_written_leaves_the_cluster_file_alon
         harness.run(&line).exits(0).says(&format!("--name {name}"));
     }
 }
+
+#[test]
+fn a_process_that_only_the_operator_cannot_reach_is_not_called_drained() {
+    let mut harness = Harness::started(&Layout::small(Grid { routers: 2, spares: 1, ..Grid::new(2, 1) }));
+    harness.run("wait --seconds 90").exits(0);
+    for name in ["router0", "spare0"] {
+        let cluster = harness.cluster();
+        let admin = cluster.node(cluster.find(name).unwrap()).admin.to_string();
+        let file = std::fs::read_to_string(harness.path().join("cluster.toml")).unwrap();
+        let elsewhere = file.replace(&format!("{admin}\""), "127.0.1.1:1\"");
+        std::fs::write(harness.path().join("elsewhere.toml"), elsewhere).unwrap();
+        let line = format!("drain {name} --cluster elsewhere.toml");
+        harness.run(&format!("{line} --seconds 1")).fails_with("the replicas still hear");
+        harness.kill(name);
+        harness.run(&line).exits(0).says("Drained");
+    }
+}

@@ -1,5 +1,6 @@
 //! When a witness is awake, and when it may skip to a later entry.
 
+use storage::Job;
 use types::Moment;
 
 use crate::context::Context;
@@ -12,6 +13,8 @@ pub struct Duty {
     has_begun: bool,
     /// When it last wrote down a commit that it had heard of while it rested.
     noted_at: Moment,
+    /// When it last tried its disk for want of anything to write down.
+    probed_at: Moment,
     /// Since when it has been called in vain, and whether it has said so.
     stranded: Option<(Moment, bool)>,
 }
@@ -46,6 +49,14 @@ impl Duty {
 
     pub fn is_evidence_due(&self, cx: &Context) -> bool {
         cx.since(self.noted_at) >= cx.timing.evidence
+    }
+
+    /// For a resting standby. Beside a quiet shard it writes nothing else, and would stand by with a dead disk.
+    pub fn probe_disk(&mut self, cx: &mut Context) {
+        if cx.jobs_in_flight == 0 && cx.since(self.noted_at.max(self.probed_at)) >= 3 * cx.timing.evidence {
+            self.probed_at = cx.awake;
+            cx.run(Job::Probe);
+        }
     }
 
     pub fn note_evidence(&mut self, cx: &Context) {

@@ -275,7 +275,7 @@ impl Node {
         cx.jobs_in_flight -= 1;
         cx.note_disk_progress();
         match (done, &mut self.shard_state) {
-            (Done::Recovered(_), ShardState::Leaving(_)) => {}
+            (Done::Recovered(_), ShardState::Leaving(_)) | (Done::Probed, _) => {}
             (Done::Recovered(recovery), _) => self.handle_recovery(now, recovery),
             (Done::LogRead { reader, entries }, _) if self.backup_source.awaits(CallId(reader)) => {
                 self.backup_source.handle_log_read(cx, CallId(reader), entries);
@@ -423,6 +423,9 @@ impl Node {
         if is_tick {
             self.watch_arbiter();
             self.keep_evidence();
+            if self.peers.is_resting && self.shard_state.copy().is_some() {
+                self.duty.probe_disk(&mut self.cx);
+            }
             self.manage_drain();
             self.manage_replicas();
             self.manage_leaving();

@@ -255,6 +255,7 @@ impl Node {
                 .map(|configuration| configuration.reason.clone())
                 .unwrap_or_default(),
             hears: processes(self.report.hears & (cx.replicas() | members)),
+            hears_routers: self.routers.heard_within(cx, 2 * cx.timing.hung),
             replicas: cx.grid().replicas,
             drain: self.drain.map(|(stage, _)| stage),
             applied: replica.map_or_else(Point::default, |replica| replica.ledger.applied()),

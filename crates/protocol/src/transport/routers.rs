@@ -1,10 +1,13 @@
 //! A replica's sessions with the routers in other processes. Only those that have something to do cost time in a slot.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use types::planted::Bug;
-use types::{Configuration, Digest, Kind, Malformed, Moment, NodeId, Request, Requests, TopSenders, tagged};
+use types::{
+    Configuration, Digest, Kind, Malformed, Moment, NodeId, NodeSet, Request, Requests, TopSenders, tagged,
+};
 
 use super::datagram::Header;
 use super::link::Message;
@@ -86,6 +89,15 @@ impl Routers {
 
     pub fn heard_at(&self, router: NodeId) -> Option<Moment> {
         self.all.get(&router).map(|it| it.heard_at)
+    }
+
+    /// The routers on their own that it has heard within `span`.
+    pub fn heard_within(&self, cx: &Context, span: Duration) -> NodeSet {
+        self.all
+            .iter()
+            .filter(|(id, it)| id.is_router() && it.session.is_some() && cx.since(it.heard_at) < span)
+            .map(|(&id, _)| id)
+            .collect()
     }
 
     /// When a router outside the shard last showed that it has a path to this replica, for long datagrams if it `needs_padding`.

@@ -201,6 +201,7 @@ impl<D: Disk> Store<D> {
                 files.into_iter().try_for_each(|file| file.remove(folder))?;
                 Done::BacklogRemoved
             }
+            Job::Probe => folder.probe().map(|()| Done::Probed)?,
             Job::MeasureSpace => Done::SpaceMeasured { free_bytes: folder.free_bytes() },
             Job::SaveEntries { read, room } => {
                 Done::EntriesSaved(Saved::write(folder, &self.log(), &read, room)?)

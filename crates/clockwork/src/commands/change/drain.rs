@@ -2,6 +2,8 @@
 //!
 //! The checks here only make for an early and clear refusal. The nodes decide again as they change epoch.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use config::Cluster;
 use serde_json::json;
@@ -16,6 +18,9 @@ use super::successor::hand_over;
 use super::wait::Timeout;
 use crate::cluster_file::{ClusterFile, names, select_processes};
 use crate::survey::survey;
+
+/// The replicas no longer say that they hear a process that has been silent for this long.
+const FORGOTTEN_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -62,6 +67,7 @@ pub fn drain(
     output_mode: OutputMode,
 ) -> anyhow::Result<()> {
     let members = expect_dispensable(cluster, nodes)?;
+    timeout.at_most(FORGOTTEN_WITHIN).until(|| expect_reached_or_unheard(cluster, nodes - members))?;
     wait_for_another_router(cluster, nodes)?;
     for (node, outcome) in survey(nodes, |node| admin::drain(cluster, node, AfterDrain::Exit)) {
         match outcome {
@@ -73,6 +79,22 @@ pub fn drain(
         }
     }
     wait_until_drained(cluster, nodes, timeout, output_mode)
+}
+
+/// A process that the operator does not reach is down only if no replica hears it either.
+fn expect_reached_or_unheard(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<()> {
+    let ask = |it| admin::process_status(cluster, it);
+    let mut silent = survey(nodes, ask);
+    silent.retain(|(_, report)| matches!(report, Err(AdminError::Unreachable { .. })));
+    let reports = survey((cluster.grid.with_disks() - nodes).filter(|_| !silent.is_empty()), ask);
+    let replicas = reports.into_iter().filter_map(|(_, report)| report.ok()?.of_node());
+    let heard = replicas
+        .fold(NodeSet::EMPTY, |all, it| all | it.status.hears | it.status.standbys | it.status.hears_routers);
+    match silent.into_iter().find(|(node, _)| heard.contains(*node)) {
+        Some((_, Err(error))) => Err(error)
+            .context("nothing was drained, as the replicas still hear a process that does not answer"),
+        _ => Ok(()),
+    }
 }
 
 /// Returns once `nodes`, which drain, are no members and no longer answer.
