@@ -238,6 +238,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         [file.slot_micros.into(), u64::from(file.replace_after_millis) * 1_000].map(Duration::from_micros);
     let padding = Size(witness_padding(slot, replace_after).0.min(TIB - log_bytes));
     Ok(Tuning {
+        trust_replay_through: None,
         loss_bound,
         speculation_bytes: Tuning::default().speculation_bytes,
         crash_after,

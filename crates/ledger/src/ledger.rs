@@ -6,11 +6,12 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{
-    AccountId, Budgets, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Request, Requests, Scope,
-    Settings, ShardId, Slot,
+    AccountId, Budgets, Decided, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Request, Requests,
+    Scope, Settings, ShardId, Slot,
 };
 
 use crate::batch::Batch;
+use crate::decisions::{Decisions, Verdict};
 use crate::idempotency::{Framed, IdempotencyTable};
 use crate::image::{Sums, Totals, budgets_part, digest_with};
 use crate::rules::State;
@@ -55,6 +56,7 @@ struct Reached {
     lineage: Lineage,
     bytes_since_checkpoint: u64,
     checkpoint_is_due: bool,
+    verdict: Verdict,
 }
 
 impl Reached {
@@ -98,6 +100,7 @@ pub struct Ledger {
     /// Oldest first. The last are those of the entries applied speculatively. The caller bounds them.
     trails: VecDeque<Trail>,
     trail_bytes: usize,
+    decisions: Decisions,
 }
 
 impl Ledger {
@@ -133,6 +136,7 @@ impl Ledger {
                 lineage: *image.lineage,
                 bytes_since_checkpoint: image.totals.bytes_since_checkpoint,
                 checkpoint_is_due: false,
+                verdict: Verdict::default(),
             },
             speculative: VecDeque::new(),
             unfinished: None,
@@ -143,6 +147,7 @@ impl Ledger {
             batch: Batch::new(),
             trails: VecDeque::new(),
             trail_bytes: 0,
+            decisions: Decisions::default(),
         })
     }
 
@@ -175,6 +180,7 @@ impl Ledger {
         };
         let reached = progress.and_then(|progress| self.execute(entry, progress, has_time, results));
         self.applied = reached.unwrap_or(self.applied);
+        self.decisions.settle(self.applied.verdict);
         reached.is_some()
     }
 
@@ -265,6 +271,7 @@ impl Ledger {
     /// Takes note that the oldest of them is committed.
     pub fn keep(&mut self) {
         self.applied = self.speculative.pop_front().expect("an entry is applied speculatively");
+        self.decisions.settle(self.applied.verdict);
         self.state.undo_step(UndoStep::Keep);
     }
 
@@ -276,7 +283,7 @@ impl Ledger {
         for _ in 0..undone {
             self.state.undo_step(if Bug::NoUndo.is_planted() { UndoStep::Keep } else { UndoStep::Undo });
         }
-        self.drop_undone_trails();
+        self.drop_what_was_undone();
         undone
     }
 
@@ -293,6 +300,26 @@ impl Ledger {
         self.applied.lineage.origin = Some(origin);
     }
 
+    /// The digests of its results after `slot` that no committed entry records, and the last entry that it has applied at all.
+    pub fn decided_after(&self, slot: Slot) -> (impl Iterator<Item = Decided>, Slot) {
+        (self.decisions.after(slot), self.newest().point.slot)
+    }
+
+    /// Forgets those up to `slot`, for a shard that records none.
+    pub fn forget_decided_through(&mut self, slot: Slot) {
+        self.decisions.forget_through(slot);
+    }
+
+    /// Up to this slot its entries are committed, and none of their results waits for its record.
+    pub fn recorded_through(&self) -> Slot {
+        self.decisions.before_awaited().unwrap_or(Slot::NEVER).min(self.applied().slot)
+    }
+
+    /// The last entry since it was loaded whose results are not those that a committed entry records.
+    pub fn differs_at(&self) -> Option<Slot> {
+        self.applied.verdict.differs_at
+    }
+
     /// From now on each entry leaves a [`Trail`].
     pub fn leave_trails(&mut self) {
         self.state.notes = Some(Notes::default());
@@ -305,8 +332,13 @@ impl Ledger {
 
     /// Takes the oldest trails of committed entries, up to about `most_bytes`.
     pub fn take_trails(&mut self, most_bytes: usize) -> Vec<Trail> {
+        self.take_trails_through(Slot::NEVER, most_bytes)
+    }
+
+    /// The same, but none after `slot`.
+    pub fn take_trails_through(&mut self, slot: Slot, most_bytes: usize) -> Vec<Trail> {
         let (mut taken, mut bytes) = (Vec::new(), 0);
-        let committed = if Bug::FeedAhead.is_planted() { Slot::NEVER } else { self.applied().slot };
+        let committed = if Bug::FeedAhead.is_planted() { Slot::NEVER } else { self.applied().slot.min(slot) };
         while bytes < most_bytes
             && let Some(trail) = self.trails.pop_front_if(|trail| trail.slot() <= committed)
         {
@@ -317,8 +349,9 @@ impl Ledger {
         taken
     }
 
-    fn drop_undone_trails(&mut self) {
+    fn drop_what_was_undone(&mut self) {
         let newest = self.newest().point.slot;
+        self.decisions.undo_after(newest);
         while let Some(undone) = self.trails.pop_back_if(|trail| trail.slot() > newest) {
             self.trail_bytes -= undone.bytes();
         }
@@ -400,6 +433,8 @@ impl Ledger {
 
     fn finish_entry(&mut self, entry: &Entry, results: Vec<u8>) -> Reached {
         let (last, lineage) = (self.newest(), self.state.lineage);
+        let verdict = self.decisions.judge(last.verdict, entry);
+        self.decisions.note(last.point.slot, entry, &results);
         if let Some(notes) = self.state.notes.as_mut().map(std::mem::take) {
             let (shard, after, entry) = (self.shard(), last.point, entry.clone());
             let branch_first = lineage.newest().expect("it has this entry").first;
@@ -412,7 +447,14 @@ impl Ledger {
         let bytes = last.bytes_since_checkpoint + entry.counted_bytes();
         let checkpoint_is_due = bytes >= self.checkpoint_interval();
         let bytes_since_checkpoint = if checkpoint_is_due { 0 } else { bytes };
-        Reached { point: entry.point, epoch: entry.epoch, lineage, bytes_since_checkpoint, checkpoint_is_due }
+        Reached {
+            point: entry.point,
+            epoch: entry.epoch,
+            lineage,
+            bytes_since_checkpoint,
+            checkpoint_is_due,
+            verdict,
+        }
     }
 
     /// How many bytes of commands lie between two checkpoints.
@@ -462,7 +504,7 @@ impl Ledger {
         let undone =
             self.speculative.drain(..).count() + usize::from(self.abandon_unfinished(self.applied().slot));
         (0..undone).for_each(|_| self.state.undo_step(UndoStep::Undo));
-        self.drop_undone_trails();
+        self.drop_what_was_undone();
         while self.tidy() {}
         let State { accounts, profiles, idempotency_table, resolutions, .. } = &mut self.state;
         for key in std::mem::take(&mut self.corrupt) {

@@ -17,6 +17,7 @@ mod accounts;
 mod annex;
 mod batch;
 mod builder;
+mod decisions;
 mod earlier;
 mod hashing;
 mod idempotency;

@@ -485,6 +485,15 @@ pub enum Fatal {
         /// The configuration's epoch.
         epoch: Epoch,
     },
+    /// The node's results are not those that the log records (Rule 4).
+    #[error(
+        "the replay differs: this replica decides the requests of slot {slot} otherwise than they were answered; keep its data \
+         folder, and follow \"A replay differs\" in the runbook"
+    )]
+    ReplayDiffers {
+        /// The slot of those requests.
+        slot: Slot,
+    },
     /// The node's log is not a beginning of the cluster's. That follows an operator's `accept-loss`.
     #[error(
         "this data folder holds slots up to {slot} that the cluster's log does not; it may have the only \

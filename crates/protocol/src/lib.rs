@@ -46,6 +46,7 @@ pub use membership::peers::Heard;
 pub use membership::split::{SplitOrder, SplitRefusal};
 pub use membership::{keep, lease, plan, recover, trim};
 pub use node::{FeedService, MOST_CALLS_IN_TURN, Node, Workload};
+pub use ordering::agreement::Agreement;
 pub use ordering::in_flight::{admission_limit, batch_cost, sequencer_limit};
 pub use ordering::loan::{Applied, Loan};
 pub use ordering::sequencer::{Batch, Reply};

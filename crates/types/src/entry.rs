@@ -42,6 +42,30 @@ pub struct Point {
     pub digest: Digest,
 }
 
+/// What a ledger made of one entry's commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Decided {
+    /// The entry's slot.
+    pub slot: Slot,
+    /// Covers the log up to that entry, and then all its results.
+    pub digest: Digest,
+}
+
+impl Decided {
+    /// Each as `slot u64 | digest u64`.
+    pub fn encode(all: impl IntoIterator<Item = Self>) -> Vec<u8> {
+        all.into_iter().flat_map(|it| [it.slot.0, it.digest.0]).flat_map(u64::to_le_bytes).collect()
+    }
+
+    /// The reverse of that.
+    pub fn decode(bytes: &[u8]) -> impl Iterator<Item = Self> {
+        let mut reader = Reader::new(bytes);
+        std::iter::from_fn(move || {
+            Some(Self { slot: Slot(reader.u64().ok()?), digest: Digest(reader.u64().ok()?) })
+        })
+    }
+}
+
 /// Which rules decide an entry's commands.
 ///
 /// Replicas of two builds must never decide one entry differently. So the version is a part of each entry, and new rules begin
@@ -85,7 +109,7 @@ pub struct Entry {
     /// The rules that decide its commands.
     pub rules: RulesVersion,
     /// For each sequencer that had commands, lowest first: `sequencer u8 | length u32 | commands`. From rules 8 on, the entry's
-    /// [`Scope`] follows in the same form, with 255 for the sequencer.
+    /// [`Scope`] follows in the same form, with 255 for the sequencer. Under rules 9 a [record](Self::recorded) may follow that, with 254.
     pub body: Bytes,
 }
 
@@ -94,6 +118,7 @@ impl Entry {
     pub const FRAME_OVERHEAD: usize = 5;
     /// It is a witness's number, and so no sequencer's.
     const SCOPE_MARK: ReplicaId = ReplicaId(u8::MAX);
+    const RECORD_MARK: ReplicaId = ReplicaId(u8::MAX - 1);
 
     /// The entry that follows a log whose digest is `previous`, under the newest rules.
     pub fn new(previous: Digest, epoch: Epoch, slot: Slot, time: UnixTime, body: Bytes) -> Self {
@@ -136,7 +161,17 @@ impl Entry {
         body.extend_from_slice(commands);
     }
 
-    /// Ends a body that is being built.
+    /// Ends a body that is being built with the [encoded](Decided::encode) digests of earlier entries' results.
+    pub fn push_record(body: &mut Vec<u8>, digests: &[u8]) {
+        Self::push_frame(body, Self::RECORD_MARK, digests);
+    }
+
+    /// What earlier entries' results were when they were answered, oldest first. Every replay must come to the same (Rule 4).
+    pub fn recorded(&self) -> impl Iterator<Item = Decided> {
+        self.pieces().filter(|(mark, _)| *mark == Self::RECORD_MARK).flat_map(|(_, it)| Decided::decode(it))
+    }
+
+    /// Follows the commands in a body that is being built.
     pub fn push_scope(body: &mut Vec<u8>, scope: &Scope) {
         Self::push_frame(body, Self::SCOPE_MARK, &scope.to_bytes());
     }
@@ -148,7 +183,7 @@ impl Entry {
 
     /// Each sequencer's encoded commands, in order.
     pub fn frames(&self) -> impl Iterator<Item = (ReplicaId, &[u8])> {
-        self.pieces().take_while(|(mark, _)| *mark != Self::SCOPE_MARK)
+        self.pieces().take_while(|(mark, _)| *mark < Self::RECORD_MARK)
     }
 
     fn pieces(&self) -> impl Iterator<Item = (ReplicaId, &[u8])> {

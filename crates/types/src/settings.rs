@@ -92,6 +92,9 @@ impl Default for Settings {
 /// What each node may choose for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tuning {
+    /// The operator's word that up to this slot the node's own results are right, wherever the log records others (Rule 4).
+    #[serde(skip)]
+    pub trust_replay_through: Option<crate::Slot>,
     /// K: this many losses in a row on a link are ordinary. More are counted as a breach.
     pub loss_bound: u32,
     /// The most bytes of commands that a member applies speculatively, ahead of their commit. It bounds the undo records.
@@ -167,6 +170,7 @@ impl Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
+            trust_replay_through: None,
             loss_bound: 3,
             speculation_bytes: 2 * MIB,
             crash_after: 50,

@@ -25,6 +25,8 @@ pub struct Args {
     /// Which node to run, such as r1s0 for replica 1 of shard 0
     #[arg(long)]
     name: String,
+    #[command(flatten)]
+    replay: Replay,
 }
 
 #[derive(Debug, clap::Args)]
@@ -51,24 +53,35 @@ pub struct SpareArgs {
     /// Which spare to run, such as spare0
     #[arg(long)]
     name: String,
+    #[command(flatten)]
+    replay: Replay,
+}
+
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+struct Replay {
+    /// Go on although requests up to this slot replay with other results than they were answered with. Use it only as the runbook's
+    /// "A replay differs" says
+    #[arg(long, value_name = "SLOT")]
+    trust_replay_through: Option<u64>,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    run_as(Role::Node, &args.cluster, &args.name)
+    run_as(Role::Node, &args.cluster, &args.name, args.replay)
 }
 
 pub fn run_spare(args: &SpareArgs) -> anyhow::Result<ExitCode> {
-    run_as(Role::Spare, &args.cluster, &args.name)
+    run_as(Role::Spare, &args.cluster, &args.name, args.replay)
 }
 
 pub fn run_router(args: &RouterArgs) -> anyhow::Result<ExitCode> {
-    run_as(Role::Router, &args.cluster, &args.name)
+    run_as(Role::Router, &args.cluster, &args.name, Replay::default())
 }
 
-fn run_as(role: Role, file: &ClusterFile, name: &str) -> anyhow::Result<ExitCode> {
+fn run_as(role: Role, file: &ClusterFile, name: &str, replay: Replay) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_termination()?;
     let scheduling = net::host::Scheduling::current();
-    let cluster = file.load()?;
+    let mut cluster = file.load()?;
+    cluster.tuning.trust_replay_through = replay.trust_replay_through.map(types::Slot);
     let process = cluster.find(name)?;
     let actual = Role::of(process);
     ensure!(actual == role, "{name} is a {actual}; run `clockwork {actual} --name {name}`");

@@ -70,7 +70,7 @@ impl Feed {
     /// For a ledger that recovery has just left, if the node keeps a feed.
     pub fn new(cx: &Context, ledger: &Ledger, remake: Vec<Remake>) -> Option<Self> {
         (cx.config.tuning.feed_bytes > 0).then(|| Self {
-            written: Run { after: Slot(0), through: ledger.applied().slot },
+            written: Run { after: Slot(0), through: ledger.recorded_through() },
             writing: None,
             next_write: cx.awake,
             scrub: Scrub { next: Some(Slot::NEVER), is_first_round: true, pace: Pace::default() },
@@ -96,10 +96,12 @@ impl Feed {
     }
 
     /// Once a slot. The shard's own entries come after the slot `born_after`, and it has none until that is known.
-    pub fn write(&mut self, cx: &mut Context, ledger: &mut Ledger, born_after: Option<Slot>) {
+    pub fn write(&mut self, cx: &mut Context, ledger: &mut Ledger, through: Slot, born_after: Option<Slot>) {
         let Some(born_after) = born_after else {
-            self.written.through =
-                ledger.take_trails(JOB_BYTES).last().map_or(self.written.through, Trail::slot);
+            self.written.through = ledger
+                .take_trails_through(through, JOB_BYTES)
+                .last()
+                .map_or(self.written.through, Trail::slot);
             return;
         };
         if self.writing.is_none() && self.has_inherited(born_after) {
@@ -109,7 +111,7 @@ impl Feed {
         if self.writing.is_some() || (cx.awake < self.next_write && ledger.trail_bytes() < JOB_BYTES) {
             return;
         }
-        let trails = ledger.take_trails(JOB_BYTES);
+        let trails = ledger.take_trails_through(through, JOB_BYTES);
         if let Some(last) = trails.last() {
             self.writing = Some(Run { through: last.slot(), ..self.written });
             self.next_write = cx.awake + cx.timing.slot * SLOTS_BETWEEN_WRITES;

@@ -1,17 +1,17 @@
 //! Rule 4: noticing that replicas disagree, and stopping their shard.
 //!
 //! Logs and results are compared on the path of every request, in `open` and `sequencer`. Whole states are compared
-//! here.
+//! here, and a replay is held to what the log records.
 
 use types::planted::Bug;
-use types::{Point, ReplicaId};
+use types::{Point, ReplicaId, Version};
 
-use super::{CatchUp, Node, Role, ShardState};
+use super::{CatchUp, LocalCopy, Node, Role, ShardState};
 use crate::transport::datagram::Report;
-use crate::{Disagreement, Event};
+use crate::{Disagreement, Event, Fatal};
 
 impl Node {
-    /// Rule 4, for what another member's report shows. `earlier` is the checkpoint that it reported before.
+    /// Rule 4, for what another member's report shows. `earlier` is the checkpoint that it reported before as a member.
     pub(super) fn handle_alarms(&mut self, from: ReplicaId, report: &Report, earlier: Option<Point>) {
         if !(report.standing.is_member() && self.report.standing.is_member()) {
             return;
@@ -22,6 +22,39 @@ impl Node {
         if report.checkpoint != earlier {
             self.compare_checkpoint_with(from);
         }
+    }
+
+    /// Finds out how far its results agree with the other members' and with the log's records.
+    ///
+    /// A record is what was answered, so a replica that differs from one stops alone, and the shard goes on with those that do not.
+    pub(super) fn check_results(&mut self) {
+        let is_displaced = self.is_displaced();
+        let ShardState::Loaded(LocalCopy::Replica(replica), role) = &mut self.shard_state else { return };
+        let Some(ledger) = replica.ledger.here_mut().filter(|_| !self.has_diverged) else { return };
+        if let Some(slot) =
+            ledger.differs_at().filter(|&it| Some(it) > self.cx.config.tuning.trust_replay_through)
+        {
+            return self.cx.stop(Fatal::ReplayDiffers { slot });
+        }
+        let checked = match role {
+            Role::Open(open) => match open.check(self.cx.me(), ledger) {
+                Ok(checked) => {
+                    self.sequencer.handle_checked(checked);
+                    checked
+                }
+                Err(about) => return self.diverge(about),
+            },
+            Role::Joiner(_) => ledger.recorded_through(),
+            Role::Sealed => Default::default(),
+        };
+        if self.configuration.as_ref().is_some_and(|it| it.version < Version::CHECKED) {
+            ledger.forget_decided_through(checked.min(ledger.applied().slot));
+        }
+        // Whoever begins from a later checkpoint needs no operator's word.
+        if ledger.differs_at() > Some(replica.checkpoints.fingerprint().slot) {
+            replica.checkpoints.begin(&self.cx, ledger, &replica.log.file);
+        }
+        replica.note_checked(&self.cx, checked, is_displaced);
     }
 
     /// Replicas take their checkpoints at the same slots, so they can compare their whole states now and then.

@@ -80,6 +80,7 @@ impl Node {
                 open.return_results(results);
             }
         }
+        self.check_results();
     }
 
     /// The duties of a tick that need the ledger. If that is lent, they wait for its return.
@@ -88,6 +89,7 @@ impl Node {
         if is_lent || !std::mem::take(&mut self.is_tending_due) {
             return;
         }
+        self.check_results();
         self.maintain_feed();
         self.id_room = self.measure_id_room();
         if let Some(Replica { ledger, checkpoints, log, .. }) = self.shard_state.replica_mut()

@@ -47,7 +47,7 @@ impl Node {
         let children = Children::of(configuration);
         match self.frontier() {
             _ if configuration.shard != self.shard() => FeedService::Never,
-            _ if self.is_displaced() => FeedService::Displaced(self.last_frontier(), children),
+            _ if self.is_displaced() => FeedService::Displaced(Frontier { applied: Slot::NEVER }, children),
             Some(frontier) if !is_awaited => FeedService::Member(frontier, children),
             _ => FeedService::NotNow,
         }
@@ -64,12 +64,6 @@ impl Node {
     pub fn ended(&self) -> Option<Vec<Ended>> {
         let configuration = self.frontier().and(self.configuration.as_ref())?;
         Some(configuration.first_old_loss.iter().chain(&configuration.ended).cloned().collect())
-    }
-
-    fn last_frontier(&self) -> Frontier {
-        Frontier {
-            applied: self.shard_state.replica().map(|it| it.ledger.applied().slot).unwrap_or_default(),
-        }
     }
 
     pub(super) fn feed(&self) -> Option<&Feed> {
@@ -113,11 +107,12 @@ impl Node {
     /// Once a slot: writes and scrubs the feed, and fills its gaps from other replicas.
     pub(super) fn maintain_feed(&mut self) {
         let (holders, born_after) = (self.feed().map(|_| self.holders()), self.born_after());
+        let storable = self.shard_state.replica().map(Replica::storable).unwrap_or_default();
         if let (Some(Replica { feed: Some(feed), ledger, .. }), Some(holders)) =
             (self.shard_state.replica_mut(), holders)
             && let Some(ledger) = ledger.here_mut()
         {
-            feed.write(&mut self.cx, ledger, born_after);
+            feed.write(&mut self.cx, ledger, storable, born_after);
             feed.scrub(&mut self.cx);
             feed.gaps.advance(&mut self.cx, holders);
             feed.retention.confirm(feed.gaps.archived());

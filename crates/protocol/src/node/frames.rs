@@ -50,7 +50,8 @@ impl Node {
         if report.is_some_and(|report| self.is_of_another_history(from, header.epoch, report)) {
             return Ok(());
         }
-        let earlier = self.peers.heard(from).and_then(|heard| heard.report.checkpoint);
+        let as_member = self.peers.report(from, self.epoch()).filter(|it| it.standing.is_member());
+        let earlier = as_member.and_then(|report| report.checkpoint);
         let is_newest = self.peers.handle_header(&mut self.cx, from, &header);
         if let Some(heartbeat) = header.heartbeat.as_ref().filter(|_| is_newest) {
             self.paths.handle_receipt(from, heartbeat.newest_heartbeat);

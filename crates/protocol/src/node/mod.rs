@@ -353,6 +353,7 @@ impl Node {
                 Some(configuration)
             }
         };
+        self.check_results();
         self.resume(now, on_disk);
     }
 

@@ -114,7 +114,7 @@ impl Node {
                 other => other.map_or(Event::Healthy, Event::Unhealthy),
             });
         }
-        if report.checkpoint != old.checkpoint && report.standing.is_member() {
+        if (report.checkpoint != old.checkpoint || !old.standing.is_member()) && report.standing.is_member() {
             self.member_sources().replicas().iter().for_each(|node| self.compare_checkpoint_with(node));
         }
     }
@@ -187,7 +187,7 @@ impl Node {
         let ShardState::Loaded(LocalCopy::Replica(replica), Role::Open(_)) = &self.shard_state else {
             return None;
         };
-        let frontier = Frontier { applied: replica.ledger.applied().slot };
+        let frontier = Frontier { applied: replica.checked() };
         (!self.is_stalled() && !self.has_diverged).then_some(frontier)
     }
 

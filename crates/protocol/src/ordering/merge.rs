@@ -1,7 +1,7 @@
 //! The order itself: a replica merges the sequencers' frames by slot, then by sequencer. Nobody proposes it and nobody
 //! votes on it, so every replica that gets the frames builds the same log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use types::planted::Bug;
@@ -21,6 +21,8 @@ pub struct Merge {
     intakes: Vec<Intake>,
     /// What every body of the epoch ends with.
     ending: Vec<u8>,
+    /// What follows that in some slots. Each has a frame of the same sender, if only an empty one.
+    records: BTreeMap<Slot, Vec<u8>>,
 }
 
 impl Merge {
@@ -30,6 +32,7 @@ impl Merge {
         scope.iter().for_each(|scope| Entry::push_scope(&mut ending, scope));
         Self {
             ending,
+            records: BTreeMap::new(),
             intakes: sequencers
                 .iter()
                 .map(|sequencer| Intake { sequencer, closed, frames: VecDeque::new() })
@@ -57,6 +60,10 @@ impl Merge {
         Ok(())
     }
 
+    pub fn handle_record(&mut self, slot: Slot, digests: Vec<u8>) {
+        self.records.insert(slot, digests);
+    }
+
     /// The last slot that `sequencer` is known to have closed.
     pub fn closed_by(&self, sequencer: ReplicaId) -> Option<Slot> {
         self.intakes.iter().find(|intake| intake.sequencer == sequencer).map(|intake| intake.closed)
@@ -75,7 +82,8 @@ impl Merge {
     pub fn next(&self) -> Option<(Slot, usize)> {
         let fronts = self.intakes.iter().filter_map(|intake| intake.frames.front());
         let slot = fronts.clone().map(|(slot, _)| *slot).min()?;
-        let bytes = fronts.filter(|frame| frame.0 == slot).map(|frame| Entry::FRAME_OVERHEAD + frame.1.len());
+        let frames = fronts.filter(|frame| frame.0 == slot).map(|frame| &frame.1);
+        let bytes = frames.chain(self.records.get(&slot)).map(|it| Entry::FRAME_OVERHEAD + it.len());
         self.intakes
             .iter()
             .all(|intake| intake.closed >= slot)
@@ -92,6 +100,7 @@ impl Merge {
             }
         }
         body.extend_from_slice(&self.ending);
+        self.records.remove(&slot).iter().for_each(|digests| Entry::push_record(&mut body, digests));
         assert_eq!(body.len(), bytes, "an entry has the size for which the log made space");
         body.into()
     }

@@ -1,5 +1,6 @@
 //! The path of a request: sequence it, merge it into the log, commit it, and answer.
 
+pub(crate) mod agreement;
 pub(crate) mod in_flight;
 pub(crate) mod interim;
 pub(crate) mod loan;

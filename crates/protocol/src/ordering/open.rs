@@ -8,19 +8,21 @@
 //! confirmation. The sequencer's comparison is then the commit, one hop sooner.
 //!
 //! A witness takes the same part, except that it has no sequencer and no results. Its confirmation counts towards the
-//! commit, which a sequencer then awaits as well.
+//! commit, and a sequencer then awaits that of the entry which [records](crate::ordering::agreement) its results.
 //!
 //! Sealing drops this whole value, and with it every means to confirm or answer anything more in the epoch.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ledger::Ledger;
 use types::planted::Bug;
-use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Scope, Slot, TopSenders};
+use types::{Configuration, Decided, Entry, Moment, Point, ReplicaId, ReplicaSet, Scope, Slot, TopSenders};
 
 use crate::Disagreement;
 use crate::context::Context;
 use crate::membership::peers::Peers;
+use crate::ordering::agreement::Agreement;
 use crate::ordering::merge::Merge;
 use crate::ordering::pending_results::{PendingResults, ResultsOf};
 use crate::ordering::sequencer::{Sequencer, Throttle};
@@ -53,6 +55,11 @@ pub struct OpenEpoch {
     /// The last entry that this member has confirmed in this epoch.
     last_confirmed: Option<Slot>,
     pending_results: PendingResults,
+    agreement: Agreement,
+    /// How far this replica has applied, with the digests that it has yet to tell the others.
+    untold: Option<(Slot, Vec<Decided>)>,
+    /// The entries with a record that are not yet committed, each with the last slot that it records.
+    recording: VecDeque<(Slot, Slot)>,
     /// A reader waits for an entry at or after this slot (Rule 15).
     wanted: Slot,
     /// No empty entry is made before this.
@@ -82,6 +89,10 @@ impl OpenEpoch {
             unconfirmed: VecDeque::new(),
             last_confirmed: None,
             pending_results: PendingResults::default(),
+            agreement: Agreement::new(configuration, cx.me()),
+            // Its first word shows that it is a program which gives any.
+            untold: Some((Slot(0), Vec::new())),
+            recording: VecDeque::new(),
             // A ledger learns of a split only from an entry.
             wanted: configuration.splits.last().map_or(Slot(0), |split| split.cut.next()),
             next_empty_entry: cx.awake,
@@ -97,6 +108,10 @@ impl OpenEpoch {
         self.members.iter_mut().filter_map(|member| member.link.as_mut())
     }
 
+    fn links_to_replicas(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.members.iter_mut().filter(|member| !member.id.is_witness()).filter_map(|it| it.link.as_mut())
+    }
+
     /// The members whose links have something that should not wait for the next slot.
     pub fn urgent_messages_for(&self) -> ReplicaSet {
         let is_urgent = |member: &&Member| member.link.as_ref().is_some_and(Link::has_urgent_messages);
@@ -107,10 +122,21 @@ impl OpenEpoch {
     pub fn exchange_senders(&mut self, own: TopSenders) -> TopSenders {
         let me = self.members.iter_mut().find(|member| member.link.is_none());
         if me.is_some_and(|me| std::mem::replace(&mut me.top_senders, own) != own) {
-            let replicas = self.members.iter_mut().filter(|member| !member.id.is_witness());
-            replicas.filter_map(|it| it.link.as_mut()).for_each(|link| link.send(Message::TopSenders(own)));
+            self.links_to_replicas().for_each(|link| link.send(Message::TopSenders(own)));
         }
         TopSenders::sum(self.members.iter().map(|member| member.top_senders))
+    }
+
+    /// Compares what its own `ledger` has decided since the last call. Returns how far the results are checked.
+    pub fn check(&mut self, me: ReplicaId, ledger: &Ledger) -> Result<Slot, Disagreement> {
+        let known = self.agreement.applied_by(me).unwrap_or_default();
+        let (digests, applied) = ledger.decided_after(known);
+        if applied > known {
+            let (slot, untold) = self.untold.get_or_insert_default();
+            *slot = applied;
+            self.agreement.hear(me, applied, digests.inspect(|&it| untold.push(it)))?;
+        }
+        Ok(self.agreement.checked(ledger.recorded_through(), ledger.applied().slot))
     }
 
     /// Asks for an entry at or after `slot`, even if no command comes.
@@ -132,6 +158,10 @@ impl OpenEpoch {
         if count == 0 {
             return;
         }
+        if let Some((slot, digests)) = self.untold.take() {
+            let digests = Decided::encode(digests);
+            self.links_to_replicas().for_each(|link| link.send(Message::Decided(slot, &digests)));
+        }
         // The slots between two epochs were nobody's to close.
         let counted = if std::mem::replace(&mut self.has_closed_any, true) { count } else { 1 };
         cx.counters.slots_closed += counted;
@@ -139,13 +169,20 @@ impl OpenEpoch {
         let first = open.0 - count.min(MAX_SLOTS_FILLED);
         let last = Slot(open.0 - 1);
         for slot in (first..open.0).map(Slot) {
-            let is_wanted = slot == last && logged < self.wanted && cx.awake >= self.next_empty_entry;
+            let is_idle = cx.awake >= self.next_empty_entry;
+            let expects_commands = !is_idle || !sequencer.is_idle();
+            let is_due = (logged < self.wanted && is_idle) || self.agreement.is_record_due(expects_commands);
+            let is_wanted = slot == last && is_due;
             // Commands that a link cannot take yet wait where routers are served in turn, and delay no confirmation.
             let has_space = !self.links().any(|link| link.is_backed_up());
             let throttle = sequencer.heed(cx, slot, self.member_set, throttle);
             let commands = has_space.then(|| sequencer.frame(slot, self.member_set, throttle)).flatten();
             let Some(commands) = commands.or(is_wanted.then(Vec::new)) else { continue };
             self.next_empty_entry = cx.awake + cx.timing.empty_entry;
+            if let Some(digests) = self.agreement.take_record() {
+                self.links().for_each(|link| link.send(Message::Record(slot, &digests)));
+                self.merge.handle_record(slot, digests);
+            }
             let named = Slot(slot.0 - u64::from(Bug::ReopenSlot.is_planted()));
             self.links().for_each(|link| link.send(Message::Commands(named, &commands)));
             self.merge.handle_commands(cx.me(), slot, commands).expect("a slot is closed once (Rule 2)");
@@ -171,7 +208,12 @@ impl OpenEpoch {
             let mut verdict = Ok(());
             let closed = link.deliver(|message| {
                 verdict = verdict.and_then(|()| match message {
-                    Message::Commands(..) | Message::ResultsDigest(..) if id.is_witness() => {
+                    Message::Commands(..)
+                    | Message::ResultsDigest(..)
+                    | Message::Decided(..)
+                    | Message::Record(..)
+                        if id.is_witness() =>
+                    {
                         Err(Disagreement::Protocol("a witness sent commands or results"))
                     }
                     Message::Commands(slot, commands) => {
@@ -182,6 +224,13 @@ impl OpenEpoch {
                         Ok(())
                     }
                     Message::ResultsDigest(slot, digest) => sequencer.handle_results(*id, slot, digest),
+                    Message::Decided(slot, digests) => {
+                        self.agreement.hear(*id, slot, Decided::decode(digests))
+                    }
+                    Message::Record(slot, digests) => {
+                        self.merge.handle_record(slot, digests.to_vec());
+                        Ok(())
+                    }
                     Message::TopSenders(senders) => {
                         *top_senders = senders;
                         Ok(())
@@ -195,6 +244,10 @@ impl OpenEpoch {
             let closed = closed.map_err(|malformed| Disagreement::Protocol(malformed.0))?;
             if !id.is_witness() {
                 self.merge.handle_closed(*id, closed);
+                // A release up to 0.3 closes slots without a word on its results, and nothing waits for one.
+                if closed > Slot(0) && self.agreement.applied_by(*id).is_none() {
+                    self.agreement.hear(*id, Slot::NEVER, [])?;
+                }
             }
         }
         Ok(())
@@ -228,6 +281,7 @@ impl OpenEpoch {
                 body,
             );
             self.unconfirmed.push_back(entry.point);
+            self.recording.extend(entry.recorded().last().map(|last| (slot, last.slot)));
             // Whichever sequencer made it, it serves the readers of every replica.
             self.next_empty_entry = cx.awake + cx.timing.empty_entry;
             log.append(cx, entry);
@@ -283,6 +337,10 @@ impl OpenEpoch {
             self.members.iter_mut().for_each(|member| _ = member.confirmed.pop_front());
             log.commit(point.slot);
             sequencer.handle_commit(point.slot);
+            if let Some((_, last)) = self.recording.pop_front_if(|(slot, _)| *slot == point.slot) {
+                // The ledger may take a while to come to that entry.
+                sequencer.handle_checked(self.agreement.checked(last, Slot(0)));
+            }
         }
         Ok(())
     }

@@ -41,6 +41,12 @@ pub struct Replica {
     pub log: ShardLog,
     pub checkpoints: Checkpoints,
     pub feed: Option<Feed>,
+    /// The results up to this slot are committed and [checked](crate::ordering::agreement), so readers may have them.
+    checked: Slot,
+    /// When that last moved, or had nothing to wait for.
+    checked_at: Moment,
+    /// The feed's files and a published checkpoint may go this far.
+    storable: Slot,
     next_tidying: Moment,
     /// After which slot cuts have dropped how many entries, unless the ledger has undone those.
     dropped: Option<(Slot, usize)>,
@@ -56,6 +62,9 @@ impl Replica {
             checkpoints: Checkpoints::new(checkpoint, replay_from, born_in, resting),
             feed: Feed::new(cx, &ledger, remake),
             next_tidying: cx.awake,
+            checked: ledger.recorded_through(),
+            checked_at: cx.awake,
+            storable: ledger.recorded_through(),
             ledger: LedgerSeat::Here(Box::new(ledger)),
             dropped: None,
         }
@@ -83,6 +92,29 @@ impl Replica {
         let next = self.checkpoints.next_bytes(log_bytes);
         let taken = self.checkpoints.published().bytes() + next + kept_bytes;
         Allowance { room: self.checkpoint_room(cx).saturating_sub(taken), spare_bytes: next + log_bytes }
+    }
+
+    pub fn checked(&self) -> Slot {
+        self.checked
+    }
+
+    pub fn storable(&self) -> Slot {
+        self.storable
+    }
+
+    /// Takes note that its results are checked up to `slot`.
+    ///
+    /// A restart mends what bad memory has done, unless that is in the feed's files or a checkpoint. So those wait for the check
+    /// too, but not if it may never come: if the log needs their space first, stands still, or `is_given_up`.
+    pub fn note_checked(&mut self, cx: &Context, slot: Slot, is_given_up: bool) {
+        let applied = self.ledger.applied().slot;
+        if slot.min(applied) > self.checked || self.checked == applied {
+            (self.checked, self.checked_at) = (self.checked.max(slot.min(applied)), cx.awake);
+        }
+        let cannot_wait = is_given_up
+            || self.log.is_out_of_space()
+            || (self.checkpoints.is_under_way() && cx.since(self.checked_at) > cx.timing.hung);
+        self.storable = self.storable.max(if cannot_wait { applied } else { self.checked });
     }
 
     pub fn has_more_to_apply(&self) -> bool {
@@ -192,7 +224,7 @@ impl Replica {
         if self.tidy(cx) {
             return true;
         }
-        let fed = self.feed.as_ref().map_or(Slot::NEVER, Feed::written);
+        let fed = self.feed.as_ref().map_or(self.storable, Feed::written);
         let Some(ledger) = self.ledger.here_mut() else { return false };
         self.checkpoints.work(cx, (ledger, &self.log.file), configuration, fed)
     }

@@ -107,6 +107,8 @@ struct Frame {
     slot: Slot,
     /// Whether its epoch had no other replica.
     was_alone: bool,
+    /// Whether some member's word says nothing of the results, which must then be [checked](crate::ordering::agreement) as well.
+    needs_check: bool,
     batches: Vec<Queued>,
     cost: usize,
     awaited: ReplicaSet,
@@ -116,12 +118,20 @@ struct Frame {
     results: Option<Bytes>,
 }
 
+impl Frame {
+    fn is_decided(&self, checked: Slot) -> bool {
+        self.awaited.is_empty() && (!self.needs_check || self.slot <= checked)
+    }
+}
+
 pub struct Sequencer {
     me: ReplicaId,
     shard: ShardId,
     epoch: Epoch,
     /// Whether every member has confirmed some entry of this epoch.
     has_committed: bool,
+    /// The results up to this slot are checked in this epoch.
+    checked: Slot,
     /// Only routers with unanswered batches have one.
     queues: BTreeMap<Origin, Queue>,
     /// The router whose batch was last framed. Routers are served round-robin, so that one with a backlog delays no other.
@@ -150,6 +160,7 @@ impl Sequencer {
             shard: cx.shard(),
             epoch: Epoch(0),
             has_committed: false,
+            checked: Slot(0),
             queues: BTreeMap::new(),
             last_served: Origin::Local,
             resends: VecDeque::new(),
@@ -282,6 +293,7 @@ impl Sequencer {
             epoch: self.epoch,
             slot,
             was_alone: members.replicas().len() == 1,
+            needs_check: !members.witnesses().is_empty() && !Bug::AnswerWithoutWitness.is_planted(),
             batches,
             cost,
             awaited: if Bug::AnswerWithoutWitness.is_planted() { members.replicas() } else { members },
@@ -357,6 +369,11 @@ impl Sequencer {
         }
     }
 
+    /// Takes note that the results up to `slot` are checked (Rule 4).
+    pub fn handle_checked(&mut self, slot: Slot) {
+        self.checked = self.checked.max(slot);
+    }
+
     /// Once a slot. Returns the oldest frame that waits only for others: its slot, for whom, and for how many slots now.
     pub fn count_wait(&mut self) -> Option<(Slot, ReplicaSet, u32)> {
         let has_own_word = |frame: &&mut Frame| !frame.awaited.contains(self.me);
@@ -370,13 +387,13 @@ impl Sequencer {
 
     /// The slot of the oldest frame, if every member has given its word on it and it waits only for the clock.
     pub fn next_to_release(&self) -> Option<Slot> {
-        self.frames.front().filter(|frame| frame.awaited.is_empty()).map(|frame| frame.slot)
+        self.frames.front().filter(|frame| frame.is_decided(self.checked)).map(|frame| frame.slot)
     }
 
     /// Answers the frames that have every member's word, and whose slots come before `slot` (Rule 14).
     pub fn release_before(&mut self, cx: &mut Context, slot: Slot) {
         while let Some(frame) =
-            self.frames.pop_front_if(|frame| frame.awaited.is_empty() && frame.slot < slot)
+            self.frames.pop_front_if(|frame| frame.is_decided(self.checked) && frame.slot < slot)
         {
             self.framed_cost -= frame.cost;
             self.overload.count_answered(frame.cost);
@@ -417,7 +434,10 @@ impl Sequencer {
             cx.counters.resent += u64::from(queued.batch.count);
             self.resends.push_front(Queued { was_framed: true, ..queued });
         }
-        self.frames.iter_mut().for_each(|frame| frame.awaited = ReplicaSet::only(self.me));
+        self.frames
+            .iter_mut()
+            .for_each(|it| (it.awaited, it.needs_check) = (ReplicaSet::only(self.me), true));
+        self.checked = Slot(0);
         self.framed_cost = self.frames.iter().map(|frame| frame.cost).sum();
         (self.epoch, self.has_committed, self.next_frame) = (configuration.epoch, false, Slot(0));
         self.frame_cost = frame_cost(&cx.config.settings) * usize::from(cx.grid().replicas)

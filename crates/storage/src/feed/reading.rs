@@ -19,7 +19,7 @@ impl<D: Disk> Feed<D> {
     pub fn answer(&self, folder: &Folder<D>, call: Call, frontier: Frontier) -> Result<Reply, StoreError> {
         Ok(match call {
             Call::Reach => Reply::Reach(self.reach(folder, frontier)?),
-            Call::Read { after, .. } => match self.read_vouched(folder, after)? {
+            Call::Read { after, .. } => match self.read_vouched(folder, after, frontier)? {
                 Found::Page(blocks) => Reply::Page(blocks.into()),
                 Found::Gap => Reply::Gone(self.whole_after(frontier).max(after).next()),
                 Found::Damage => Reply::NotServing,
@@ -40,7 +40,7 @@ impl<D: Disk> Feed<D> {
     }
 
     fn reach(&self, folder: &Folder<D>, frontier: Frontier) -> Result<Reach, StoreError> {
-        let first = match self.read_vouched(folder, self.whole_after(frontier))? {
+        let first = match self.read_vouched(folder, self.whole_after(frontier), frontier)? {
             Found::Page(mut blocks) => Block::take(&mut blocks).ok().map(|block| block.head),
             Found::Gap | Found::Damage => None,
         };
@@ -57,14 +57,15 @@ impl<D: Disk> Feed<D> {
         })
     }
 
-    /// What a reader gets next.
-    fn read_vouched(&self, folder: &Folder<D>, after: Slot) -> Result<Found, StoreError> {
+    /// What a reader gets next. The files may have results beyond the `frontier`, which have yet to be checked (Rule 4).
+    fn read_vouched(&self, folder: &Folder<D>, after: Slot, frontier: Frontier) -> Result<Found, StoreError> {
         let (vouched, next) = {
             let segment_set = self.segment_set();
-            (segment_set.vouched, segment_set.following(after))
+            (segment_set.vouched.min(frontier.applied), segment_set.following(after))
         };
         match next.filter(Segment::is_in_pieces) {
             _ if after >= vouched => Ok(Found::Page(Bytes::new())),
+            Some(long) if long.through > vouched => Ok(Found::Page(Bytes::new())),
             Some(_) => Ok(self.read_piece(folder, after, 0)?.map_or(Found::Damage, Found::Page)),
             None => self.read(folder, after, vouched),
         }

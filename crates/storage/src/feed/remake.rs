@@ -237,20 +237,28 @@ impl<D: Disk> Feed<D> {
             return Ok(());
         }
         let (gaps, mut ledger, mut blocks) = (self.gaps_after(base), load(folder, terms, base)?, Vec::new());
+        let mut gather = |trails: Vec<ledger::Trail>| {
+            let _mending = self.mending.lock().unwrap();
+            let is_lacking = |slot| gaps.iter().any(|gap| (gap.after.next()..=gap.through).contains(&slot));
+            let mut lacking = trails.iter().filter(|trail| is_lacking(trail.slot()));
+            lacking.try_for_each(|trail| self.gather(folder, trail, &mut blocks))
+        };
         for name in names(folder, &base.entries_prefix())? {
             for entry in checked::read_entries(folder, &format!("{FEED}/{name}"))? {
                 if !entry.follows(ledger.applied()) {
                     return Err(ReadError::Damage(format!("{name} does not follow the entries before it")));
                 }
                 ledger.apply(&entry, |_, _| {});
-                let is_lacking =
-                    gaps.iter().any(|gap| (gap.after.next()..=gap.through).contains(&entry.point.slot));
-                for trail in ledger.take_trails(usize::MAX).iter().filter(|_| is_lacking) {
-                    let _mending = self.mending.lock().unwrap();
-                    self.gather(folder, trail, &mut blocks)?;
+                if let Some(slot) = ledger.differs_at() {
+                    return Err(ReadError::Damage(format!(
+                        "slot {slot} replays with other results than it had"
+                    )));
                 }
+                gather(ledger.take_trails_through(ledger.recorded_through(), usize::MAX))?;
             }
         }
+        // The records of the last few entries lie beyond the gap.
+        gather(ledger.take_trails(usize::MAX))?;
         let _mending = self.mending.lock().unwrap();
         Ok(self.store_blocks(folder, blocks)?)
     }

@@ -41,6 +41,7 @@ pub struct Store<D: Disk> {
     terms: LedgerTerms,
     /// For the next log to be made.
     log_bytes: u64,
+    trust_replay_through: Option<Slot>,
     parts: Parts,
     /// There from a recovery that finds the folder intact, until it is cleared.
     log: Mutex<Option<Arc<LogFile<D::File>>>>,
@@ -82,6 +83,14 @@ impl<D: Disk> Store<D> {
         Self::of(folder, identity, settings, tuning, memory)
     }
 
+    /// Has its ledgers decide by other `settings` than the folder's, as a faulty replica would.
+    #[cfg(feature = "simulated")]
+    #[must_use]
+    pub fn deciding_by(mut self, settings: Settings) -> Self {
+        self.terms.settings = settings;
+        self
+    }
+
     /// It takes the folder for this identity's, whatever its files say.
     fn of(
         folder: Folder<D>,
@@ -103,6 +112,7 @@ impl<D: Disk> Store<D> {
             parts,
             log: Mutex::default(),
             log_writes: RwLock::default(),
+            trust_replay_through: tuning.trust_replay_through,
             replayed_commands: AtomicU64::new(0),
         })
     }
@@ -471,6 +481,8 @@ impl<D: Disk> Store<D> {
         if self.feed.is_some() {
             ledger.leave_trails();
         }
+        // Rule 4: a node stops for a replay that differs, and must leave none of it in the feed.
+        let is_trusted = |ledger: &ledger::Ledger| ledger.differs_at() <= self.trust_replay_through;
         let mut fed = Ok(());
         let replayed = recovery::replay(
             &file,
@@ -482,8 +494,8 @@ impl<D: Disk> Store<D> {
                 let commands = entry.frames().flat_map(|(_, commands)| Requests::new(commands)).count();
                 self.replayed_commands.fetch_add(commands as u64, Ordering::Relaxed);
                 if ledger.trail_bytes() > REPLAYED_TRAIL_BYTES {
-                    let trails = ledger.take_trails(usize::MAX);
-                    if fed.is_ok() {
+                    let trails = ledger.take_trails_through(ledger.recorded_through(), usize::MAX);
+                    if fed.is_ok() && is_trusted(&ledger) {
                         fed = self.feed().append(&self.folder, &trails);
                     }
                 }
@@ -492,8 +504,8 @@ impl<D: Disk> Store<D> {
         fed?;
         let Replayed { mut log, tail, torn } = replayed?;
         log.rest_from(resting.iter().map(|(position, _)| *position).min());
-        if let Some(feed) = &self.feed {
-            feed.append(&self.folder, &ledger.take_trails(usize::MAX))?;
+        if let Some(feed) = self.feed.as_ref().filter(|_| is_trusted(&ledger)) {
+            feed.append(&self.folder, &ledger.take_trails_through(ledger.recorded_through(), usize::MAX))?;
         }
         file.settle(log.head(), torn)?;
         self.parts.keep_only(&self.folder, &checkpoint.parts)?;

@@ -58,7 +58,9 @@ pub fn entry_after(previous: Point, epoch: u64, commands: u64) -> Entry {
     }
     let mut body = Vec::new();
     Entry::push_frame(&mut body, ReplicaId(0), &frame);
-    Entry::new(previous.digest, Epoch(epoch), slot, UnixTime(slot.0 * 1_000_000), body.into())
+    // Under later rules a recovery leaves the feed of results without a record to the node.
+    let rules = types::Version::SPLITS.rules();
+    Entry::under(rules, previous.digest, Epoch(epoch), slot, UnixTime(slot.0 * 1_000_000), body.into())
 }
 
 /// A snapshot's checkpoint, and the parts that `previous` does not have.

@@ -140,6 +140,8 @@ pub enum ProcessEvent {
     StallAtEpochs { node: String, span: Duration },
     /// Its ledger takes this long over each command, in the shortest steps, so that it stays prompt with everything else.
     SlowLedger { node: String, span: Duration },
+    /// From its next start its ledger opens no account, as if its memory were faulty, until it has stopped for that.
+    BreakLedger { node: String },
     /// Puts the node's slot clock ahead, by an error that steering cannot see.
     SkewClock {
         node: String,

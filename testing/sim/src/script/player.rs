@@ -192,6 +192,7 @@ impl<'a> Player<'a> {
             | Starve { node, .. }
             | StallAtEpochs { node, .. }
             | SlowLedger { node, .. }
+            | BreakLedger { node }
             | JumpClocks { node, .. } => self.named(node),
             StepArbitersClock { millis } => {
                 self.world.step_wall_clocks(NodeSet::EMPTY, millis * 1_000_000);
@@ -212,6 +213,7 @@ impl<'a> Player<'a> {
                 Resume { .. } => self.world.pause(node, Duration::ZERO),
                 Starve { longest, .. } => self.world.starve(node, Some(**longest)),
                 StallAtEpochs { span, .. } => self.world.stall_at_epochs(node, **span),
+                BreakLedger { .. } => self.world.break_ledger(node),
                 SlowLedger { span, .. } => self.world.slow_ledger(node, **span),
                 SkewClock { span, behind, .. } => self.world.change_layers(node, |faults| {
                     faults.clock.skew_micros = span.as_micros() as i64 * if *behind { -1 } else { 1 }

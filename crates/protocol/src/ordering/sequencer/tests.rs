@@ -132,6 +132,8 @@ fn a_survivor_answers_what_has_landed_once_its_new_epoch_commits_and_frames_only
     assert!(scene.begin_epoch(ReplicaSet::only(ME), 1));
     assert_eq!((scene.frame(3), scene.release(9)), (vec![2], vec![]));
     scene.sequencer.handle_commit(Slot(3));
+    assert_eq!(scene.release(9), [], "its results have yet to be checked");
+    scene.sequencer.handle_checked(Slot(1));
     assert_eq!(scene.release(9), [1]);
 }
 

@@ -14,6 +14,11 @@ pub enum Message<'a> {
     /// From a member to a sequencer: the entry is on its disk, and this is the digest of its log there, followed by its
     /// answers to that sequencer's commands.
     ResultsDigest(Slot, Digest),
+    /// From a replica to the other replicas: it has applied the log up to this slot, with these further
+    /// [digests of results](types::Decided). It is written as the `ResultsDigest` of slot 0, which releases up to 0.3 pass over.
+    Decided(Slot, &'a [u8]),
+    /// From the first replica to the other members, ahead of its commands in the slot: the digests that the entry records. Since version 16.
+    Record(Slot, &'a [u8]),
     /// From a replica to the others: who has sent most through its routers.
     TopSenders(types::TopSenders),
     /// From a router to a replica: the number of an attempt, what has been [refused](crate::Batch::refused), and its requests.
@@ -32,6 +37,7 @@ const APPLIED: u8 = 5;
 const UNDECIDED: u8 = 6;
 const TOP_SENDERS: u8 = 7;
 const SPLITS: u8 = 8;
+const RECORD: u8 = 9;
 const HEADER_BYTES: usize = 13;
 
 impl<'a> Message<'a> {
@@ -48,6 +54,8 @@ impl<'a> Message<'a> {
             Self::Commands(slot, commands) => send(COMMANDS, slot.0, &[commands]),
             Self::Durable(point) => send(DURABLE, point.slot.0, &[&point.digest.0.to_le_bytes()]),
             Self::ResultsDigest(slot, digest) => send(RESULTS_DIGEST, slot.0, &[&digest.0.to_le_bytes()]),
+            Self::Decided(slot, digests) => send(RESULTS_DIGEST, 0, &[&slot.0.to_le_bytes(), digests]),
+            Self::Record(slot, digests) => send(RECORD, slot.0, &[digests]),
             Self::TopSenders(senders) => send(TOP_SENDERS, 0, &[&senders.encode()]),
             Self::Splits(news) => send(SPLITS, 0, &[news]),
             Self::Requests(attempt, refused, requests) => {
@@ -71,6 +79,8 @@ impl<'a> Message<'a> {
         let message = match tag {
             COMMANDS => Self::Commands(Slot(number), body),
             DURABLE => Self::Durable(Point { slot: Slot(number), digest: Digest(fields.u64()?) }),
+            RECORD => Self::Record(Slot(number), body),
+            RESULTS_DIGEST if number == 0 => Self::Decided(Slot(fields.u64()?), fields.rest()),
             RESULTS_DIGEST => Self::ResultsDigest(Slot(number), Digest(fields.u64()?)),
             TOP_SENDERS => Self::TopSenders(types::TopSenders::decode(&mut fields)?),
             REQUESTS => Self::Requests(number, fields.u32()?, fields.rest()),

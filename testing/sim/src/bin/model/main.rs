@@ -12,7 +12,7 @@
 //! member applies speculatively, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
 //!
-//! Six models stand apart: [`splits`] for Rules 23 and 24, [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
+//! Seven models stand apart: [`results`] for Rule 4, [`splits`] for Rules 23 and 24, [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
 //! Rule 20 while the cluster changes. Where two of them have too many states, they are only [`walk`]ed through.
 
 mod attempts;
@@ -22,6 +22,7 @@ mod model;
 mod operator;
 mod promises;
 mod proposals;
+mod results;
 mod search;
 mod skew;
 mod splits;
@@ -130,6 +131,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
     if !args.witnesses {
         let bounds = SUITE.map(|it| it.parse::<Bounds>().expect("the suite is well written"));
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
+        checks.extend(searches!(results::Results::SUITE, identity));
         checks.extend(searches!(voters::SUITE, identity));
         checks.extend(searches!(upgrades::Upgrades::SUITE, identity));
         checks.extend(searches!(splits::Splits::SUITE, identity));

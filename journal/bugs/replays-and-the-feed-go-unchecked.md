@@ -1,0 +1,43 @@
+# A replay and the feed were one replica's word
+
+Severity: lost data and wrong answer. Status: fixed. Date: 2027-01-09.
+
+**Who found it.** An independent test that followed the operator's manual, and a staging of the known bugs, both on real processes.
+
+**How it showed.**
+
+- One bit of a balance flipped in one replica's memory. The shard stopped, as it should, but the archive already had that replica's approval. A late reversal then credited 44 million that were never taken.
+- One host was restored without `--currency`. The other replica approved 300 euros beside a witness, and was destroyed. The first replayed that payment as `no_currency`, and served on with 900 where 600 had been answered.
+
+**Cause.** Rule 4 compared only live answers. The feed took whatever one replica had applied, and a replay was compared with nothing. Two checkpoints of one slot were compared only if one changed while both replicas were members, so those of a restore never were.
+
+**Fix.** No result leaves a replica until it is checked (`ordering/agreement.rs`).
+
+- Replicas tell each other the digest of each entry's results. The feed ends where they all agree, so a disagreement leaves nothing in the archive to mend.
+- The first replica records the matched digests in a later entry. Beside a witness, an answer and the feed wait until that record is committed.
+- Every replay is held to the records, and a replica that differs stops alone. The feed's files and checkpoints wait for the check too, so a restart mends what bad memory has done.
+- Checkpoints are also compared when a replica becomes a member.
+
+Records need version 16. The rest works between any two replicas of this release.
+
+**Why records are entries.** A digest beside the witness's log would need its own syncs, trimming, copying and backups. An entry has all of those.
+
+**Wrong guesses.**
+
+- We took a match to be enough for the feed. The model found two restarted replicas that replay an entry in the same wrong way, and match it before either has come to its record. A match now counts only once the replica has settled the log up to its epoch's cut.
+- A record got an entry of its own after 100 ms without one. A throttled shard makes entries more seldom than that, so its log filled under a joiner's copy (`copy-outlasts-its-sources-log`). A record now waits for commands that are queued.
+- The simulator's broken ledger first had other settings than its folder, so the folder was refused, and no replay was tried.
+
+**Tests.** The scenarios `rule-4-replay-from-a-witness-differs` and `rule-4-replay-after-a-power-cut-differs`, and `cargo xtask model --only "Rule 4"`, which fails without records.
+In `testing/regressions`: `manual/archive_keeps_the_wrong_replicas_approval.py` and `known/restore_with_two_currencies_loses_a_payment.py`.
+
+About twenty scenarios count on how fast a small log fills, or on an idle log's end. They got a lower rate, a larger witness or a wait for the last record, and each still fails with its planted bug.
+
+**Cost.** A whole shard answers as soon as before. It hashes each entry's results once more, and logs 21 bytes more. Beside a witness an answer takes a second commit: up to a slot, a sync and a round trip.
+Sparse traffic then makes up to twice as many entries, but never more than one in a slot, which the default `witness_bytes` allows for.
+
+**What is left.** Each of these takes a faulty replay and a further fault at once.
+
+- Two replicas answer up to 100 ms before the record is made. If both restart in that time, the replay of those entries is compared only between them. To close that, every answer would need the second commit.
+- If a result's check cannot come, as the log stands still or is full, the replica stores it unchecked. It still gives it to no reader as a member.
+- A lone replica whose memory is wrong gives wrong answers, as nobody else has a ledger. The next replay now shows that, and the runbook's "A replay differs" says what to do.
