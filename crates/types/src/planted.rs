@@ -52,6 +52,10 @@ pub enum Bug {
     HeedClockBehindLedger,
     /// Rule 5: a node that joins an idle shard takes the time since the last entry for a leap.
     KeepOwnSteadyTime,
+    /// Rule 5: a node that starts during a leap of all wall clocks believes them, whatever its peers have seen.
+    CountTimeAlone,
+    /// Rule 5: a node counts the time that passes from what most wall clocks show, although the log or another clock is far beyond.
+    CountFromOldClocks,
     /// Rule 5: the silence of all other clocks ends a member's doubt about its slot clock.
     SilenceEndsDoubt,
     /// Rule 5: so does a voter's clock that was read before the call, and perhaps before the machine was suspended.

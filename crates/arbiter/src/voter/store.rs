@@ -23,6 +23,7 @@ const NEVER_POISONED: &str = "nothing panics while it has the voter's lock";
 pub(crate) struct Store {
     folder: PathBuf,
     machine: u32,
+    incarnation: Incarnation,
     state: Mutex<State>,
     synced: Condvar,
 }
@@ -60,7 +61,13 @@ impl Store {
             has_failed: false,
         };
         let (folder, machine) = (voter.data_dir.clone(), cluster.voter_machine(voter));
-        Ok(Self { folder, machine, state: Mutex::new(state), synced: Condvar::new() })
+        Ok(Self {
+            folder,
+            machine,
+            incarnation: life.incarnation,
+            state: Mutex::new(state),
+            synced: Condvar::new(),
+        })
     }
 
     pub fn seat(&self) -> Seat {
@@ -68,7 +75,10 @@ impl Store {
     }
 
     pub fn clock(&self) -> MachineTime {
-        MachineTime::fresh(self.machine, wall_clock())
+        MachineTime {
+            monotonic: Some((self.incarnation, now())),
+            ..MachineTime::fresh(self.machine, wall_clock())
+        }
     }
 
     /// They may be ahead of the disk.
@@ -252,6 +262,14 @@ mod tests {
         store.state().write_begun_at = now();
         thread::sleep(SLOW_WRITE);
         assert!(!store.is_prompt());
+    }
+
+    #[test]
+    fn a_reply_tells_the_monotonic_clock_of_this_life() {
+        let (_folder, store) = &open();
+        let (before, reply) = (now(), ask(store, 0, Ask::Read).unwrap().remove(0));
+        let (life, monotonic) = reply.clock.monotonic.unwrap();
+        assert!(life == reply.from.life.incarnation && (before..=now()).contains(&monotonic));
     }
 
     #[test]

@@ -8,44 +8,58 @@ use std::collections::BTreeMap;
 
 use types::{Incarnation, Moment, UnixTime};
 
-use super::steady_time::{GAINS_ONE_IN, MAX_LEAP};
+use super::steady_time::GAINS_ONE_IN;
+
+/// A count that is ahead of its wall clock loses one part in this many, which is more than a crystal gains. So the steps back by
+/// which a fast clock is kept right do not add up.
+const LOSES_ONE_IN: u32 = 4096;
+
+/// One machine's latest readings, and the time that it had seen come by then.
+struct Count {
+    life: Incarnation,
+    monotonic: Moment,
+    wall: UnixTime,
+    seen: UnixTime,
+}
 
 /// The time that each monotonic clock has seen come. `S` names a source of readings.
 pub struct Elapsed<S> {
-    /// The latest reading of each, and that time.
-    clocks: BTreeMap<S, (Incarnation, Moment, UnixTime)>,
+    counts: BTreeMap<S, Count>,
+    /// A time that is known to have come.
     since: UnixTime,
 }
 
 impl<S: Ord> Elapsed<S> {
     /// Begins to count, at a `time` that is believed.
     pub fn since(time: UnixTime) -> Self {
-        Self { clocks: BTreeMap::new(), since: time }
+        Self { counts: BTreeMap::new(), since: time }
+    }
+
+    /// Takes it that `time` has come.
+    pub fn reach(&mut self, time: UnixTime) {
+        self.since = self.since.max(time);
     }
 
     /// The latest time that any has seen.
     pub fn furthest(&self) -> UnixTime {
-        self.clocks.values().map(|&(.., seen)| seen).max().unwrap_or(self.since)
+        self.counts.values().map(|it| it.seen).fold(self.since, UnixTime::max)
     }
 
-    /// Takes both clocks of one life of a process. Ledger time is known to have come as far as `steady`.
+    /// Takes both clocks of one life of a process.
     ///
     /// A process that has just started has seen nothing pass, so a restart bears out no leap.
-    pub fn hear(
-        &mut self,
-        source: S,
-        (life, monotonic): (Incarnation, Moment),
-        wall: UnixTime,
-        steady: UnixTime,
-    ) {
-        let seen = match self.clocks.get(&source).filter(|(earlier, ..)| *earlier == life) {
-            Some(&(_, then, _)) if monotonic <= then => return,
-            Some(&(_, then, seen)) => seen + (monotonic - then) + (monotonic - then) / GAINS_ONE_IN,
-            None => self.furthest(),
+    pub fn hear(&mut self, source: S, (life, monotonic): (Incarnation, Moment), wall: UnixTime) {
+        let seen = match self.counts.get(&source).filter(|last| last.life == life) {
+            Some(last) if monotonic <= last.monotonic => return,
+            Some(last) => {
+                let (ran, turned) = (monotonic - last.monotonic, wall - last.wall);
+                // A wall clock keeps the monotonic one in check. One that has been set back does so by its pace.
+                let by_wall = wall.max(last.seen + (turned - turned / LOSES_ONE_IN));
+                by_wall.min(last.seen + ran + ran / GAINS_ONE_IN).max(self.since.min(wall))
+            }
+            None => self.furthest().min(wall),
         };
-        // A wall clock keeps a fast crystal in check, unless it has been set far back.
-        let seen = if steady - wall > MAX_LEAP { seen } else { seen.min(wall) }.max(steady);
-        self.clocks.insert(source, (life, monotonic, seen));
+        self.counts.insert(source, Count { life, monotonic, wall, seen });
     }
 }
 
@@ -60,7 +74,7 @@ mod tests {
         let time = |seconds| UnixTime(0) + Duration::from_secs(seconds);
         let mut elapsed = Elapsed::since(time(1_000));
         for &(source, life, monotonic, wall) in readings {
-            elapsed.hear(source, (Incarnation(life), Moment(time(monotonic).0)), time(wall), time(1_000));
+            elapsed.hear(source, (Incarnation(life), Moment(time(monotonic).0)), time(wall));
         }
         (elapsed.furthest() - UnixTime(0)).as_secs()
     }
@@ -73,7 +87,19 @@ mod tests {
 
     #[test]
     fn a_clock_that_was_set_back_for_a_while_makes_no_leap_when_it_is_set_right() {
-        assert_eq!(furthest(&[(0, 1, 5, 1_000), (0, 1, 105, 100), (0, 1, 106, 1_101)]), 1_101);
+        assert_eq!(furthest(&[(0, 1, 5, 1_000), (0, 1, 6, 1), (0, 1, 105, 100), (0, 1, 106, 1_101)]), 1_099);
+        assert_eq!(furthest(&[(0, 1, 5, 1_000), (0, 1, 6, 981), (0, 1, 19, 994), (0, 1, 20, 1_015)]), 1_014);
+    }
+
+    #[test]
+    fn a_clock_that_is_far_behind_gains_nothing() {
+        let seen = furthest(&[(0, 1, 5, 1_000), (0, 1, 6, 1), (0, 1, 86_405, 86_400)]);
+        assert!((87_300..=87_400).contains(&seen), "{seen}");
+    }
+
+    #[test]
+    fn a_jump_of_a_monotonic_clock_bears_out_no_later_leap() {
+        assert_eq!(furthest(&[(0, 1, 5, 1_000), (0, 1, 9_000, 1_001), (0, 1, 9_001, 5_000)]), 1_002);
     }
 
     #[test]

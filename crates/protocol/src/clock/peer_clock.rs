@@ -8,7 +8,7 @@ use types::{Incarnation, Moment, UnixTime};
 use crate::Now;
 use crate::clock::{Reading, difference, shifted};
 use crate::context::Context;
-use crate::transport::datagram::Clocks;
+use crate::transport::datagram::{Clocks, TimeSeen};
 
 /// Clock readings are compared over this long. Delay only ever makes a reading look old, so the best one of
 /// a window is nearly free of it.
@@ -63,6 +63,7 @@ pub struct PeerClock {
     wall: Option<Reading>,
     /// Its monotonic clock, as of the same instant.
     pub monotonic: Moment,
+    pub time_seen: Option<TimeSeen>,
     /// Its slot clock, allowing for the reading's way. That is known only once it has heard this node too.
     slot_clock: Option<Reading>,
     /// How far its slot clock is from its own wall clock.
@@ -85,6 +86,7 @@ impl PeerClock {
     pub const UNKNOWN: Self = Self {
         wall: None,
         monotonic: Moment(0),
+        time_seen: None,
         slot_clock: None,
         wall_error: 0,
         steady_time: None,
@@ -102,6 +104,7 @@ impl PeerClock {
         self.lags[0] = Some(self.lags[0].map_or(lag, |least| least.min(lag)));
         self.wall_error = theirs.reading.0.abs_diff(theirs.wall.0);
         (self.steady_time, self.monotonic) = (theirs.steady_time(), theirs.monotonic);
+        self.time_seen = theirs.time_seen();
         let Some((_, their_lag)) = theirs.lag.filter(|(about, _)| *about == me) else {
             self.wall = Some(Reading { time: theirs.wall, heard_at, uncertainty: UNKNOWN_AGE });
             self.slot_clock = None;

@@ -68,6 +68,11 @@ impl<S: Copy + Ord> SteadyTime<S> {
         readings.filter(|&(reading, _)| self.has_say(reading)).min()
     }
 
+    /// The latest of the readings and the steady time itself.
+    pub fn latest(&self) -> Option<UnixTime> {
+        self.heard.values().map(|&(reading, _)| reading).chain(self.time).max()
+    }
+
     /// How far `time` is beyond the steady time.
     pub fn gap_to(&self, time: UnixTime) -> Duration {
         self.time.map_or(Duration::ZERO, |steady| time - steady)

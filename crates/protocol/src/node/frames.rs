@@ -162,7 +162,8 @@ impl Node {
             steady_lag: None,
             lag: self.peers.lag_of(to),
         }
-        .with_steady_time(self.steady.time().filter(|_| self.is_member()));
+        .with_steady_time(self.steady.time().filter(|_| self.is_member()))
+        .with_time_seen(self.cx.incarnation, self.time_seen_for(to));
         let (link, newest_heartbeat) = (self.link(to).map(Link::state), self.peers.newest_heartbeat_of(to));
         let verdict = self.peers.verdict_on(to);
         Heartbeat { report: self.report, clocks, link, newest_heartbeat, is_padded: false, verdict }

@@ -118,8 +118,8 @@ pub struct Node {
     steady: SteadyTime<Reader>,
     /// How far the monotonic clocks bear the wall clocks out, once those have agreed on a time.
     elapsed: Option<Elapsed<Reader>>,
-    /// Since when they have all denied a leap.
-    denied_at: Option<Moment>,
+    /// Until when a leap waits that they all deny.
+    denied_until: Option<Moment>,
     /// When the steady time was last moved on, by the monotonic clock.
     watched_at: Moment,
     /// The latest time that a slot may have, as far as leaps go.
@@ -204,7 +204,7 @@ impl Node {
             wall_clocks: WallClocks::new(),
             steady: SteadyTime::new(),
             elapsed: None,
-            denied_at: None,
+            denied_until: None,
             watched_at: now.monotonic,
             leap_limit: None,
             stepped_at: None,

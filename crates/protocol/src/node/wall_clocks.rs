@@ -11,6 +11,7 @@ use types::{Configuration, ReplicaId, ReplicaSet, Slot, UnixTime};
 
 use super::Node;
 use crate::clock::{Elapsed, MAX_LEAP, Reading};
+use crate::transport::datagram::TimeSeen;
 use crate::{Contradictor, Event, Now};
 
 /// How long a reading of the arbiter's clock counts as recent, and how long a silent clock still forbids a leap. If the
@@ -132,34 +133,62 @@ impl Node {
 
     /// The latest time that some monotonic clock bears out, where `most` wall clocks show this one.
     fn time_seen_to_pass(&mut self, now: Now, most: UnixTime) -> Option<UnixTime> {
-        if self.denied_at.is_some_and(|at| self.cx.since(at) >= self.cx.timing.denied_leap) {
-            self.accept_time();
+        if let Some(time) = self.time_to_count_from(most) {
+            self.elapsed = Some(Elapsed::since(time));
         }
-        if self.elapsed.is_none() && most <= self.leap_limit? {
-            self.elapsed = Some(Elapsed::since(most));
-        }
-        let (elapsed, steady) = self.elapsed.as_mut().zip(self.steady.time())?;
-        elapsed.hear(Reader::Process(self.cx.me()), (self.cx.incarnation, now.monotonic), now.wall, steady);
+        let elapsed = self.elapsed.as_mut()?;
+        elapsed.reach(self.steady.time().unwrap_or_default());
+        elapsed.hear(Reader::Process(self.cx.me()), (self.cx.incarnation, now.monotonic), now.wall);
         for node in self.peers.alive().iter() {
             if let Some((monotonic, wall)) = self.peers.monotonic_of(node).zip(self.peers.wall_of(node)) {
-                elapsed.hear(Reader::Process(node), monotonic, wall.time, steady);
+                elapsed.hear(Reader::Process(node), monotonic, wall.time);
             }
         }
         for clock in self.arbiter_client.latest_clocks() {
             if let Some(monotonic) = clock.monotonic {
-                elapsed.hear(Reader::Arbiter(clock.machine), monotonic, clock.time, steady);
+                elapsed.hear(Reader::Arbiter(clock.machine), monotonic, clock.time);
             }
         }
         let is_denied = most - elapsed.furthest() > MAX_LEAP;
-        self.denied_at = is_denied.then(|| self.denied_at.unwrap_or(self.cx.awake));
+        self.denied_until =
+            is_denied.then(|| self.denied_until.unwrap_or(self.cx.awake + self.cx.timing.denied_leap));
         Some(elapsed.furthest())
+    }
+
+    /// Where the count begins, if it is to begin or to begin afresh. What a peer has seen goes before what the wall clocks say.
+    fn time_to_count_from(&self, most: UnixTime) -> Option<UnixTime> {
+        let told = self.peers.alive().iter().filter_map(|node| self.peers.time_seen_by(node));
+        let told = told.map(|it| it.time).max().filter(|_| !Bug::CountTimeAlone.is_planted());
+        let uncontradicted =
+            self.wall_clocks.limit().min(self.leap_limit).filter(|&it| most <= it).and(Some(most));
+        if self.elapsed.is_none() {
+            return told.or(uncontradicted.filter(|&time| !self.may_be_behind(time)));
+        }
+        let is_due = self.cx.awake >= self.denied_until?;
+        let ends_denial = |time: UnixTime| most - time <= MAX_LEAP;
+        if self.elapsed.as_ref().is_some_and(|it| ends_denial(it.furthest())) {
+            return None;
+        }
+        told.filter(|&time| ends_denial(time)).or(uncontradicted.filter(|_| is_due))
+    }
+
+    /// Whether the log or any wall clock is far beyond `time`. To count from there would make a leap of its correction.
+    fn may_be_behind(&self, time: UnixTime) -> bool {
+        let voters = self.arbiter_client.latest_clocks().iter().map(|it| it.time);
+        let latest = voters.chain(self.steady.latest()).max();
+        latest.is_some_and(|it| it - time > MAX_LEAP) && !Bug::CountFromOldClocks.is_planted()
+    }
+
+    /// The count, if this node or the peer denies a leap. The peer may have started during it, or may not hear who bears it out.
+    pub(super) fn time_seen_for(&self, peer: ReplicaId) -> Option<TimeSeen> {
+        let denies_leap = self.denied_until.is_some();
+        let is_wanted = denies_leap || self.peers.time_seen_by(peer).is_some_and(|it| it.denies_leap);
+        self.elapsed.as_ref().filter(|_| is_wanted).map(|it| TimeSeen { time: it.furthest(), denies_leap })
     }
 
     /// Follows a leap of the wall clocks that the monotonic clocks deny now, and no later one.
     pub fn accept_time(&mut self) {
-        if self.denied_at.take().is_some() {
-            self.elapsed = None;
-        }
+        self.denied_until = self.denied_until.and(Some(self.cx.awake));
     }
 
     fn hear_every_clock(&mut self, now: Now) {

@@ -240,6 +240,14 @@ pub struct Clocks {
     pub lag: Option<(Incarnation, i64)>,
 }
 
+/// How far the monotonic clocks that the sender hears have seen time come (Rule 5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct TimeSeen {
+    pub time: UnixTime,
+    /// Whether the wall clocks are far beyond that.
+    pub denies_leap: bool,
+}
+
 impl Clocks {
     const STEADY_LAG_UNIT: Duration = Duration::from_millis(100);
 
@@ -253,6 +261,23 @@ impl Clocks {
     pub(crate) fn steady_time(&self) -> Option<UnixTime> {
         let lag = Self::STEADY_LAG_UNIT * self.steady_lag?.into();
         Some(UnixTime(self.steered?.0.saturating_sub(lag.as_nanos() as u64)))
+    }
+
+    /// The same with `seen` in place of the slot clock, by which nobody need steer while one of the two closes no slot.
+    ///
+    /// A `steady_lag` without `steered` marks it. The time goes as a `lag` about the `sender` itself, which earlier releases pass over.
+    pub(crate) fn with_time_seen(self, sender: Incarnation, seen: Option<TimeSeen>) -> Self {
+        seen.map_or(self, |TimeSeen { time, denies_leap }| Self {
+            steered: None,
+            steady_lag: Some(denies_leap.into()),
+            lag: Some((sender, time.0.cast_signed())),
+            ..self
+        })
+    }
+
+    pub(crate) fn time_seen(&self) -> Option<TimeSeen> {
+        let (mark, (_, time)) = self.steady_lag.zip(self.lag).filter(|_| self.steered.is_none())?;
+        Some(TimeSeen { time: UnixTime(time.try_into().ok()?), denies_leap: mark != 0 })
     }
 }
 

@@ -93,6 +93,8 @@ pub enum Command {
     },
     /// From now on the operator runs it for any shard that waits only for members which run, but have lost their folders.
     GiveUpLostFolders,
+    /// The operator runs `recover accept-time`.
+    AcceptTime,
     /// Lifts every `forbid`.
     Allow,
     /// Plays commands, which are separated by ` ; `, so many times over.

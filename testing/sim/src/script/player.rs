@@ -105,6 +105,7 @@ impl<'a> Player<'a> {
                 _ = self.world.accept_loss_without(ShardId(0), self.nodes(without))
             }
             Command::GiveUpLostFolders => self.world.operator_due = Some(self.world.now()),
+            Command::AcceptTime => self.world.confirm_time(),
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,

@@ -17,13 +17,14 @@ impl World {
             return;
         }
         self.give_up_lost_folders();
+        // Whoever has set all clocks ahead, to a ledger time that had leapt, also confirms that to the shards which had not.
         if self.checker.time.lead_beyond_limit() > 0 {
             self.confirm_time();
         }
     }
 
-    /// Whoever has set all clocks ahead, to a ledger time that had leapt, also confirms that to the shards which had not (Rule 5).
-    fn confirm_time(&mut self) {
+    /// The operator runs `recover accept-time` (Rule 5).
+    pub fn confirm_time(&mut self) {
         for process in self.hosts.iter_mut().flat_map(|host| &mut host.process) {
             for member in process.core.members().map(Node::member).collect::<Vec<_>>() {
                 process.core.member_mut(member).into_iter().for_each(Node::accept_time);
