@@ -16,6 +16,7 @@ Keeping the checkpoint without room [filled the disk of the only replica](recrui
 fixed nothing. Counting a backlog in `disk_budget` would help no running cluster, and no size is enough for every rate.
 
 **Tests.** The scenario `recruit-of-a-source-without-room-under-load`, and `known/recruit_of_a_source_without_room_stops_payments.py`.
+Both set a rate. No test has a checkpoint that is large enough to outlast the adaptive one.
 
 **Cost.** The faster copy may make commits late while it lasts.
 

@@ -7,4 +7,4 @@ Their witnesses then failed and were started again, those of the old shards too,
 
 `shard split` checked the room of the recruits, but not that of the standbys. It now refuses unless every spare has room for the children's witnesses. The test is `every_standby_needs_room_for_the_childrens_witnesses`.
 
-Separate commands that run at the same time do not count each other's children, and that is how this run had split. Spares on one host are each checked alone.
+Separate commands, which this run had used, and spares on one host were [fixed later](two-splits-fill-the-witnesses-disks.md).

@@ -364,7 +364,7 @@ pub enum Event {
     Unpinned(Names),
     #[error(
         "the disk or disk_budget has no room for the older checkpoint that {0} is copying, so that copy will begin again, \
-         and may not end until the load falls; free some disk, or raise disk_budget"
+         faster; free some disk, or raise disk_budget"
     )]
     NoRoomForCheckpoint(Names),
     #[error("checkpoint at slot {slot}: digest {digest}, {written} of its {bytes} bytes newly written")]

@@ -33,7 +33,7 @@ if not os.environ.get('IN_NAMESPACE'):
     if subprocess.run(['unshare', '-m', 'true']).returncode: give_up('no mount namespace can be made')
     os.execvpe('unshare', ['unshare', '-m', sys.executable, *sys.argv], dict(os.environ, IN_NAMESPACE='1'))
 c = Cluster(sys.argv[1], 22800, shards=2, spares=1, crash_after=300, replace_after_millis=3000,
-            **dict(SMALL, log_bytes='8MiB', witness_bytes='32MiB', feed_bytes='1MiB', account_memory='256MiB', reserve_disk='false'))
+            **dict(SMALL, log_bytes='8MiB', witness_bytes='32MiB', feed_bytes=0, account_memory='256MiB', reserve_disk='false'))
 os.mkdir(c.dir + '/spare0')
 subprocess.run(['mount', '-t', 'tmpfs', '-o', 'size=76m', 'none', c.dir + '/spare0'], check=True)
 try:

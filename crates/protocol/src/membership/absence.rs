@@ -105,8 +105,13 @@ impl Absences {
         let since = (!stranded.is_empty()).then(|| self.stranded_witnesses.0.unwrap_or(cx.awake));
         let has_lasted = since.is_some_and(|at| cx.since(at) >= cx.timing.hung);
         self.stranded_witnesses = (since, stranded.filter(|_| has_lasted));
-        let is_blocked = is_blocked_by_stretch(evidence) || is_blocked_by_place(cx, evidence);
-        self.blocked_at = is_blocked.then(|| self.blocked_at.unwrap_or(cx.awake));
+        let retired = configuration.listed() - configuration.member_set();
+        let in_the_way = match is_blocked_by_place(cx, evidence) {
+            true => configuration.listed(),
+            false if is_blocked_by_stretch(evidence) => retired,
+            false => ReplicaSet::EMPTY,
+        };
+        self.blocked_at = (!in_the_way.is_empty()).then(|| self.blocked_at.unwrap_or(cx.awake));
         let is_urgent = self.blocked_at.is_some_and(|at| cx.since(at) >= cx.timing.hung);
         self.overdue = expected.filter(|node| {
             let heard = peers.heard(node).filter(|heard| is_present(cx, heard));
@@ -124,7 +129,7 @@ impl Absences {
                 if heard.is_some() || is_hung { is_current(cx, evidence) } else { unseen.contains(node) };
             let elapsed = if counts && !is_gaining { elapsed } else { Duration::ZERO };
             absence.idle += elapsed;
-            let is_in_the_way = is_urgent && configuration.listed().replicas().contains(node);
+            let is_in_the_way = is_urgent && in_the_way.replicas().contains(node);
             let limit = if is_in_the_way {
                 cx.timing.hung
             } else if heard.is_none() && is_dispensable_recruit(cx, evidence, node) {
