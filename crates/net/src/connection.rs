@@ -11,7 +11,7 @@ use tls::{Credentials, Identity, Session};
 use types::tagged;
 
 use crate::greeting::{self, Greeting};
-use crate::{Mismatch, NetError, Terms, TimedStream, versions};
+use crate::{Mismatch, NetError, Service, Terms, TimedStream, versions};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 64 << 10;
@@ -129,6 +129,10 @@ impl Connection {
     ) -> Result<Self, NetError> {
         if !session.shake_hands(&mut stream)? {
             return Err(NetError::TimedOut);
+        }
+        if terms.service == Service::Feed {
+            // A reader cannot choose how long a page is, and may be far away.
+            stream = stream.earning(terms.timeout);
         }
         let mut arrived = Vec::new();
         session.receive(&[], |bytes| arrived.extend_from_slice(bytes))?;
