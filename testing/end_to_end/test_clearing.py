@@ -390,7 +390,7 @@ def test_a_row_from_before_the_archive_begins_is_an_exception_and_is_not_posted_
         assert ada.clear(row) == ["no_hold"]
         old.run("backup --to backup")
     sizes = ["--set=log_bytes=16MiB", "--set=account_memory=16MiB", "--set=id_memory=32MiB"]
-    subprocess.run([BINARY, "restore", "--from", "backup", "--dir", "new", *sizes], cwd=tmp_path, check=True)
+    subprocess.run([BINARY, "restore", "--from", "backup", "--dir", "new", "--without-archive", *sizes], cwd=tmp_path, check=True)
     with Cluster(tmp_path / "new", crash_after=5000, options=f"--archive {FORGETS}", spares=1) as ada.cluster:
         ada.curl = Curl(ada.cluster.http)
         # The ledger may still have its mark.

@@ -1,6 +1,6 @@
 //! The options of the commands that give changes up, which first leave a [`Notice`] in the cluster's archive.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use archive::{Notice, Place};
 use config::Cluster;
 
@@ -24,15 +24,26 @@ impl ArchiveNotice {
         self.post_with(cluster, |_| Ok(notice))
     }
 
-    /// The same for a notice that takes work to make, and so is made only if there is an archive.
+    /// Fails if there is an archive to tell, and neither the file of `cluster` nor an option says what to do about that.
+    pub fn expect_named(&self, cluster: &Cluster, has_archive: bool) -> anyhow::Result<()> {
+        ensure!(
+            !has_archive || self.without_archive || self.archive.is_some() || cluster.archive.is_some(),
+            "nothing was changed, as the cluster's archive would go on showing what is given up; give --archive with its place, or \
+             --without-archive if it is gone or this is a rehearsal"
+        );
+        Ok(())
+    }
+
+    /// As [`post`](Self::post), for a notice that takes work to make, and so is made only if there is an archive.
     pub fn post_with(
         &self,
         cluster: &Cluster,
         notice: impl FnOnce(&Place) -> anyhow::Result<Notice>,
     ) -> anyhow::Result<()> {
+        self.expect_named(cluster, cluster.archiver.is_some())?;
         let Some(name) = self.archive.as_ref().or(cluster.archive.as_ref()).filter(|_| !self.without_archive)
         else {
-            if cluster.archiver.is_some() || self.without_archive {
+            if self.without_archive {
                 tracing::warn!(
                     "the archive is not told, so its files may show lost changes until the archiver has run"
                 );

@@ -38,6 +38,7 @@ pub fn read(file: File) {
                 vec![ShardFiles { checkpoint: Checkpoint::empty(), segments, end: entry.point, witness }];
             let settings = Settings::default();
             let honest = Manifest {
+                has_archive: false,
                 splits: Vec::new(),
                 cluster: ClusterId(1),
                 settings,

@@ -76,7 +76,7 @@ if pay(port) != "00":
 run("old", "backup", "--to", top + "/backup")
 stop(dev)
 
-said = run("new", "restore", "--from", top + "/backup", "--dir", top + "/new", *SETS, *(["--set", f"card_key={top}/old/card.key"] * CONTROL))
+said = run("new", "restore", "--from", top + "/backup", "--dir", top + "/new", "--without-archive", *SETS, *(["--set", f"card_key={top}/old/card.key"] * CONTROL))
 dev, port = start("new")
 if not port:
     verdict(False, "the restored cluster does not serve ISO 8583 without the key")

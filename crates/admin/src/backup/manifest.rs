@@ -43,6 +43,9 @@ pub struct Manifest {
     pub splits: Vec<Split>,
     /// That cluster's secret, on which the effect of its log depends too.
     pub hash_key: HashKey,
+    /// Whether that cluster's file named an archive or an archiver. Releases up to 0.3 do not say.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_archive: bool,
 }
 
 /// One shard of a backup.
@@ -108,7 +111,7 @@ impl Manifest {
     pub fn summary(&self) -> Summary {
         let &Self { cluster, settings, slot, time, hash_key, .. } = self;
         let unsplit = Summary::new((cluster, settings, slot, time), hash_key, self.bytes(), &self.encode());
-        Summary { shard_map: self.shard_map(), ..unsplit }
+        Summary { shard_map: self.shard_map(), has_archive: self.has_archive, ..unsplit }
     }
 
     fn is_plausible(&self) -> bool {
@@ -165,6 +168,8 @@ pub struct Summary {
     pub time: UnixTime,
     /// The size of all its files.
     pub bytes: u64,
+    /// Whether that cluster is known to have had an archive.
+    pub has_archive: bool,
     /// Which of its shards has each account.
     pub(crate) shard_map: ShardMap,
     /// The hash key of a cluster which is restored from it.
@@ -189,6 +194,7 @@ impl Summary {
             slot,
             time,
             bytes,
+            has_archive: false,
             shard_map: ShardMap::new(hash_key, settings.shards),
             next_hash_key,
             digest: Digest::default().then(file),

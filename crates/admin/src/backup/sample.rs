@@ -172,6 +172,7 @@ pub(super) fn manifest_of(shards: Vec<ShardFiles>) -> Manifest {
         time: time_of(ACCOUNTS),
         shards,
         splits: Vec::new(),
+        has_archive: false,
         hash_key: HASH_KEY,
     }
 }

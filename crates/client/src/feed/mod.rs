@@ -73,6 +73,14 @@ pub enum FeedError {
         /// The first slot from which one of its replicas has everything.
         oldest: Slot,
     },
+    /// The bookmark is from before the backup that this cluster was restored from.
+    #[error(
+        "that position is not this cluster's, which was restored from a backup at the later slot {0}; this feed lacks any \
+         changes in between: take them from the archive, or work out their net for each account from the balances, and \
+         then go on from slot {next}",
+        next = .0.next()
+    )]
+    BeforeRestore(Slot),
     /// The position is from after the backup, and comes from the old cluster or from another that was restored.
     #[error(
         "that position is not this cluster's, which was restored from a backup at slot {0}; \

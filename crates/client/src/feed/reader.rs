@@ -65,7 +65,12 @@ impl FeedReader {
     /// One that goes on from a [bookmark](Self::bookmarks), which is refused unless every shard still has what was read up to it.
     pub fn start_at(sources: &Sources, from: Bookmark) -> Result<Self, FeedError> {
         sources.expect_reached(from.position)?;
-        Self::resume(sources, from.position, sources.branches_at(from)?)
+        let explain = |error| {
+            let FeedError::Behind { shard, oldest } = error else { return error };
+            let origin = sources.lineage(ShardId(shard)).ok().and_then(|lineage| lineage.origin);
+            origin.filter(|it| it.slot.next() == oldest).map_or(error, |it| FeedError::BeforeRestore(it.slot))
+        };
+        Self::resume(sources, from.position, sources.branches_at(from).map_err(explain)?)
     }
 
     /// The same for one that takes over from an earlier reader, which had `read` these branches up to the position before `from`.

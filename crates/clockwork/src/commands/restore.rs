@@ -20,7 +20,7 @@ use crate::cluster_file::{ClusterFile, names, select};
 
 const WAYS: &str = "\
 On one machine:
-  clockwork restore --from PLACE --dir D [--shards P]
+  clockwork restore --from PLACE --dir D [--shards P] [--archive OLD/archive]
   cp OLD/card.key D
   clockwork dev --dir D
 On several:
@@ -121,6 +121,7 @@ impl Args {
             .without_configuration();
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
+        self.notice.expect_named(cluster, backup.summary().has_archive)?;
         let rebuilt = backup.restore(cluster, grid.nodes(), self.currency)?;
         self.notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
         arbiter::initialize_with(cluster, &backup.summary().configurations_for(cluster)?)?;
@@ -179,6 +180,7 @@ fn create_configuration(backup: &Backup, cluster: &Cluster, notice: &ArchiveNoti
     );
     let lacking = grid.nodes().filter(|node| existing[grid.shard_of(node).index()].is_none());
     super::init::ensure_no_node_is_past(cluster, lacking, epoch)?;
+    notice.expect_named(cluster, backup.summary().has_archive)?;
     notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
     // A shard that has begun stays as it is.
     existing.into_iter().flatten().for_each(|found| configurations[found.shard.index()] = found.clone());

@@ -117,7 +117,7 @@ fn an_archiver_that_is_not_told_what_the_backup_has_does_not_guess() {
     let mut old = serving_with_a_named_archive();
     announce_a_loss_that_never_comes(&mut old);
     old.run("backup --to saved").exits(0);
-    old.run(&format!("restore --from saved --dir new {SIZES}")).exits(0);
+    old.run(&format!("restore --from saved --dir new {SIZES} --without-archive")).exits(0);
     let new = &old.path().join("new");
     let _restored = Harness::restored(new);
     let archive = "archive --to ../out --until-now --after-restore";
@@ -233,4 +233,14 @@ fn a_lookup_that_reaches_the_cluster_shows_nothing_of_an_earlier_restore_of_the_
     let again = &old.path().join("again");
     let _restored = Harness::restored(again);
     clockwork(again, "lookup --archive ../out --account 1").fails_with("--after-restore");
+}
+
+#[test]
+fn a_restore_does_not_pass_over_the_archive_of_the_old_cluster() {
+    let old = serving_with_a_named_archive();
+    old.run("backup --to saved").exits(0);
+    let restore = format!("restore --from saved --dir new {SIZES}");
+    old.run(&restore).fails_with("give --archive");
+    old.run(&format!("{restore} --archive out")).exits(0);
+    old.run("lookup --archive out --account 1 --cluster absent.toml").fails_with("may have given up changes");
 }

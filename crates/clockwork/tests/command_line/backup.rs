@@ -285,6 +285,26 @@ fn a_restored_feed_refuses_a_position_that_the_old_cluster_gave_after_the_backup
 }
 
 #[test]
+fn a_reader_that_had_not_reached_the_backup_is_told_what_it_lacks() {
+    let old = crate::archive::serving_with_a_feed();
+    let read = old.run("feed --from start --until-now").exits(0).json();
+    old.decide("authorize --account 1 --amount 300").exits(0);
+    let slot = old.run("backup --to saved --json").exits(0).json()["slot"].as_u64().unwrap();
+    old.run(&format!("restore --from saved --dir new {SMALL} --set feed_bytes=4MiB")).exits(0);
+    let new = Harness::restored(&old.path().join("new"));
+    new.run(&format!("feed --after {} --until-now", read["bookmark"].as_str().unwrap()))
+        .fails_with("lacks any changes in between")
+        .fails_with(&format!("go on from slot {}", slot + 1));
+    new.run(&format!("feed --from {} --until-now", slot + 1)).exits(0);
+    assert!(
+        new.run("feed --from oldest --until-now")
+            .exits(0)
+            .stderr
+            .contains(&format!("none up to slot {slot}"))
+    );
+}
+
+#[test]
 fn clusters_restored_from_one_backup_refuse_each_others_positions() {
     let old = Harness::serving();
     old.run("backup --to saved").exits(0);

@@ -71,8 +71,10 @@ fn the_same_command_posts_the_rows_that_a_restore_has_lost_and_keeps_the_old_rep
         old.run("exceptions").exits(0);
         drop(archiver);
 
-        old.run(&format!("restore --from backup --dir new --shards 1 --set feed_bytes=32MiB {SMALL}"))
-            .exits(0);
+        old.run(&format!(
+            "restore --from backup --dir new --shards 1 --set feed_bytes=32MiB {SMALL} --without-archive"
+        ))
+        .exits(0);
         let new = Harness::restored(&old.path().join("new"));
         let mut archiver =
             Background::start(new.path(), "archive --to ../archive --after-restore --backup ../backup");

@@ -26,7 +26,10 @@ fn commands_sync_the_names_of_the_files_and_folders_that_they_make() {
         // Whoever wrote the key may have died before it synced.
         ("card import cards.csv --card-key card.key", &["card.key"]),
         ("clear day.csv", &["day.csv.report"]),
-        (&format!("restore --from backup --dir deep/restored {SMALL}"), &["deep", "deep/restored"]),
+        (
+            &format!("restore --from backup --dir deep/restored {SMALL} --without-archive"),
+            &["deep", "deep/restored"],
+        ),
     ] {
         let log = clockwork_with(harness.path(), line, &[("CLOCKWORK_LOG", "debug")]).exits(0).stderr;
         for name in names {

@@ -619,3 +619,15 @@ fn a_reader_is_told_that_the_feed_is_off_or_not_for_its_role_or_out_of_reach() {
     harness.kill_together([NodeId(0), NodeId(1)]);
     harness.run("feed --from start --patience-seconds 0").fails_with("no replica of shard 0 serves");
 }
+
+#[test]
+fn a_number_that_a_parser_with_doubles_would_round_is_a_string() {
+    let harness = Harness::started(&Layout::small(PAIR).with_feed());
+    for (number, expected) in
+        [((1_u64 << 53) - 1, json!(9_007_199_254_740_991_u64)), (1 << 53, json!("9007199254740992"))]
+    {
+        harness.decide(&format!("open --account {number} --balance {number}")).exits(0);
+        let line = harness.run("feed --from start --until-now").exits(0).json();
+        assert_eq!([&line["account"], &line["balance"]], [&expected; 2]);
+    }
+}

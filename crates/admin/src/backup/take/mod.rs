@@ -95,6 +95,7 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
         shards,
         splits: map.splits().to_vec(),
         hash_key,
+        has_archive: cluster.archive.is_some() || cluster.archiver.is_some(),
     };
     manifest.write_to(place)?;
     Ok(manifest)

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use client::feed::{Bookmark, Change};
 use serde::Serialize;
 use serde_json::json;
+use serde_json::ser::{CompactFormatter, Formatter};
 use types::feed::Detail;
 use types::{Annotations, Choice, Currency, Event, RequestId};
 
@@ -55,6 +56,31 @@ struct Line<'a> {
     detail: Option<serde_json::Value>,
 }
 
+/// Writes a number as a string if a parser with doubles would round it (RFC 7493).
+struct Exact;
+
+impl Exact {
+    const MOST: u64 = (1 << 53) - 1;
+}
+
+impl Formatter for Exact {
+    fn write_u64<W: ?Sized + Write>(&mut self, out: &mut W, number: u64) -> io::Result<()> {
+        if number <= Self::MOST {
+            CompactFormatter.write_u64(out, number)
+        } else {
+            write!(out, "\"{number}\"")
+        }
+    }
+
+    fn write_i64<W: ?Sized + Write>(&mut self, out: &mut W, number: i64) -> io::Result<()> {
+        if number.unsigned_abs() <= Self::MOST {
+            CompactFormatter.write_i64(out, number)
+        } else {
+            write!(out, "\"{number}\"")
+        }
+    }
+}
+
 pub fn write(change: &Change, bookmark: Option<Bookmark>, out: &mut impl Write) -> io::Result<()> {
     let (mut id, mut hold) = ([0; 32], [0; 32]);
     let Annotations {
@@ -98,7 +124,7 @@ pub fn write(change: &Change, bookmark: Option<Bookmark>, out: &mut impl Write) 
         repeat: change.annotations().is_repeat.then_some(1),
         detail: change.detail.as_deref().map(|detail| fields_of(change, detail)),
     };
-    serde_json::to_writer(&mut *out, &line)?;
+    line.serialize(&mut serde_json::Serializer::with_formatter(&mut *out, Exact))?;
     out.write_all(b"\n")
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use client::feed::{Bookmark, Change, FeedError, FeedPosition, FeedReader, HistoryId, Sources};
 use tls::Role;
-use types::{Malformed, Slot};
+use types::{Malformed, Origin, ShardId, Slot};
 
 use crate::cluster_file::ClusterFile;
 use crate::feed_survey::FeedSurvey;
@@ -131,16 +131,18 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 impl Args {
     fn start(&self, sources: &Sources) -> Result<(FeedReader, FeedPosition), FeedError> {
         let from = match (self.from, self.after) {
-            (Some(Start::Beginning), _) => {
-                let beginning = sources.beginning()?;
-                if beginning.slot > Slot(0) {
+            (Some(start @ (Start::Beginning | Start::Oldest)), _) => {
+                let first =
+                    if matches!(start, Start::Oldest) { sources.oldest()? } else { sources.beginning()? };
+                if let Some(Origin { slot, .. }) =
+                    sources.lineage(ShardId(0))?.origin.filter(|it| it.slot.next() == first.slot)
+                {
                     tracing::warn!(
-                        "this cluster was restored, so its changes add to the balances of its backup"
+                        "this cluster was restored, so its changes add to the balances of its backup; this feed has none up to slot {slot}"
                     );
                 }
-                Point::Bare(beginning)
+                Point::Bare(first)
             }
-            (Some(Start::Oldest), _) => Point::Bare(sources.oldest()?),
             (Some(Start::Now), _) => Point::Bare(sources.now()?),
             (Some(Start::At(point)), _) => point,
             (None, Some(Point::Bookmarked(last))) => Point::Bookmarked(last.next()),
