@@ -54,15 +54,18 @@ impl Work<'_> {
     /// Takes the expired changes out of one entry. Returns whether any had some.
     fn prune_next(&self) -> Result<bool> {
         for list in List::ALL {
-            let is_old = |entry: &&Entry| entry.extent.times.0 < self.manifest.horizon;
-            let Some(entry) = self.manifest.list(list).iter().find(is_old) else { continue };
-            let old = std::slice::from_ref(entry);
-            return match self.prune(entry).and_then(|left| self.replace(list, old, left.as_slice())) {
-                Err(ArchiveError::Missing(_)) if !self.writer.refresh()?.list(list).contains(entry) => {
-                    Ok(true)
+            for entry in self.manifest.list(list) {
+                let (old, left) = (std::slice::from_ref(entry), self.prune(entry));
+                if left.as_ref().is_ok_and(|left| left.as_slice() == old) {
+                    continue;
                 }
-                done => done.map(|_| true),
-            };
+                return match left.and_then(|left| self.replace(list, old, left.as_slice())) {
+                    Err(ArchiveError::Missing(_)) if !self.writer.refresh()?.list(list).contains(entry) => {
+                        Ok(true)
+                    }
+                    done => done.map(|_| true),
+                };
+            }
         }
         Ok(false)
     }
@@ -76,15 +79,19 @@ impl Work<'_> {
             Role::Page(_) => {
                 let listed = entry.read_page(place)?;
                 let left = listed.iter().filter_map(|entry| self.prune(entry).transpose());
-                self.write_page(&left.collect::<Result<Vec<_>>>()?)
+                let left = left.collect::<Result<Vec<_>>>()?;
+                if left == listed { Ok(Some(entry.clone())) } else { self.write_page(&left) }
             }
             Role::Index => {
                 Ok(self.entries_for(List::Late, index::merge(place, &self.manifest, alone, self)?)?.pop())
             }
             Role::Published => {
                 let sieve = self.manifest.sieve(entry);
-                let mut left =
-                    Table::of(place, entry, &sieve)?.read_all(self.writer.limits.most_to_read())?;
+                let mut left = match Table::of(place, entry, &sieve) {
+                    // It has been taken away. Its entry stays as it is, so that lookups sift the file if it is put back.
+                    Err(ArchiveError::Missing(_)) => return Ok(Some(entry.clone())),
+                    table => table?.read_all(self.writer.limits.most_to_read())?,
+                };
                 left.retain(|change| sieve.keeps(change));
                 let extent = Extent::of(&left).map(|it| Extent { id_millis: entry.extent.id_millis, ..it });
                 Ok(extent.map(|extent| Entry { extent, ..entry.clone() }))

@@ -267,6 +267,29 @@ fn what_has_expired_is_in_no_file_and_no_answer_and_the_coverage_says_so() {
 }
 
 #[test]
+fn an_expiry_does_without_a_published_file_that_was_taken_away() {
+    let mut rig = Rig::new(8, 150);
+    (0..80).for_each(|_| rig.feed(2));
+    rig.writer.tidy().unwrap();
+    let (place, listed) = (rig.place(), Vec::from_iter(rig.writer.head().entries().cloned()));
+    let files = crate::entry::walk(&place, &listed).map(Result::unwrap);
+    let long = files.filter(|it| it.role == Role::Published && it.extent.times.0 < it.extent.times.1);
+    let mut long = Vec::from_iter(long);
+    let file = long.swap_remove(long.len() / 2);
+    let (horizon, bytes) = (file.extent.times.1, place.read(&file.name).unwrap().unwrap());
+    place.remove(&file.name).unwrap();
+    expire(rig.place(), horizon, rig.limits).unwrap();
+
+    place.write(&file.name, &bytes).unwrap();
+    rig.expected.retain(|it| it.time >= horizon);
+    rig.check_lookups(&rig.archive(), 50);
+    expire(rig.place(), horizon, rig.limits).unwrap();
+    rig.writer.refresh().unwrap();
+    (0..10).for_each(|_| rig.feed(2));
+    rig.check_closed();
+}
+
+#[test]
 fn an_expiry_that_is_run_again_removes_what_a_killed_one_has_left_unlisted() {
     let mut rig = Rig::new(8, 0);
     rig.feed(5);
