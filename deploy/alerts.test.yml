@@ -905,6 +905,25 @@ tests:
               summary: "The edge a cannot decide over 1% of its requests"
               runbook: docs/operating/runbook.md#clockworkedgefailing
 
+  - name: fires when an edge meets a damaged archive
+    interval: 15s
+    input_series:
+      - series: clockwork_edge_answers_total{job="clockwork", instance="a", outcome="ok"}
+        values: 0+100x80
+      - series: clockwork_edge_answers_total{job="clockwork", instance="a", outcome="archive_damaged"}
+        values: 0+5x80
+      - series: clockwork_edge_answers_total{job="clockwork", instance="b", outcome="insufficient_funds"}
+        values: 0+100x80
+    alert_rule_test:
+      - { alertname: ClockworkEdgeFailing, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkEdgeFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: critical }
+            exp_annotations:
+              summary: "The edge a cannot decide over 1% of its requests"
+              runbook: docs/operating/runbook.md#clockworkedgefailing
+
   - name: fires for as long as an exception is open, but not once it is closed
     interval: 15s
     input_series:
@@ -949,6 +968,20 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: { job: clockwork-edge, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The certificate of a has less than 30 days left"
+              runbook: docs/operating/runbook.md#clockworkcertificateexpiring
+
+  - name: fires for an archiver's certificate too
+    interval: 15s
+    input_series:
+      - series: clockwork_archive_certificate_expiry_timestamp_seconds{job="clockwork-archive", instance="a"}
+        values: 2592120x80
+    alert_rule_test:
+      - alertname: ClockworkCertificateExpiring
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: clockwork-archive, instance: a, severity: warning }
             exp_annotations:
               summary: "The certificate of a has less than 30 days left"
               runbook: docs/operating/runbook.md#clockworkcertificateexpiring

@@ -351,7 +351,7 @@ groups:
 
       - alert: ClockworkEdgeFailing
         expr: |
-          sum by (job, instance) (rate(clockwork_edge_answers_total{outcome=~"unknown|archive_behind|wrong_card_key"}[1m]))
+          sum by (job, instance) (rate(clockwork_edge_answers_total{outcome=~"unknown|archive_behind|archive_damaged|wrong_card_key"}[1m]))
             > 0.01 * sum by (job, instance) (rate(clockwork_edge_answers_total[1m]))
         for: 1m
         labels: { severity: critical }
@@ -370,7 +370,7 @@ groups:
         expr: |
           (
             clockwork_certificate_expiry_timestamp_seconds or clockwork_voter_certificate_expiry_timestamp_seconds
-              or clockwork_edge_certificate_expiry_timestamp_seconds
+              or clockwork_edge_certificate_expiry_timestamp_seconds or clockwork_archive_certificate_expiry_timestamp_seconds
           ) - time() < 30 * 86400
         labels: { severity: warning }
         annotations:

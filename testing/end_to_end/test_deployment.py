@@ -94,4 +94,5 @@ def test_every_process_of_a_deployed_cluster_is_scraped_and_runs_on(tmp_path, en
             expect_metric(address, "^clockwork_")
         for host in archivers * 2:
             expect_metric(f"{host}:7406", "^clockwork_archive_complete_timestamp_seconds [1-9]")
+            expect_metric(f"{host}:7406", "^clockwork_archive_certificate_expiry_timestamp_seconds [1-9]")
         eventually("the account in the archive", lambda: "open" in run("lookup --account 1").stdout)

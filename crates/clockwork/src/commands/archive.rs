@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use admin::backup::Backup;
 use admin::exceptions::{Cases, prepare_expiry};
@@ -16,6 +16,7 @@ use config::Cluster;
 use net::host::Priority;
 use net::http::{self, Response};
 use net::metrics::Exposition;
+use tls::Credentials;
 use types::{ShardId, UnixTime};
 
 use super::exceptions::{Books, RATE};
@@ -116,7 +117,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let credentials = cluster.credentials_of_archiver()?.watch()?;
     server::check_version(&cluster, &credentials)?;
     let patience = if args.until_now { PATIENCE_UNTIL_NOW } else { PATIENCE };
-    let sources = Sources::follow(credentials, cluster.follow_feed())?.with_patience(patience);
+    let sources = Sources::follow(credentials.clone(), cluster.follow_feed())?.with_patience(patience);
     let (place, stop) = (args.cluster.archive(args.to.as_ref(), "--to")?, Stop::on_signals()?);
     let limits = Limits { records: args.file_records, age: Duration::from_secs(args.file_seconds) };
     let writer = Arc::new(if args.after_restore {
@@ -132,9 +133,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);
         let (archive, writer) = (Arc::new(Archive::at(place.clone())), writer.clone());
         let open = count_open_exceptions(archive.clone())?;
-        thread::Builder::new()
-            .name("monitor".into())
-            .spawn(move || http::serve(listener, move |path| page(&archive, &writer, &open, path)))?;
+        thread::Builder::new().name("monitor".into()).spawn(move || {
+            http::serve(listener, move |path| page(&archive, &writer, &open, &credentials, path))
+        })?;
     }
     let &Args { until_now, accept_gap, .. } = args;
     let options = Options { until_now, accept_gap, confirms: is_awaited(&cluster, &place) };
@@ -184,7 +185,13 @@ fn count_open_exceptions(archive: Arc<Archive>) -> anyhow::Result<Arc<AtomicUsiz
 }
 
 /// It reads the manifest, and so tells what an edge would find.
-fn page(archive: &Archive, writer: &Writer, open: &AtomicUsize, path: &str) -> Response {
+fn page(
+    archive: &Archive,
+    writer: &Writer,
+    open: &AtomicUsize,
+    credentials: &Credentials,
+    path: &str,
+) -> Response {
     if path != "/metrics" {
         return Response::text(Response::NOT_FOUND, "try /metrics");
     }
@@ -207,5 +214,7 @@ fn page(archive: &Archive, writer: &Writer, open: &AtomicUsize, path: &str) -> R
     let help = "How many exceptions wait for a person. It stops counting at some tens of thousands";
     page.gauge("archive_open_exceptions", help, open.load(Ordering::Relaxed));
     page.counter("archive_exceptions", "The exceptions that this archiver has archived", writer.exceptions());
+    let expires = credentials.certificate().expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    page.gauge("archive_certificate_expiry_timestamp_seconds", "When its certificate expires", expires);
     Response { status: Response::OK, content_type: Exposition::CONTENT_TYPE, body: page.finish() }
 }

@@ -115,5 +115,7 @@ fn it_has_a_card_key_an_archiver_and_an_edge_that_status_watches() {
         signal(pid.unwrap().parse().unwrap(), Signal::KILL);
     }
     status_when(folder, "the archiver's end", |status| status["archivers"][0]["state"] == "down");
-    clockwork(folder, "status").says("edge: cannot reach it").says("no archiver runs");
+    clockwork(folder, "status")
+        .says("edge: cannot reach it")
+        .says("no archiver runs, or none reaches a shard");
 }

@@ -54,8 +54,10 @@ impl Archiving {
             .map(|(&shard, _)| shard)
             .collect();
         let notes = [
+            // One that reaches no shard falls silent, and so cannot be told from one that has ended.
             self.archivers().all(|(_, state)| state == "down").then(|| {
-                "no archiver runs, so payments stop once the feed is full; start `clockwork archive`"
+                "no archiver runs, or none reaches a shard, so payments stop once the feed is full; see that \
+                 `clockwork archive` runs, and read its log"
                     .to_owned()
             }),
             (!behind.is_empty()).then(|| {
