@@ -24,7 +24,7 @@ const MOST_FAILED_ROUNDS: u8 = 5;
 #[derive(Clone, Copy)]
 pub struct Holders {
     pub epoch: Epoch,
-    /// The replicas that it may ask. It asks nobody unless it is a member of an open epoch, or joins one that has a floor.
+    /// The replicas that it may ask. It asks nobody unless it is a member of an open epoch, or needs the feed to join one.
     pub heard: Option<ReplicaSet>,
     /// Those that have no folder, or no place in the cluster file.
     pub gone: ReplicaSet,
@@ -133,6 +133,11 @@ impl Gaps {
         let may_lack = self.own.runs.is_empty() || self.own.gaps().next().is_some();
         (may_lack && self.is_informed != Some(true))
             || self.theirs.values().any(|theirs| self.own.lacking_of(theirs).next().is_some())
+    }
+
+    /// The entries after this slot are in the replicas' feeds alone.
+    pub fn unarchived_after(&self) -> Slot {
+        self.archived().max(self.own.archived).max(self.origin)
     }
 
     /// Whether it has the entries after `slot`, or has asked every replica that had them.
@@ -304,6 +309,19 @@ mod tests {
                 play_round(&mut cx, &mut gaps, reply);
             }
             assert!(gaps.has_fetched_after(Slot(50)));
+        }
+    }
+
+    #[test]
+    fn a_joiner_needs_the_older_feed_unless_that_is_archived() {
+        for (archived, is_enough) in [(0, false), (99, false), (100, true)] {
+            let theirs = [(ReplicaId(1), Ranges { archived: Slot(archived), ..with_run(0, 200) })].into();
+            let gaps = Gaps { own: with_run(100, 200), theirs, ..Gaps::new(Slot(0)) };
+            assert_eq!(
+                gaps.has_fetched_after(gaps.unarchived_after()),
+                is_enough,
+                "archived up to {archived}"
+            );
         }
     }
 }

@@ -82,14 +82,33 @@ impl Node {
 
     /// Whether a joiner has yet to fetch a part of the feed that its admission would leave on one machine.
     ///
-    /// That is the part after a retired replica's, as the witnesses are then freed. The older feed can wait, as the retired
-    /// replica keeps it. A member's successor needs it all: no witness grows meanwhile, and that member's disk is about to go.
+    /// That is the part after a retired replica's, as the witnesses are then freed. A member's successor needs it all, as that
+    /// member's disk is about to go. Any joiner needs what no archive has, since the disk that it replaces may be gone, but only while
+    /// payments go on without it: stopping them would make no copy sooner.
     pub(super) fn lacks_feed_to_join(&self) -> bool {
+        let Some(Feed { gaps, .. }) = self.feed() else { return false };
         let floor = self.configuration.as_ref().and_then(Configuration::floor).map(|floor| floor.slot);
         let after = floor.or(self.succeeds_a_member().then_some(Slot(0)));
-        self.feed().zip(after).is_some_and(|(feed, after)| !feed.gaps.has_fetched_after(after))
+        let unarchived = self.is_stood_in_for().then(|| gaps.unarchived_after());
+        after.into_iter().chain(unarchived).any(|after| !gaps.has_fetched_after(after))
             && !Bug::RecruitFreesWitnessBeforeFeed.is_planted()
             && !Bug::CopierSkipsFeed.is_planted()
+    }
+
+    /// Whether its shard can serve with a witness in its place. It goes by each member's latest word, so a change of epoch does not end that.
+    fn is_stood_in_for(&self) -> bool {
+        let Some(configuration) = self.configuration.as_ref().filter(|it| it.shard == self.shard()) else {
+            return false;
+        };
+        let members = configuration.member_set();
+        let is_sound = |it: &Report| {
+            it.standing.is_member() && it.unhealthy.is_none() && (members - it.hears).is_empty()
+        };
+        let sound =
+            self.peers.alive().filter(|it| self.peers.heard(it).is_some_and(|it| is_sound(&it.report)));
+        !members.witnesses().is_empty()
+            && members.len() >= configuration.settings.min_copies.into()
+            && (members - sound).is_empty()
     }
 
     fn succeeds_a_member(&self) -> bool {
