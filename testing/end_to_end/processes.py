@@ -91,8 +91,9 @@ class Cluster:
         return json.loads(ran.stdout)
 
     def changes(self):
-        """All that the feed has."""
-        return [json.loads(line) for line in self.run("feed --from start --until-now").stdout.splitlines()]
+        """All that the feed has, with its large numbers as numbers."""
+        lines = map(json.loads, self.run("feed --from start --until-now").stdout.splitlines())
+        return [line | {key: int(line[key]) for key in ("account", "terms") if key in line} for line in lines]
 
     def status(self):
         return json.loads(self.run("status --json", check=False).stdout.splitlines()[-1])

@@ -238,7 +238,7 @@ def test_it_has_the_whole_feed_once_through_kills_of_the_archiver_and_a_failover
         assert load.process.wait() == 0, load.output.read_text()
         last = cluster.start(f"{command} --until-now", through=keys)
         assert last.process.wait() == 0, last.output.read_text()
-        feed = [json.loads(line) for line in cluster.run("feed --from start --until-now").stdout.splitlines()]
+        feed = cluster.changes()
 
         curl = Curl(cluster.start_edge(f"--archive {place}", through=keys).http)
         payments = [line for line in feed if line["kind"] == "authorize"]

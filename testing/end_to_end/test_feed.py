@@ -46,7 +46,7 @@ def test_killed_parquet_writers_resume_and_all_three_forms_agree(tmp_path, monke
             assert not homes[file.name].exists()
             file.rename(homes[file.name])
 
-        lines = [json.loads(line) for line in cluster.run("feed --from start --until-now").stdout.splitlines()]
+        lines = cluster.changes()
         binary = subprocess.check_output([BINARY, *"feed --from start --until-now --format binary".split()])
         statement = json.loads(cluster.run("statement --account 2 --json").stdout)["statement"]
 

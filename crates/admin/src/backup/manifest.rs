@@ -225,6 +225,7 @@ mod tests {
         };
         let (cluster, settings) = (ClusterId(7), Settings::default());
         let manifest = Manifest {
+            has_archive: false,
             cluster,
             settings,
             slot: Slot(9),

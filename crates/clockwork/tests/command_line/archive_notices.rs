@@ -238,6 +238,7 @@ fn a_lookup_that_reaches_the_cluster_shows_nothing_of_an_earlier_restore_of_the_
 #[test]
 fn a_restore_does_not_pass_over_the_archive_of_the_old_cluster() {
     let old = serving_with_a_named_archive();
+    old.run("archive --until-now").exits(0);
     old.run("backup --to saved").exits(0);
     let restore = format!("restore --from saved --dir new {SIZES}");
     old.run(&restore).fails_with("give --archive");

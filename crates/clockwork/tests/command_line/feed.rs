@@ -41,7 +41,17 @@ pub struct Line {
 /// A killed reader may have left half a line.
 pub fn lines(text: &str) -> Vec<Line> {
     let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-    whole.map(|line| serde_json::from_str(line).unwrap()).collect()
+    whole.map(|line| serde_json::from_str(&with_bare_numbers(line)).unwrap()).collect()
+}
+
+/// Takes the quotes off the numbers that are written as strings for their size, as releases up to 0.3 had none.
+pub fn with_bare_numbers(feed: &str) -> String {
+    ["account", "terms"].iter().fold(feed.to_owned(), |text, key| {
+        let quoted = format!(r#""{key}":""#);
+        let mut pieces = text.split(&quoted);
+        let first = pieces.next().unwrap().to_owned();
+        pieces.fold(first, |all, piece| all + &format!(r#""{key}":{}"#, piece.replacen('"', "", 1)))
+    })
 }
 
 fn start(grid: Grid, feed_bytes: &str) -> Harness {
@@ -350,8 +360,12 @@ fn a_replaced_node_is_not_moved_while_the_members_fetch_its_feed() {
     harness.kill("spare0");
     let file = fs::read_to_string(harness.local().file()).unwrap();
     fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
-    let _spare = Background::start(harness.path(), "spare --name spare0 --cluster slow.toml");
+    let mut spare = Background::start(harness.path(), "spare --name spare0 --cluster slow.toml");
     harness.kill(R1S0);
+    // A restart has the recruit admitted before it has the older feed.
+    spare.wait_for("recovered from disk");
+    harness.kill(R0S0);
+    harness.start(R0S0).unwrap();
     let says = |harness: &Harness, words| harness.run("status").stdout.contains(words).then_some(());
     eventually("the replacement", || says(&harness, "spare0: it has yet to fetch the older feed"));
     harness.start(R1S0).unwrap();

@@ -10,6 +10,7 @@ use harness::rig::Harness;
 use serde_json::{Value, json};
 use types::{Grid, Version};
 
+use crate::feed::with_bare_numbers;
 use crate::migration::unpack;
 use crate::support::{CommandLine, PAIR, clockwork, eventually, new_id};
 
@@ -91,7 +92,8 @@ fn a_stopped_cluster_of_each_version_goes_on_with_its_answers_feed_archive_and_b
                 assert_eq!(again[key], first[key], "{key} of `{request}`");
             }
         }
-        assert!(feed(&harness).starts_with(expected["feed"].as_str().unwrap()));
+        let earlier = with_bare_numbers(expected["feed"].as_str().unwrap());
+        assert!(with_bare_numbers(&feed(&harness)).starts_with(&earlier));
         harness.decide("authorize --account 100 --amount 1").exits(0);
         harness.run("archive --to archive --until-now").exits(0);
         // A folder that cannot be read would be mended from the others, and so go unnoticed.

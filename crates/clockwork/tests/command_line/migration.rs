@@ -12,6 +12,7 @@ use tempfile::TempDir;
 use tls::{Authority, Folder};
 use types::{ClusterId, Grid};
 
+use crate::feed::with_bare_numbers;
 use crate::support::{Background, CommandLine, clockwork, eventually};
 
 fn sample(name: &str) -> (TempDir, Value) {
@@ -73,7 +74,7 @@ fn goes_on_as_the_old_program_would(folder: &Path, expected: &Value) {
     let lasting = bookmarks.filter(|&(index, _)| is_lasting(&feed[index]));
     let starts = lasting.map(|(index, bookmark)| (index + 1, format!("--after {bookmark}")));
     for (skipped, start) in starts.chain([(0, "--from start".into())]) {
-        let lines = harness.run(&format!("feed {start} --until-now")).exits(0).stdout;
+        let lines = with_bare_numbers(&harness.run(&format!("feed {start} --until-now")).exits(0).stdout);
         let mut read: Vec<Value> =
             lines.lines().map(|line| serde_json::from_str(line).unwrap()).filter(is_lasting).collect();
         assert_eq!(read.pop().unwrap()["id"], paid["id"]);
