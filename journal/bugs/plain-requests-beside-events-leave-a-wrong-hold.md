@@ -13,9 +13,9 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 | `reverse` of an event's hold said `nothing_to_reverse`, and the hold stayed for a week. | It counted only as the reversal of `P01`. | It ends the hold too, whichever comes first. |
 | A gateway's `reverse` came first, and the issuer's refund got `00` and credited nothing. | The reversal counted against the refund. | The refund's advice is the exception `id_conflict`. Its row credits as before. |
 
-**Rejected.** Ignoring the reversal in the last case would change what stored records stand at, and the row of a refund that had been voided would then credit nothing. Keeping reversed captures in the record would need a new format for late requests.
+**Rejected.** Ignoring the reversal in the last case would change what stored records stand at, and the row of a refund that had been voided would then credit nothing.
 
-**What remains.** A hold that only advices have placed, and that was captured in full, looks after the capture's reversal like one that never found room. A later event that does not end it holds the money again.
+**Wrong at first.** The first fix [guessed at reversed captures](reversed-captures-were-guessed-from-the-hold.md), and the third [gave old reversals a new meaning](finalizing-ends-a-hold-after-an-old-reversal.md).
 
 **Cost.** None.
 

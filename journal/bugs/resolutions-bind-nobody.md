@@ -23,10 +23,11 @@ currency is the row in the account's. The command brings the archive's records a
 A position has one record in the feed. So the remedy takes the command's place there, and the command's repeat adds the choice. The table is a part of each checkpoint, and moves with its accounts.
 
 **An unknown card** has no account. Its dismissal stays under the exception's key, which `clear` and the edges read after the card's link. `resolve` reads the link after it has written the key, so one of the two sees the other.
-A gateway that finds the card by itself does not read the key, and is bound only once a command has given the choice to the account's shard.
+A gateway that finds the card by itself does not read the key, and is bound only once a command has given the choice to the account's shard. [A later test found six holes in this](dismissal-of-an-unknown-card-is-missed.md).
 
 **What release 0.3 stored.** No shard can see another's hashes. So finalizing, `clear`, `resolve` and `archive expire` give each such choice to its account's shard, and `clear` and `resolve` also ask for the hash itself. If the
-archive had lost a choice before the upgrade, nothing names its event any more. `clear` still finds it by the row's key, but another sender can post that event until the ledger forgets its ID.
+archive had lost a choice before the upgrade, nothing names its event any more. `clear` still finds it by the row's key, but another sender can post that event until the ledger forgets its ID
+(`found/expired_resolution_of_0_3_binds_only_clear.py`, which is expected to fail).
 Before finalizing, `resolve` refuses whatever a repeat could undo.
 
 **Rejected.**

@@ -13,8 +13,9 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Rejected.** Taking the earliest time in a merge would let an old purchase of the other shard be posted again without a record, which is worse.
 
-**What remains.** A cluster that 0.2 or 0.3 has migrated keeps its differing times, as nothing in a merged shard says which shard an account came from. Only IDs between the two cuts, plus 60 s, are affected.
+**Too little at first.** That left the clusters which 0.2 or 0.3 has migrated, as a second independent test showed. We had thought that nothing in a merged shard could tell, but the purchase's own record does: only a shard that took it for new
+can have filed its events. So a merged shard keeps the span between its old shards' times, and a purchase in that span counts as new if it has such an event.
 
-**Cost.** The purchases of that span become exceptions on every shard.
+**Cost.** The purchases of that span become exceptions on every shard, unless they have had events. A checkpoint has one more field.
 
-**Test.** `all_shards_take_the_latest_cut_for_the_time_of_the_upgrade`. On real processes: `testing/regressions/found/restore_moves_purchases_to_before_the_migration.py`.
+**Test.** `all_shards_take_the_latest_cut_for_the_time_of_the_upgrade` and `a_purchase_keeps_its_record_when_shards_that_were_migrated_at_different_times_are_merged`. On real processes: `restore_moves_purchases_to_before_the_migration.py` and `restore_after_an_earlier_migration_posts_twice.py` in `testing/regressions/found`.

@@ -34,7 +34,7 @@ A final `purchase` row says that no other follows, so its equal in another file 
 row, and an equal row of another file, need rules 9.
 
 **Cost.** Poor files make more exceptions. A `partial` or `refund` row without a reference is one if its hold has a row from any other file, even a corrected copy of the same file. The promise that such a row is `done_before` conflicts with
-the promise that exit code 0 means every row is posted, and the second wins. A row that is an exception both before and after finalizing may be listed twice. `clear` now keeps some memory for final rows without a step too, and looks their cards up twice.
+the promise that exit code 0 means every row is posted, and the second wins. A row that equals one which 0.3 has posted is taken for that one, as that release kept nothing of its file. A row that is an exception both before and after finalizing may be listed twice. `clear` now keeps some memory for final rows without a step too, and looks their cards up twice.
 
 **Test.** The model's stories of rows without a step, the tests of `clear/names.rs`, and `testing/end_to_end/test_rows_without_steps.py`. On real processes, in `testing/regressions`: `known/corrected_row_without_a_step_is_posted_twice.py`, and
 in `purchases/` the scripts `unchanged_partial_row_is_posted_again_beside_its_final_row.py`, `second_equal_refund_or_charge_is_dropped_as_done_before.py` and `shipments_on_two_cards_of_one_account_are_taken_for_one.py`.

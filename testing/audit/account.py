@@ -191,6 +191,8 @@ class Account:
             return [NOTHING_TO_REVERSE], 0
         request, amount = original.request, original.moved() or original.request.amount
         if request.kind == CAPTURE:
+            if (hold := self.holds.get(request.hold())) and self.balance + amount <= LARGEST:
+                self.holds[request.hold()] = hold._replace(captured=hold.captured - amount)
             return self.add(amount), amount
         if request.kind in (AUTHORIZE, AUTHORIZE_UP_TO):
             self.make_room(original.position, amount)

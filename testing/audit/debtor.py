@@ -75,7 +75,7 @@ class Debtor:
             return FROZEN
         if self.arrears():
             return IN_ARREARS
-        if self.funds - request.amount < LIMIT:
+        if self.funds - max(request.amount, 1) < LIMIT:
             return INSUFFICIENT_FUNDS
         self.funds -= request.amount
         (self.holds if request.kind == PLACE_HOLD else self.approved)[request.id] = request.amount

@@ -194,3 +194,48 @@ def test_an_advice_that_was_dismissed_while_its_card_was_unknown_is_not_posted_o
     assert alone.resolve(f"{listed['key']} --dismiss").returncode == 0
     cluster.run(f"card link --account {alone.account} --card-key key", input=number)
     assert (line.ask(advice | {"t": "0221"})["39"], alone.books()) == ("94", (0, 0))
+
+
+def unknown_cards_exception(ada, number):
+    """Returns the row, the arguments that clear it, and its exception's key."""
+    row = cards_row(ada, number)
+    ada.cluster.run("card new-key key")
+    line = f"{write(ada.cluster.folder / 'day.csv', [row])} --card-key key"
+    assert clear(ada.cluster, line)[0] == 1
+    [listed] = json.loads(ada.cluster.run("exceptions --json").stdout)["exceptions"]
+    return row, line, listed["key"]
+
+
+@pytest.mark.parametrize("meanwhile", ["expiry", "change of key"])
+def test_a_dismissal_follows_its_card_to_its_account(alone, meanwhile):
+    cluster, number = alone.cluster, new_card_number()
+    row, line, key = unknown_cards_exception(alone, number)
+    assert alone.resolve(f"{key} --dismiss").returncode == 0
+    assert (expire_all(alone) if meanwhile == "expiry" else cluster.run("card change-key --card-key key")).returncode == 0
+    cluster.run("archive --until-now")
+    cluster.run(f"card link --account {alone.account} --card-key key", input=number)
+    if meanwhile == "expiry":
+        assert clear(cluster, line)[0] == 0
+    assert (send_row(alone.curl, alone.account, row["life_cycle"], 700, digest=row["reference"]), alone.books()) == ("resolved", (0, 0))
+
+
+def test_a_row_that_has_only_become_another_exception_is_not_called_applied(alone):
+    cluster, number = alone.cluster, new_card_number()
+    row, line, key = unknown_cards_exception(alone, number)
+    cluster.run(f"card link --account {Holder(cluster, currency=840).account} --card-key key", input=number)
+    assert clear(cluster, line)[0] == 1
+    assert json.loads(cluster.run("exceptions --json").stdout)["open"] == 1
+    assert (alone.resolve(f"{key} --purchase {row['life_cycle']} --step P01").returncode, clear(cluster, f"{line} --dry-run")[0]) == (1, 1)
+
+
+def test_a_reversal_that_finds_nothing_under_its_own_id_is_resolved(archived):
+    ada, purchase = Holder(archived, currency=None), life_cycle()
+    assert send_row(ada.curl, ada.account, purchase, 100, **{"class": "reversal"}) == "no_currency"
+    assert ada.curl.decide("PUT", ada.account, "/currency", {"currency": 978})["outcome"] == "ok"
+    assert (ada.resolve(f"{ada.listed()[0]['key']} --purchase {purchase} --step P01").returncode, ada.listed()) == (0, [])
+
+
+def test_a_row_that_differs_only_in_naming_another_currency_is_listed(ada):
+    row = {"hold": ada.plain("/holds", 700), "amount": 700, "step": "P01"}
+    assert (ada.clear(row), ada.clear(row | {"currency": 840})) == (["matched"], ["id_conflict"])
+    assert [it["key"] for it in ada.listed()] == ada.keys

@@ -134,6 +134,11 @@ impl Archive {
         }
     }
 
+    /// Where it is.
+    pub fn place(&self) -> &Place {
+        &self.place
+    }
+
     /// Has every lookup fail while the archive is that of another cluster, such as the one before a restore.
     #[must_use]
     pub fn of_cluster(self, cluster: ClusterId) -> Self {

@@ -60,11 +60,10 @@ impl Record {
         Movement { posted_before, posted, held, growth: posted + held - i128::from(hold.held) }
     }
 
-    /// The reversal of a capture takes that out of the record, and its money is not held again. Nothing else makes a hold that has
-    /// found room hold less than its record says.
+    /// The money of a reversed capture is not held again. Nothing else makes an open hold hold less than its events say. One that is
+    /// not open may also have found no room.
     fn given_back_by_captures(&self, hold: HoldNow) -> i128 {
-        let is_approved = |it: &Fact| !it.event.step.is_presentment() && it.approved > 0;
-        let has_found_room = hold.held > 0 || self.facts().events().iter().any(is_approved);
-        if self.is_checked() && has_found_room { (self.held() - i128::from(hold.held)).max(0) } else { 0 }
+        let most = if hold.held > 0 { i128::MAX } else { self.facts().given_back.into() };
+        if self.is_checked() { (self.held() - i128::from(hold.held)).clamp(0, most) } else { 0 }
     }
 }

@@ -68,8 +68,14 @@ impl Record {
 
     /// Whether an event, or a plain request, has ended the hold for good.
     pub fn has_ended(&self) -> bool {
-        let cancels_all = |it: &Event| self.is_checked() && it.is_plain_reversal() && it.is_full_reversal();
-        self.facts.is_closed || self.events().any(|it| ends_hold(it) || cancels_all(it))
+        self.facts.is_closed || self.events().any(ends_hold)
+    }
+
+    /// The same once a plain reversal that leaves this much has had its effect on the hold. From rules 9 on, a full one ends that.
+    #[must_use]
+    pub fn after_plain_reversal(mut self, leaving: i64) -> Self {
+        self.facts.is_closed |= self.is_checked() && leaving == 0;
+        self
     }
 
     /// The presentments that are posted and have had no row, with their amounts.

@@ -3,8 +3,8 @@
 //! An advice, a reversal or a row tells of money that has moved, so to refuse it is not enough. The ledger writes an exception
 //! for what it refuses itself. These are the refusals that it does not see, or cannot know to be final.
 
-use client::{Outcome, Reply};
-use types::{CardId, CardRequest, Event, EventClass, Exception, RequestId};
+use client::{Decision, Outcome, Reply};
+use types::{AccountId, CardId, CardRequest, Event, EventClass, Exception, RequestId};
 
 use crate::Order;
 use crate::caller::Caller;
@@ -62,6 +62,7 @@ pub(crate) async fn record(caller: &Caller, exception: &Order, reason: Outcome) 
 
 /// Refuses an event that was dismissed while its card, which has these IDs, was unknown. No account could keep that choice.
 ///
+/// Each is kept under its key, which may be on any shard, so they are read only if the card's own shard says that there are some.
 /// The card's link must have been read first: whoever dismisses it later then finds the link, and goes to the account.
 pub(crate) async fn heed_dismissal(
     caller: &Caller,
@@ -70,24 +71,35 @@ pub(crate) async fn heed_dismissal(
 ) -> Result<(), Outcome> {
     let Some((request, annotations)) = order.request().split() else { return Ok(()) };
     let exception = Event::parse(&request).and_then(|event| for_refusal(&event, Outcome::UNKNOWN_CARD));
-    let reads = cards.into_iter().filter_map(|card| {
-        let key = Exception { card: Some(card), ..exception.clone()? }.key(
-            card.key(),
-            request.id,
-            annotations.currency,
-        );
-        Some(caller.send(Order::about_card(key.card(), RequestId::default(), CardRequest::Read).request()))
-    });
-    for read in Vec::from_iter(reads) {
-        match read.await {
-            Reply::Decided(decision) if decision.is_ok() => return Err(Outcome::RESOLVED),
-            Reply::Decided(_) => {}
-            Reply::Refused(refusal) => return Err(refusal),
-            // The event has not been sent, so it is not in doubt.
-            Reply::Unknown => return Err(Outcome::UNAVAILABLE),
+    let Some(exception) = exception else { return Ok(()) };
+    let marks = Vec::from_iter(cards.iter().map(|card| caller.send(card.ask_for_dismissals(&mut [0; _]))));
+    for (card, mark) in cards.into_iter().zip(marks) {
+        if decided(mark.await)?.balance == 0 {
+            continue;
+        }
+        // An edge's exception has the second of these, and that of `clear` the first.
+        for account in [AccountId(0), card.key()] {
+            let key = Exception { card: Some(card), ..exception.clone() }.key(
+                account,
+                request.id,
+                annotations.currency,
+            );
+            let read = Order::about_card(key.card(), RequestId::default(), CardRequest::Read);
+            if decided(caller.send(read.request()).await)?.is_ok() {
+                return Err(Outcome::RESOLVED);
+            }
         }
     }
     Ok(())
+}
+
+fn decided(read: Reply) -> Result<Decision, Outcome> {
+    match read {
+        Reply::Decided(decision) => Ok(decision),
+        Reply::Refused(refusal) => Err(refusal),
+        // The event has not been sent, so it is not in doubt.
+        Reply::Unknown => Err(Outcome::UNAVAILABLE),
+    }
 }
 
 fn as_forbidden(order: &Order) -> Order {

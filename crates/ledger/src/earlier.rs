@@ -13,6 +13,8 @@ pub struct Earlier {
     pub original: Option<Kind>,
     /// Of a debit, its amount is what reversals have left.
     pub approval: Option<Approval>,
+    /// The approval's amount before those reversals, as far as that is known.
+    pub whole: u64,
     /// The day against whose cap the approval counts.
     pub day: Day,
     /// The least that a reversal leaves, whether or not the debit has come.
@@ -38,7 +40,8 @@ impl Earlier {
         });
         let is_reversed = all.iter().any(|stored| stored.kind == Kind::REVERSE);
         let original = all.iter().find(|stored| stored.is_original()).map(|stored| stored.kind);
-        Self { is_reversed, original, approval, day, leaving, is_new: all.is_empty() }
+        let whole = approved.map_or(0, StoredResponse::amount);
+        Self { is_reversed, original, approval, whole, day, leaving, is_new: all.is_empty() }
     }
 
     pub fn archived(late: &Late) -> Self {
@@ -47,6 +50,7 @@ impl Earlier {
             is_reversed,
             original: approval.map(|it| it.kind),
             approval,
+            whole: approval.map_or(0, |it| it.amount),
             day: Day(cap_day),
             leaving: (leaving > 0).then_some(leaving),
             is_new: false,

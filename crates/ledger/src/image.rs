@@ -90,6 +90,9 @@ pub struct Totals {
     /// For reading purchases' records. It stays 0 under the earlier rules, whose images and digests lack it.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub effort_spent: u64,
+    /// How much earlier that was on the first of the shards that a restore has merged. It is 0 before version 16.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub upgrade_span_millis: u64,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -106,6 +109,7 @@ impl Totals {
             bytes_since_checkpoint,
             upgraded_millis,
             effort_spent,
+            upgrade_span_millis,
         } = *self;
         let totals =
             [accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint, upgraded_millis];
@@ -113,7 +117,8 @@ impl Totals {
         let digest = Digest::default()
             .then(totals.map(u64::to_le_bytes).as_flattened())
             .then(sums.map(u64::to_le_bytes).as_flattened());
-        if effort_spent == 0 { digest } else { digest.then(&effort_spent.to_le_bytes()) }
+        let digest = if effort_spent == 0 { digest } else { digest.then(&effort_spent.to_le_bytes()) };
+        if upgrade_span_millis == 0 { digest } else { digest.then(&upgrade_span_millis.to_le_bytes()) }
     }
 }
 

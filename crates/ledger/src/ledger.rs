@@ -127,6 +127,7 @@ impl Ledger {
         let mut state = State::new(shard, settings, hash_key, memory)?;
         state.upgraded_millis = image.totals.upgraded_millis;
         *state.effort_spent = image.totals.effort_spent;
+        state.upgrade_span_millis = image.totals.upgrade_span_millis;
         image.scope.iter().for_each(|scope| state.narrow(Scope::clone(scope)));
         Ok(Self {
             state,
@@ -635,6 +636,7 @@ impl Ledger {
             bytes_since_checkpoint: self.newest().bytes_since_checkpoint,
             upgraded_millis: self.state.upgraded_millis,
             effort_spent: *self.state.effort_spent,
+            upgrade_span_millis: self.state.upgrade_span_millis,
         }
     }
 }

@@ -77,7 +77,10 @@ impl Resharder {
         let (buckets, old_key) = (old.accounts.buckets(), old.hash_key);
         let wanted =
             |account| wanted(account) && buckets.contains(AccountHash::of(&old_key, account).bucket());
+        let upgrades = [&*new, &old].map(|it| it.upgraded_millis - it.upgrade_span_millis);
         new.upgraded_millis = new.upgraded_millis.max(old.upgraded_millis);
+        new.upgrade_span_millis =
+            new.upgraded_millis - upgrades.into_iter().filter(|&it| it > 0).min().unwrap_or(0);
         new.accounts.expect_from(&old.accounts, wanted);
         let mut annex = Vec::new();
         for account in old.accounts.iter().filter(|account| wanted(account.number())) {

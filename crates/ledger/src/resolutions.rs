@@ -94,6 +94,12 @@ impl Resolutions {
         (self.all.len() as u64).wrapping_mul(RESOLUTION_BYTES)
     }
 
+    /// Whether it has any of this account. An unknown card that has dismissals has one under its key.
+    pub fn has_any(&self, account: AccountId) -> bool {
+        let all = (account, RequestId(0), 0)..=(account, RequestId(u128::MAX), usize::MAX);
+        self.index.range(all).next().is_some()
+    }
+
     pub fn sum(&self) -> Sum {
         *self.sum
     }

@@ -2,7 +2,7 @@
 //!
 //! The request's amount is the event's, as an `i64`, and its payload is `step u8 | flags u8 | fee i64 | digest u64`. The flags have
 //! the class in their two lowest bits, and then one bit each for a refund, a final event and a request that may be approved in part.
-//! The [former digest](crate::Fact::former_digest) of a row without a step may follow.
+//! The [former digest](crate::Fact::former_digest) of a row without a step may follow, and then any row's [tag](Event::tag_in).
 
 use std::fmt;
 use std::str::FromStr;
@@ -238,8 +238,17 @@ impl Event {
     pub fn parse(request: &Request) -> Option<Self> {
         let (&payload, rest) = request.payload.split_first_chunk().filter(|_| request.kind == Kind::EVENT)?;
         let event = Self::from_payload(request.amount.cast_signed(), payload).ok()?;
-        let is_whole = rest.is_empty() || (rest.len() == size_of::<u64>() && event.may_lack_its_step());
+        let (former_digests, tag) = rest.as_chunks::<{ size_of::<u64>() }>();
+        let is_whole = former_digests.len() <= usize::from(event.may_lack_its_step())
+            && (tag.is_empty() || (tag.len() == size_of::<u32>() && event.class == EventClass::Row));
         (is_whole && event.check().is_ok()).then_some(event)
+    }
+
+    /// The number with which the sender of a row has ended its payload, or 0. It is no part of the event. A repeat gets the first
+    /// answer, so only [the tag in that](Applied::approved) tells one of several senders that its own request was the first.
+    pub fn tag_in(request: &Request) -> u32 {
+        let rest = request.payload.get(Self::BYTES..).unwrap_or_default();
+        rest.as_chunks::<{ size_of::<u64>() }>().1.try_into().map_or(0, u32::from_le_bytes)
     }
 
     /// All of it but the amount.
@@ -326,7 +335,7 @@ impl Part {
 /// The payload of an `ok` to an event: `approved u64`, and three `i64`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Applied {
-    /// What was approved of a request. Any other event has 0.
+    /// What was approved of a request. A row has its [tag](Event::tag_in) if it was applied with that. Any other event has 0.
     pub approved: u64,
     /// What it added to the posted balance.
     pub posted_change: i64,

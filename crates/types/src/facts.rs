@@ -57,6 +57,9 @@ pub struct Facts {
     pub is_closed: bool,
     /// Whether there are more than [`Self::MOST`], so that some are missing here.
     pub has_overflowed: bool,
+    /// What reversals have taken back of its captures. It is no part of the [encoding](Self::encode), as an open hold shows that by
+    /// itself. A [late request](crate::Late) has it in a field of its own.
+    pub given_back: u64,
 }
 
 impl Fact {
@@ -116,12 +119,13 @@ impl Facts {
     pub fn of(purchase: RequestId, changes: &[Change]) -> Self {
         let by_position = changes.iter().map(|change| (change.position, change)).collect::<BTreeMap<_, _>>();
         let (mut facts, mut posted_by) = (Self::default(), BTreeMap::<RequestId, i128>::new());
-        let mut kinds = Vec::new();
+        let (mut kinds, mut captured) = (Vec::new(), 0);
         for change in by_position.into_values().filter(|change| change.is_decision()) {
             if change.id != purchase {
                 if change.hold == Some(purchase) && change.outcome == Outcome::OK {
                     *posted_by.entry(change.id).or_default() += i128::from(change.posted_change);
                     kinds.push(change.kind);
+                    captured += if change.kind.captures() { i128::from(change.amount) } else { 0 };
                 }
             } else if let Some(fact) = change.fact() {
                 facts.add(fact);
@@ -131,7 +135,9 @@ impl Facts {
                 facts.add_plain(change.kind, change.outcome, amount.unsigned_abs(), change.cap_day);
             }
         }
-        facts.is_closed = kinds.into_iter().any(|kind| kind.ends_hold_of(facts.is_refund()));
+        facts.is_closed |= kinds.into_iter().any(|kind| kind.ends_hold_of(facts.is_refund()));
+        let left: i128 = posted_by.values().map(|posted| posted.abs()).sum();
+        facts.given_back = (captured - left).clamp(0, u64::MAX.into()) as u64;
         for posted in posted_by.into_values() {
             facts.add_capture(Capture { amount: posted.unsigned_abs() as u64, is_refund: posted > 0 });
         }
@@ -183,7 +189,11 @@ impl Facts {
                 // A plain request's amount is compared elsewhere, and is not kept if less was approved.
                 self.add(Fact { approved, cap_day, counted, ..Fact::of(Event { amount: 0, ..event }) });
             }
-            Some(event) if kind.counts_as_reversal(outcome, cap_day) => self.add(Fact::of(event)),
+            Some(event) if kind.counts_as_reversal(outcome, cap_day) => {
+                // Before rules 9 it left the hold alone, and had no day.
+                self.is_closed |= kind == Kind::REVERSE && cap_day != 0;
+                self.add(Fact::of(event));
+            }
             Some(_) => {}
             None if kind == Kind::AUTHORIZE_REFUND => self.plain = Some(Plain::PendingRefund),
             None if kind.opens_hold() => self.plain = Some(Plain::Hold),

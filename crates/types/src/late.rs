@@ -47,8 +47,9 @@ const NAMES_BRANCH: u64 = 1 << 63;
 const IS_REVERSED: u8 = 1;
 const HAS_RECORD: u8 = 1 << 3;
 const HAS_LEAVING: u8 = 1 << 7;
-/// The bytes before and after [`Late::leaving`], which the first version of the gateway protocol has and nothing uses.
-const AROUND_LEAVING: (usize, usize) = (26, 32);
+/// The bytes around [`Late::leaving`] and [`Facts::given_back`], which the first version of the gateway protocol has and nothing uses.
+/// The rules before 9 pass over the second of those too, so a sender need not know which rules are in use.
+const AROUND_LEAVING: (usize, usize) = (26, 24);
 
 impl Late {
     /// The length of its encoding, without the last two fields. A request that has those is short.
@@ -73,19 +74,20 @@ impl Late {
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         let none = Approval { kind: Kind(0), amount: 0, hold: RequestId(0) };
         let Approval { kind, amount, hold } = self.approval.unwrap_or(none);
+        let given_back = self.record.as_ref().map_or(0, |(_, facts)| facts.given_back);
+        let has_leaving = self.leaving > 0 || given_back > 0;
         let flags = (IS_REVERSED * u8::from(self.is_reversed))
             | (HAS_RECORD * u8::from(self.record.is_some()))
-            | (HAS_LEAVING * u8::from(self.leaving > 0));
+            | (HAS_LEAVING * u8::from(has_leaving));
         out.extend((self.complete_before_millis | NAMES_BRANCH).to_le_bytes());
         out.extend([flags, kind.0]);
         out.extend(amount.to_le_bytes());
         out.extend(hold.0.to_le_bytes());
         out.extend(self.cap_day.to_le_bytes());
         self.branch.encode(out);
-        if self.leaving > 0 {
-            out.extend(
-                [&[0; AROUND_LEAVING.0][..], &self.leaving.to_le_bytes(), &[0; AROUND_LEAVING.1]].concat(),
-            );
+        if has_leaving {
+            let amounts = [self.leaving, given_back].map(u64::to_le_bytes);
+            out.extend([&[0; AROUND_LEAVING.0][..], amounts.as_flattened(), &[0; AROUND_LEAVING.1]].concat());
         }
         if let Some((purchase, facts)) = &self.record {
             out.extend(purchase.0.to_le_bytes());
@@ -108,12 +110,18 @@ impl Late {
             branch: Branch::decode(reader)?,
             ..Self::default()
         };
+        let mut given_back = 0;
         if flags & HAS_LEAVING != 0 {
-            (_, late.leaving, _) =
-                (reader.bytes(AROUND_LEAVING.0)?, reader.u64()?, reader.bytes(AROUND_LEAVING.1)?);
+            (_, late.leaving, given_back, _) = (
+                reader.bytes(AROUND_LEAVING.0)?,
+                reader.u64()?,
+                reader.u64()?,
+                reader.bytes(AROUND_LEAVING.1)?,
+            );
         }
         if flags & HAS_RECORD != 0 {
             late.record = Some((RequestId(reader.u128()?), Facts::decode(reader)?));
+            late.record.iter_mut().for_each(|(_, facts)| facts.given_back = given_back);
         }
         Ok(late)
     }

@@ -49,7 +49,8 @@ fn upper_half(digest: u64) -> u32 {
 impl Fact {
     /// What a request without annotations sends: its event, with any former digest.
     pub fn sent_in(request: &Request) -> Option<Self> {
-        let former_digest = request.payload.get(Event::BYTES..)?.try_into().map_or(0, u64::from_le_bytes);
+        let former_digest =
+            request.payload.get(Event::BYTES..)?.first_chunk().map_or(0, |&it| u64::from_le_bytes(it));
         Some(Self { former_digest, ..Self::of(Event::parse(request)?) })
     }
 

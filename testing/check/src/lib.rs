@@ -63,6 +63,8 @@ pub struct Terms {
     pub ledger_time_lag: Duration,
     /// How far the clocks of the machines that wrote the histories may be from each other.
     pub clock_error: Duration,
+    /// Whether the history may begin before an upgrade from release 0.2 or 0.3 was finalized.
+    pub spans_an_upgrade: bool,
 }
 
 impl Terms {
@@ -76,6 +78,7 @@ impl Terms {
             ledger_time_error: Duration::from_secs(5),
             ledger_time_lag: Duration::ZERO,
             clock_error: Duration::ZERO,
+            spans_an_upgrade: false,
         }
     }
 

@@ -24,10 +24,9 @@ pub fn accounts(input: &[u8]) {
 pub fn clearing_file(input: &[u8]) {
     let Ok(mut rows) = admin::clear::Rows::new(input, UnixTime(1_830_297_599_000_000_000)) else { return };
     while let Ok(Some((_, row))) = rows.read() {
-        assert!(
-            row.ok()
-                .is_none_or(|row| row.order(AccountId(1)).request().is_valid_under(RulesVersion::CURRENT))
-        );
+        assert!(row.ok().is_none_or(|row| {
+            row.order(AccountId(1), Some(1)).request().is_valid_under(RulesVersion::CURRENT)
+        }));
     }
 }
 

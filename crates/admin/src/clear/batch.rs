@@ -21,7 +21,7 @@ use crate::link::find_cards;
 pub struct Poster<'a> {
     pub(super) sender: Sender,
     pub(super) archive: &'a Archive,
-    /// Whether the ledger's rules take named rows.
+    /// Whether the ledger's rules take named and tagged rows.
     pub(super) is_finalized: bool,
     probes: Probes,
     /// Only if the file names cards.
@@ -135,6 +135,7 @@ impl<'a> Poster<'a> {
             }
         }
         let digests = exceptions::digests_by_key(sender, &keys)?;
+        let mut unbound = Vec::new();
         for (((index, sent), key), digest) in forms.into_iter().zip(keys).zip(digests) {
             let is_archived = self.archived.get(&key).is_some_and(|it| it.bound_on.is_none() || is_dry_run);
             if digest.is_none() && !is_archived {
@@ -144,17 +145,21 @@ impl<'a> Poster<'a> {
             (job.entry.verdict, job.entry.exception) = (Verdict::Resolved, Some(key));
             if digest != Some(Resolution { key, choice: Choice::Dismiss }.digest()) {
                 self.left_out.lock().expect("a batch's panic has ended the run").push(sent);
+            } else if self.is_finalized && !is_dry_run && !self.archived.contains_key(&key) {
+                unbound.extend(job.entry.account.map(|account| (account, key, sent)));
             }
         }
-        Ok(())
+        // The archive no longer has these, so only their rows can give them to their accounts.
+        exceptions::keep_dismissals(sender, &unbound).map(drop)
     }
 
     fn send(&self, jobs: &mut [&mut Job], sender: &mut Sender) -> anyhow::Result<()> {
-        // A repeat gets its first answer, so only that answer's position shows that it is one.
+        // A repeat gets its first answer. Its position shows an earlier run's, and only the tag shows that of a run beside this one.
+        let tag = self.is_finalized.then(|| (sender.client().new_id().0 as u32).max(1));
         let began = self.probes.read(sender)?;
-        let orders = Vec::from_iter(jobs.iter().map(|job| job.row().order(job.account())));
+        let orders = Vec::from_iter(jobs.iter().map(|job| job.row().order(job.account(), tag)));
         let replies = deliver(sender, self.archive, &orders)?;
-        jobs.iter_mut().zip(replies).try_for_each(|(job, reply)| job.take(reply, &began))?;
+        jobs.iter_mut().zip(replies).try_for_each(|(job, reply)| job.take(reply, &began, tag))?;
         self.probes.notice(jobs.iter().filter_map(|job| Some(job.entry.answer?.position)), sender)
     }
 }
@@ -200,12 +205,14 @@ impl Job<'_> {
         }
     }
 
-    fn take(&mut self, reply: Reply, began: &Present) -> anyhow::Result<()> {
+    fn take(&mut self, reply: Reply, began: &Present, tag: Option<u32>) -> anyhow::Result<()> {
         match reply {
             Reply::Decided(decision) if decision.is_ok() => {
                 let applied = decision.applied().context("the ledger's answer to a row is malformed")?;
                 self.entry.judge(Answer { position: decision.position, balance: decision.balance, applied });
-                if began.is_after(decision.position) {
+                if began.is_after(decision.position)
+                    || tag.is_some_and(|tag| applied.approved != u64::from(tag))
+                {
                     self.entry.verdict = Verdict::DoneBefore;
                 }
             }

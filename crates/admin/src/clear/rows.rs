@@ -95,11 +95,14 @@ pub struct Row {
 }
 
 impl Row {
-    /// The request that posts it.
-    pub fn order(&self, account: AccountId) -> Order {
+    /// The request that posts it, with any [tag](Event::tag_in).
+    pub fn order(&self, account: AccountId, tag: Option<u32>) -> Order {
         let buffer = &mut Vec::new();
+        let request = self.as_sent().request(account, self.purchase, buffer);
+        let mut payload = request.payload.to_vec();
+        payload.extend(tag.into_iter().flat_map(u32::to_le_bytes));
         Order::copy_of(
-            self.annotations.apply(self.as_sent().request(account, self.purchase, buffer), &mut Vec::new()),
+            self.annotations.apply(types::Request { payload: &payload, ..request }, &mut Vec::new()),
         )
     }
 

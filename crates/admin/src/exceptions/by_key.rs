@@ -5,10 +5,11 @@
 
 use anyhow::{Context, ensure};
 use archive::Archive;
-use types::{AccountId, Choice, ExceptionKey, Outcome, Resolution, ResolvingMode};
+use types::{AccountId, CardId, Choice, ExceptionKey, Outcome, Resolution, Resolving, ResolvingMode};
 
 use super::catch_up::catch_up;
 use super::command::{is_finalized, send_choices};
+use super::reasons::is_lasting;
 use super::unknown_cards::accounts_of;
 use super::{Case, Cases, Sent};
 use crate::bulk::Sender;
@@ -33,6 +34,10 @@ pub(super) fn keep_by_key(sender: &mut Sender, resolutions: &[Resolution]) -> an
 /// meanwhile, in which case one of them may have looked too early.
 pub(super) fn dismiss_unknown_card(sender: &mut Sender, sent: &Sent) -> anyhow::Result<Option<AccountId>> {
     let card = sent.exception.card.context("an exception has neither an account nor a card")?;
+    ensure!(
+        is_lasting(sent.exception.reason) || mark_card(sender, card, sent)?,
+        "nothing was done, since its card's shard has no memory left for the choice; raise `account_memory`"
+    );
     let keys = [AccountId(0), card.key()].map(|account| Sent { account, ..sent.clone() }.key());
     let keys = std::collections::BTreeSet::from_iter(keys.into_iter().chain([sent.key()]));
     keep_by_key(
@@ -42,7 +47,42 @@ pub(super) fn dismiss_unknown_card(sender: &mut Sender, sent: &Sent) -> anyhow::
     Ok(accounts_of(sender, &[card])?[0])
 }
 
-/// Binds the archive's choices that have been carried out. Returns those that must wait for the upgrade to be finalized.
+/// Has the card's own shard tell the edges that it [has dismissals](CardId::ask_for_dismissals). Returns whether there was room.
+fn mark_card(sender: &mut Sender, card: CardId, sent: &Sent) -> anyhow::Result<bool> {
+    // It has no key, since the feed must not call the exception bound.
+    keep_dismissals(sender, &[(card.key(), ExceptionKey(0), sent.clone())])
+}
+
+/// Marks each of these dismissals' cards that has no mark, since release 0.3 made none or a loss has taken it.
+fn mend_marks(sender: &mut Sender, cases: &[Case]) -> anyhow::Result<()> {
+    let cases = cases.iter().filter(|it| !is_lasting(it.sent.exception.reason));
+    let cards = Vec::from_iter(cases.filter_map(|it| Some((it.sent.exception.card?, &it.sent))));
+    let reads =
+        sender.settle(&cards, |_| 0, |client, _, it| client.send(it.0.ask_for_dismissals(&mut [0; _])))?;
+    for (&(card, sent), _) in cards.iter().zip(reads).filter(|(_, read)| read.decision.balance == 0) {
+        mark_card(sender, card, sent)?;
+    }
+    Ok(())
+}
+
+/// Has the shard of each account keep the dismissal of its event. Returns whether all had room.
+pub(crate) fn keep_dismissals(
+    sender: &mut Sender,
+    dismissals: &[(AccountId, ExceptionKey, Sent)],
+) -> anyhow::Result<bool> {
+    let answers = sender.settle(
+        dismissals,
+        |_| 0,
+        |client, id, &(account, key, ref sent)| {
+            let resolution = Resolution { key, choice: Choice::Dismiss };
+            let command = Resolving::new(ResolvingMode::Keep, resolution, sent.purchase, &sent.exception);
+            client.with_annotations(&sent.reference()).send(command.request(account, id, &mut Vec::new()))
+        },
+    )?;
+    Ok(answers.iter().all(|it| it.decision.outcome != Outcome::LEDGER_FULL))
+}
+
+/// Binds the archive's choices that have been carried out. Returns those that must wait for memory, or for the upgrade to be finalized.
 /// It asks for a way to the cluster only if some choice is not bound.
 pub fn bind_choices_by_key(
     archive: &Archive,
@@ -71,24 +111,35 @@ fn bind(
     let sender = &mut connect()?;
     let closed_among = |mut cases: Cases, sender: &Sender| {
         cases.find_accounts(is_wanted, || Ok(sender.clone()))?;
-        cases.close(is_wanted, archive)?;
-        anyhow::Ok(Vec::from_iter(
-            cases.0.into_values().filter(|it| is_wanted(it) && !it.is_open && it.account.is_some()),
-        ))
+        // An event that has only become another exception has not been applied.
+        let has_choices = cases.0.values().filter(|it| is_wanted(it)).all(|it| it.resolution.is_some());
+        cases.close(if has_choices { is_wanted } else { |_| true }, archive)?;
+        let is_done = |it: &Case| if has_choices { !it.is_open } else { cases.is_finished(it.key) };
+        let done = cases.0.values().filter(|it| is_wanted(it) && is_done(it)).cloned();
+        anyhow::Ok(done.partition::<Vec<_>, _>(|it| it.account.is_some()))
     };
-    let due = closed_among(cases, sender)?;
-    if due.is_empty() || !is_finalized(sender)? {
+    let (due, without_accounts) = closed_among(cases, sender)?;
+    if !is_finalized(sender)? {
+        return Ok(due);
+    }
+    mend_marks(sender, &without_accounts)?;
+    if due.is_empty() {
         return Ok(due);
     }
     // The archive may show a posting that a loss has taken.
     catch_up(sender, archive)?;
-    let due = closed_among(Cases::gather(archive)?, sender)?;
+    let (due, _) = closed_among(Cases::gather(archive)?, sender)?;
     let choices =
         Vec::from_iter(due.iter().map(|case| (case.clone(), case.resolution.unwrap_or(case.own_choice()))));
-    if let Some(outcome) =
-        send_choices(sender, archive, ResolvingMode::Keep, &choices)?.into_iter().find_map(Result::err)
-    {
-        anyhow::bail!("the ledger cannot keep the earlier resolutions, as it answers `{outcome}`");
+    let mut waiting = Vec::new();
+    for (case, ending) in due.into_iter().zip(send_choices(sender, archive, ResolvingMode::Keep, &choices)?) {
+        match ending {
+            Ok(_) => {}
+            Err(Outcome::LEDGER_FULL) => waiting.push(case),
+            Err(outcome) => {
+                anyhow::bail!("the ledger cannot keep the earlier resolutions, as it answers `{outcome}`")
+            }
+        }
     }
-    Ok(Vec::new())
+    Ok(waiting)
 }

@@ -11,6 +11,7 @@ use types::{
 };
 
 use super::Sent;
+use super::reasons::is_lasting;
 use super::unknown_cards::accounts_of;
 use crate::bulk::{Sender, patiently};
 
@@ -66,6 +67,22 @@ impl Case {
         (self.resolution.is_some() || self.sent.exception.card.is_some()) && !self.is_bound
     }
 
+    /// Whether only its purchase's record shows this choice to be safe: that it has not been applied, and that no capture has paid it.
+    pub(super) fn needs_its_record(&self, choice: Choice) -> bool {
+        match choice {
+            Choice::Dismiss => false,
+            Choice::New(_) => !self.is_earlier_row(),
+            _ => !is_lasting(self.sent.exception.reason),
+        }
+    }
+
+    /// Whether the ledger may have refused it for its currency. An event that has named none has the account's, and so is not this one.
+    fn may_be_foreign(&self) -> bool {
+        let is_conflict =
+            [Outcome::ID_CONFLICT, Outcome::OTHER_CURRENCY].contains(&self.sent.exception.reason);
+        is_conflict && self.resolution.is_none() && self.sent.currency().is_some()
+    }
+
     /// The choice to apply it just as it was sent.
     pub(super) fn own_choice(&self) -> Choice {
         Choice::Purchase(self.sent.purchase, self.sent.exception.event.step)
@@ -102,9 +119,9 @@ fn plain_posting(sent: &Sent, hold: Option<RequestId>, is_vouched: bool) -> Orde
 }
 
 impl Remedy {
-    pub fn is_among(&self, changes: &[Change]) -> bool {
+    pub fn is_among<'a>(&self, changes: impl IntoIterator<Item = &'a Change>) -> bool {
         let request = self.order.request();
-        let mut own = changes.iter().filter(|it| it.id == request.id && it.kind == request.kind.base());
+        let mut own = changes.into_iter().filter(|it| it.id == request.id && it.kind == request.kind.base());
         own.any(|change| match change.fact() {
             Some(fact) => {
                 fact.is_same_event(&types::Fact::of(self.sent.exception.event))
@@ -249,7 +266,9 @@ impl Cases {
                 let record = records.get(&remedy.sent.name());
                 let successor = Some(remedy.sent.key()).filter(|it| it != key && self.0.contains_key(it));
                 let case = self.0.get_mut(key).expect("the key is the case's own");
-                case.is_open = successor.is_none() && !record.is_some_and(|it| remedy.is_among(it));
+                let may_be_it = |it: &&Change| !case.may_be_foreign() || it.annotations().currency.is_some();
+                case.is_open =
+                    successor.is_none() && !remedy.is_among(record.into_iter().flatten().filter(may_be_it));
                 case.successor = successor;
             }
         }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use archive::{Archive, ArchiveError, View};
+use client::Decision;
 use types::{Lineage, UnixTime};
 
 use crate::bulk::{Sender, patiently, wall_clock};
@@ -14,25 +15,39 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 /// Fails unless the archive comes to where each shard is now, in that shard's own history. No clock has a part in this.
 pub fn catch_up(sender: &mut Sender, archive: &Archive) -> anyhow::Result<()> {
-    let accounts = account_of_each_shard(sender)?;
-    let reads =
-        sender.settle(accounts.values(), |_| 0, |client, _, &it| client.send(Lineage::request(it)))?;
-    let has_all = |view: &View| {
-        reads.iter().try_fold(true, |has_others, read| match view.confirm(&read.decision) {
-            Ok(shard) => Ok(has_others && shard.coverage.through.slot >= read.decision.position.slot),
-            Err(ArchiveError::Unconfirmed(_) | ArchiveError::Starting) => Ok(false),
-            Err(error) => Err(error),
-        })
-    };
-    let began = Instant::now();
-    while !patiently(|| archive.read(has_all))? {
+    let (began, mut lineages) = (Instant::now(), read_lineages(sender)?);
+    loop {
+        match patiently(|| archive.read(|view| has_reached(view, &lineages)))? {
+            Some(true) => return Ok(()),
+            Some(false) => {}
+            // The archive may be in an epoch that has begun since.
+            None => lineages = read_lineages(sender)?,
+        }
         ensure!(
             began.elapsed() < Sender::TIMEOUT,
             "the archive is behind the ledger; see that `clockwork archive` runs, and run this again"
         );
         thread::sleep(BETWEEN_LOOKS);
     }
-    Ok(())
+}
+
+fn read_lineages(sender: &mut Sender) -> anyhow::Result<Vec<Decision>> {
+    let accounts = account_of_each_shard(sender)?;
+    let reads =
+        sender.settle(accounts.values(), |_| 0, |client, _, &it| client.send(Lineage::request(it)))?;
+    Ok(reads.into_iter().map(|read| read.decision).collect())
+}
+
+/// `None` unless the archive is known to have these histories.
+fn has_reached(view: &View, lineages: &[Decision]) -> Result<Option<bool>, ArchiveError> {
+    let mut has_all = true;
+    for lineage in lineages {
+        match view.confirm(lineage) {
+            Err(ArchiveError::Unconfirmed(_) | ArchiveError::Starting) => return Ok(None),
+            shard => has_all &= shard?.coverage.through.slot >= lineage.position.slot,
+        }
+    }
+    Ok(Some(has_all))
 }
 
 /// Waits for the archive to reach this machine's time, which is enough for a list that says where it ends, and needs no cluster.

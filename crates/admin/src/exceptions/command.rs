@@ -12,7 +12,6 @@ use types::{
 };
 
 use super::Case;
-use super::reasons::is_lasting;
 use crate::bulk::{Sender, patiently};
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
@@ -25,7 +24,7 @@ struct Attempt<'a> {
     case: &'a Case,
     account: AccountId,
     command: Resolving,
-    lacked_room: bool,
+    was_declined: bool,
     ending: Option<Ending>,
 }
 
@@ -56,7 +55,7 @@ pub(super) fn send_choices(
             &case.sent.exception,
         );
         let account = case.account.context("an exception's card leads to no account")?;
-        attempts.push(Attempt { case, account, command, lacked_room: false, ending: None });
+        attempts.push(Attempt { case, account, command, was_declined: false, ending: None });
     }
     let mut gained_at = Instant::now();
     while let mut open = Vec::from_iter(attempts.iter_mut().filter(|it| it.ending.is_none()))
@@ -74,7 +73,7 @@ pub(super) fn send_choices(
                 Reply::Decided(decision) => match Resolution::in_answer(&decision.payload) {
                     Some(standing) => Some(Ok(standing.choice)),
                     // This is the remedy's answer, and the feed has the remedy. The command's repeat adds the choice.
-                    None if decision.is_ok() || attempt.counts_without_room(decision.outcome) => None,
+                    None if decision.is_ok() || attempt.may_have_counted() => None,
                     None => Some(Err(decision.outcome)),
                 },
                 Reply::Refused(Outcome::TOO_OLD | Outcome::ARCHIVE_BEHIND) => {
@@ -95,10 +94,9 @@ pub(super) fn send_choices(
 }
 
 impl Attempt<'_> {
-    /// Whether the remedy may be an advice that counts, although its hold has found no room. One more attempt tells.
-    fn counts_without_room(&mut self, outcome: Outcome) -> bool {
-        [Outcome::LEDGER_FULL, Outcome::TOO_MANY_HOLDS].contains(&outcome)
-            && !std::mem::replace(&mut self.lacked_room, true)
+    /// An event may count although it is not `ok`, as when it finds no room or nothing to reverse. One more attempt tells.
+    fn may_have_counted(&mut self) -> bool {
+        !std::mem::replace(&mut self.was_declined, true)
     }
 
     /// Adds what the archive has, after this `refusal`. Returns the ending if no further attempt could change it.
@@ -125,10 +123,9 @@ impl Attempt<'_> {
             thread::sleep(BETWEEN_ATTEMPTS);
             return Ok(None);
         }
-        // Whoever chooses for such an exception knows that it may have been posted, or else it cannot have been.
-        let is_vouched = choice == Choice::Dismiss
+        // Whoever chooses for an exception that is `too_old` knows that it may have been posted.
+        let is_vouched = !self.case.needs_its_record(choice)
             || reason == Outcome::TOO_OLD
-            || is_lasting(reason)
             || self.case.resolution.is_some();
         match own.filter(|_| self.command.note == 0) {
             Some(Settlement::Send(late)) => self.command.own_record = Some(late),

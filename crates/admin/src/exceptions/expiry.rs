@@ -30,7 +30,7 @@ pub fn prepare_expiry(
     }
     ensure!(
         bind_choices_by_key(archive, connect)?.iter().all(|case| case.first_seen >= before),
-        "nothing was removed, since the ledger does not heed the resolutions of that time yet; {FINALIZE}"
+        "nothing was removed, since the ledger does not heed the resolutions of that time yet; {FINALIZE}, or raise `account_memory` if that is full"
     );
     Ok(())
 }

@@ -10,6 +10,7 @@ use super::by_key::{bind_choices_by_key, digests_by_key, dismiss_unknown_card};
 use super::catch_up::catch_up;
 use super::command::{Ending, is_finalized, send_choices};
 use super::reasons::{is_lasting, is_mendable};
+use super::unfinalized::{FINALIZE, MAY_BE_REPEATED};
 use super::{Case, Cases, explain, obstacle, record};
 use crate::bulk::Sender;
 
@@ -56,6 +57,10 @@ impl<'a> Resolver<'a> {
             None => bail!(SENT_AGAIN),
         };
         if case.is_open && choice == Choice::Dismiss && case.account.is_none() {
+            ensure!(
+                self.is_finalized || is_lasting(case.sent.exception.reason),
+                "{MAY_BE_REPEATED}; {FINALIZE}"
+            );
             case.account = dismiss_unknown_card(&mut self.sender, &case.sent)?;
             case.is_open = case.account.is_some();
         }
@@ -155,7 +160,7 @@ impl<'a> Resolver<'a> {
             // Whoever chooses again must know why it cannot be applied now, or that it may have been.
             Err(reason)
                 if choice == case.own_choice()
-                    || (reason == Outcome::TOO_OLD && !is_lasting(case.sent.exception.reason)) =>
+                    || (reason == Outcome::TOO_OLD && case.needs_its_record(choice)) =>
             {
                 record(&mut self.sender, &[case.sent.clone().with_reason(reason)])?;
                 Ok(Err(reason))

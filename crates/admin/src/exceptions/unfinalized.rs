@@ -15,6 +15,7 @@ use super::{Case, Resolver};
 use crate::bulk::{deliver, patiently};
 
 pub(super) const FINALIZE: &str = "run `clockwork upgrade --finalize` first";
+pub(super) const MAY_BE_REPEATED: &str = "nothing was done, since its sender could still have it applied";
 
 impl Resolver<'_> {
     /// Does what the ledger's command would, for a choice that a person has made.
@@ -27,7 +28,7 @@ impl Resolver<'_> {
         let reason = sent.exception.reason;
         ensure!(
             is_lasting(reason) || (case.resolution.is_some() && reason != Outcome::UNKNOWN),
-            "nothing was done, since its sender could still have it applied; {FINALIZE}"
+            "{MAY_BE_REPEATED}; {FINALIZE}"
         );
         if let Some(remedy) = case.remedy(Some(choice)).filter(|_| case.resolution.is_none())
             && let Some(refusal) = self.foreseen_refusal(case, choice, &remedy)?

@@ -9,12 +9,12 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::ensure;
-use archive::{Archive, View};
+use archive::{Archive, Place, View};
 use client::CardKey;
 use types::{AccountId, CardId, Outcome};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Sent, await_archive};
+use super::{Sent, await_archive, bind_choices_by_key};
 use crate::bulk::{Sender, patiently};
 use crate::link::find_cards;
 
@@ -22,7 +22,10 @@ const TIME_TO_CATCH_UP: Duration = Duration::from_secs(5);
 
 /// The cards of the archive's exceptions.
 #[derive(Debug, Default)]
-pub struct UnknownCards(HashSet<CardId>);
+pub struct UnknownCards {
+    cards: HashSet<CardId>,
+    archive: Option<Place>,
+}
 
 impl UnknownCards {
     /// It reads nothing unless `key` has been changed.
@@ -37,27 +40,25 @@ impl UnknownCards {
             view.for_each_exception(|change| {
                 cards.extend(Sent::of(change).and_then(|it| it.exception.card))
             })?;
-            Ok(Self(cards))
+            Ok(Self { cards, archive: Some(archive.place().clone()) })
         };
         Ok(patiently(|| archive.read(gather))?)
     }
 
     /// Whether there is nothing to forward.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.cards.is_empty()
     }
 
-    /// Leaves a forwarding link for each of them that is among these cards' numbers, and has been linked.
+    /// Leaves a forwarding link for each of them that is among these cards' numbers, and has been linked. Its account then gets its dismissals.
     pub fn forward(
         &self,
         sender: &mut Sender,
         key: &CardKey,
         numbers: impl IntoIterator<Item = u64>,
     ) -> anyhow::Result<()> {
-        if self.is_empty() {
-            return Ok(());
-        }
-        let unknown_ids = |number| key.card_ids(number).filter(|card| self.0.contains(card));
+        let Some(archive) = self.archive.as_ref().filter(|_| !self.is_empty()) else { return Ok(()) };
+        let unknown_ids = |number| key.card_ids(number).filter(|card| self.cards.contains(card));
         let numbers = BTreeSet::from_iter(numbers.into_iter().filter(|&it| unknown_ids(it).next().is_some()));
         let (numbers, mut wanted) = (Vec::from_iter(numbers), Vec::new());
         for (&number, found) in numbers.iter().zip(find_cards(sender, key, &numbers)?) {
@@ -75,6 +76,9 @@ impl UnknownCards {
                 is_linked,
                 "the ledger cannot give an exception its card's account, as it answers `{outcome}`"
             );
+        }
+        if !wanted.is_empty() {
+            bind_choices_by_key(&Archive::at(archive.clone()), || Ok(sender.clone()))?;
         }
         Ok(())
     }

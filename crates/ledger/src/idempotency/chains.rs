@@ -26,8 +26,8 @@ pub struct Chain {
 pub enum Note {
     /// The request, or its reversal, is about to be decided. Only what is under its own ID tells how.
     Pending,
-    /// Its kind if it was approved, and what reversals have left of it. No such note is written before rules 9.
-    Decided(Option<Kind>, u64),
+    /// Its kind if it was approved, what reversals have left of it, and its whole amount. No such note is written before rules 9.
+    Decided(Option<Kind>, u64, u64),
 }
 
 impl Chain {
@@ -36,13 +36,18 @@ impl Chain {
         let mut notes =
             Vec::from_iter(self.entries.iter().filter(|stored| stored.kind == StoredResponse::NOTE));
         notes.sort_by_key(|it| (it.framed.slot, it.framed.sequencer, it.framed.index, it.outcome));
-        let read = |stored: &StoredResponse| {
+        let (mut last, mut wholes) = (BTreeMap::new(), BTreeMap::new());
+        for stored in notes {
             let Detail { hold: id, amount, .. } = stored.detail.unwrap_or_default();
-            let kind = (stored.terms != 0).then_some(Kind(stored.terms as u8));
-            (id, if stored.outcome == Outcome::OK { Note::Decided(kind, amount) } else { Note::Pending })
-        };
-        let mut last = BTreeMap::new();
-        last.extend(notes.into_iter().map(read));
+            let mut note = Note::Pending;
+            if stored.outcome == Outcome::OK {
+                // A late reversal knows only what was left before it.
+                let whole: &mut u64 = wholes.entry(id).or_default();
+                *whole = stored.balance.cast_unsigned().max(*whole);
+                note = Note::Decided((stored.terms != 0).then_some(Kind(stored.terms as u8)), amount, *whole);
+            }
+            last.insert(id, note);
+        }
         last
     }
 }
@@ -88,13 +93,15 @@ impl IdempotencyTable {
         let notes = chain.notes();
         if notes.get(&id).map_or(notes.len() < Facts::MOST, |&last| last != note) {
             let reservation = self.reserve(&chain.end, StoredResponse::NOTE, now_millis)?;
-            let (outcome, terms, amount) = match note {
-                Note::Pending => (Outcome::UNKNOWN, 0, 0),
-                Note::Decided(kind, left) => (Outcome::OK, kind.map_or(0, |it| it.0.into()), left),
+            let (outcome, terms, amount, balance) = match note {
+                Note::Pending => (Outcome::UNKNOWN, 0, 0, 0),
+                Note::Decided(kind, left, whole) => {
+                    (Outcome::OK, kind.map_or(0, |it| it.0.into()), left, whole.cast_signed())
+                }
             };
             let detail = Detail { hold: id, ..Detail::moved(amount) };
             let bare = StoredResponse::bare(StoredResponse::NOTE, &chain.end, framed, detail);
-            self.remember(reservation, &chain.end, &StoredResponse { outcome, terms, ..bare });
+            self.remember(reservation, &chain.end, &StoredResponse { outcome, terms, balance, ..bare });
         }
         Ok(())
     }

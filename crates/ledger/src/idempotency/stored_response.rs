@@ -92,7 +92,7 @@ pub struct StoredResponse {
     pub account: AccountId,
     pub id: RequestId,
     pub kind: Kind,
-    /// The amount, or whatever else a retry must repeat.
+    /// The amount, or whatever else a retry must repeat. An event has its [tag](Event::tag_in).
     pub terms: u64,
     pub outcome: Outcome,
     pub balance: i64,
@@ -315,6 +315,15 @@ impl StoredResponse {
         let detail =
             Some(Detail { first_shard: first_shard.or(Some(shard)), event, currency, ..Detail::default() });
         Self { id, kind: Kind::EVENT, detail, ..*self }
+    }
+
+    /// The answer to an event as a request with this tag gets it. It has the tag only if the request that was applied had it too.
+    pub fn for_sender_of(mut self, tag: u64) -> Self {
+        let event = self.detail.as_mut().and_then(|detail| detail.event.as_mut());
+        if let Some(event) = event.filter(|_| tag != 0 && tag == self.terms) {
+            event.applied.approved = tag;
+        }
+        self
     }
 
     /// Returns how many bytes of `out` count.

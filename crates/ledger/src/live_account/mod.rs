@@ -318,6 +318,19 @@ impl<'a> LiveAccount<'a> {
         rest
     }
 
+    /// Notes that a reversal has taken back this much of what was captured from the hold, if that is still open.
+    pub fn uncapture(&mut self, id: RequestId, amount: u64) {
+        if let Some(hold) = self.annexes.hold(self.account, id).filter(|hold| amount > 0 && !hold.is_refund) {
+            let captured = hold.captured.saturating_sub(amount);
+            self.annexes.set_hold(self.account, id, Hold { captured, ..hold });
+        }
+    }
+
+    /// Declines if the least payment would be declined. The rules before 9 [follow](Self::follow) a verification without caps or funds.
+    pub fn verify(&self) -> Decided {
+        self.approvable(1, 1, 0).map(|_| Detail::default())
+    }
+
     /// Ends a hold or a pending refund, if it is open.
     pub fn close_hold(&mut self, id: RequestId) -> Option<Detail> {
         self.annexes.hold(self.account, id).map(|hold| self.give_back(id, hold, hold.remaining, hold.day))

@@ -39,7 +39,7 @@ impl State {
     ) -> Result<Beside, Outcome> {
         let request @ Request { kind, id, .. } = valid.command.request;
         let history_of = |hold| self.hold(&valid.command, hold).map(|it| it.history);
-        if (has_events || history_of(id) == Some(History::Events)) && !self.is_before_upgrade(id) {
+        if (has_events || history_of(id) == Some(History::Events)) && !self.lacks_record(valid, id)? {
             let purchase = self.purchase(valid, id)?;
             match (purchase.facts.plain, Event::of_plain(kind, 0)) {
                 (None, Some(_)) => return self.check_share(valid).map(|()| Beside::Events(purchase)),
@@ -54,10 +54,11 @@ impl State {
             }
             _ => request.hold().filter(|_| kind.captures()),
         };
-        if let Some(hold) = hold.filter(|&hold| kind.captures() && self.is_before_upgrade(hold)) {
+        let is_earlier = hold.map_or(Ok(false), |hold| self.lacks_record(valid, hold))?;
+        if let Some(hold) = hold.filter(|_| kind.captures() && is_earlier) {
             return self.check_share(valid).and_then(|()| self.beside_earlier_hold(valid, hold));
         }
-        let Some(hold) = hold.filter(|&hold| hold != id && !self.is_before_upgrade(hold)) else {
+        let Some(hold) = hold.filter(|&hold| hold != id && !is_earlier) else {
             return self.check_share(valid).map(|()| Beside::Nothing);
         };
         let is_posting = kind.captures() && kind != Kind::CAPTURE;
@@ -153,6 +154,9 @@ impl Beside {
         }
         let done = plainly(live)?;
         live.note_capture(id);
+        if valid.rules >= RulesVersion::CHECKED && kind != Kind::CLOSE_HOLD {
+            live.uncapture(id, reversed.map_or(amount, |it| it.amount).saturating_sub(left));
+        }
         if let Some(mut purchase) = purchase.clone() {
             reversed.into_iter().for_each(|reversed| purchase.facts.remove_capture(reversed));
             purchase.facts.add_capture(capture);
@@ -183,7 +187,7 @@ fn decide_as_event(
             let assumed = record.facts().events().iter().any(is_plain_request).then_some(Kind::AUTHORIZE);
             let original = if valid.rules < RulesVersion::CHECKED { assumed } else { earlier.original };
             let named = |given_back| if kind.names_amount_given_back(original) { given_back } else { 0 };
-            reverse_presentment(live, id, &record, event).map(named).map(Detail::moved)
+            reverse_presentment(live, id, record, event).map(named).map(Detail::moved)
         }
         _ => return Err(Outcome::ID_CONFLICT),
     };
@@ -196,11 +200,12 @@ fn decide_as_event(
 fn reverse_presentment(
     live: &mut LiveAccount,
     id: RequestId,
-    record: &Record,
+    record: Record,
     event: Event,
 ) -> Result<u64, Outcome> {
+    let (had_ended, record) = (record.has_ended(), &record.after_plain_reversal(event.amount));
     let after = record.with(Fact::of(event));
-    let released = if after.has_ended() && !record.has_ended() { live.held_by(id) } else { 0 };
+    let released = if record.has_ended() && !had_ended { live.held_by(id) } else { 0 };
     let given_back = record.standing(Step::P01) - after.standing(Step::P01) + i128::from(released);
     let given_back =
         u64::try_from(given_back).ok().filter(|&it| it > 0).ok_or(Outcome::NOTHING_TO_REVERSE)?;

@@ -7,6 +7,7 @@ use types::{
 
 use super::{State, Valid};
 use crate::accounts::Row;
+use crate::annex::History;
 use crate::idempotency::{Detail, StoredEvent, StoredResponse};
 use crate::live_account::LiveAccount;
 use crate::trail::Balances;
@@ -29,7 +30,7 @@ impl State {
         let is_resolved = |event| self.choice_for(&valid.command, (id, event, 0), valid.currency).is_some();
         if is_resolved(event) || sent.former_event().is_some_and(is_resolved) {
             return Err(Outcome::RESOLVED);
-        } else if self.is_before_upgrade(id) {
+        } else if self.lacks_record(valid, id) == Ok(true) {
             return self.take_earlier_event(valid, event);
         }
         let mut purchase = match self.purchase(valid, id) {
@@ -105,6 +106,19 @@ impl State {
         self.upgraded_millis > 0 && id.millis() <= self.upgraded_millis + RequestId::MOST_MILLIS_AHEAD
     }
 
+    /// Whether it has no record for that reason. Where a restore has merged shards that were migrated at different times, an ID
+    /// from between those has one if its old shard has taken an event that needs one. The error is a refusal.
+    pub(super) fn lacks_record(&self, valid: &Valid, id: RequestId) -> Result<bool, Outcome> {
+        let is_before_all = self.is_before_upgrade(RequestId::new(id.millis() + self.upgrade_span_millis, 0));
+        if !self.is_before_upgrade(id) || is_before_all || (valid.is_remedy && valid.is_row) {
+            return Ok(self.is_before_upgrade(id));
+        } else if self.hold(&valid.command, id).is_some_and(|hold| hold.history == History::Events) {
+            return Ok(false);
+        }
+        let needs_none = |it: &Fact| it.event.digest == Fact::PLAIN_DIGEST || ends_any_hold(&it.event);
+        Ok(self.purchase(valid, id)?.record(valid.rules).facts().events().iter().all(needs_none))
+    }
+
     /// The reversal in full of such a purchase ends its hold, since that needs no record. Any other event is left to a person.
     fn take_earlier_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
         let id = valid.command.request.id;
@@ -112,7 +126,7 @@ impl State {
             return Ok(first);
         }
         self.check_share(valid)?;
-        let is_its_end = event.is_full_reversal() && event.step == Step::A01;
+        let is_its_end = ends_any_hold(&event);
         let hold = self.hold(&valid.command, id);
         if !hold.is_some_and(|it| {
             is_its_end && it.is_refund == event.is_refund && it.expires_millis > valid.now_millis
@@ -168,8 +182,16 @@ impl State {
         let currency = self.currency_to_keep(valid, outcome);
         let detail =
             Some(Detail { event: Some(StoredEvent { fact, applied }), currency, ..Detail::default() });
-        let answer =
-            StoredResponse { account, id, kind: Kind::EVENT, terms: 0, outcome, balance, framed, detail };
+        let answer = StoredResponse {
+            account,
+            id,
+            kind: Kind::EVENT,
+            terms: valid.terms,
+            outcome,
+            balance,
+            framed,
+            detail,
+        };
         self.idempotency_table.remember_event(reservation, &answer, now_millis);
         Ok(answer)
     }
@@ -196,6 +218,10 @@ impl State {
         }
         Ok(Taken { outcome, fact, effect: after.since(before), balance: after.available, has_hold })
     }
+}
+
+fn ends_any_hold(event: &Event) -> bool {
+    event.is_full_reversal() && event.step == Step::A01
 }
 
 /// The refusal of a repeat whose first answer only an archive has. A sender that has found it there has found another currency.

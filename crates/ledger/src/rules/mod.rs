@@ -91,7 +91,8 @@ impl<'a> Change<'a> {
         match self {
             Self::Authorize(_) | Self::Credit(_) => request.amount,
             Self::Reverse { leaving } => leaving,
-            Self::Event(_) | Self::ResolveEvent => 0,
+            Self::Event(_) => Event::tag_in(request).into(),
+            Self::ResolveEvent => 0,
             Self::Open { .. }
             | Self::WriteProfile(_)
             | Self::Instruction(_)
@@ -142,6 +143,8 @@ pub struct State {
     pub notes: Option<Notes>,
     /// See [`Start::upgraded_millis`](crate::Start::upgraded_millis). No command changes it.
     pub upgraded_millis: u64,
+    /// How much earlier that was on the first of the shards that a restore has merged into this one.
+    pub upgrade_span_millis: u64,
     /// As of the entry that is being applied. It is set as each begins, and so needs no undoing.
     pub lineage: Lineage,
     /// Likewise.
@@ -178,6 +181,7 @@ impl State {
             resolutions: Resolutions::new(),
             notes: None,
             upgraded_millis: 0,
+            upgrade_span_millis: 0,
             lineage: Lineage::default(),
             rules: RulesVersion::CURRENT,
             swept_for_room: 0,
@@ -227,6 +231,7 @@ impl State {
             first_budgets: _,
             notes: _,
             upgraded_millis: _,
+            upgrade_span_millis: _,
             lineage: _,
             rules: _,
             swept_for_room: _,
@@ -429,7 +434,7 @@ impl State {
             return Answer {
                 outcome: found.err().unwrap_or(Outcome::OK),
                 position,
-                balance: 0,
+                balance: (command.request.amount == 1 && self.resolutions.has_any(card.key())).into(),
                 payload: &self.payload,
             };
         }
@@ -502,7 +507,7 @@ impl State {
     fn change_valid(&mut self, valid: &Valid) -> Result<StoredResponse, Outcome> {
         if let Change::Event(event) = valid.change {
             self.afford_record(valid, valid.command.request.id)?;
-            return self.take_event(valid, event);
+            return self.take_event(valid, event).map(|answer| answer.for_sender_of(valid.terms));
         }
         match (self.change_in_time(valid), &valid.late) {
             (Err(Outcome::TOO_OLD), Some(late)) => self.change_late(valid, late),
@@ -656,10 +661,10 @@ impl State {
         }
         let mut detail =
             Detail { currency: self.currency_to_keep(valid, outcome), ..decided.unwrap_or_default() };
-        if (kind, outcome) == (Kind::REVERSE_PART, Outcome::UNKNOWN_ACCOUNT)
+        if (kind == Kind::REVERSE || (kind, outcome) == (Kind::REVERSE_PART, Outcome::UNKNOWN_ACCOUNT))
             && self.rules >= RulesVersion::CHECKED
         {
-            // It counts from the account's first day on. See `Kind::counts_as_reversal`.
+            // These mean more than under the earlier rules, and the day marks them. See `Facts::add_plain`.
             detail.day = Controls::NONE.today;
             self.note_cap_day(framed, detail.day);
         }
@@ -813,6 +818,7 @@ fn decide_plainly(live: &mut LiveAccount, valid: &Valid, earlier: &Earlier) -> D
         }
         Change::Authorize(amount) => live.authorize(amount).map(|day| Detail { day, ..Detail::default() }),
         Change::Credit(amount) => live.credit(amount),
+        Change::Instruction(Instruction::Verify) if valid.rules >= RulesVersion::CHECKED => live.verify(),
         Change::Instruction(instruction) => live.follow(id, instruction),
         _ => unreachable!("the others do not change an account that exists"),
     }?;

@@ -71,15 +71,18 @@ impl State {
         let key = RequestKey::new(&self.hash_key, hold.account, id);
         let approved = match (self.idempotency_table.recall(&key), note) {
             (Ok(all), _) => {
-                Earlier::stored(&all).approval.filter(|it| it.hold == hold.id).map(|it| (it.kind, it.amount))
+                let Earlier { approval, whole, .. } = Earlier::stored(&all);
+                approval.filter(|it| it.hold == hold.id).map(|it| (it.kind, it.amount, whole))
             }
-            (Err(_), Note::Decided(kind, left)) => kind.map(|kind| (kind, left)),
+            (Err(_), Note::Decided(kind, left, whole)) => kind.map(|kind| (kind, left, whole)),
             (Err(_), Note::Pending) => return None,
         };
-        if let Some((kind, amount)) = approved {
+        if let Some((kind, amount, whole)) = approved {
             purchase.note_plain(kind, self.rules);
             if kind.captures() && hold.id != RequestId::default() {
                 purchase.facts.add_capture(Capture { amount, is_refund: !kind.is_debit() });
+                purchase.facts.given_back =
+                    purchase.facts.given_back.saturating_add(whole.saturating_sub(amount));
             }
         }
         Some(())
@@ -118,11 +121,13 @@ impl State {
         };
         let note = match (valid.change, earlier.approval, outcome == Outcome::OK) {
             (Change::Reverse { leaving }, Some(it), true) => {
-                Note::Decided(Some(it.kind), it.amount.min(leaving))
+                Note::Decided(Some(it.kind), it.amount.min(leaving), earlier.whole)
             }
-            (Change::Reverse { .. }, Some(it), false) => Note::Decided(Some(it.kind), it.amount),
-            (.., true) => Note::Decided(Some(kind), earlier.left_of(kind, amount)),
-            (.., false) => Note::Decided(None, 0),
+            (Change::Reverse { .. }, Some(it), false) => {
+                Note::Decided(Some(it.kind), it.amount, earlier.whole)
+            }
+            (.., true) => Note::Decided(Some(kind), earlier.left_of(kind, amount), amount),
+            (.., false) => Note::Decided(None, 0, 0),
         };
         let key = self.key_of(valid, hold);
         _ = self.idempotency_table.note(&self.hash_key, &key, (id, note), valid.framed, valid.now_millis);

@@ -96,7 +96,7 @@ impl State {
         // The remedy may take some too, for a hold.
         let bytes = RESOLUTION_BYTES + MOST_BYTES_ADDED;
         self.make_room(bytes, 0);
-        if !self.has_space_for(bytes) {
+        if !is_own && !self.has_space_for(bytes) {
             return Err(Outcome::LEDGER_FULL);
         }
         let mut ending = stands(choice);
@@ -141,7 +141,7 @@ impl State {
 
     /// The record of the event's own purchase. `None` if there can be none, or a person's word stands for it.
     fn own_record(&self, own: &Valid, resolving: &Resolving) -> Result<Option<Record>, Outcome> {
-        if resolving.note != 0 || self.is_before_upgrade(resolving.purchase) {
+        if resolving.note != 0 || self.lacks_record(own, resolving.purchase) == Ok(true) {
             return Ok(None);
         }
         match self.purchase(own, resolving.purchase) {
@@ -174,7 +174,7 @@ impl State {
         let is_row = event.class == EventClass::Row;
         let open = self.hold(&own.command, purchase).filter(|hold| hold.expires_millis > own.now_millis);
         // A row with a note has only quoted the fields from which the last release made an ID.
-        let (is_earlier, is_quoted) = (self.is_before_upgrade(purchase), note != 0);
+        let (is_earlier, is_quoted) = (self.lacks_record(own, purchase) == Ok(true), note != 0);
         // Any gateway can note a pending refund, so no rule credits one that may have been noted for the purpose.
         let may_credit = is_earlier && open.is_some_and(|it| event.amount.unsigned_abs() <= it.remaining);
         let takes_captures = record
@@ -195,7 +195,7 @@ impl State {
         };
         if event.class == EventClass::Reversal && choice != resolving.own_choice() {
             let target = self.about(own, id, event, resolving.remedys_record.clone());
-            if !self.is_before_upgrade(id)
+            if !self.lacks_record(&target, id)?
                 && !reverses_anything(&self.purchase(&target, id)?.record(own.rules), event)
             {
                 return Err(Outcome::NOTHING_TO_REVERSE);

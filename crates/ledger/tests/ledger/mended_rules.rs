@@ -7,7 +7,9 @@ use types::{
 };
 
 use crate::clearing::forget;
-use crate::purchases::{event_of, final_row, instruct, migrated, send, send_late, shard, statement};
+use crate::purchases::{
+    event_of, final_row, instruct, migrated, place_hold, send, send_late, shard, statement,
+};
 use crate::support::{Ask, HASH_KEY, Shard, tiny};
 
 /// What the story comes to under rules 8 and under rules 9.
@@ -289,4 +291,115 @@ fn a_row_with_a_former_digest_is_invalid_before_rules_9_and_then_repeats_that_ro
         (reply.outcome, statement(shard).posted)
     });
     assert_eq!(ends, [(Outcome::INVALID, 70), (Outcome::OK, 70)]);
+}
+
+/// Sends an advice, at once or when the ledger has forgotten its purchase, and returns the balance.
+fn advise(shard: &mut Shard, purchase: RequestId, step: &str, amount: i64, is_late: bool) -> i64 {
+    let advice = event_of(1, purchase, Event::new(step.parse().unwrap(), Advice, amount), 978);
+    if !is_late {
+        return shard.ask(&advice).balance;
+    }
+    forget(shard, purchase);
+    assert_eq!(shard.ask(&advice).outcome, Outcome::TOO_OLD);
+    send_late(shard, &mut Vec::new(), &advice).balance
+}
+
+#[test]
+fn a_reversed_capture_of_all_that_an_advice_has_held_is_not_held_again() {
+    for is_late in [false, true] {
+        let balances = before_and_after(tiny(), |shard| {
+            let purchase = shard.new_id();
+            send(shard, purchase, "A01", Advice, 60);
+            let (capture, _) = instruct(shard, Instruction::Capture(purchase, 60));
+            shard.send(Kind::REVERSE_PART, 1, capture, 20);
+            advise(shard, purchase, "A02", 5, is_late)
+        });
+        assert_eq!(balances, [35, 75]);
+    }
+}
+
+#[test]
+fn an_advice_that_found_no_room_is_held_later_and_a_reversed_capture_beside_it_is_not() {
+    for reversed in [0, 4] {
+        let balances = before_and_after(Settings::default(), |shard| {
+            shard.send_new(Kind::CREDIT, 1, 900);
+            let purchase = shard.new_id();
+            send(shard, purchase, "A01", Request, 10);
+            let (capture, _) = instruct(shard, Instruction::Capture(purchase, 10));
+            shard.send(Kind::REVERSE_PART, 1, capture, 10 - reversed);
+            let others = [(); types::Statement::MOST_HOLDS as usize].map(|()| place_hold(shard, 1));
+            assert_eq!(send(shard, purchase, "A02", Advice, 50).outcome, Outcome::TOO_MANY_HOLDS);
+            others.into_iter().for_each(|hold| _ = instruct(shard, Instruction::CloseHold(hold)));
+            advise(shard, purchase, "A03", 5, false).cast_unsigned()
+        });
+        assert_eq!(balances, [935, 935 + reversed]);
+    }
+}
+
+#[test]
+fn finalizing_does_not_make_an_earlier_reversal_end_its_hold() {
+    for is_late in [false, true] {
+        let balances = before_and_after(tiny(), |shard| {
+            let purchase = shard.new_id();
+            send(shard, purchase, "A01", Request, 60);
+            send(shard, purchase, "P01", Advice, 30);
+            shard.send(Kind::REVERSE, 1, purchase, 0);
+            shard.rules = RulesVersion::CHECKED;
+            send(shard, purchase, "P02", Advice, 60);
+            advise(shard, purchase, "A02", 5, is_late)
+        });
+        assert_eq!(balances, [35, 40]);
+    }
+}
+
+#[test]
+fn a_reversed_capture_is_no_part_of_its_holds_total() {
+    for is_overtaken in [false, true] {
+        let balances = before_and_after(Settings::default(), |shard| {
+            let (hold, id) = (place_hold(shard, 100), shard.new_id());
+            let mut asks = [
+                Ask::instruct(1, id, Instruction::Capture(hold, 60)),
+                Ask::new(Kind::REVERSE_PART, 1, id, 10),
+            ];
+            asks.rotate_left(is_overtaken.into());
+            asks.iter().for_each(|ask| _ = shard.ask(ask));
+            instruct(shard, Instruction::ReduceHold(hold, 30)).1.balance
+        });
+        assert_eq!(balances, [90, 70]);
+    }
+}
+
+#[test]
+fn a_verification_is_declined_if_every_payment_would_be() {
+    for (bar, decline) in [
+        (Instruction::SetPaymentCap(Some(0)), Outcome::OVER_PAYMENT_CAP),
+        (Instruction::SetDailyCap { cap: Some(0), day_starts: 0 }, Outcome::OVER_DAILY_CAP),
+        (Instruction::AuthorizeUpTo(100), Outcome::INSUFFICIENT_FUNDS),
+        (Instruction::AuthorizeUpTo(99), Outcome::OK),
+    ] {
+        let outcomes = before_and_after(Settings::default(), |shard| {
+            instruct(shard, bar);
+            instruct(shard, Instruction::Verify).1.outcome
+        });
+        assert_eq!(outcomes, [Outcome::OK, decline]);
+    }
+}
+
+#[test]
+fn only_the_first_sender_of_a_row_gets_its_tag_back() {
+    let tags = before_and_after(Settings::default(), |shard| {
+        let (purchase, row) = (place_hold(shard, 60), Event::new(Step::P01, Row, 30));
+        [7_u32, 8, 7].map(|tag| {
+            let payload = &[&row.payload()[..], &tag.to_le_bytes()].concat();
+            let request = types::Request {
+                kind: Kind::EVENT,
+                id: purchase,
+                account: types::AccountId(1),
+                amount: 30,
+                payload,
+            };
+            types::Applied::decode(&shard.ask(&request.into()).payload).map(|it| it.approved)
+        })
+    });
+    assert_eq!(tags, [[None; 3], [Some(7), Some(0), Some(7)]]);
 }

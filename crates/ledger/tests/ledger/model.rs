@@ -289,7 +289,9 @@ impl Model {
         match (first.kind, first.instruction()) {
             (Kind(1 | 5 | 9 | 40 | 41), _) if standing > leaving => {
                 let is_plain = (first.kind, ask.kind) == (Kind::AUTHORIZE, Kind::REVERSE);
-                account.refund(ask.id, standing - leaving).map(|amount| amount.filter(|_| !is_plain))
+                account
+                    .refund(ask.id, first.request().hold(), standing - leaving)
+                    .map(|amount| amount.filter(|_| !is_plain))
             }
             _ if ask.kind == Kind::REVERSE_PART => Err(Outcome::NOTHING_TO_REVERSE),
             (_, Some(instruction)) => account.reverse(ask.id, instruction, amount),

@@ -163,7 +163,7 @@ impl NaiveAccount {
                 return Ok(self.release(hold, given_back, true).filter(|&amount| amount > 0));
             }
             Instruction::ReversePart(_) => unreachable!("it needs its original"),
-            Instruction::Verify => self.bar().map_or(Ok(()), Err)?,
+            Instruction::Verify => _ = self.clone().authorize(RequestId::default(), 1, false)?,
             Instruction::Post { amount, hold, is_final } => return self.post(amount, hold, is_final),
             Instruction::ForceHold { amount, lifetime_millis } => {
                 let expires_millis = self.expiry(id, lifetime_millis)?;
@@ -239,9 +239,12 @@ impl NaiveAccount {
         Ok(Some(remaining))
     }
 
-    /// Gives back `amount` of a debit.
-    pub fn refund(&mut self, id: RequestId, amount: u64) -> Decided {
+    /// Gives back `amount` of a debit, which may have named a `hold`.
+    pub fn refund(&mut self, id: RequestId, hold: Option<RequestId>, amount: u64) -> Decided {
         self.credit(amount)?;
+        if let Some(hold) = hold.and_then(|id| self.holds.get_mut(&id)) {
+            hold.captured = hold.captured.saturating_sub(amount);
+        }
         self.spent.get_mut(&id).into_iter().for_each(|spent| *spent -= amount);
         Ok(Some(amount))
     }

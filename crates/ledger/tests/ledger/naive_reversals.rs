@@ -49,7 +49,7 @@ impl Record {
         }
         let approved = named.unwrap_or(ask.amount);
         let left = self.left_of(approved, None);
-        account.refund(ask.id, approved - left)?;
+        account.refund(ask.id, ask.request().hold(), approved - left)?;
         Ok(if ask.kind == Kind::AUTHORIZE_UP_TO { Some(left) } else { named })
     }
 }

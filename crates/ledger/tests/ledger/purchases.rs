@@ -322,28 +322,19 @@ fn only_what_a_purchase_has_added_today_is_taken_off_the_daily_count() {
 
 /// Account 1 has 100 euros, of which the hold that is returned has 60.
 pub fn migrated() -> (Shard, RequestId) {
+    migrated_at(START_MILLIS, AccountId(1))
+}
+
+pub fn migrated_at(upgraded_millis: u64, account: AccountId) -> (Shard, RequestId) {
     let mut shard = Shard::new(Settings::default());
     let (hold, time) = (RequestId::new(START_MILLIS - 5, 1), UnixTime(START_MILLIS * 1_000_000));
     let (point, epoch, lineage) = (Point::default(), Epoch(0), Lineage::default());
-    let start = Start {
-        point,
-        epoch,
-        time,
-        lineage,
-        horizon_millis: 0,
-        budgets: None,
-        upgraded_millis: START_MILLIS,
-    };
+    let start = Start { point, epoch, time, lineage, horizon_millis: 0, budgets: None, upgraded_millis };
     let mut builder = Builder::new(SHARD, &shard.settings, HASH_KEY, &Memory::default(), start).unwrap();
     let holds =
         vec![HoldRecord { id: hold, remaining: 60, expires_millis: u64::MAX, ..HoldRecord::default() }];
-    let account = AccountRecord {
-        account: AccountId(1),
-        balance: 40,
-        currency: Currency::new(EUROS),
-        holds,
-        ..Default::default()
-    };
+    let account =
+        AccountRecord { account, balance: 40, currency: Currency::new(EUROS), holds, ..Default::default() };
     builder.add_account(account).unwrap();
     shard.ledger = builder.finish();
     shard.snapshot(4096);

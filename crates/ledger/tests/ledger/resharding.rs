@@ -2,11 +2,11 @@
 
 use clockwork_ledger::{Memory, Misfit, Resharder};
 use types::{
-    Currency, Event, EventClass, Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId, Slot, Step,
-    UnixTime,
+    AccountId, Currency, Event, EventClass, Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId,
+    Slot, Step, UnixTime,
 };
 
-use crate::purchases::event_of;
+use crate::purchases::{event_of, migrated_at, send};
 use crate::support::{Ask, HASH_KEY, START_MILLIS, Shard, tiny};
 
 const CUT: Slot = Slot(1_000_000);
@@ -141,4 +141,19 @@ fn accounts_that_do_not_fit_together_are_an_error() {
         assert_eq!(reshard(0, settings, &mut old[..1], |_| true).err(), Some(Misfit::Accounts));
     }
     assert_eq!(reshard(0, Settings::default(), &mut old, |_| true).err(), Some(Misfit::ProfileSizes));
+}
+
+#[test]
+fn a_purchase_keeps_its_record_when_shards_that_were_migrated_at_different_times_are_merged() {
+    let mut old = [1, 2].map(|number| migrated_at(START_MILLIS + 3_000 * (number - 1), AccountId(number)).0);
+    old[0].now_millis += 70_000;
+    let [reversed, repeated, unseen] = [1, 2, 3].map(|unique| RequestId::new(START_MILLIS + 61_500, unique));
+    for purchase in [reversed, repeated] {
+        assert_eq!(send(&mut old[0], purchase, "P01", EventClass::Advice, 10).outcome, Outcome::OK);
+    }
+    let merged = reshard(0, Settings::default(), &mut old, |_| true).unwrap();
+    let new = &mut reshard(0, Settings::default(), &mut [merged], |_| true).unwrap();
+    assert_eq!(send(new, reversed, "P01", EventClass::Reversal, 0).outcome, Outcome::OK);
+    assert_eq!(new.send(Kind::AUTHORIZE, 1, repeated, 10), (Outcome::OVERTAKEN, 30));
+    assert_eq!(send(new, unseen, "P01", EventClass::Advice, 10).outcome, Outcome::BEFORE_UPGRADE);
 }

@@ -136,6 +136,15 @@ fn a_full_ledger_neither_keeps_the_choice_nor_moves_its_money() {
 }
 
 #[test]
+fn an_events_own_choice_needs_no_memory() {
+    let shard = &mut shard(Settings { account_memory: 40 * RESOLUTION_BYTES, ..Settings::default() }, 1);
+    let mut dismissals = (1..50).map(|it| shard.ask(&choose(1, id(it), row(1), Choice::Dismiss)).outcome);
+    assert!(dismissals.any(|outcome| outcome == Outcome::LEDGER_FULL));
+    let own = choose(1, id(60), row(7), Choice::Purchase(id(60), Step::P01));
+    assert_eq!([(); 2].map(|()| shard.ask(&own)).map(|it| (it.outcome, it.balance)), [(Outcome::OK, 93); 2]);
+}
+
+#[test]
 fn choices_last_through_an_undo_a_checkpoint_a_split_during_that_and_a_restore() {
     const ACCOUNTS: u64 = 40;
     let dismissals =

@@ -2,7 +2,7 @@
 
 use super::contents::{Contents, expiry, next_midnight};
 use crate::attempts::{Fate, Step};
-use crate::{Kind, Outcome, Record};
+use crate::{Kind, Outcome, Record, Terms};
 
 /// An answer, as a record has it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,8 +20,15 @@ pub struct Book {
 }
 
 impl Book {
-    pub fn new(balance: i64, limit: i64) -> Self {
-        Self { now_millis: 0, contents: Contents::new(balance, limit) }
+    pub fn new(balance: i64, terms: &Terms) -> Self {
+        Self { now_millis: 0, contents: Contents::new(balance, terms) }
+    }
+
+    /// Itself, and the same after an upgrade that may have been finalized just now.
+    pub fn and_finalized(self) -> impl Iterator<Item = Self> {
+        let mut finalized = self.contents.is_unfinalized.then(|| self.clone());
+        finalized.iter_mut().for_each(|book| book.contents.is_unfinalized = false);
+        finalized.into_iter().chain([self])
     }
 
     /// The start of each span of time, up to `latest`, in which `record` would find the book otherwise.

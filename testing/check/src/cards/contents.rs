@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Kind, Outcome, Record};
+use crate::{Kind, Outcome, Record, Terms};
 
 const DAY_MILLIS: u64 = 86_400_000;
 const MOST_HOLDS: usize = 100;
@@ -15,6 +15,8 @@ type Decided = Result<i128, Outcome>;
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Contents {
+    /// Until an upgrade is finalized, a verification meets no cap and needs no funds, and a reversed capture counts as captured.
+    pub is_unfinalized: bool,
     posted: i128,
     limit: i128,
     currency: Option<u64>,
@@ -67,8 +69,13 @@ pub fn expiry(placing: &Record) -> u64 {
 }
 
 impl Contents {
-    pub fn new(balance: i64, limit: i64) -> Self {
-        Self { posted: balance.into(), limit: limit.into(), ..Self::default() }
+    pub fn new(balance: i64, terms: &Terms) -> Self {
+        Self {
+            posted: balance.into(),
+            limit: terms.limit.into(),
+            is_unfinalized: terms.spans_an_upgrade,
+            ..Self::default()
+        }
     }
 
     fn held(&self) -> i128 {
@@ -139,7 +146,8 @@ impl Contents {
             Kind::AUTHORIZE | Kind::AUTHORIZE_UP_TO => {
                 self.approve(record, 0).inspect(|approved| self.posted -= approved)
             }
-            Kind::VERIFY => self.check_may_pay(record).map(|()| 0),
+            Kind::VERIFY if self.is_unfinalized => self.check_may_pay(record).map(|()| 0),
+            Kind::VERIFY => self.clone().approve(&Record { amount: 1, ..*record }, 0).map(|_| 0),
             Kind::CREDIT => self.add(amount).map(|()| 0),
             Kind::POST | Kind::POST_PART => self.post(record),
             Kind::POST_REFUND => {
@@ -353,6 +361,15 @@ impl Contents {
             kind if kind.is_debit() && excess > 0 => {
                 self.add(excess)?;
                 self.count(if frees_cap { -excess } else { 0 });
+                let named = match kind {
+                    _ if self.is_unfinalized => None,
+                    Kind::CAPTURE => Some(original.hold()),
+                    Kind::POST | Kind::POST_PART => original.hold_if_any(),
+                    _ => None,
+                };
+                if let Some(hold) = named.and_then(|id| self.holds.get_mut(&id)) {
+                    hold.captured = (hold.captured - excess).max(0);
+                }
                 self.reversible.insert(id, Approval { amount: leaving, ..approval });
                 Ok(excess)
             }

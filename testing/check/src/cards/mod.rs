@@ -28,7 +28,7 @@ pub(crate) struct Cards<'a> {
 
 impl<'a> Cards<'a> {
     pub fn new(account: &Account, terms: &'a Terms) -> Self {
-        let books = vec![Book::new(terms.opening_balance, terms.limit)];
+        let books = vec![Book::new(terms.opening_balance, terms)];
         let floor = account.limits.iter().copied().fold(terms.limit.min(terms.opening_balance), i64::min);
         Self { terms, books, doubt_begins_ns: account.unsettled.first_sent_ns, floor, previous: None }
     }
@@ -40,7 +40,7 @@ impl<'a> Cards<'a> {
         {
             self.books.clear();
         } else if self.previous.is_none() && (record.kind, record.phase) == (Kind::READ, Record::FIRST_READ) {
-            self.books = vec![Book::new(record.balance, self.terms.limit)];
+            self.books = vec![Book::new(record.balance, self.terms)];
         }
         if self.books.is_empty() {
             if record.balance < self.floor {
@@ -77,7 +77,7 @@ impl<'a> Cards<'a> {
         let latest = step.placed.answered_ns / 1_000_000 + error.as_millis() as u64 + 1;
         let got = Expected { outcome: record.outcome, balance: record.balance.into(), moved: record.moved };
         let mut misses = Vec::new();
-        for mut book in std::mem::take(&mut self.books) {
+        for mut book in std::mem::take(&mut self.books).into_iter().flat_map(Book::and_finalized) {
             for moment in book.moments(record, earliest, latest) {
                 book.pass_time(moment);
                 let mut after = book.clone();

@@ -182,7 +182,12 @@ impl Upgrade<'_> {
                 format_time(end)
             );
         }
-        bind_choices_by_key(&archive, || Books::sender(&self.cluster, RATE)).map(drop)
+        let waiting = bind_choices_by_key(&archive, || Books::sender(&self.cluster, RATE))?.len();
+        ensure!(
+            waiting == 0,
+            "the shards cannot keep {waiting} earlier resolutions yet; raise `account_memory` if that is full, and run this again"
+        );
+        Ok(())
     }
 
     fn cancel(&mut self) -> anyhow::Result<()> {

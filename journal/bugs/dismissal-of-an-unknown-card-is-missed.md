@@ -1,0 +1,29 @@
+# The dismissal of an unknown card's event was missed, and looking for it needed every shard
+
+Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
+
+**Who found it.** An independent test of [the new resolutions](resolutions-bind-nobody.md).
+
+**Cause.** Such a dismissal has no account whose shard could keep it. It is kept under a hash of the event, and each way from there to the account had a hole.
+
+| How it showed | Fix | Script in `testing/regressions/found` |
+| --- | --- | --- |
+| With one shard down, about half of the other shard's reversals got `91`. The edge read each event's hash, which may be on any shard. | The card's own shard says whether it has dismissals, and only then does the edge read hashes. | `dead_shard_refuses_reversals_of_the_healthy_ones.py` |
+| An edge posted a row that 0.3 had dismissed. | It reads that release's hash too, and finalizing marks the card. | `edge_posts_a_row_that_was_dismissed_with_its_card.py --old` |
+| An HTTP edge posted one after a change of the card key, as it has only the card's new ID. | `card link` and `card import` give the dismissal to the account. | The same, without `--old` |
+| After `archive expire`, nothing gave the dismissal to the account. | `clear` does when it meets the row. | `expire_unbinds_the_dismissal_of_an_unknown_card.py` |
+| An accepted loss took the one of two hashes that the edges read. | They read both, and `clear` and `resolve` mend a lost mark. | `loss_takes_half_of_a_cards_dismissal.py` |
+| Before finalizing, `resolve` took a dismissal that no shard would heed. | It asks for finalizing, as for other such choices. | `unfinalized_resolve_dismisses_a_row_that_a_repeat_posts.py` |
+
+**What remains.** From the card's link until the next `clear` or `resolve`, a sender that names the account can still post the event. So can one that names the card's new ID, if an edge or Python has linked it after a change of key.
+If the exception has expired from the archive, that lasts until `clear` meets the row. `found/account_takes_a_row_that_was_dismissed_with_its_card.py` shows the first case, and is expected to fail.
+
+| Option for that | Why not |
+| --- | --- |
+| Keep the dismissal on every shard, by its purchase alone | A mistyped card number is the usual reason to dismiss. The corrected row would then be `resolved`, and never be posted. |
+| Dismiss only once the card is linked | A stranger's card never is. |
+| Have the link carry the dismissals | A link is one request to the card's shard, which any issuer's client may send, and no request spans two shards. |
+
+**Cost.** Such a dismissal takes 256 more bytes of `account_memory`, and leaves one more `resolve` in the feed, with a key of zeros.
+
+**Test.** `test_a_dismissal_follows_its_card_to_its_account`, and the scripts.

@@ -1,0 +1,31 @@
+"""A row that was dismissed while its card was unknown is posted by its account, just after the card's link (CLEAR-9).
+
+Expected: `resolved`.
+Came: `ok`, and 700 are debited.
+--control: the file is run again first, which gives the dismissal to the account's shard.
+"""
+
+import json
+from pathlib import Path
+
+from _operating import CONTROL, Ledger, need, verdict
+from lib import give_up, key
+
+c, number, purchase = Ledger(), 4111111111111111, key()
+c.cli("card", "new-key", c.dir + "/card.key", check=True)
+Path(c.file).write_text('archive = "archive"\narchiver = "settlement"\ncard_key = "card.key"\n' + c.text)
+c.up().start("archive")
+need("the archive", lambda: c.cli("exceptions").returncode == 0)
+c.cli("open", "--account", 1, "--balance", 1000, "--currency", 978, check=True)
+path = Path(c.dir, "day.csv")
+path.write_text(f"card,life_cycle,amount,currency,step,reference\n{number},{purchase},700,978,P01,74\n")
+c.run("clear", path)
+[listed] = json.loads(c.cli("exceptions", "--json", check=True).stdout)["exceptions"]
+c.run("resolve", listed["key"], "--dismiss", check=True)
+if c.card(number, "link", "--account", 1).returncode:
+    give_up("the link")
+if CONTROL:
+    c.run("clear", path, check=True)
+row = {"step": "P01", "class": "row", "amount": "700", "currency": 978, "digest": "74"}
+outcome = c.call("POST", f"1/purchases/{purchase}/events", row)["outcome"]
+verdict(outcome == "resolved", f"the dismissed row got `{outcome}`")

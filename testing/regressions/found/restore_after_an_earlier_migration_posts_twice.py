@@ -1,0 +1,50 @@
+"""A restore that merges shards which release 0.3 has migrated still posts a purchase twice (BACK-5, ISO-1, ISO-3, CORE-10).
+
+Steps: two shards of c86cc828 stop 3 s apart, and are migrated by 0.3, upgraded and finalized.
+On the shard that stopped first, two purchases with IDs from 61.5 s after
+its cut are posted by their advices, at 300 each. The cluster is backed up, and restored to one shard. Then the first purchase is reversed,
+and the second's own authorization arrives late, as a plain request.
+Expected: 300 are given back, and the authorization moves nothing, as before the restore.
+Came: the reversal is refused as `before_upgrade`, and the authorization is debited on top of its advice.
+--control: it is restored to two shards. Needs CLOCKWORK_C86CC828 and CLOCKWORK_0_3.
+"""
+
+import os
+import struct
+import sys
+import time
+
+from _operating import CONTROL, Ledger, opening, verdict
+from lib import give_up, new_id
+
+
+def event(purchase, kind, amount):
+    return 64 + 56, purchase, account, amount, struct.pack("<BHBBqQ", 1, 978, 101, {"advice": 1, "reversal": 2}[kind], 0, 0)
+
+
+c = Ledger(os.environ.get("CLOCKWORK_C86CC828") or give_up("it needs CLOCKWORK_C86CC828"), voters=1, shards=2).up(0)
+on_shard = {answer[1][1] >> 32: number for number, answer in enumerate(c.settle([opening(number, 1000) for number in range(40)]))}
+account, cut = on_shard[0], int(time.time() * 1000)
+time.sleep(3)
+c.ask(1, new_id(), on_shard[1], 1)
+c.kill_all()
+c.bin = os.environ.get("CLOCKWORK_0_3") or give_up("it needs CLOCKWORK_0_3")
+c.cli("migrate", "--currency", 978, check=True)
+c.reread()
+c.up(0).whole().kill_all()
+c.bin = os.path.abspath(sys.argv[1])
+c.up(0).whole().cli("upgrade", "--finalize", check=True)
+first, second = new_id(cut + 61_500), new_id(cut + 61_500)
+if (outcomes := [c.ask(*event(it, "advice", 300))[0] for it in (first, second)]) != [1, 1]:
+    give_up(f"the advices have the outcomes {outcomes}")
+backup = c.dir + "/backup"
+c.cli("backup", "--to", backup, check=True)
+c.kill_all()
+c = Ledger(port=7200, init=False, shards=2 if CONTROL else 1)
+c.cli("restore", "--from", backup, "--name", ",".join(c.nodes), check=True)
+for name in c.voters + c.nodes + c.spares:
+    c.start(name)
+c.cli("restore", "--from", backup, "--configuration", check=True)
+outcomes = [c.ask(*event(first, "reversal", 0))[0], c.ask(1, second, account, 300)[0]]
+paid = 1000 - c.ask(3, 0, account)[2]
+verdict(paid == 300, f"the reversal and the authorization have the outcomes {outcomes}, and {paid} are paid for 300")
