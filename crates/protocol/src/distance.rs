@@ -30,6 +30,7 @@ impl Timing {
             settle: self.settle + trip * 4,
             stall: self.stall + change_of_epoch,
             give_way: self.give_way + change_of_epoch,
+            tie: self.tie + change_of_epoch / 2,
             give_up: self.give_up + change_of_epoch + trip * 2,
             grace: self.grace + trip,
             head_start: self.head_start + trip * 2,

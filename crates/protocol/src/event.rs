@@ -107,8 +107,8 @@ pub enum Reason {
     /// The lists of retired nodes, of recruits or of outside replicas are out of date.
     #[error("the list of retired nodes, of recruits or of outside replicas had changed")]
     Upkeep,
-    /// The only member replica is in touch with its witnesses alone, and another replica could serve in its place.
-    #[error("{0} was cut off from the routers and the other replicas")]
+    /// The only member replica cannot talk with another, which has the routers or is in the site that wins a tie.
+    #[error("{0} was cut off from a replica that is better placed to serve")]
     CutOff(Names),
     /// Every member has learned of a newer version in use (Rule U3).
     #[error("an upgrade was finalized")]

@@ -52,6 +52,8 @@ pub struct Timing {
     pub standbys_word: Duration,
     /// A proposer that may be cut off leaves the other side this long to go first, even behind a hung disk (1.1 s).
     pub give_way: Duration,
+    /// One whose site loses a tie leaves the other site this long (550 ms), and so still goes before one that may be cut off.
+    pub tie: Duration,
     /// Long enough for a report to reach every replica, and for the arbiter to reply (50 ms). Trouble that a member only
     /// hears of must last this long before it acts.
     pub settle: Duration,
@@ -208,6 +210,7 @@ impl Timing {
             repeat_offence: crash + hung,
             standbys_word: rest * 3,
             give_way: hung + stall,
+            tie: (hung + stall) / 2,
             settle,
             late_for_copy: slot.max(Duration::from_millis(3)),
             longest_copy: Duration::from_secs(60),

@@ -151,20 +151,41 @@ impl Evidence<'_> {
             .find_map(|it| Some(Reason::Unhealthy(cx.name(it), self.report(cx, it)?.unhealthy?)))
     }
 
-    /// Whether the only member replica is cut off, and one that is not could go on with the witnesses. Only they can see that.
+    /// Whether the only member replica is cut off or [loses the tie](Self::wins_tie), and a replica that it cannot talk with could go
+    /// on with the witnesses. Only they can see that.
     fn has_better_replica(&self, cx: &Context) -> bool {
         let (members, cut_off) =
             (self.configuration.member_set(), self.members(cx, |report| report.is_cut_off));
-        if members.replicas().len() > 1
-            || members.replicas() != cut_off
-            || Bug::CutOffReplicaStays.is_planted()
-        {
+        if !cx.is_witness() || members.replicas().len() > 1 || Bug::CutOffReplicaStays.is_planted() {
             return false;
         }
         let witnesses = members.witnesses();
         let ready = self.caught_up_with(cx, witnesses).replicas() - self.ready_joiners(cx);
         let reached = self.peers.such_that(ready, self.configuration.epoch, |report| !report.is_cut_off);
-        cx.is_witness() && reached.iter().any(|it| self.are_enough(cx, witnesses.with(it)))
+        let sound = self.peers.with_path(Verdict::Unproven..);
+        let is_better = |it| {
+            let wins = |member| sound.contains(it) && self.wins_tie(cx, it, member);
+            members.replicas().iter().all(|member| cut_off.contains(member) || wins(member))
+        };
+        reached.iter().any(|it| is_better(it) && self.are_enough(cx, witnesses.with(it)))
+    }
+
+    /// Whether the shard should go on with `one` if its site is cut off from that of the `other`, and both reach a third. Every shard
+    /// chooses the same site, so that the gateways there reach all accounts.
+    fn wins_tie(&self, cx: &Context, one: ReplicaId, other: ReplicaId) -> bool {
+        let site = |it| {
+            let reported = self.report(cx, it).map(|report| &report.place);
+            reported.or(self.configuration.places.get(&it)).map(|place| place.zone)
+        };
+        cx.config.tuning.min_sites.is_some()
+            && site(one).zip(site(other)).is_some_and(|(one, other)| one < other)
+    }
+
+    /// Whether a member replica that this one does not hear wins the tie, and one of these `witnesses` still hears it.
+    pub fn loses_tie(&self, cx: &Context, witnesses: ReplicaSet) -> bool {
+        let is_alive = |rival| witnesses.iter().any(|it| !self.misses_all(cx, it, ReplicaSet::only(rival)));
+        let unheard = self.configuration.member_set().replicas() - self.own.hears;
+        unheard.iter().any(|rival| self.wins_tie(cx, rival, cx.me()) && is_alive(rival))
     }
 
     /// Whether the shard would still have `min_copies` if these members left, with the witnesses that are ready.
@@ -217,9 +238,11 @@ impl Evidence<'_> {
             Reason::Unhealthy(names, Unhealthy::Clock | Unhealthy::Path) | Reason::Slow(names) => {
                 self.can_do_without(cx, names.replicas)
             }
-            // Without the arbiter it would not even seal for a replica that is ready.
-            Reason::Unhealthy(names, Unhealthy::Arbiter) => self
-                .are_enough(cx, (self.configuration.member_set() - names.replicas) | self.ready_joiners(cx)),
+            // Without the arbiter it would not even seal for a replica that is ready. Its successor need not hear it.
+            Reason::Unhealthy(names, Unhealthy::Arbiter) => {
+                let rest = self.configuration.member_set() - names.replicas;
+                self.are_enough(cx, rest | self.caught_up_with(cx, rest))
+            }
             _ => true,
         }
     }

@@ -666,6 +666,7 @@ impl Reconfiguration {
             // And so should the side that has the routers, even if it waits for a hung disk.
             (is_unheard && evidence.own.may_be_unreachable, cx.timing.give_way),
             (!(members & self.cut_off(cx, evidence)).is_empty(), cx.timing.give_way),
+            (evidence.loses_tie(cx, members.witnesses()), cx.timing.tie),
             // Those that are in the plan know best whether they can reach the arbiter.
             (!members.contains(cx.me()), cx.timing.stall),
         ]

@@ -19,8 +19,9 @@ pub(super) struct Holdups {
 }
 
 impl Holdups {
-    pub(super) fn of_epoch_begun_at(began_at: Moment, configuration: &Configuration) -> Self {
-        Self { began_at, current: configuration.needs_fence().then_some(Holdup::Fence), ..Self::default() }
+    /// Only a commit ends the wait for one, or a shard that did nothing but change its epoch would seem to serve.
+    pub(super) fn begin_epoch(&mut self, now: Moment, configuration: &Configuration) {
+        (self.began_at, self.current) = (now, configuration.needs_fence().then_some(Holdup::Fence));
     }
 
     /// Rule 20.
@@ -33,7 +34,8 @@ impl Node {
     /// Once a slot, before a replica closes that slot.
     pub(super) fn find_holdup(&mut self, now: Now) {
         let ShardState::Loaded(LocalCopy::Replica(replica), Role::Open(_)) = &self.shard_state else {
-            self.holdups.current = None;
+            let waiting = self.holdups.waiting.filter(|_| self.is_member());
+            self.holdups = Holdups { waiting, current: None, ..self.holdups };
             return;
         };
         let (log, waiting) = (&replica.log, &mut self.holdups.waiting);

@@ -4,7 +4,7 @@
 use types::planted::Bug;
 use types::{ArbiterReply, Configuration, Epoch, Point, ReplicaId, Versions};
 
-use super::{Holdups, LocalCopy, Node, Role, ShardState};
+use super::{LocalCopy, Node, Role, ShardState};
 use crate::context::Context;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::reconfiguration::{Situation, Step};
@@ -174,7 +174,7 @@ impl Node {
         }
         *role = Role::Open(open);
         (self.whole_at, self.next_tick) = (cx.awake, now.monotonic);
-        self.holdups = Holdups::of_epoch_begun_at(cx.awake, configuration);
+        self.holdups.begin_epoch(cx.awake, configuration);
         self.drain.iter_mut().for_each(|(_, since)| *since = cx.awake);
     }
 
@@ -292,7 +292,8 @@ impl Node {
             has_read_arbiter: self.arbiter_client.has_seen_configuration(),
             standing,
             stuck: self.reconfiguration.stuck(),
-            is_behind_witness: self.is_behind_witness(),
+            // One that has lost its place fetches nothing, so an operator would wait for it for ever.
+            is_behind_witness: self.is_behind_witness() && !self.is_displaced(),
             host: Some(self.cx.config.place.host),
             log_from: Some(self.report.log_from),
         }

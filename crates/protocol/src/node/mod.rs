@@ -273,7 +273,6 @@ impl Node {
         self.observe(now);
         let cx = &mut self.cx;
         cx.jobs_in_flight -= 1;
-        cx.note_disk_progress();
         match (done, &mut self.shard_state) {
             (Done::Recovered(_), ShardState::Leaving(_)) | (Done::Probed, _) => {}
             (Done::Recovered(recovery), _) => self.handle_recovery(now, recovery),
@@ -317,7 +316,8 @@ impl Node {
         self.source.backlog_files()
     }
 
-    /// Takes the driver's word that the disk is getting on with its jobs. Loading a large ledger is one job of minutes.
+    /// Takes the driver's word that the disk is getting on with *all* its jobs. Loading a large ledger is one job of minutes, and the
+    /// end of one job says nothing of the others.
     pub fn note_disk_progress(&mut self) {
         self.cx.note_disk_progress();
     }

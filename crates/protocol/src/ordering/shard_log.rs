@@ -34,8 +34,10 @@ pub struct ShardLog {
     logged_epoch: Epoch,
     /// When the log was last seen to have nothing to do, or to finish something.
     log_moved: Moment,
-    /// When it was last seen not to be waiting for this node's own disk.
+    /// When it was last seen not to be waiting for a sync.
     disk_moved: Moment,
+    /// Since when it has lacked space that this node's own disk is to make. No seal or epoch ends that.
+    starved_since: Option<Moment>,
     /// When each batch in flight began.
     begun_at: VecDeque<Moment>,
     /// When the last batch was synced.
@@ -58,6 +60,7 @@ impl ShardLog {
             logged_epoch,
             log_moved: cx.awake,
             disk_moved: cx.awake,
+            starved_since: None,
             begun_at: VecDeque::new(),
             synced_at: cx.awake,
             is_blocked: false,
@@ -71,6 +74,7 @@ impl ShardLog {
         self.tail.clear();
         (self.settled, self.committed, self.logged_epoch) = (base, base.point, epoch);
         (self.tail_bytes, self.is_blocked, self.is_write_refused) = (0, false, false);
+        self.starved_since = None;
     }
 
     pub fn end(&self) -> Point {
@@ -118,6 +122,7 @@ impl ShardLog {
 
     pub fn append(&mut self, cx: &mut Context, entry: Entry) {
         self.file.append_entry(&entry);
+        self.starved_since = None;
         self.tail_bytes += entry.body.len();
         cx.counters.logged_bytes += entry.body.len() as u64;
         self.tail.push_back(entry);
@@ -188,7 +193,9 @@ impl ShardLog {
         }
         // A log that is full of entries which a peer has yet to confirm waits for that peer's disk.
         let has_own_cause = is_making_space || Bug::FullLogIsHungDisk.is_planted();
-        if !(self.file.is_writing() || self.is_out_of_space() && has_own_cause) {
+        self.starved_since =
+            self.starved_since.or(self.is_out_of_space().then_some(cx.awake)).filter(|_| has_own_cause);
+        if !self.file.is_writing() {
             self.disk_moved = cx.awake;
         }
         if let Some(batch) = self.file.poll_batch() {
@@ -219,7 +226,7 @@ impl ShardLog {
     /// Gives the ring before `keep` free at once. What found no space earlier has yet to be tried again.
     pub fn free_up_to(&mut self, keep: LogPosition) {
         self.file.keep_from(keep);
-        (self.is_blocked, self.is_write_refused) = (false, false);
+        (self.is_blocked, self.is_write_refused, self.starved_since) = (false, false, None);
     }
 
     /// The picture at the top of this file. It is checked before every write, so that a broken node stops before its
@@ -248,8 +255,9 @@ impl ShardLog {
     /// Whether the log has long waited for this node's own disk, to sync or to make space.
     pub fn disk_is_hung(&self, cx: &Context) -> bool {
         // A resting witness looks at its log only now and then.
-        let is_waiting = self.file.is_writing() || self.is_out_of_space() || Bug::RestLooksHung.is_planted();
-        is_waiting && cx.since(self.disk_moved) > cx.timing.hung
+        let is_syncing = self.file.is_writing() || Bug::RestLooksHung.is_planted();
+        let mut waits = is_syncing.then_some(self.disk_moved).into_iter().chain(self.starved_since);
+        waits.any(|since| cx.since(since) > cx.timing.hung)
     }
 
     /// Whether a write has taken as long as makes a member late.

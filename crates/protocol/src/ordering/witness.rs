@@ -395,6 +395,27 @@ mod tests {
     }
 
     #[test]
+    fn a_full_log_that_waits_for_its_own_disk_stays_hung_through_a_seal() {
+        let (mut cx, store, _, mut witness) = installed();
+        let write = |cx: &mut Context, witness: &mut Witness, is_making_space| {
+            witness.log.write(cx, LogPosition::default(), is_making_space);
+            finish_jobs(cx, &store, witness);
+            witness.log.disk_is_hung(cx)
+        };
+        while witness.log.admits(0) {
+            let end = witness.log.end();
+            let entry = Entry::new(end.digest, Epoch(0), end.slot.next(), UnixTime(0), Default::default());
+            witness.log.append(&mut cx, entry);
+            write(&mut cx, &mut witness, true);
+        }
+        assert!(!write(&mut cx, &mut witness, true));
+        cx.awake = cx.awake + cx.timing.hung * 2;
+        witness.log.seal(Epoch(0));
+        assert!(write(&mut cx, &mut witness, true));
+        assert!(!write(&mut cx, &mut witness, false));
+    }
+
+    #[test]
     fn a_log_that_has_skipped_is_no_longer_out_of_space() {
         let (mut cx, store, mut configuration, mut witness) = installed();
         // Notes of epochs take even the space that entries must leave free.

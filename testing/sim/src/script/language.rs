@@ -229,11 +229,13 @@ pub enum NetworkEvent {
 pub enum DiskEvent {
     /// The disk finishes nothing more, though a process that starts can still read it.
     HangDisk { node: String },
+    /// The same for the parts of its checkpoints alone.
+    HangParts { node: String },
     /// Each job of the disk takes this much longer.
     SlowDisk { node: String, span: Duration },
     /// Another program takes all but this much of the disk, for each folder.
     LimitDisk { node: String, free: ByteSize },
-    /// Ends all three.
+    /// Ends all four.
     RepairDisk { node: String },
     /// Remembers these disks as they are.
     SaveDisk { nodes: Vec<String> },

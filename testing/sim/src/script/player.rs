@@ -320,9 +320,11 @@ impl<'a> Player<'a> {
     fn act_on_disks(&mut self, event: &DiskEvent) {
         use DiskEvent::*;
         let nodes = match event {
-            HangDisk { node } | SlowDisk { node, .. } | LimitDisk { node, .. } | RepairDisk { node } => {
-                self.named(node)
-            }
+            HangDisk { node }
+            | HangParts { node }
+            | SlowDisk { node, .. }
+            | LimitDisk { node, .. }
+            | RepairDisk { node } => self.named(node),
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
             DeleteLog { nodes }
             | CorruptLog { nodes, .. }
@@ -340,6 +342,7 @@ impl<'a> Player<'a> {
                 && !matches!(
                     event,
                     HangDisk { .. }
+                        | HangParts { .. }
                         | SlowDisk { .. }
                         | LimitDisk { .. }
                         | RepairDisk { .. }
@@ -351,6 +354,7 @@ impl<'a> Player<'a> {
             let folder = world.disk(node).in_use().first().copied().unwrap_or(replica);
             match event {
                 HangDisk { .. } => world.disk_trouble(node).is_hung_once_read = true,
+                HangParts { .. } => world.disk_trouble(node).are_parts_hung = true,
                 SlowDisk { span, .. } => world.disk_trouble(node).delay = **span,
                 LimitDisk { free, .. } => {
                     world.disk(node).all().for_each(|it| it.set_capacity(Some(it.bytes_used() + free.0)))

@@ -22,6 +22,8 @@ pub struct DiskTrouble {
     pub is_hung: bool,
     /// It is hung, but for the first reading by a process that starts.
     pub is_hung_once_read: bool,
+    /// No part of a checkpoint is written or read, while all else goes on.
+    pub are_parts_hung: bool,
     /// Whether some operation has been set to fail.
     pub is_trapped: bool,
 }
@@ -37,7 +39,11 @@ impl World {
             return Ok(());
         }
         let trouble = self.disk_trouble(pid.node);
-        if trouble.is_hung || (trouble.is_hung_once_read && !matches!(*job, Job::Recover)) {
+        if trouble.is_hung
+            || (trouble.is_hung_once_read && !matches!(*job, Job::Recover))
+            || (trouble.are_parts_hung
+                && matches!(*job, Job::WritePart(_) | Job::WritePage { .. } | Job::ReadPart { .. }))
+        {
             let wait = self.rng.about(self.parameters.slots(4));
             self.after(wait, WorldEvent::DiskJob(pid, member, job));
             return Ok(());
