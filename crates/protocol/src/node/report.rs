@@ -241,7 +241,7 @@ impl Node {
             epoch: self.epoch(),
             members: cx.grid().nodes_of(cx.shard(), members),
             witnesses: processes(members.witnesses()),
-            retired: processes(listed(Configuration::listed) - members),
+            retired: processes(listed(Configuration::relied_on) - members),
             roster: processes(cx.replicas() - listed(Configuration::split_recruits)),
             recruits: processes(recruits),
             overdue: processes(self.reconfiguration.overdue().replicas()),

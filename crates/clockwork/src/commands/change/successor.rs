@@ -27,7 +27,7 @@ pub fn is_needed_as_copy(cluster: &Cluster, node: NodeId) -> anyhow::Result<bool
 
 /// Whether some shard counts on the disk of `node`, which need not be a member for that (Rule 18).
 pub fn is_counted(cluster: &Cluster, node: NodeId) -> anyhow::Result<bool> {
-    is_among(cluster, node, Configuration::listed)
+    is_among(cluster, node, Configuration::relied_on)
 }
 
 /// Whether `node` is no member, but has a copy of the state that its shard counts on.
