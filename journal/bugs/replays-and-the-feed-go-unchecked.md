@@ -29,7 +29,7 @@ Records need version 16. The rest works between any two replicas of this release
 - The simulator's broken ledger first had other settings than its folder, so the folder was refused, and no replay was tried.
 
 **Tests.** The scenarios `rule-4-replay-from-a-witness-differs` and `rule-4-replay-after-a-power-cut-differs`, and `cargo xtask model --only "Rule 4"`, which fails without records.
-In `testing/regressions`: `manual/archive_keeps_the_wrong_replicas_approval.py` and `known/restore_with_two_currencies_loses_a_payment.py`.
+In `testing/regressions`: `manual/archive_keeps_the_wrong_replicas_approval.py`, `manual/replay_drops_a_lone_replicas_approval.py` and `known/restore_with_two_currencies_loses_a_payment.py`.
 
 About twenty scenarios count on how fast a small log fills, or on an idle log's end. They got a lower rate, a larger witness or a wait for the last record, and each still fails with its planted bug.
 
