@@ -79,4 +79,4 @@ during a snapshot or under an undo record. This test caught five, and `splits.rs
 ## What is left
 
 - The count of holds for each author is not kept by bucket. A half that refills its memory for holds before it is tidy takes one pass over all holds, within one entry.
-- A router's counts of each sender's IDs begin at zero for a child. So a sender that flooded the parent gets a fresh share of the child's `id_memory`.
+- A router's counts of each sender's IDs began at zero for a child. That was [a bug](../bugs/split-forgets-who-filled-the-memory-for-ids.md), and is fixed.

@@ -176,6 +176,9 @@ def test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serve
         with pytest.raises(Refused, match="wrong_card_key"):
             client.read_card(old_key.card_id(new))
         with pytest.raises(Refused, match="wrong_card_key"):
+            client.block_card(old_key.card_id(new), new_id())
+        assert client.block_card(old_key.card_id(lost), new_id()).ok
+        with pytest.raises(Refused, match="wrong_card_key"):
             client.link_card(old_key.card_id(new), new_id(), 2)
         with pytest.raises(ValueError, match="not the card's number"):
             client.link_card(new.encode(), new_id(), 2)

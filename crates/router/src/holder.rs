@@ -82,6 +82,11 @@ impl Holders {
         })
     }
 
+    pub fn inherit(&self, parent: ShardId, child: ShardId) {
+        let known = self.known.lock().expect("nothing panics while it holds the holders");
+        known.by_identity.values().for_each(|(_, sent_ids)| sent_ids.inherit(parent, child));
+    }
+
     pub fn top_senders(&self, shard: ShardId, now: Period) -> TopSenders {
         let known = self.known.lock().expect("nothing panics while it holds the holders");
         TopSenders::sum(known.by_identity.values().map(|(_, sent_ids)| sent_ids.top_senders(shard, now)))

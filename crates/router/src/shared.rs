@@ -223,6 +223,10 @@ impl Shared {
         if let Some(map) = serving.as_ref().filter(|&map| shards_in(map) != self.known_shards.load(Relaxed)) {
             let mut shared = self.shard_map.lock().expect("nothing panics while it holds the map");
             self.shard_limit.store(map.shard_ids().iter().max().map_or(0, |it| u64::from(it.0) + 1), Relaxed);
+            let is_new = |child| shared.as_ref().is_some_and(|old| old.origin_of(child).is_none());
+            for split in map.splits().iter().filter(|it| is_new(it.child)) {
+                self.holders.inherit(split.parent, split.child);
+            }
             *shared = Some(map.clone());
             self.known_shards.store(shards_in(map), SeqCst);
         }

@@ -511,6 +511,14 @@ pub enum Bug {
     FeedIsNeverRemade,
     /// A joiner leaves the next epoch to a member that has not heard of the seal.
     AwaitMemberThatMissedSeal,
+    /// A member seals although the arbiter has not replied.
+    SealWithoutArbiter,
+    /// A silent peer is always waited for until `crash_after`.
+    NoQuickFailover,
+    /// A member that is late under a load that has grown counts as slow.
+    GrownLoadLooksSlow,
+    /// Another shard's node is not counted among those that may have the feed.
+    OverlookFormerSpare,
     /// Rule 16: an interim epoch cannot be left without its members.
     InterimMemberIsIndispensable,
     /// Rule 16: an interim epoch logs an empty entry for a reader, which the next cut may leave out.

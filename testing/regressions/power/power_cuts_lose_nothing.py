@@ -12,7 +12,7 @@ must then see answers lost. The script exits with 0 if all held, 1 if a promise 
 
 It needs root, gcc and pyarrow, and takes about two and a half minutes. Its mounts are in a namespace of its own. The seed chooses
 the faults, but not the timing. These variables change a run: CUT_SECONDS (of faults in each round), CUT_ROUNDS, CUT_DISKS (of
-`strict,ext4,xfs,btrfs`), CUT_PARTS (of `controls,rounds,tools`), CUT_STAGES, CUT_STYLES, CUT_POINTS (for each tool), CUT_EXACT,
+`strict,ext4,xfs,btrfs`), CUT_PARTS (of `controls,rounds,tools`), CUT_STAGES, CUT_STYLES, CUT_POINTS (for each tool),
 CUT_PORT and CUT_VERBOSE. CUT_NO_SYNC plants a bug: syncs of the paths that match it, such as `*/parts`, do nothing.
 """
 import collections, ctypes, errno, fcntl, glob, json, mmap, os, random, re, shutil, signal, stat, struct, subprocess, sys
@@ -610,9 +610,6 @@ def sync_tree(folder):
     for path in [folder, *(os.path.join(at, name) for at, folders, names in os.walk(folder) for name in folders + names)]:
         file = os.open(path, os.O_RDONLY); os.fsync(file); os.close(file)
 
-# These commands leave a name unsynced when they end. That loses no answer, so it is only noted, unless CUT_EXACT is 1.
-UNSYNCED = ['init', 'init --no-configuration', 'restore --dir', 'replica add', 'move', 'clear']
-
 class Bench:
     """Cuts the power, or fills the disk, at the calls of a command, and then once more just after the command has ended."""
     def __init__(s, rng, kind): s.rng, s.disk, s.flaws = rng, Disk(kind), {}; s.aim, s.at = Aim(s.disk), s.disk.path + '/work'
@@ -627,10 +624,7 @@ class Bench:
         if r.returncode: lib.give_up(f'{name} failed: {r.stderr}')
         before = tree(s.at); s.disk.cut(); after = tree(s.at); COUNTS['cuts of a tool'] += 1
         lost = sorted(path for path in before if after.get(path) != before[path])
-        if lost:
-            text = f'`{name}` exited with 0, and a cut then took back ' + ', '.join(lost[:3])
-            if name in UNSYNCED and not setting('EXACT', 0): print('note:', text)
-            else: s.flaws[name] = text
+        if lost: s.flaws[name] = f'`{name}` exited with 0, and a cut then took back ' + ', '.join(lost[:3])
         else: s.attempt(name, 'its end', check, True)
         for n in sorted(s.rng.sample(range(1, calls + 1), min(calls, points))):
             fills = s.rng.random() < .3; s.reset(template); s.aim.arm('*', '*', n, fills); r = s.run(*words()); hit = s.aim.hit(); s.aim.disarm()
@@ -666,7 +660,7 @@ def cut_tools(rng, kind):
                           '--spares', '127.0.0.100', '--port', port, '--set', 'allow_faults=true', *sizes, *more]
     try:
         def check_init(has_ended):
-            if not os.path.exists(file) or not (setting('EXACT', 0) or os.path.exists(bench.at + '/certificates/holders')):
+            if not os.path.exists(file):
                 expect(not has_ended, 'its files are gone'); bench.reset(None); succeed(*init())
             with Running(file) as c:
                 for _ in range(0 if has_ended else 50):

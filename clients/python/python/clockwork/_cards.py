@@ -83,20 +83,29 @@ class CardSearch:
     def link(self, id: UUID, account: int) -> Rounds[Decision]:
         """Has the ledger know every key of the file, and then links the card."""
         while True:
-            reads = _before_link(id, (yield _reads_of(self._places)))
+            reads = _without_effect("link_card", id, (yield _reads_of(self._places)))
             if not (known := _accounts(reads)) <= set(self._fingerprints):
                 raise Refused("link_card", id, Outcome.WRONG_CARD_KEY)
             if not (new := [it for it in self._fingerprints if it not in known]):
                 break
             vacancy = next(place for place, read in zip(self._places, reads) if not read.card)
             # Whoever took the place first, the next reading shows it.
-            [linked] = _before_link(id, (yield [("link_card", new[0], new_id(), (vacancy,))]))
+            [linked] = _without_effect("link_card", id, (yield [("link_card", new[0], new_id(), (vacancy,))]))
             if linked.outcome not in (Outcome.OK, Outcome.CARD_EXISTS):
                 raise Refused("link_card", id, linked.outcome)
-        card = self._among(_before_link(id, (yield _reads_of(map(int.from_bytes, self._ids))))).card_id
+        card = self._among(_without_effect("link_card", id, (yield _reads_of(map(int.from_bytes, self._ids))))).card_id
         assert card is not None
         [result] = yield [("link_card", account, id, (int.from_bytes(card),))]
         return _decision(result)
+
+    def change(self, method: str, id: UUID, card: int) -> Rounds[Decision]:
+        """Blocks or unblocks the card. Only a file with every key of the ledger's may call it unknown."""
+        [decision] = map(_decision, (yield [(method, 0, id, (card,))]))
+        if decision.outcome == Outcome.UNKNOWN_CARD:
+            known = _accounts(_without_effect(method, id, (yield _reads_of(self._places))))
+            if not known <= set(self._fingerprints):
+                raise Refused(method, id, Outcome.WRONG_CARD_KEY)
+        return decision
 
     def _among(self, reads: Sequence[Decision]) -> Decision:
         """As `FoundCard::among` in the Rust client."""
@@ -123,9 +132,9 @@ def _decision(result: Decision | Undecided) -> Decision:
     return result
 
 
-def _before_link(id: UUID, results: Iterable[Decision | Undecided]) -> list[Decision]:
-    """The link has not been sent, so it is not in doubt."""
+def _without_effect(method: str, id: UUID, results: Iterable[Decision | Undecided]) -> list[Decision]:
+    """For a call that has changed no card so far, and so is not in doubt."""
     try:
         return list(map(_decision, results))
     except (Refused, Unknown) as error:
-        raise Refused("link_card", id, error.outcome if isinstance(error, Refused) else Outcome.UNAVAILABLE) from error
+        raise Refused(method, id, error.outcome if isinstance(error, Refused) else Outcome.UNAVAILABLE) from error

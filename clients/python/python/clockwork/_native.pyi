@@ -14,6 +14,7 @@ __all__ = [
     "Pending",
     "Terms",
     "new_id",
+    "read_card_key",
     "read_cluster_file",
 ]
 

@@ -201,11 +201,17 @@ class Requests(ABC, Generic[Result]):
 
     def block_card(self, card: bytes, id: UUID) -> Result:
         """Has edges decline new payments with the card."""
-        return self._change("block_card", 0, id, check.card(card))
+        return self._change_card("block_card", card, id)
 
     def unblock_card(self, card: bytes, id: UUID) -> Result:
         """Ends a block."""
-        return self._change("unblock_card", 0, id, check.card(card))
+        return self._change_card("unblock_card", card, id)
+
+    def _change_card(self, method: str, card: bytes, id: UUID) -> Result:
+        if isinstance(card, KeyedId):
+            check.id("id", id)
+            return self._ask_in_rounds(card.search.change(method, id, check.card(card)))
+        return self._change(method, 0, id, check.card(card))
 
     def freeze(self, account: int, id: UUID) -> Result:
         """Has authorizations, holds and increases declined. Everything else goes on."""

@@ -94,10 +94,19 @@ fn the_metrics_and_status_name_the_sites_that_cannot_be_lost() {
     };
     wait_for_vital(&harness, &[]);
     eventually("the round trip", || (metric(&harness, R0S0, "round_trip_seconds") >= 0.002).then_some(()));
+    let line = r#"clockwork_site_info{site="site0",role="node"} 1"#;
+    eventually(line, || get(&harness, R0S0, "/metrics").filter(|page| page.1.contains(line)));
     harness.kill("spare0");
     wait_for_vital(&harness, &["site0", "site1"]);
     let line = r#"clockwork_site_vital{site="site1",shard="0",harm="stop payments"} 1"#;
     eventually(line, || get(&harness, R0S0, "/metrics").filter(|page| page.1.contains(line)));
+    harness.run("fault network r1s0 --loss-percent 20").exits(0);
+    let line = r#"clockwork_path_poor{peer="r1s0"} 1"#;
+    eventually(line, || {
+        // An idle shard sends too little to judge by.
+        harness.run("authorize --account 1 --amount 1");
+        get(&harness, R0S0, "/metrics").filter(|page| page.1.contains(line))
+    });
 }
 
 #[test]

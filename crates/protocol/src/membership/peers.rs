@@ -86,7 +86,8 @@ impl Peers {
 
     /// A member that is silent for this long is given up, if the shard can go on at once without it.
     pub fn patience(&self, cx: &Context) -> Duration {
-        self.patience.limit(JITTER_MARGIN, cx.timing.suspect..=cx.timing.crash)
+        let least = if Bug::NoQuickFailover.is_planted() { cx.timing.crash } else { cx.timing.suspect };
+        self.patience.limit(JITTER_MARGIN, least..=cx.timing.crash)
     }
 
     /// The nodes whose present silence is not much longer than the one just before. One that is falling behind with its work shows

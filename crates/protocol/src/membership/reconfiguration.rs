@@ -237,7 +237,9 @@ impl Reconfiguration {
     /// The arbiter has replied with the configuration that the replica already had, or else has failed.
     pub fn handle_no_change(&mut self, has_replied: bool) {
         self.phase = match self.phase {
-            Phase::Confirming { .. } => Phase::Confirming { has_replied },
+            Phase::Confirming { .. } => {
+                Phase::Confirming { has_replied: has_replied || Bug::SealWithoutArbiter.is_planted() }
+            }
             // Others may have been unable to reach the arbiter too, so they get their time again.
             Phase::Waiting { .. } if !has_replied => Phase::Steady,
             Phase::Swapping => Phase::Steady,

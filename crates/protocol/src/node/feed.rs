@@ -295,7 +295,8 @@ impl Node {
 
     /// The shard's replicas, its own nodes, its spares, and the nodes of other shards that have had a place in it.
     fn possible_holders(&self) -> ReplicaSet {
-        let recorded = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.feed_holders);
+        let recorded = self.configuration.as_ref().filter(|_| !Bug::OverlookFormerSpare.is_planted());
+        let recorded = recorded.map_or(ReplicaSet::EMPTY, |it| it.feed_holders);
         (self.cx.grid().home_nodes_and_spares(self.cx.shard())
             | self.cx.replicas()
             | (recorded & self.cx.known()))

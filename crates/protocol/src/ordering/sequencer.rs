@@ -233,7 +233,8 @@ impl Sequencer {
             self.overload.note_late_member(cx);
         }
         let cost: usize = self.queues.values().map(|queue| queue.cost).sum();
-        self.overload.tick(cx, cost) || cost > self.framed_cost + self.frame_cost
+        (self.overload.tick(cx, cost) && !Bug::GrownLoadLooksSlow.is_planted())
+            || cost > self.framed_cost + self.frame_cost
     }
 
     /// How much of `throttle` applies to the frame of `slot`.

@@ -115,6 +115,20 @@ impl Sent {
         }
     }
 
+    /// Makes this, to which no thread adds yet, a copy of `other`.
+    pub fn copy_from(&self, other: &Self) {
+        let copy = |to: &AtomicU64, from: &AtomicU64| to.store(from.load(Relaxed), Relaxed);
+        for (to, from) in self.by_period.0.iter().zip(&other.by_period.0) {
+            to.0.store(from.0.load(Relaxed), Relaxed);
+            copy(&to.1, &from.1);
+        }
+        self.timely.iter().zip(&other.timely).for_each(|(to, from)| copy(&to.0, &from.0));
+        for (to, from) in self.early.iter().zip(&other.early) {
+            copy(&to.0.0, &from.0.0);
+            copy(&to.1, &from.1);
+        }
+    }
+
     /// As a count of plain payments that would take as much.
     pub fn kept(&self, now: Period) -> u64 {
         let steps = (0..=now.timely_step).rev().take(self.timely.len());

@@ -174,6 +174,20 @@ impl SentIds {
             .add(claim.period, claim.footprint.weight);
     }
 
+    /// The child of a split begins with all of its parent's IDs, and so with their counts. Nothing may have been sent to it yet.
+    pub fn inherit(&self, parent: ShardId, child: ShardId) {
+        for by_shard in &self.counts {
+            by_shard.get(parent).into_iter().for_each(|sent| by_shard.entry(child).copy_from(sent));
+        }
+        let each = &mut self.callers.lock().expect("nothing panics while it holds the callers").each;
+        let mut copies = BTreeMap::<_, Sent>::new();
+        let space = MOST_CALLERS.saturating_sub(each.len());
+        for (&(_, caller), sent) in each.iter().filter(|(key, _)| key.0 == parent).take(space) {
+            copies.entry((child, caller)).or_default().copy_from(sent);
+        }
+        each.append(&mut copies);
+    }
+
     pub fn is_empty(&self, now: Period) -> bool {
         self.counts.iter().flat_map(ByShard::iter).all(|counts| counts.is_empty(now))
     }

@@ -44,6 +44,8 @@ struct Sender {
     lead_s: u64,
     /// Whether the shard keeps them longer, as they share pages with IDs that are as far ahead as those pages allow.
     is_pinned: bool,
+    /// When the shard is split. The model then follows the child.
+    split_at_second: Option<u64>,
 }
 
 impl Sender {
@@ -89,6 +91,7 @@ fn admitted_despite(lie: TopSenders, window_s: u64, routers: u64, senders: &[Sen
         let identity = senders.iter().find(|it| it.holder == number).and_then(|it| it.identity);
         SenderKey::of_holder(identity.unwrap_or(&number.to_string()))
     };
+    let mut shard = ShardId(0);
     let holders: Vec<_> = (0..=ROUTERS as usize).map(|number| SentIds::new(key(number), &config)).collect();
     // A short window has as many turns as a long one, or a single turn would take much of the memory.
     let turns = WINDOW_S / window_s;
@@ -96,12 +99,16 @@ fn admitted_despite(lie: TopSenders, window_s: u64, routers: u64, senders: &[Sen
         free += kept.remove(&turn).unwrap_or(0);
         let second = turn / turns;
         let period = Period::at(Moment(0) + Duration::from_secs(turn) / turns as u32, &config);
+        if senders.iter().any(|it| it.split_at_second == Some(second)) {
+            shard = ShardId(1);
+            holders.iter().for_each(|it| it.inherit(ShardId(0), shard));
+        }
         // The routers hear of each other a turn late.
-        let top = TopSenders::sum(holders.iter().map(|it| it.top_senders(ShardId(0), period)).chain([lie]))
-            .rounded(0);
+        let top =
+            TopSenders::sum(holders.iter().map(|it| it.top_senders(shard, period)).chain([lie])).rounded(0);
         for (place, sender) in (1..).zip(senders).filter(|(_, it)| second >= it.from_second) {
             let (footprint, size) = (sender.footprint(second, &config), 1 + u64::from(sender.is_large));
-            let claim = Claim { shard: ShardId(0), period, caller: sender.caller, footprint };
+            let claim = Claim { shard, period, caller: sender.caller, footprint };
             let sent = &holders[sender.holder];
             let life_s = sender.life_s(window_s);
             for _ in 0..sender.per_second / turns {
@@ -138,6 +145,15 @@ fn so_does_one_with_large_ids_from_the_future() {
 fn a_flood_takes_nothing_from_a_busy_holder_that_sends_less() {
     let rate = CAPACITY / 4 / WINDOW_S;
     assert_eq!(admitted(&[flood(1, 200), steady(rate)], 1_000), rate * 1_000);
+}
+
+#[test]
+fn nor_does_it_in_the_child_of_a_split() {
+    for (part, second) in [50, 10, 4].into_iter().flat_map(|part| [210, 300, 319, 400].map(|it| (part, it))) {
+        let rate = CAPACITY / part / WINDOW_S;
+        let senders = [flood(1, 200), steady(rate)].map(|it| Sender { split_at_second: Some(second), ..it });
+        assert_eq!(admitted(&senders, 700), rate * 700, "with 1/{part}, and a split at {second} s");
+    }
 }
 
 #[test]
@@ -328,4 +344,21 @@ fn a_holder_that_connects_again_is_known_for_as_long_as_its_ids_may_be_kept() {
         holder.sent_ids.to(ShardId(0), period)
     };
     assert_eq!([("a", 179), ("b", 180), ("c", 180), ("a", 359), ("a", 720)].map(sent_by), [1, 1, 1, 2, 1]);
+}
+
+#[test]
+fn a_router_gives_a_child_its_parents_counts_when_it_hears_of_the_split() {
+    let (config, [parent, child]) = (config(), [0, 1].map(ShardId));
+    let shared = crate::shared::Shared::new(config, crate::ConnectionLimits::default());
+    let map = types::ShardMap::new(types::HashKey::NONE, 1);
+    shared.beat(Moment(0), Duration::ZERO, Some(map.clone()));
+    let (holder, period) =
+        (shared.holders.enter("a".into(), "a", Moment(0), &config), Period::at(Moment(0), &config));
+    let footprint = steady(1).footprint(0, &config);
+    holder.sent_ids.count(0, Claim { shard: parent, period, caller: "till", footprint }, Share::Own);
+    let first_bucket = map.buckets_of(parent).unwrap().middle().unwrap();
+    let split = types::Split { parent, child, first_bucket, cut: types::Slot(7) };
+    shared.beat(Moment(0), Duration::ZERO, Some(map.with([split])));
+    assert_eq!(holder.sent_ids.to(child, period), 1);
+    assert_eq!(shared.holders.top_senders(child, period), shared.holders.top_senders(parent, period));
 }
