@@ -22,17 +22,25 @@ const READABLE_BY_ALL: u32 = 0o444;
 /// read it before can read it afterwards. `mode` is for a file that does not exist yet.
 pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let path = &behind_links(path)?;
-    let file = match fs::metadata(path) {
+    fill(successor_of(path, mode)?, contents)?.persist(path)?;
+    sync_name(path)
+}
+
+/// Fails if this user could not [`replace`] the file. It changes nothing.
+pub fn expect_replaceable(path: &Path) -> io::Result<()> {
+    successor_of(&behind_links(path)?, 0o600).map(drop)
+}
+
+fn successor_of(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
+    match fs::metadata(path) {
         Ok(old) => {
             let file = temporary_beside(path, 0o600)?;
             copy_access(path, &old, file.as_file())?;
-            file
+            Ok(file)
         }
-        Err(error) if error.kind() == ErrorKind::NotFound => temporary_beside(path, mode)?,
-        Err(error) => return Err(error),
-    };
-    fill(file, contents)?.persist(path)?;
-    sync_name(path)
+        Err(error) if error.kind() == ErrorKind::NotFound => temporary_beside(path, mode),
+        Err(error) => Err(error),
+    }
 }
 
 /// Writes a new file with this `mode` in one step, so that a crash leaves all of it or nothing. It never replaces one.

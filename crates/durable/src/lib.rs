@@ -10,7 +10,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-pub use files::{create, read, replace};
+pub use files::{create, expect_replaceable, read, replace};
 pub use folder::{create_folder, create_folder_in};
 
 /// Saves the name of a file or folder that has just been created or renamed.

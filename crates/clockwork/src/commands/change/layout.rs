@@ -451,6 +451,9 @@ pub fn load_alone(file: &ClusterFile) -> anyhow::Result<(File, Cluster)> {
     let path = file.path.display();
     // This is for the better message if there is no such file. Only what is read under the lock counts.
     file.load()?;
+    // The file is written last, after processes have been stopped.
+    durable::expect_replaceable(&file.path)
+        .with_context(|| format!("nothing was changed, as {path} cannot be replaced"))?;
     let lock = File::open(&file.path).with_context(|| format!("cannot open {path}"))?;
     match lock.try_lock() {
         Ok(()) => Ok((lock, file.load()?)),
