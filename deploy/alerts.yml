@@ -333,6 +333,14 @@ groups:
           summary: "The archive is over two minutes behind, or cannot be read"
           runbook: docs/operating/runbook.md#clockworkarchivebehind
 
+      - alert: ClockworkArchiveDamaged
+        expr: max by (job) (clockwork_archive_broken_files) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive has a missing or damaged file that has not been written again"
+          runbook: docs/operating/runbook.md#clockworkarchivedamaged
+
       - alert: ClockworkNoEdgeReady
         expr: count by (job) (clockwork:role{role="edge"}) unless count by (job) (clockwork_edge_ready == 1)
         for: 15s

@@ -32,9 +32,12 @@ def pay(cluster, account, amount, path="/authorizations"):
     return key
 
 
-def test_payments_that_name_no_currency_are_in_that_of_their_account(cluster):
+@pytest.mark.parametrize("is_set_later", [False, True])
+def test_payments_that_name_no_currency_are_in_that_of_their_account(cluster, is_set_later):
     for account, currency, amount in (1, 978, 1_000), (2, 392, 50_000):
-        cluster.request(f"open --account {account} --balance 100000 --currency {currency}")
+        cluster.request(f"open --account {account} --balance 100000" + ("" if is_set_later else f" --currency {currency}"))
+        if is_set_later:
+            assert Curl(cluster.http).decide("PUT", account, "/currency", {"currency": currency})["outcome"] == "ok"
         pay(cluster, account, amount)
     cluster.run("archive --to out --until-now")
     with pytest.raises(duckdb.Error, match="select the currency too"):
@@ -60,6 +63,23 @@ def test_the_query_goes_only_as_far_as_every_shard_is_published(cluster):
         file.write_text(json.dumps(earlier | trouble))
         with pytest.raises(duckdb.Error, match="the archive is behind"):
             settle(cluster)
+
+
+def test_the_query_fails_while_any_file_is_missing_or_there_twice(cluster):
+    cluster.request("open --account 1 --balance 100")
+    cluster.run("archive --to out --until-now")
+    pay(cluster, 1, 10)
+    cluster.run("archive --to out --until-now")
+    for file in sorted(cluster.folder.glob("out/changes/*/*.parquet")):
+        away, copy = file.rename(cluster.folder / "away"), file.with_name("copy.parquet")
+        cluster.run("archive --to out --until-now")
+        with pytest.raises(duckdb.Error, match="not what was published"):
+            settle(cluster)
+        copy.hardlink_to(away.rename(file))
+        with pytest.raises(duckdb.Error, match="not what was published"):
+            settle(cluster)
+        copy.unlink()
+    assert settle(cluster) == [("HOTEL", 10)]
 
 
 def test_after_an_expiry_no_sum_goes_to_the_wrong_merchant_or_currency(cluster):

@@ -4,7 +4,7 @@
 //! which are lists of entries in files of their own, and have one entry each in their turn. Every entry sums up what is below it, so
 //! a lookup opens only the pages that can concern it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use client::feed::Change;
 use place::Place;
@@ -39,6 +39,28 @@ pub struct Entry {
     /// Those formats name here the losses that a file still has.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub losses: Vec<Loss>,
+    /// Only a run that has yet to be published says this, and not if release 0.3 has committed since it was written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_slots: Option<ShardSlots>,
+}
+
+/// A run has every change of these slots of each shard, and no others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSlots(BTreeMap<u16, Span<Slot>>);
+
+impl ShardSlots {
+    pub fn of<'a>(changes: impl Iterator<Item = &'a Change>) -> Self {
+        let mut spans = BTreeMap::<_, Span<Slot>>::new();
+        for Change { position, .. } in changes {
+            let own = Span(position.slot, position.slot);
+            spans.entry(position.shard().0).and_modify(|it| *it = it.join(own)).or_insert(own);
+        }
+        Self(spans)
+    }
+
+    pub fn contains(&self, Change { position, .. }: &Change) -> bool {
+        self.0.get(&position.shard().0).is_some_and(|slots| slots.contains(position.slot))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +129,8 @@ impl Extent {
 
 impl Entry {
     pub fn new(name: String, role: Role, extent: Extent, generation: u32) -> Self {
-        Self { name, role, staged_as: None, extent, generation: Some(generation), losses: Vec::new() }
+        let generation = Some(generation);
+        Self { name, role, staged_as: None, extent, generation, losses: Vec::new(), shard_slots: None }
     }
 
     pub fn level(&self) -> u8 {

@@ -86,8 +86,8 @@ pub enum ArchiveError {
     UnknownLoss,
     /// The nodes keep the feed for the archive, and yet a new one cannot have its start.
     #[error(
-        "this archive is new, but the feed reaches back only to slot {0}; if an earlier archive has what came before, put that \
-         back; otherwise run `clockwork archive --accept-gap` once"
+        "this archive is new, but the feed reaches back only to slot {0}; if an earlier archive has what came before, mount it or \
+         put that back; otherwise run `clockwork archive --accept-gap` once"
     )]
     StartIsGone(Slot),
     /// The place is empty, although the nodes know of an archive.

@@ -1,6 +1,6 @@
 //! What an operator is shown of an archive and its archivers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use client::feed::Progress;
 use types::{ShardId, UnixTime};
@@ -18,6 +18,10 @@ pub struct Status {
     pub expired_before: Option<UnixTime>,
     /// The names of the notices that stop its readers.
     pub notices: Vec<String>,
+    /// Some of the files that its archivers have found missing or damaged, and have not written again.
+    pub broken_files: BTreeSet<String>,
+    /// Whether one of those keeps all later changes from being published.
+    pub is_held_up: bool,
     /// How many sequences the index has of late changes. A lookup reads one file of each, and merging keeps them under about 20.
     pub late_runs: usize,
 }
@@ -50,7 +54,12 @@ impl Archive {
                 Coverage { since: None, through: Progress { slot: track.slot, time: UnixTime(0) } };
             (shard, manifest.coverage(&[track]).unwrap_or(starting))
         });
+        let broken_files = BTreeSet::from_iter(manifest.archivers.iter().flat_map(|it| it.broken.clone()));
+        let unpublished = manifest.runs.iter().filter(|run| !run.is_settled());
+        let mut names = unpublished.flat_map(|run| run.staged_as.iter().chain([&run.name]));
         Ok(Status {
+            is_held_up: names.any(|name| broken_files.contains(name)),
+            broken_files,
             archivers: archivers.collect(),
             shards: shards.collect(),
             expired_before: Some(manifest.horizon).filter(|&it| it > UnixTime(0)),

@@ -122,9 +122,15 @@ impl Bucket {
 
     pub async fn read_tail(&self, name: &str, length: Option<u64>) -> Result<Option<Tail>> {
         let options = GetOptions::new().with_range(length.map(GetRange::Suffix));
-        let Some(found) = if_found(self.store.get_opts(&self.key(name), options).await)? else {
-            return Ok(None);
-        };
+        let key = &self.key(name);
+        let found = self.store.get_opts(key, options).await;
+        // An empty object satisfies no range. The library has no error of its own for that.
+        if found.as_ref().is_err_and(|error| error.to_string().to_lowercase().contains("range"))
+            && let Ok(ObjectMeta { size: 0, e_tag, .. }) = self.store.head(key).await
+        {
+            return Ok(Some(Tail { bytes: Bytes::new(), version: Version(e_tag.unwrap_or_default()) }));
+        }
+        let Some(found) = if_found(found)? else { return Ok(None) };
         let version = Version(found.meta.e_tag.clone().unwrap_or_default());
         Ok(Some(Tail { bytes: found.bytes().await?, version }))
     }

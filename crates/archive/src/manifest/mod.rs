@@ -102,6 +102,9 @@ pub struct Member {
     /// The shards that it cannot reach.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unreached: BTreeSet<ShardId>,
+    /// Some of the files that it has found missing or damaged, and has not written again.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub broken: BTreeSet<String>,
 }
 
 /// The changes that a cluster gave up.
@@ -225,6 +228,11 @@ impl Manifest {
             losses: later.chain(entry.losses.iter().copied()).collect(),
             horizon: if entry.extent.times.0 < self.horizon { self.horizon } else { UnixTime(0) },
         }
+    }
+
+    /// Whether it is sure that no loss or expiry has taken a change of `entry`. A page may list files that are older than itself.
+    pub fn keeps_all_of(&self, entry: &Entry) -> bool {
+        self.sieve(entry).keeps_all() && (entry.level() == 0 || self.losses.is_empty())
     }
 
     pub fn has_expired(&self, entry: &Entry) -> bool {

@@ -132,6 +132,7 @@ impl Writer {
             let (member, now) =
                 (&mut next.archivers[rank], SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
             (member.last_commit, member.seen) = (next.number, UnixTime(0) + now);
+            member.broken.clone_from(&self.broken.lock().unwrap());
         }
         let began = Instant::now();
         match self.commits.create(&next)? {

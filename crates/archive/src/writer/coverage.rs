@@ -2,55 +2,130 @@
 //!
 //! It is written after the files that it speaks of, so a query that reads it first has at least those. A frozen writer may replace it with an older
 //! one. That promises less, except about expiry and gaps, so every writer looks at the manifest again afterward.
+//!
+//! Files may be taken away, and an earlier release may change them without a word here. So it also says how many records they have.
+
+use std::collections::HashMap;
 
 use serde::Serialize;
 use types::{ShardId, UnixTime};
 
 use super::Writer;
-use crate::Result;
+use crate::entry::{Entry, Visited};
 use crate::manifest::Manifest;
+use crate::table::Table;
 use crate::timing::MOST_LAG;
+use crate::{Result, published};
 
 pub const NAME: &str = "_coverage.json";
 
-#[derive(Debug, PartialEq, Eq, Serialize)]
-pub(super) struct PublishedCoverage {
+#[derive(Serialize)]
+struct PublishedCoverage {
     gapless_since_micros: u64,
     complete_before_micros: u64,
     lagging_shards: Vec<ShardId>,
+    /// So many records, from `expired_before_micros` on, are in the files that were named up to `last_commit`.
+    records: u64,
+    expired_before_micros: u64,
+    last_commit: u64,
+}
+
+/// How many changes are left in the runs and pages that a loss or an expiry may have taken some from.
+#[derive(Debug, Default)]
+pub(super) struct Counts {
+    /// The generation and the horizon for which they hold.
+    as_of: (u32, UnixTime),
+    by_name: HashMap<String, u64>,
+    /// How often a file could not be read. It may have been replaced just then, or be put back, so no count that needs it is kept.
+    misses: u64,
 }
 
 impl PublishedCoverage {
-    pub fn of(manifest: &Manifest) -> Self {
+    fn of(manifest: &Manifest, records: u64) -> Self {
         let micros = |time: UnixTime| time.0 / 1_000;
         let coverage = manifest.coverage(&manifest.tracks).ok();
         let unpublished =
             manifest.runs.iter().filter(|run| !run.is_settled()).map(|run| micros(run.extent.times.0));
         let newest = manifest.tracks.iter().map(|track| track.time).max().unwrap_or_default();
         let lagging = manifest.shards_and_tracks().filter(|(_, track)| newest - track.time > MOST_LAG);
+        let staged = manifest.runs.iter().find(|run| !run.is_settled());
+        let staged = staged.and_then(|run| published::parse(run.name.clone()));
         Self {
             gapless_since_micros: micros(coverage.and_then(|it| it.since).unwrap_or_default()),
             complete_before_micros: unpublished
                 .fold(coverage.map_or(0, |it| micros(it.through.time) + 1), u64::min),
             lagging_shards: lagging.map(|(shard, _)| shard).collect(),
+            records,
+            expired_before_micros: manifest.horizon.0.div_ceil(1_000),
+            last_commit: staged.map_or(manifest.number, |file| file.commit.saturating_sub(1)),
         }
     }
 }
 
 impl Writer {
-    /// Returns what it has written.
-    pub(super) fn publish_coverage(&self) -> Result<PublishedCoverage> {
+    /// Returns the number of the manifest that it went by.
+    pub(super) fn publish_coverage(&self) -> Result<u64> {
+        let mut counts = self.counts.lock().unwrap();
         loop {
             let manifest = self.head();
-            let coverage = PublishedCoverage::of(&manifest);
+            let as_of = |it: &Manifest| (it.generation, it.horizon);
+            if counts.as_of != as_of(&manifest) {
+                *counts = Counts { as_of: as_of(&manifest), ..Counts::default() };
+            }
+            let settled = &manifest.runs[..manifest.runs.iter().take_while(|it| it.is_settled()).count()];
+            let records = self.count(&manifest, settled, &mut counts, &mut Visited::default())?;
+            let coverage = PublishedCoverage::of(&manifest, records);
             let line = serde_json::to_string(&coverage).expect("it has only numbers") + "\n";
             self.place.write(NAME, &line.into())?;
             let latest = self.refresh()?;
             let is_same_start =
-                PublishedCoverage::of(&latest).gapless_since_micros == coverage.gapless_since_micros;
-            if is_same_start && (latest.term, latest.generation) == (manifest.term, manifest.generation) {
-                return Ok(coverage);
+                PublishedCoverage::of(&latest, records).gapless_since_micros == coverage.gapless_since_micros;
+            if is_same_start && latest.term == manifest.term && as_of(&latest) == counts.as_of {
+                return Ok(manifest.number);
             }
         }
+    }
+
+    /// How many changes of `runs` still count. One that cannot be read is taken to have lost none, so a query never expects too few.
+    fn count(
+        &self,
+        manifest: &Manifest,
+        runs: &[Entry],
+        counts: &mut Counts,
+        visited: &mut Visited,
+    ) -> Result<u64> {
+        runs.iter().try_fold(0, |sum: u64, run| {
+            let sieve = manifest.sieve(run);
+            let is_all_lost = run.level() == 0
+                && sieve.losses.iter().any(|loss| loss.shard.is_none() && loss.kept < run.extent.slots.0);
+            let count = if is_all_lost || manifest.has_expired(run) {
+                0
+            } else if manifest.keeps_all_of(run) {
+                run.extent.records
+            } else if let Some(&count) = counts.by_name.get(&run.name) {
+                count
+            } else {
+                let (mut count, misses) = (0, counts.misses);
+                let read = if run.level() == 0 {
+                    let table = Table::of(&self.place, run, &sieve);
+                    table.and_then(|table| table.for_each(|it| count += u64::from(sieve.keeps(&it))))
+                } else {
+                    let listed = visited.enter(run).and_then(|()| run.read_page(&self.place));
+                    listed.and_then(|it| self.count(manifest, &it, counts, visited)).map(|it| count = it)
+                };
+                match read {
+                    Err(error) if error.is_lasting() => {
+                        self.suspect(run.private_file());
+                        (count, counts.misses) = (run.extent.records, misses + 1);
+                    }
+                    read => read?,
+                }
+                if counts.misses == misses {
+                    counts.by_name.insert(run.name.clone(), count);
+                }
+                count
+            };
+            Ok(sum.saturating_add(count))
+        })
     }
 }

@@ -138,8 +138,12 @@ impl<F: Fn() -> bool> Follower<'_, F> {
             let publish = || {
                 writer.insist(|work| work.repair_returned_files().and_then(|()| work.next()?.publish_all()))
             };
+            let mend = || match writer.mend(*sources, options.accept_gap) {
+                Err(error) if writer.can_go_on_after(&error) => Ok(()),
+                mended => mended,
+            };
             let mut failed_at = BTreeSet::new();
-            while let Err(error) = writer.mend(*sources, options.accept_gap).and_then(|()| publish()) {
+            while let Err(error) = mend().and_then(|()| publish()) {
                 if !error.file().is_some_and(|name| failed_at.insert(name.clone())) {
                     return Err(error);
                 }
@@ -147,7 +151,6 @@ impl<F: Fn() -> bool> Follower<'_, F> {
             // An archiver that is only ever run like this has no other time for its merges.
             if writer.head().archivers.len() == 1 {
                 writer.tidy()?;
-                writer.mend(*sources, options.accept_gap)?;
             }
             notice::spread(&writer.place, [])?;
             for name in notices {
@@ -156,6 +159,7 @@ impl<F: Fn() -> bool> Follower<'_, F> {
             for (shard, track) in writer.head().shards_and_tracks().filter(|_| self.options.confirms) {
                 confirm(sources, shard, track.slot);
             }
+            writer.mend(*sources, options.accept_gap)?;
         }
         writer.close()
     }
@@ -193,11 +197,9 @@ impl<F: Fn() -> bool> Follower<'_, F> {
                 (self.writer.clone(), self.sources.clone(), fail.clone(), ending.0.clone());
             spawn(move || writer.watch_notices(&sources, &is_over).map_err(fail));
         }
-        if rank == 0 {
-            let (writer, sources, options, fail, is_over) =
-                (self.writer.clone(), self.sources.clone(), self.options, fail.clone(), ending.0.clone());
-            spawn(move || writer.keep_mending(&sources, options, &is_over).map_err(fail));
-        }
+        let (writer, sources, options, failing, is_over) =
+            (self.writer.clone(), self.sources.clone(), self.options, fail.clone(), ending.0.clone());
+        spawn(move || writer.keep_mending(&sources, options, &is_over).map_err(failing));
         let (contact, fail, keeper_ending) = (&*self.contact, &fail, Ending::default());
         let keeper = &Work { is_cancelled: &keeper_ending.0.clone(), ..work.clone() };
         let uncommitted = &AtomicUsize::new(0);

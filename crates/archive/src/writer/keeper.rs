@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use client::feed::Sources;
 use types::{ShardId, Slot};
 
-use super::coverage::PublishedCoverage;
 use super::merges::{Merge, Taken};
 use super::shard::{Standing, standing};
 use super::work::Work;
@@ -127,8 +126,9 @@ impl Writer {
             if !self.suspects.lock().unwrap().is_subset(&tried) {
                 match self.mend(sources, options.accept_gap) {
                     Err(error)
-                        if !options.until_now
-                            && (error.is_lasting() || matches!(error, ArchiveError::Feed(_))) =>
+                        if self.can_go_on_after(&error)
+                            || !options.until_now
+                                && (error.is_lasting() || matches!(error, ArchiveError::Feed(_))) =>
                     {
                         tracing::error!("a file cannot be written again from the feed: {error}");
                     }
@@ -146,7 +146,7 @@ impl Writer {
         let (mut written, mut written_at) = (None, Instant::now());
         while !is_over.load(Ordering::Relaxed) {
             if written_at.elapsed() >= BETWEEN_FLUSHES {
-                if written != Some(PublishedCoverage::of(&self.head())) {
+                if written != Some(self.head().number) {
                     written = Some(self.publish_coverage()?);
                 }
                 written_at = Instant::now();

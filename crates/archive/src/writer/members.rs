@@ -39,6 +39,7 @@ impl Writer {
             last_commit: 0,
             seen: UnixTime(0),
             unreached: BTreeSet::new(),
+            broken: BTreeSet::new(),
         };
         let join = |manifest: &mut Manifest| {
             if manifest.cluster != cluster {
@@ -208,6 +209,7 @@ mod tests {
             pid_space: None,
             last_commit,
             seen: UnixTime(0),
+            broken: BTreeSet::new(),
             unreached: BTreeSet::new(),
         };
         let (mut watch, start) = (Watch::default(), Instant::now());

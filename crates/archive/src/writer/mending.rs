@@ -1,7 +1,8 @@
 //! Writing a missing or damaged file again from the feed.
 //!
 //! The runs have each change once, and so has the index. So what some broken files had is what the feed has in their slots, less what the other files
-//! of their kind have there. No track moves, and lookups never see less than before. The replacement takes the broken files' place in one commit,
+//! of their kind have there. An unpublished run names its slots of each shard, as the files before it may be taken away.
+//! No track moves, and lookups never see less than before. The replacement takes the broken files' place in one commit,
 //! and those stay until a later term's sweep.
 //!
 //! Whoever cannot read a file only makes it a *suspect*, and goes on with other work, since reading the feed may mean waiting for a shard.
@@ -19,9 +20,11 @@ use crate::entry::{Entry, Extent, Role, Span, walk};
 use crate::index::{self, IndexFile, Key};
 use crate::manifest::{List, Manifest};
 use crate::table::{self, Table};
-use crate::{ArchiveError, Result};
+use crate::{ArchiveError, Result, published};
 
 const INDEX: &[List] = &[List::Timely, List::Late, List::Exceptions];
+/// How many broken files an archiver names in the manifest.
+const MOST_NAMED: usize = 8;
 
 /// Where changes can be read a second time.
 pub(super) trait Reread {
@@ -52,6 +55,32 @@ impl Writer {
 
     pub(super) fn suspects(&self, entry: &Entry) -> bool {
         self.suspects.lock().unwrap().iter().any(|name| entry.is_called(name))
+    }
+
+    /// Whether an unpublished run is a suspect, so that nothing can be published.
+    pub(super) fn is_held_up(&self, manifest: &Manifest) -> bool {
+        manifest.runs.iter().any(|run| !run.is_settled() && self.suspects(run))
+    }
+
+    /// Whether `error` is only that some file stays broken which archiving and publishing can do without.
+    pub(super) fn can_go_on_after(&self, error: &ArchiveError) -> bool {
+        error.file().is_some() && !self.is_held_up(&self.head())
+    }
+
+    /// Has the file written again that a reader's `error` calls missing or damaged, if it does.
+    pub fn look_into(&self, error: &ArchiveError) {
+        let Some(name) = error.file() else { return };
+        let has_it = |entry: &&Entry| {
+            walk(&self.place, slice::from_ref(entry))
+                .any(|it| it.map_or_else(|error| error.file() == Some(name), |it| it.is_called(name)))
+        };
+        self.suspect(self.glance().unwrap_or_else(|_| self.head()).entries().find(has_it).map(|it| &it.name));
+    }
+
+    /// Its next commit tells operators of these.
+    fn note_broken(&self, broken: &[(Entry, ArchiveError)]) {
+        let names = broken.iter().filter_map(|(_, error)| error.file());
+        *self.broken.lock().unwrap() = names.take(MOST_NAMED).cloned().collect();
     }
 
     /// Mends each suspect that is broken, as far as the `feed` allows, and logs the rest. It fails if queries need one of those.
@@ -96,7 +125,22 @@ impl Work<'_> {
                 examined => examined?,
             }
         }
+        // The manifest has no entry for a published file that has a merged copy, or is in a page.
+        for file in cleared.clone().into_iter().filter_map(published::parse) {
+            let read = Table::open(&self.writer.place, &file.name)
+                .and_then(|table| table.map_or(Ok(()), |it| it.for_each(drop)));
+            match read {
+                Err(ArchiveError::Missing(_)) => {}
+                Err(error) if error.is_lasting() => {
+                    cleared.remove(&file.name);
+                    let extent = Extent::at(file.first, UnixTime(0));
+                    broken.push((Entry::new(file.name, Role::Published, extent, file.generation), error));
+                }
+                read => read?,
+            }
+        }
         self.writer.suspects.lock().unwrap().retain(|name| !cleared.contains(name));
+        self.writer.note_broken(&broken);
         for group in self.groups(|entry| broken.iter().any(|it| it.0 == *entry)) {
             let work = self.next()?;
             let is_listed =
@@ -115,6 +159,7 @@ impl Work<'_> {
                 return Err(ArchiveError::Overtaken);
             }
         }
+        self.writer.note_broken(&broken);
         Ok(broken)
     }
 
@@ -243,9 +288,7 @@ impl Work<'_> {
         flush(&mut window)?;
         may_lack |= manifest.origins.last().is_some_and(|origin| slots.0 <= origin.slot);
         // The manifest says how many there were. That settles a doubt in one direction, unless a loss or expiry has taken some since.
-        let is_counted =
-            |it: &Entry| manifest.sieve(it).keeps_all() && (it.level() == 0 || manifest.losses.is_empty());
-        let is_found = match group.iter().all(|(_, entry)| is_counted(entry)) {
+        let is_found = match group.iter().all(|(_, entry)| manifest.keeps_all_of(entry)) {
             true => found == records && !(may_exceed && may_lack),
             false => found <= records && !may_exceed && !may_lack,
         };
@@ -255,6 +298,12 @@ impl Work<'_> {
     /// What no file outside `group` has of `changes`, and whether all of those could be read.
     fn not_in_others<'c>(&self, group: &Group, changes: &'c [Change]) -> Result<(Vec<Item<'c>>, bool)> {
         let Some(Extent { slots, .. }) = Extent::of(changes) else { return Ok((Vec::new(), true)) };
+        let own = group.iter().map(|(_, run)| Some((run.shard_slots.as_ref()?, self.manifest.sieve(run))));
+        if let Some(own) = own.collect::<Option<Vec<_>>>() {
+            let is_own =
+                |it: &&Change| own.iter().any(|(slots, sieve)| slots.contains(it) && sieve.keeps(it));
+            return Ok((changes.iter().filter(is_own).map(|it| (None, it)).collect(), true));
+        }
         let (lists, mut items): (&[List], Vec<_>) = match group[0].0 {
             List::Runs => (&[List::Runs], changes.iter().map(|it| (None, it)).collect()),
             _ => (INDEX, changes.iter().flat_map(index::rows_of).map(|(key, it)| (Some(key), it)).collect()),
@@ -267,6 +316,7 @@ impl Work<'_> {
                 .for_each_item(other, slots, |item| _ = is_elsewhere.entry(item).and_modify(|it| *it = true))
             {
                 Err(error) if error.is_lasting() => {
+                    tracing::warn!("writing {} again may need another file: {error}", group[0].1.name);
                     self.writer.suspect([&other.name]);
                     is_exact = false;
                 }

@@ -32,6 +32,7 @@ use place::Place;
 use types::{ClusterId, Slot};
 
 use self::committing::Rounds;
+use self::coverage::Counts;
 pub use self::expiry::expire;
 pub use self::follower::{Options, follow};
 use self::work::Work;
@@ -79,6 +80,9 @@ pub struct Writer {
     superseded: Mutex<VecDeque<(Instant, String)>>,
     /// The names of the entries whose files may be missing or damaged.
     suspects: Mutex<BTreeSet<String>>,
+    /// The names of some files that it has found to be so.
+    broken: Mutex<BTreeSet<String>>,
+    counts: Mutex<Counts>,
     exceptions: AtomicU64,
 }
 
@@ -131,7 +135,7 @@ impl Writer {
         if !is_marked {
             manifest::mark(&place)?;
         }
-        let (rounds, is_cut_off, superseded, suspects, exceptions) = Default::default();
+        let (rounds, is_cut_off, superseded, suspects, broken, counts, exceptions) = Default::default();
         Ok(Self {
             place,
             limits,
@@ -142,6 +146,8 @@ impl Writer {
             is_cut_off,
             superseded,
             suspects,
+            broken,
+            counts,
             exceptions,
         })
     }

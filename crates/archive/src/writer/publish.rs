@@ -20,13 +20,20 @@ use crate::published::{self, Published, day_of, folder_of};
 use crate::table::{self, Table};
 use crate::{ArchiveError, Result, notice};
 
+/// No writer makes a larger file.
+const MOST_FILE_BYTES: u64 = 1 << 30;
+
+/// What takes the place of a damaged file that may have lost changes. No query gets past it.
+const PLACEHOLDER: &str = "This file was damaged, so the changes that the cluster has given up could not be taken out. It is now in lost/.\n\
+                           Put a sound copy here, and run `clockwork archive --until-now`. Without one, remove this file.\n";
+
 impl Work<'_> {
     /// Takes one step toward publishing what is due. Returns whether there was one.
     ///
     /// Nothing is published past a run that may be broken, as a query would find a gap. The runs after it are still merged, so that archiving can go on.
     pub fn publish_next(&self) -> Result<bool> {
         let (recent, limits) = (self.manifest.recent(), self.writer.limits);
-        let is_held_up = self.manifest.runs.iter().any(|run| !run.is_settled() && self.writer.suspects(run));
+        let is_held_up = self.writer.is_held_up(&self.manifest);
         let step = || {
             let (count, is_due) = next_file(&self.manifest, limits);
             if !is_held_up && self.copy_staged()? {
@@ -127,7 +134,8 @@ impl Work<'_> {
             None if run.generation.is_none() => {}
             None => drop(Table::of(place, run, &Sieve::default())?),
         }
-        let replaced = self.replace(List::Runs, listed, &[Entry { staged_as: None, ..run.clone() }]);
+        let settled = Entry { staged_as: None, shard_slots: None, ..run.clone() };
+        let replaced = self.replace(List::Runs, listed, &[settled]);
         // Only expiry frees a name, which it may have done while this writer was frozen.
         if !matches!(replaced, Ok(true)) && self.writer.refresh()?.has_expired(run) {
             place.remove(&run.name)?;
@@ -140,12 +148,38 @@ impl Work<'_> {
         self.publish_all()?;
         for file in published::list(&self.writer.place)? {
             if self.manifest.losses_after(file.generation, file.last).next().is_some() {
-                self.sift(&file)?;
+                self.sift_or_withdraw(&file)?;
             }
         }
         let generation = self.manifest.generation;
         self.commit(|manifest| Ok(std::mem::replace(&mut manifest.repaired, generation) < generation))
             .map(drop)
+    }
+
+    /// Every shard waits for a repair, so that cannot wait for a sound copy of a damaged file. It moves the file to `lost/`.
+    fn sift_or_withdraw(&self, file: &Published) -> Result<()> {
+        let (place, name, mut seen) = (&self.writer.place, &file.name, None);
+        loop {
+            match self.sift(file) {
+                Err(ArchiveError::Damaged(which, _)) if which == *name => {}
+                sifted => return sifted,
+            }
+            let Some(bytes) = place.read_within(name, MOST_FILE_BYTES)? else { return Ok(()) };
+            let bytes = bytes.map_err(|_| ArchiveError::TooLong(name.clone()))?;
+            if bytes != PLACEHOLDER {
+                // One read may have gone wrong, or the file may just have been replaced.
+                if seen.replace(bytes.clone()).as_ref() != Some(&bytes) {
+                    continue;
+                }
+                let hash = xxhash_rust::xxh3::xxh3_64(&bytes);
+                let kept = format!("lost/from-{:020}-{hash:016x}.damaged", file.first.0);
+                place.create_alone(&kept, &bytes)?;
+                place.write(name, &PLACEHOLDER.into())?;
+                tracing::error!("{name} is damaged and may have lost changes, so it is moved to {kept}");
+            }
+            self.writer.suspect([name]);
+            return Ok(());
+        }
     }
 
     /// Leaves in a published file only what still counts.

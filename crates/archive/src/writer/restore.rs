@@ -78,13 +78,12 @@ impl Work<'_> {
 
 /// Where a blank archive begins.
 ///
-/// If the nodes have ever had a confirmation, the cluster has an archive already. This place may then be an empty mount point, and
-/// confirming more would leave a gap in the real archive.
+/// If the nodes have ever had a confirmation, or the ledger is older than its feed, as after a restore, there may be an archive already.
+/// This place may then be an empty mount point, and confirming more would leave a gap in the real archive.
 fn first_slot(sources: &Sources, options: Options) -> Result<Slot> {
     let oldest = sources.oldest()?.slot;
     if options.confirms && !options.accept_gap {
-        let before_start = sources.lineage(ShardId(0))?.origin.map_or(Slot(0), |origin| origin.slot);
-        if oldest > before_start.next() {
+        if oldest > Slot(1) {
             return Err(ArchiveError::StartIsGone(oldest));
         }
         if let confirmed @ Slot(1..) = sources.archived()? {

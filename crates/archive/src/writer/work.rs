@@ -9,11 +9,14 @@ use bytes::Bytes;
 use client::feed::Change;
 
 use super::Writer;
-use crate::entry::{Entry, Extent, PAGE_ENTRIES, Role, walk};
+use crate::entry::{Entry, Extent, PAGE_ENTRIES, Role, ShardSlots, walk};
 use crate::index::Store;
 use crate::manifest::{List, Manifest, PRIVATE, to_json};
 use crate::table::{self, Table};
 use crate::{ArchiveError, Result};
+
+/// How many spans of [`ShardSlots`] the manifest has room for, however long publishing is held up. Each takes about 40 bytes.
+const MOST_SHARD_SPANS: usize = 25_000;
 
 static NEVER: AtomicBool = AtomicBool::new(false);
 
@@ -108,8 +111,10 @@ impl<'a> Work<'a> {
     ) -> Result<Option<Entry>> {
         let Some(extent) = Extent::of(changes.clone()) else { return Ok(None) };
         let name = self.new_name("run");
-        self.store(&name, table::encode(changes))?;
-        Ok(Some(Entry::new(name, role, extent, self.generation())))
+        self.store(&name, table::encode(changes.clone()))?;
+        let has_room = self.manifest.recent().len() * self.manifest.tracks.len() < MOST_SHARD_SPANS;
+        let shard_slots = (role == Role::Recent && has_room).then(|| ShardSlots::of(changes));
+        Ok(Some(Entry { shard_slots, ..Entry::new(name, role, extent, self.generation()) }))
     }
 
     /// Writes one run with all that still counts of `runs`, which together are no more than one file has.

@@ -2,8 +2,7 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -132,7 +131,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);
         let (archive, writer) = (Arc::new(Archive::at(place.clone())), writer.clone());
-        let open = count_open_exceptions(archive.clone())?;
+        let open = count_open_exceptions(archive.clone(), writer.clone())?;
         thread::Builder::new().name("monitor".into()).spawn(move || {
             http::serve(listener, move |path| page(&archive, &writer, &open, &credentials, path))
         })?;
@@ -167,16 +166,22 @@ fn is_awaited(cluster: &Cluster, place: &Place) -> bool {
     false
 }
 
-/// Starts a thread that keeps the count. The last count stands while the archive cannot be read.
-fn count_open_exceptions(archive: Arc<Archive>) -> anyhow::Result<Arc<AtomicUsize>> {
-    let open = Arc::new(AtomicUsize::new(0));
+/// Starts a thread that keeps the count. The last count stands while the archive cannot be read, and there is none before the first.
+fn count_open_exceptions(
+    archive: Arc<Archive>,
+    writer: Arc<Writer>,
+) -> anyhow::Result<Arc<Mutex<Option<usize>>>> {
+    let open = Arc::new(Mutex::new(None));
     let count = open.clone();
     thread::Builder::new().name("exceptions".into()).spawn(move || {
         loop {
             let began = Instant::now();
             match Cases::count_open(&archive) {
-                Ok(found) => count.store(found, Ordering::Relaxed),
-                Err(error) => tracing::warn!("cannot count the open exceptions: {error:#}"),
+                Ok(found) => *count.lock().unwrap() = Some(found),
+                Err(error) => {
+                    tracing::warn!("cannot count the open exceptions: {error:#}");
+                    error.chain().filter_map(|it| it.downcast_ref()).for_each(|it| writer.look_into(it));
+                }
             }
             thread::sleep((20 * began.elapsed()).clamp(Duration::from_secs(5), Duration::from_secs(300)));
         }
@@ -188,7 +193,7 @@ fn count_open_exceptions(archive: Arc<Archive>) -> anyhow::Result<Arc<AtomicUsiz
 fn page(
     archive: &Archive,
     writer: &Writer,
-    open: &AtomicUsize,
+    open: &Mutex<Option<usize>>,
     credentials: &Credentials,
     path: &str,
 ) -> Response {
@@ -212,7 +217,11 @@ fn page(
     let help = "How many sequences of late changes a lookup reads. It grows while merging is behind";
     page.gauge("archive_late_runs", help, status.late_runs);
     let help = "How many exceptions wait for a person. It stops counting at some tens of thousands";
-    page.gauge("archive_open_exceptions", help, open.load(Ordering::Relaxed));
+    if let Some(open) = *open.lock().unwrap() {
+        page.gauge("archive_open_exceptions", help, open);
+    }
+    let help = "How many files are known to be missing or damaged. Each archiver counts only a few";
+    page.gauge("archive_broken_files", help, status.broken_files.len());
     page.counter("archive_exceptions", "The exceptions that this archiver has archived", writer.exceptions());
     let expires = credentials.certificate().expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
     page.gauge("archive_certificate_expiry_timestamp_seconds", "When its certificate expires", expires);

@@ -619,6 +619,20 @@ fn neither_a_second_archive_nor_an_emptied_one_lets_the_nodes_drop_what_the_firs
 }
 
 #[test]
+fn a_restored_cluster_begins_a_new_archive_only_when_told() {
+    let old = serving_with_a_feed();
+    old.run("backup --to saved").exits(0);
+    old.run(&format!("restore --from saved --dir new {SIZES} --set archiver=settlement --without-archive"))
+        .exits(0);
+    let new = &old.path().join("new");
+    let _restored = Harness::restored(new);
+    for options in ["", "--after-restore"] {
+        clockwork(new, &format!("archive --to out --until-now {options}")).fails_with("this archive is new");
+    }
+    clockwork(new, "archive --to out --until-now --accept-gap").exits(0);
+}
+
+#[test]
 fn no_second_archive_is_begun_in_an_empty_mount_point_although_the_feed_is_whole() {
     let harness = Harness::started(&Layout::small(PAIR).with_feed().set("archiver", "settlement"));
     harness.decide("open --account 1 --balance 1").exits(0);

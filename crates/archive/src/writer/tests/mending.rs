@@ -125,11 +125,89 @@ fn a_run_that_the_feed_no_longer_has_holds_up_only_publishing_until_its_gap_is_a
 }
 
 #[test]
+fn an_unpublished_run_is_written_again_although_the_file_before_it_has_been_taken_away() {
+    for is_named in [false, true] {
+        let mut rig = Rig::new(1_000, 0);
+        rig.slots[1] += 500;
+        rig.feed(3);
+        rig.add(&SHARDS, 3);
+        let run = rig.writer.head().runs[1].name.clone();
+        assert!(!is_named || rig.work().publish_next().unwrap());
+        fs::remove_dir_all(rig.path().join(published::FOLDER)).unwrap();
+        flip_a_bit(&rig.path().join(run));
+        assert!(rig.writer.close().is_err());
+        mend(&rig, Slot(0), true).unwrap();
+        rig.writer.close().unwrap();
+        assert!(rig.files_of(published::FOLDER) == sorted(rig.expected.split_off(6)));
+    }
+}
+
+#[test]
+fn a_repair_gets_past_a_damaged_published_file_which_stops_queries_until_a_sound_copy_is_back() {
+    // The first has a merged copy.
+    for which in [3, 9] {
+        let mut rig = Rig::new(1_000, 0);
+        (0..10).for_each(|_| rig.feed(2));
+        let name = published::list(&rig.place()).unwrap().remove(which).name;
+        let file = rig.path().join(&name);
+        let sound = fs::read(&file).unwrap();
+        flip_a_bit(&file);
+        let damaged = fs::read(&file).unwrap();
+        rig.give_up(Some(ShardId(1)), Slot(FIRST_SLOT));
+        (0..2).for_each(|_| rig.restart());
+        assert_eq!(rig.writer.head().repaired, 1);
+        assert!(!fs::read(&file).unwrap().ends_with(b"PAR1"));
+        let kept = rig.place().list("lost").unwrap().into_iter().filter(|it| it.ends_with(".damaged"));
+        assert!(kept.map(|it| fs::read(rig.path().join(it)).unwrap()).eq([damaged]));
+        assert!(mend(&rig, Slot::NEVER, true).is_err_and(|error| rig.writer.can_go_on_after(&error)));
+        rig.feed(2);
+        let status = rig.archive().status().unwrap();
+        assert_eq!((status.broken_files, status.is_held_up), ([name].into(), false));
+        fs::write(file, sound).unwrap();
+        rig.restart();
+        rig.check_closed();
+    }
+}
+
+#[test]
+fn a_file_that_a_reader_finds_damaged_is_shown_in_the_status_until_it_is_written_again() {
+    let mut rig = rig_with_every_kind_of_file();
+    rig.restart();
+    let head = rig.writer.head();
+    for (entry, holds_up) in [(&head.exceptions[0], false), (&head.late[0], false), (&head.recent()[0], true)]
+    {
+        let file = walk(&rig.place(), std::slice::from_ref(entry)).last().unwrap().unwrap().name;
+        flip_a_bit(&rig.path().join(&file));
+        rig.writer.look_into(&ArchiveError::Damaged(file.clone(), String::new()));
+        let status_with_feed_from = |oldest| {
+            _ = mend(&rig, oldest, false);
+            rig.edit(|_| {});
+            rig.archive().status().map(|it| (it.broken_files, it.is_held_up)).unwrap()
+        };
+        assert_eq!(status_with_feed_from(Slot::NEVER), ([file].into(), holds_up));
+        assert_eq!(status_with_feed_from(Slot(0)), ([].into(), false));
+    }
+    rig.check_closed();
+}
+
+#[test]
+fn queries_are_told_to_count_no_file_that_has_only_been_named() {
+    let rig = rig_with_every_kind_of_file();
+    let told = rig.told_to_queries();
+    rig.writer.close().unwrap();
+    let files = published::list(&rig.place()).unwrap();
+    assert_eq!(files.iter().filter(|it| Some(it.commit) <= told["last_commit"].as_u64()).count(), 18);
+    assert_eq!(told["records"], 18 * 8);
+}
+
+#[test]
 fn nothing_is_published_twice_although_a_neighbour_has_been_taken_away() {
     let mut rig = Rig::new(1_000, 0);
     rig.slots[1] += 500;
     rig.feed(3);
     rig.add(&SHARDS, 3);
+    // Release 0.3 lists a run like this.
+    rig.edit(|manifest| manifest.runs[1].shard_slots = None);
     fs::remove_dir_all(rig.path().join(published::FOLDER)).unwrap();
     flip_a_bit(&rig.path().join(&rig.writer.head().runs[1].name));
     assert!(

@@ -258,9 +258,15 @@ impl Rig {
         assert!(sorted(within).iter().eq(all.iter().filter(|it| (from..until).contains(&it.time))));
     }
 
+    fn told_to_queries(&self) -> serde_json::Value {
+        self.writer.publish_coverage().unwrap();
+        serde_json::from_slice(&self.place().read(coverage::NAME).unwrap().unwrap()).unwrap()
+    }
+
     fn check_closed(mut self) {
         self.writer.close().unwrap();
         assert!(self.files_of(published::FOLDER) == sorted(self.expected.iter().cloned()));
+        assert_eq!(self.told_to_queries()["records"], self.expected.len());
         self.check_lookups(&self.archive(), 1_000);
         self.restart();
         let listed = self.work().private_files(&Vec::from_iter(self.writer.head().entries().cloned()));

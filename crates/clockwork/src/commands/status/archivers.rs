@@ -67,6 +67,13 @@ impl Archiving {
                     shards_named(behind)
                 )
             }),
+            (!status.broken_files.is_empty()).then(|| {
+                format!(
+                    "the archive has missing or damaged files, so {}; put back a sound copy of {}",
+                    if status.is_held_up { "nothing more is published" } else { "whatever needs them fails" },
+                    Vec::from_iter(status.broken_files.iter().cloned()).join(", ")
+                )
+            }),
             (!status.notices.is_empty()).then(|| {
                 format!(
                     "the archive refuses its readers until an archiver has dealt with {}",
@@ -86,6 +93,6 @@ fn read(cluster: &Cluster) -> anyhow::Result<archive::Status> {
         "set AWS_ACCESS_KEY_ID and the other AWS_ variables of {name}"
     );
     let (sender, found) = mpsc::sync_channel(1);
-    thread::spawn(move || sender.send((|| anyhow::Ok(Archive::at(Place::at(&name)?).status()?))()));
+    thread::spawn(move || _ = sender.send((|| anyhow::Ok(Archive::at(Place::at(&name)?).status()?))()));
     found.recv_timeout(READ_TIMEOUT).context("the archive does not answer")?
 }
