@@ -13,6 +13,11 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 | A row that conflicted only in its currency was never listed. | The posted row had named no currency, and was taken to match any. | Only an event in its own currency closes such a conflict. |
 | A failover or a split made `resolve` blame the archive after a minute. | It compared the archive with a lineage from before the change of epoch. | It reads the lineages again when they do not confirm the archive. |
 
+The same test gave a lead that we confirmed only by reading. Before finalizing, the loser of two operators' race was told that the archive had lost the winner's choice. `resolve` now reads the archive again before it says so.
+
+Another lead has no script. Once, after an expiry and a restore, a resolved row kept `clear` at exit code 1 while no exception was listed. By the code, a row can be `too_old` because the ledger does not confirm the archive's
+history, while the list still takes its archived posting for applied.
+
 **Cost.** None.
 
 **Test.** `test_a_row_that_differs_only_in_naming_another_currency_is_listed`, `test_a_row_that_has_only_become_another_exception_is_not_called_applied`, `test_a_reversal_that_finds_nothing_under_its_own_id_is_resolved` and `an_events_own_choice_needs_no_memory`. On real processes, in `testing/regressions/found`:

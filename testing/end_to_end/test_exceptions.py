@@ -239,3 +239,14 @@ def test_a_row_that_differs_only_in_naming_another_currency_is_listed(ada):
     row = {"hold": ada.plain("/holds", 700), "amount": 700, "step": "P01"}
     assert (ada.clear(row), ada.clear(row | {"currency": 840})) == (["matched"], ["id_conflict"])
     assert [it["key"] for it in ada.listed()] == ada.keys
+
+
+def test_a_resolve_that_is_killed_at_any_moment_posts_once_when_it_is_run_again(alone):
+    _, key = conflict(alone, life_cycle())
+    for seconds in (0.01 * 1.5**power for power in range(12)):
+        run = alone.cluster.start(f"resolve {key} --new")
+        time.sleep(seconds)
+        run.kill()
+        is_open, (paid, _) = bool(alone.listed()), alone.books()
+        assert paid == 350 or (is_open and paid == 100)
+    assert (alone.resolve(f"{key} --new").returncode, alone.listed(), alone.books()) == (0, [], (350, 0))

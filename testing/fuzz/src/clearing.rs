@@ -80,6 +80,7 @@ impl AnyEvent {
 impl ArchiveWord {
     fn facts(&self) -> Facts {
         let mut facts = Facts::default();
+        facts.given_back = self.leaving.value();
         for &(event, approved, counted) in &self.events {
             let (approved, counted) = (approved.value(), counted.value().cast_signed());
             facts.add(Fact {
@@ -125,7 +126,11 @@ impl Command {
                     .request(account, id, own)
             }
             (Some(event), _) => event.request(account, id, fixed),
-            (None, Kind::RESOLVE) => Resolution { key: ExceptionKey(amount), choice }.request(None, id, own),
+            (None, Kind::RESOLVE) => Resolution { key: ExceptionKey(amount), choice }.request(
+                (self.kind >= 120).then_some(account),
+                id,
+                own,
+            ),
             (None, _) => Request { kind, id, account, amount, payload: &payload },
         };
         if let Some((currency, is_card_blocked)) = self.annotations {

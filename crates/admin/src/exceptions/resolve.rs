@@ -11,7 +11,7 @@ use super::catch_up::catch_up;
 use super::command::{Ending, is_finalized, send_choices};
 use super::reasons::{is_lasting, is_mendable};
 use super::unfinalized::{FINALIZE, MAY_BE_REPEATED};
-use super::{Case, Cases, explain, obstacle, record};
+use super::{Case, Cases, explain, obstacle, record, resolutions};
 use crate::bulk::Sender;
 
 /// What a person wants done with an exception.
@@ -90,6 +90,11 @@ impl<'a> Resolver<'a> {
         let key = case.key;
         let digest = digests_by_key(&mut self.sender, &[key])?[0];
         let (None, Some(digest)) = (case.resolution, digest) else { return Ok(case) };
+        // Another operator may have chosen since the archive was read.
+        catch_up(&mut self.sender, self.archive)?;
+        if let Some(standing) = resolutions(self.archive)?.get(&key) {
+            return Ok(Case { resolution: Some(standing.choice), ..case });
+        }
         let guesses =
             [Choice::Dismiss, wished, Choice::New(case.posting_id()), Choice::Earlier(case.posting_id())];
         let resolution = guesses.into_iter().find(|&choice| Resolution { key, choice }.digest() == digest);

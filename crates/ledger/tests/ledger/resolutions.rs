@@ -8,7 +8,7 @@ use types::{
     Resolution, Resolving, ResolvingMode, Settings, ShardId, Step,
 };
 
-use crate::purchases::event_of;
+use crate::purchases::{event_of, migrated};
 use crate::resharding::reshard;
 use crate::support::{Ask, START_MILLIS, Shard};
 
@@ -119,6 +119,29 @@ fn no_rule_credits_a_pending_refund_from_after_the_upgrade() {
         ));
         assert_eq!((reply.outcome, reply.balance), (Outcome::UNKNOWN_HOLD, 100));
     }
+}
+
+#[test]
+fn the_rule_credits_up_to_a_pending_refund_from_before_the_upgrade_and_only_once() {
+    let shard = &mut migrated().0;
+    shard.ask(&Ask::instruct(1, id(1), Instruction::AuthorizeRefund { amount: 500, lifetime_millis: 1_000 }));
+    let balances = [501, 500, 500, 499].map(|amount| {
+        let posting = Choice::Earlier(shard.new_id());
+        shard.ask(&choose(1, id(1), Event { is_refund: true, ..row(amount) }, posting)).balance
+    });
+    assert_eq!(balances, [40, 540, 540, 540]);
+}
+
+#[test]
+fn the_first_choice_under_a_key_stands_and_a_copy_beside_an_account_is_invalid() {
+    let shard = &mut shard(Settings::default(), 1);
+    let other = Choice::Earlier(id(1));
+    let asks = [(None, Choice::Dismiss), (None, other), (None, Choice::Dismiss), (Some(AccountId(1)), other)];
+    let outcomes = asks.map(|(account, choice)| {
+        let ask = Resolution { key: KEY, choice }.request(account, shard.new_id(), &mut Vec::new()).into();
+        shard.ask(&ask).outcome
+    });
+    assert_eq!(outcomes, [Outcome::OK, Outcome::ALREADY_RESOLVED, Outcome::OK, Outcome::INVALID]);
 }
 
 #[test]
