@@ -118,11 +118,11 @@ impl View<'_> {
         lists.chains_end(cut).into_iter().chain(thin).min()
     }
 
-    /// The last entry that an answer may rest on.
+    /// The last entry that an answer may rest on. One failure can break every chain in a gap, and must not release them all.
     fn answered(&self) -> Point {
         let (configuration, last_cut) = (self.configuration, self.configuration.last_cut());
         let last = if is_short(configuration) { last_cut } else { self.committed() };
-        Retirement::of(configuration).chains_end(last_cut).unwrap_or(last)
+        gap(configuration).unwrap_or(last)
     }
 
     /// The lists for an epoch with these `members`, which begins after `cut`.
@@ -146,8 +146,14 @@ impl View<'_> {
             true => cut,
             false => self.answered().min(cut),
         };
+        // A silent replica may have confirmed, and answered, entries of the gap.
+        let may_have_more = |it| {
+            self.disk_report(it).and_then(|report| report.standing.durable()).is_none()
+                && self.configuration.retired_from.get(&it).is_some_and(|left| left.cut.slot > answered.slot)
+        };
         let is_broken = |(&it, &last): (&ReplicaId, &Point)| {
-            (!it.is_witness() && lists.reach(last, cut).slot < answered.slot).then_some(it)
+            (!it.is_witness() && lists.reach(last, cut).slot < answered.slot && !may_have_more(it))
+                .then_some(it)
         };
         let broken: ReplicaSet = lists.retired.iter().filter_map(is_broken).collect();
         lists.retired.retain(|&it, _| !broken.contains(it));

@@ -240,10 +240,16 @@ fn holding_entries_back_costs_no_copy() {
 #[test]
 fn closing_a_stretch_costs_no_copy() {
     let mut model = Witnesses::new(witnesses::Bounds { replicas: 3, ..witnesses::Bounds::CLOSING });
-    let Findings { broken, witnessed, .. } = walk(&model, 0..MOST_WALKS / 5);
+    let Findings { broken, witnessed, .. } = walk(&model, 0..2_000);
     assert_eq!((broken, witnessed.contains(&witnesses::STANDS_IN_AGAIN)), (None, true));
     model.bug = Some(Bug::ClosedStretchIsDropped);
     assert_eq!(broken_promise(walk(&model, 0..MOST_WALKS)), witnesses::SURVIVES);
+}
+
+#[test]
+fn one_failure_in_a_short_epoch_does_not_release_two_replicas() {
+    let bounds = witnesses::Bounds { replicas: 3, failures: 2, restarts: 2, ..witnesses::Bounds::CLOSING };
+    assert_eq!(walk(&Witnesses::new(bounds), 0..3_000).broken, None);
 }
 
 #[test]

@@ -650,7 +650,7 @@ impl Model for Witnesses {
             lost,
         };
         world.note_words(self);
-        vec![world]
+        vec![if self.bounds.closes_stretches { self.after_witnesses_in_turn(world) } else { world }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {

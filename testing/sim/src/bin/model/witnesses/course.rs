@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use stateright::Model;
-use types::ReplicaSet;
+use types::{ReplicaId, ReplicaSet};
 
 use super::{Act, Bounds, Node, Step, Witnesses, World};
 use crate::walk::{Random, Walk, some_of};
@@ -66,6 +66,26 @@ pub struct Hearing {
 }
 
 impl Witnesses {
+    /// Leaves out the last replica, and has each witness in turn log one entry. Few walks get so far by chance.
+    pub(super) fn after_witnesses_in_turn(&self, mut world: World) -> World {
+        let ids = self.bounds.ids();
+        let replicas = ids.replicas().without(ReplicaId(self.bounds.replicas - 1));
+        for witness in ids.witnesses().iter() {
+            let (heard, (ill, stale)) = (replicas.with(witness), Default::default());
+            let absence = self.absences(world.configuration, world.lost).len() as u8 - 1;
+            let by_all = |nodes: ReplicaSet, act| nodes.iter().map(move |it| Step::By(it, act));
+            let steps = ([Act::Learn, Act::SkipTo(ReplicaId(0))]
+                .map(|act| Step::By(witness, act))
+                .into_iter())
+            .chain(by_all(replicas, Act::Seal))
+            .chain([Step::Plan(Hearing { heard, ill, stale, absence })])
+            .chain([Act::Learn, Act::Confirm, Act::Commit].into_iter().flat_map(|act| by_all(heard, act)));
+            world = steps.fold(world, |world, step| self.next_state(&world, step).unwrap_or(world));
+        }
+        assert!(world.configuration.retired.keys().any(|it| it.is_witness()));
+        world
+    }
+
     pub(super) fn plan_after(
         &self,
         world: &World,
