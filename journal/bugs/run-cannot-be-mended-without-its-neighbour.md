@@ -1,6 +1,6 @@
 # A damaged run could not be written again once the file before it was taken away
 
-Severity: lost data. Status: fixed. Date: 2027-01-09.
+Severity: lost data. Status: fixed, but open for runs of release 0.3. Date: 2027-01-09.
 
 **Who found it.** An independent test of the archive's fixes.
 
@@ -11,6 +11,7 @@ Severity: lost data. Status: fixed. Date: 2027-01-09.
 **Fix.** The entry of an unpublished run names its slots for each shard, and needs no neighbour. Release 0.3 skips that field.
 
 **What is left.** A run that release 0.3 wrote or listed lacks the field, as does one beyond that megabyte. It still needs its neighbour, which the log now names.
+Its count of records cannot say where each shard's part begins, and a guess could publish a change twice. `found/run_of_0_3_is_not_mended_without_its_neighbour.py` is expected to fail.
 
 **Tests.** `an_unpublished_run_is_written_again_although_the_file_before_it_has_been_taken_away`, and `found/file_that_was_taken_away_keeps_a_run_from_being_mended.py`.
 
