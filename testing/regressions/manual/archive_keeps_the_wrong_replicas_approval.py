@@ -15,8 +15,8 @@ import os
 import time
 
 from _common import *
-from _memory import flip
 from lib import give_up, key
+from memory import flip
 
 BALANCE, BIT = 0x2A5B6C7, 1 << 26
 AMOUNT = BALANCE + 1000

@@ -12,8 +12,8 @@ import re
 import shutil
 
 from _common import Deployed, until, verdict
-from _memory import flip
 from lib import give_up, key
+from memory import flip
 
 BALANCE, BIT = 0x2A5B6C7, 1 << 26
 c = Deployed().begin()

@@ -15,6 +15,12 @@ pub enum BackupError {
     /// The folder or the bucket could not be used.
     #[error(transparent)]
     Place(#[from] PlaceError),
+    /// The requests of this slot do not have the results that the log records (Rule 4).
+    #[error(
+        "the replay differs: shard {} decides the requests of slot {} otherwise than they were answered; use another backup, or \
+         follow \"A replay differs\" in the runbook", .0.0, .1
+    )]
+    ReplayDiffers(ShardId, types::Slot),
     /// Backups are never mixed or overwritten.
     #[error("{0} is not empty; give each backup a new folder or prefix")]
     NotEmpty(String),

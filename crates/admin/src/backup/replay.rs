@@ -25,6 +25,8 @@ pub struct Backup {
     pub(crate) memory: Memory,
     /// How many bytes the process may take.
     pub(crate) most_memory: u64,
+    /// The operator's word that up to this slot a replay is right, wherever the log records other results (Rule 4).
+    pub trust_replay_through: Option<Slot>,
 }
 
 /// What a shard turned out to contain.
@@ -44,7 +46,14 @@ impl Backup {
         let (memory, warmer) = Memory::warmed();
         thread::spawn(|| warmer.run());
         let usable = net::host::usable_memory();
-        Ok(Self { place, contents, summary, memory, most_memory: usable - usable / SPARED_PART })
+        Ok(Self {
+            place,
+            contents,
+            summary,
+            memory,
+            most_memory: usable - usable / SPARED_PART,
+            trust_replay_through: None,
+        })
     }
 
     /// Which backup it is.
@@ -198,6 +207,9 @@ impl ShardReader<'_> {
             }
             Ok(())
         })?;
+        if let Some(slot) = ledger.differs_at().filter(|&it| Some(it) > self.backup.trust_replay_through) {
+            return Err(BackupError::ReplayDiffers(self.shard, slot));
+        }
         if ledger.applied() != *end {
             Err(self.damaged("the log does not end where it did"))
         } else if !self.has_its_buckets(&ledger) {

@@ -60,6 +60,10 @@ pub struct Args {
     /// Give this currency to every account that has none, such as 978 for the euro. With --name, give every node the same
     #[arg(long, value_parser = parse_currency, conflicts_with = "configuration")]
     currency: Option<Currency>,
+    /// Go on although requests up to this slot replay with other results than they were answered with. Use it only as the runbook's
+    /// "A replay differs" says
+    #[arg(long, value_name = "SLOT")]
+    trust_replay_through: Option<u64>,
     #[command(flatten)]
     cluster: ClusterFile,
     #[command(flatten)]
@@ -70,7 +74,8 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    let backup = Backup::open(Place::at(&args.from)?)?;
+    let mut backup = Backup::open(Place::at(&args.from)?)?;
+    backup.trust_replay_through = args.trust_replay_through.map(Slot);
     let (rebuilt, conclusion) = if let Some(folder) = &args.dir {
         let rebuilt = in_new_folder(folder, || args.restore_whole(&backup, folder))?;
         (

@@ -34,7 +34,11 @@ impl Node {
         if let Some(slot) =
             ledger.differs_at().filter(|&it| Some(it) > self.cx.config.tuning.trust_replay_through)
         {
-            return self.cx.stop(Fatal::ReplayDiffers { slot });
+            // A spare's process has other shards' witnesses, which must go on.
+            return match self.cx.config.me.is_spare() {
+                true => self.diverge(Disagreement::Results(slot)),
+                false => self.cx.stop(Fatal::ReplayDiffers { slot }),
+            };
         }
         let checked = match role {
             Role::Open(open) => match open.check(self.cx.me(), ledger) {
