@@ -109,10 +109,18 @@ impl Attendance {
                 .filter(|seat| all_miss(seat, self.misses_to_drop))
                 .for_each(|seat| next.drop_seat(seat.peer.id));
         }
+        // Whether more than half of the other seated voters say that of their cluster files.
+        let most_files = |voter: VoterId, lack_it: bool| {
+            let others = reports.iter().filter(|it| it.seat.peer.id != voter);
+            2 * others.filter(|it| it.contacts.lacks(voter) == lack_it).count() > record.others(voter).count()
+        };
+        let seated = record.seats.iter().map(|seat| seat.peer.id);
+        seated.filter(|&voter| most_files(voter, true)).for_each(|voter| next.drop_seat(voter));
         // A voter that restarts or returns behind a cut link has no quorum with which to name itself. A life that has this very
         // record is no earlier than the one that the record names.
         for Report { seat, ranks, .. } in self.reports.values().filter(|it| it.seat != self.own) {
-            let has_room = record.seat(seat.peer.id).is_none_or(|it| it.peer == seat.peer);
+            let has_room =
+                record.seat(seat.peer.id).map_or(most_files(seat.peer.id, false), |it| it.peer == seat.peer);
             if has_room && record.names(&self.own) && ranks.get(&record.chain) == Some(&record.rank) {
                 next.put(seat.clone());
             }
@@ -120,12 +128,13 @@ impl Attendance {
         next.seats
     }
 
-    /// The disks of the voters that have lately surveyed its own.
+    /// The disks of the voters that have lately surveyed its own, and not only because some record still lists it.
     pub fn surveyors(&self) -> BTreeSet<DiskId> {
         let reports = || self.reports.values().chain(self.earlier_reports.values());
         let own = reports().filter(|it| it.seat == self.own);
         let lives: BTreeSet<_> = own.flat_map(|it| &it.contacts.surveyors).collect();
         reports()
+            .filter(|it| !self.reports.get(&it.seat.peer.id).unwrap_or(it).contacts.lacks(self.own.peer.id))
             .map(|it| it.seat.life)
             .filter(|it| lives.contains(&it.incarnation))
             .map(|it| it.disk)

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use types::{Incarnation, MachineTime, VersionState};
 
 use crate::attendance::FEWEST_MISSES;
-use crate::{Chain, Rank, Record, Seat};
+use crate::{Chain, Rank, Record, Seat, VoterId};
 
 /// Orders the rounds that try to follow one record. No two rounds have the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,12 +42,15 @@ pub struct Request {
     /// In a steward's survey, whom it misses. Its own voter passes that on.
     #[serde(default)]
     pub misses: Misses,
+    /// Likewise, the voters of its cluster file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory: Option<BTreeSet<VoterId>>,
 }
 
 impl Request {
     /// One that tells of no misses.
     pub fn new(tag: Tag, chain: Chain, base: Option<Rank>, shown: Option<Record>, ask: Ask) -> Self {
-        Self { tag, chain, base, shown, ask, misses: Misses::default() }
+        Self { tag, chain, base, shown, ask, misses: Misses::default(), directory: None }
     }
 }
 
@@ -91,6 +94,16 @@ pub struct Contacts {
     pub misses: Misses,
     /// The lives that have surveyed it since its own steward last did.
     pub surveyors: BTreeSet<Incarnation>,
+    /// The voters of its cluster file, once its steward has told it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory: Option<BTreeSet<VoterId>>,
+}
+
+impl Contacts {
+    /// Whether its cluster file is known to lack `voter`.
+    pub(crate) fn lacks(&self, voter: VoterId) -> bool {
+        self.directory.as_ref().is_some_and(|it| !it.contains(&voter))
+    }
 }
 
 /// How many of one steward's surveys in a row these lives have missed.

@@ -103,6 +103,11 @@ impl Record {
         self.seats.iter().find(|seat| seat.peer.id == voter)
     }
 
+    /// The seats of all other voters.
+    pub(crate) fn others(&self, voter: VoterId) -> impl Iterator<Item = &Seat> {
+        self.seats.iter().filter(move |seat| seat.peer.id != voter)
+    }
+
     /// Whether it lists that voter in that very life.
     pub fn names(&self, seat: &Seat) -> bool {
         self.seats.contains(seat)

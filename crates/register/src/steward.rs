@@ -116,7 +116,9 @@ impl Steward {
         self.surveys += 1;
         let tag = Tag { asker: self.seat.life.incarnation, step: self.surveys };
         let misses = self.attendance.misses().clone();
-        let request = Request { misses, ..Request::new(tag, Chain::Cluster, None, None, Ask::Survey) };
+        let directory = Some(self.directory.iter().map(|it| it.id).collect());
+        let request =
+            Request { misses, directory, ..Request::new(tag, Chain::Cluster, None, None, Ask::Survey) };
         let peers = everybody(&self.directory, listed.into_iter());
         self.requests.extend(peers.into_iter().map(|peer| (peer, request.clone())));
     }

@@ -10,7 +10,7 @@ use types::planted::Bug;
 use types::{Incarnation, MachineTime, VersionState};
 
 use crate::attendance::FEWEST_MISSES;
-use crate::{Answer, Ask, Ballot, Chain, Contacts, Misses, Record, Reply, Request, Seat, Summary};
+use crate::{Answer, Ask, Ballot, Chain, Contacts, Misses, Record, Reply, Request, Seat, Summary, VoterId};
 
 /// One for each number that a voter can have.
 const MOST_SURVEYORS: usize = 256;
@@ -49,6 +49,8 @@ pub struct Voter {
     /// Whom its steward missed at its last survey, and how often each other life has surveyed it since.
     misses: Misses,
     surveys: BTreeMap<Incarnation, u32>,
+    /// The voters of its cluster file, as of that survey.
+    directory: Option<BTreeSet<VoterId>>,
 }
 
 impl Voter {
@@ -63,6 +65,7 @@ impl Voter {
             versions,
             misses: Misses::default(),
             surveys: BTreeMap::new(),
+            directory: None,
         }
     }
 
@@ -131,15 +134,16 @@ impl Voter {
         std::mem::take(&mut self.changed).iter().map(|chain| self.chains[chain].clone()).collect()
     }
 
-    fn note_survey(&mut self, Request { tag, misses, .. }: &Request) -> Contacts {
+    fn note_survey(&mut self, Request { tag, misses, directory, .. }: &Request) -> Contacts {
         let surveyors = self.surveys.keys().copied().collect();
         if tag.asker == self.seat.life.incarnation {
             (self.misses, self.surveys) = (misses.clone(), BTreeMap::new());
+            self.directory.clone_from(directory);
         } else if self.surveys.len() < MOST_SURVEYORS {
             let surveys = self.surveys.entry(tag.asker).or_default();
             *surveys = surveys.saturating_add(1);
         }
-        Contacts { misses: self.misses(), surveyors }
+        Contacts { misses: self.misses(), surveyors, directory: self.directory.clone() }
     }
 
     fn answer(&mut self, Request { chain, base, shown, ask, .. }: &Request) -> Answer {

@@ -118,7 +118,7 @@ fn compare(next: &[u8], current: &[u8], test: fn(&Configuration, &Configuration)
 pub struct Upkeep {
     /// That it is named in this life. So recovery, replacement and growth are one act.
     pub seat: Seat,
-    /// The voters that survey it. It takes a new seat only if one of them has a seat. So a voter that has been replaced or removed,
+    /// The voters that survey it. It takes a new seat only if they have most of the others. So a voter that has been replaced or removed,
     /// or that nobody reaches, stays out, whatever its own cluster file says.
     pub surveyors: BTreeSet<DiskId>,
     /// The f of its cluster file. It lowers a record's only when the voter names itself, so that two files cannot take turns.
@@ -134,9 +134,11 @@ impl Upkeep {
     }
 
     fn apply(&self, record: &mut Record) {
-        let is_alone = record.seats.iter().all(|it| it.peer.id == self.seat.peer.id);
-        let is_invited = record.seats.iter().any(|it| self.surveyors.contains(&it.life.disk));
-        if !(record.lists(&self.seat.peer) || is_invited || is_alone) {
+        let Seat { peer, life } = &self.seat;
+        let others = record.others(peer.id).count();
+        let inviting = record.others(peer.id).filter(|it| self.surveyors.contains(&it.life.disk)).count();
+        let has_moved = inviting > 0 && record.seat(peer.id).is_some_and(|it| it.life.disk == life.disk);
+        if !(record.lists(peer) || 2 * inviting > others || others == 0 || has_moved) {
             return;
         }
         if !record.names(&self.seat) {

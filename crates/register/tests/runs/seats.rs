@@ -155,6 +155,48 @@ fn removed_voters_that_return_with_their_old_file_give_each_other_no_seat() {
 }
 
 #[test]
+fn a_removed_voter_that_returns_before_the_new_file_loses_its_seat_again() {
+    each_seed(|seed| {
+        let world = &mut out_of_step(seed, 4, 2);
+        world.kill(3);
+        world.call(Call::Remove(VoterId(3)));
+        world.start(3);
+        world.run_for(SETTLE);
+        world.kill(3);
+        world.directory.truncate(3);
+        world.hand_out_directory();
+        // It and one other voter keep the old file.
+        world.directory.push(3);
+        [2, 3].into_iter().for_each(|voter| world.start(voter));
+        world.run_for(SETTLE);
+        let settled = world.latest().clone();
+        world.run_for(SETTLE);
+        assert!(world.names_exactly(&[0, 1, 2]));
+        assert_eq!(*world.latest(), settled);
+    });
+}
+
+#[test]
+fn a_replaced_voter_stays_out_beside_one_with_the_old_file() {
+    each_seed(|seed| {
+        let world = &mut out_of_step(seed, 5, 2);
+        [3, 4].into_iter().for_each(|voter| world.kill(voter));
+        world.replaces.insert(5, 3);
+        world.directory[3] = 5;
+        world.hand_out_directory();
+        world.start(5);
+        world.run_for(SETTLE);
+        world.directory[3] = 3;
+        [3, 4].into_iter().for_each(|voter| world.start(voter));
+        world.run_for(SETTLE);
+        let settled = world.latest().clone();
+        world.run_for(REPLACE_AFTER + SETTLE);
+        assert!(world.names_exactly(&[0, 1, 2, 5, 4]));
+        assert_eq!(*world.latest(), settled);
+    });
+}
+
+#[test]
 fn a_voter_of_an_earlier_release_agrees_to_no_drop_but_lets_a_dropped_one_back_in() {
     let world = &mut out_of_step(0, 3, 2);
     world.released = vec![1];

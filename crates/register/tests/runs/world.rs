@@ -48,6 +48,8 @@ pub struct World {
     pub machines: Vec<Machine>,
     /// The voters that the cluster file has.
     pub directory: Vec<usize>,
+    /// The machines that have the name of another's voter.
+    pub replaces: BTreeMap<usize, usize>,
     pub f: u8,
     /// A message takes from half of this to all of it.
     pub delay: Duration,
@@ -91,6 +93,7 @@ impl World {
             random,
             now: Moment(0),
             directory: (0..voters).collect(),
+            replaces: BTreeMap::new(),
             f: tolerance(voters, replicas),
             delay: Duration::from_millis(1),
             trouble: 0.0,
@@ -121,13 +124,18 @@ impl World {
     }
 
     fn peers(&self) -> Vec<Peer> {
-        self.directory.iter().map(|&it| Peer { id: VoterId(it as u8), address: String::new() }).collect()
+        self.directory.iter().map(|&it| self.peer(it)).collect()
+    }
+
+    fn peer(&self, machine: usize) -> Peer {
+        let voter = self.replaces.get(&machine).copied().unwrap_or(machine);
+        Peer { id: VoterId(voter as u8), address: machine.to_string() }
     }
 
     pub fn start(&mut self, voter: usize) {
         let (peers, (disk, states)) = (self.peers(), self.machines[voter].disk.clone());
         let life = Life { incarnation: Incarnation(self.random.random()), disk };
-        let seat = Seat { peer: Peer { id: VoterId(voter as u8), address: String::new() }, life };
+        let seat = Seat { peer: self.peer(voter), life };
         let steward = Steward::new(seat.clone(), peers, self.f, REPLACE_AFTER);
         self.machines[voter].running = Some((Voter::new(seat, states), steward));
     }
@@ -276,7 +284,7 @@ impl World {
             Asker::Caller(at) => self.callers[at].proposer.poll_request(),
             Asker::Steward(at) => self.machines[at].running.as_mut().and_then(|it| it.1.poll_request()),
         } {
-            self.send(self.now, || Message::Request(asker, peer.id.0.into(), request.clone()));
+            self.send(self.now, || Message::Request(asker, peer.address.parse().unwrap(), request.clone()));
         }
         if let Asker::Caller(at) = asker
             && let Some(outcome) = self.callers[at].proposer.poll_outcome()
