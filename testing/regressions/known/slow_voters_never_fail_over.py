@@ -30,7 +30,7 @@ for n in c.voters[:2]:
     c.env[n] = {"LD_PRELOAD": library, "SLOW": c.dir + "/slow", "MILLIS": str(millis)}
 c.up(0).whole()
 c.open(7, 1000)
-log_to(c.dir + "/slow").close()
+os.close(log_to(c.dir + "/slow"))
 time.sleep(3)
 codes = [c.cli("status").returncode, c.cli("wait", "--seconds", 5).returncode]
 c.kill("r1s0")
