@@ -80,7 +80,7 @@ pub enum Action {
 enum Fallback {
     /// It lacks the nodes' addresses, or a router has served it. The nodes may be too small for the routers' work.
     Never,
-    /// It will if no router greets it.
+    /// It will if every router is down or does not serve.
     Allowed,
     InUse,
 }
@@ -148,7 +148,7 @@ impl<T> Gateway<T> {
         self.layout = (grid, near);
     }
 
-    /// Lets it use the nodes until a router has served it, if none can be reached.
+    /// Lets it use the nodes until a router has served it, if none is of use.
     pub fn allow_nodes_before_routers(&mut self) {
         self.fallback = Fallback::Allowed;
     }
@@ -324,8 +324,12 @@ impl<T> Gateway<T> {
         if self.fallback == Fallback::Never || grid.routers == 0 {
             return;
         }
-        let is_absent =
-            |id: LinkId| matches!(self.links[id].trouble(), Some(Trouble::Broken(_) | Trouble::Silent));
+        let is_absent = |id: LinkId| {
+            matches!(
+                self.links[id].trouble(),
+                Some(Trouble::Broken(_) | Trouble::Silent | Trouble::NotServing)
+            )
+        };
         let was_in_use = self.fallback == Fallback::InUse;
         if self.open.iter().any(|id| self.links[id].node().is_router() && self.links[id].is_usable()) {
             self.fallback = Fallback::Never;

@@ -159,12 +159,13 @@ scenarios! {
         harness.prove_alone("r1s0")
     }
 
-    /// One disk is empty after everything has died, and is not taken for the truth.
+    /// One disk is empty after everything has died, and is not taken for the truth. Nothing is lost when the operator gives it up.
     cold_start_with_an_empty_disk(harness: grid(2, 1)) {
         harness.kill_arbiter_while_all_serve()?;
         harness.kill_everything();
         harness.wipe("r0s0")?;
         harness.heal()?;
+        harness.wait_until_all_serve_without_folders_of(harness.named(&["r0s0"]))?;
         harness.prove_alone("r0s0")
     }
 }

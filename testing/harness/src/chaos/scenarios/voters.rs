@@ -102,7 +102,8 @@ fn fail_machines(harness: &mut Harness, f: usize) -> Result<()> {
             let fate = *fates.choose(&mut random).expect("there are some");
             strike(harness, &machines[machine], fate)?;
             if matches!(fate, Fate::RolledBack | Fate::Wiped) {
-                lost = machines[machine].iter().fold(lost, |lost, name| lost | harness.named(&[name]));
+                let grid = harness.cluster().grid;
+                lost = lost | machines[machine].iter().filter_map(|name| grid.find(name)).collect();
             }
             harness.let_run(random.random_range(0..100))?;
         }
