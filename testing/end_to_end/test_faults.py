@@ -76,23 +76,26 @@ def test_every_payment_applies_once_across_a_killed_edge_and_a_killed_replica(cl
 
 
 def test_what_may_have_landed_is_unknown_and_what_cannot_have_is_refused(tmp_path):
-    with Cluster(tmp_path, crash_after=30_000) as cluster:
+    with Cluster(tmp_path, crash_after=30_000, options="--shards 2") as cluster:
         edge = cluster.start_edge("--number 0")
         curl, line = Curl(edge.http), Line(edge.iso8583)
-        card, key, pids = curl.open(100), new_key(), [node["pid"] for node in cluster.nodes()]
-        path, payment = f"/v1/accounts/{card}/authorizations", message("0100", card, 10)
+        pids, codes = [node["pid"] for node in cluster.nodes()], []
 
         # The edge's home takes the requests, and no shard can commit them without its other replica.
-        second_replicas = pids[len(pids) // 2 :]
-        for pid in second_replicas:
-            os.kill(pid, signal.SIGSTOP)
-        line.send(payment)
-        answer = curl.once("POST", path, {"amount": 1}, key)
-        assert (answer.status, answer.body["class"], line.receive()["39"]) == (504, "unknown", "68")
-        for pid in second_replicas:
-            os.kill(pid, signal.SIGCONT)
-        assert (curl.call("POST", path, {"amount": 1}, key).body["outcome"], line.ask(payment)["39"]) == ("ok", "00")
-        assert curl.balance(card) == 89
+        for shard, second_replica in enumerate(pids[len(pids) // 2 :]):
+            cards = iter(lambda: curl.open(100), None)
+            card, key = next(it for it in cards if int(curl.decide("GET", it)["place"]) >> 32 == shard), new_key()
+            path, payment = f"/v1/accounts/{card}/authorizations", message("0100", card, 10)
+            os.kill(second_replica, signal.SIGSTOP)
+            line.send(payment)
+            answer = curl.once("POST", path, {"amount": 1}, key)
+            assert (answer.status, answer.body["class"]) == (504, "unknown")
+            codes.append(line.receive()["39"])
+            os.kill(second_replica, signal.SIGCONT)
+            assert (curl.call("POST", path, {"amount": 1}, key).body["outcome"], line.ask(payment)["39"]) == ("ok", "00")
+            assert curl.balance(card) == 89
+        # One shard is first asked whether the ledger has a card key, and no card's payment is sent without its answer.
+        assert sorted(codes) == ["68", "91"]
 
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
