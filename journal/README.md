@@ -78,6 +78,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [encryption](decisions/encryption.md) | TLS and encrypted frames, and their cost. |
 | [edge](decisions/edge.md) | HTTP and ISO 8583. |
 | [card-networks](decisions/card-networks.md) | Holds, advices and partial reversals over ISO 8583, from an edge that keeps nothing. Life-cycle IDs have replaced its matching. |
+| [limits-of-a-stolen-key](decisions/limits-of-a-stolen-key.md) | Which of the things that a stolen key can do break a promise. |
 | [card-key](decisions/card-key.md) | Keeping card numbers out of the ledger, and changing the key. |
 | [python](decisions/python.md) | Wrapping the client. |
 
@@ -149,6 +150,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [bugs/](bugs/README.md) | The bugs since then, one file for each, by severity. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job before and after those were fixed. |
 | [audit](runs/audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
+| [promises-of-0.3](promises-of-0.3.md) | What release 0.3 promises, under the numbers that the regression scripts cite. |
 | [promise-checks](runs/promise-checks.md) | Each run against the list of promises, and a verdict for every one. |
 | [release-0.1](runs/release-0.1.md) | Which commit it is, and what it passed. |
 | [production-timing](decisions/production-timing.md) | Chaos scenarios that stay true through false evictions, and a timeout for every test. |

@@ -76,7 +76,7 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
             &mut [0; _],
             &mut Vec::new(),
         );
-        let Request { account, id, .. } = request(kind, 1);
+        let (account, id) = (request(kind, 0).account, types::RequestId::new(1, 0));
         let events = [
             reversal.request(account, id, fixed),
             types::Exception::new(reversal, Outcome::TOO_OLD).request(account, id, own),
