@@ -35,8 +35,20 @@ In `testing/regressions`: `manual/archive_keeps_the_wrong_replicas_approval.py`,
 
 About twenty scenarios count on how fast a small log fills, or on an idle log's end. They got a lower rate, a larger witness or a wait for the last record, and each still fails with its planted bug.
 
+Lowering the rates was wrong, as it hid what records cost. An independent reader ran the old versions, and we then traced each failure.
+
+| Scenario | As it was before | Now |
+| --- | --- | --- |
+| `second-source-hides-a-gap` | No feed is lost. With seed 0 it is whole after 5.0 s, where it took 3.8 s, and the limit is 4 s. Gaps are fetched at a set rate of bytes. | It has its old rate and limit, and copies at 384 KiB/s for 256. |
+| Two of `rule-18`, and `witness-stays-full-after-its-base-moves` | The witness fills sooner. | They have their old rate, and a witness that is half as large again. |
+| `only-witness-has-no-room-to-save` | The witness fills sooner. | It keeps half its rate. At the old one it passes with 1,150 KiB or more, but then misses its planted bug. |
+| `backlog-looks-slow` | Its first 300 ms evict a replica with 31 of 1,200 seeds, and did with 29 before records. | That is [an older bug](slow-ledger-looks-silent.md), which has its own scenario. |
+
+`witness-without-room-misses-its-successor` keeps its lower rate too. With the old rate and a larger log, its planted bug fails different checks with different seeds.
+
 **Cost.** A whole shard answers as soon as before. It hashes each entry's results once more, and logs 21 bytes more. Beside a witness an answer takes a second commit: up to a slot, a sync and a round trip.
 Sparse traffic then makes up to twice as many entries, but never more than one in a slot, which the default `witness_bytes` allows for.
+So a witness that was sized for sparse traffic fills up to twice as fast, and a gap in the feed of such a time takes longer to fill: by 30% in one scenario.
 
 **What is left.** Each of these takes a faulty replay and a further fault at once.
 
