@@ -1,7 +1,7 @@
 //! Giving each row that has no step its identity.
 //!
-//! That is its [name](RowName), its content, and its number among the identical rows of its account. No other row bears on it, so a
-//! row is the same in any order and on any card. A row without a reference is named after its file, since only being in one file
+//! That is its [name](RowName), its content, and its number among the identical rows of its file. Those are counted by card, so a
+//! row is the same in any order, whichever cards are linked. A row without a reference is named after its file, since only being in one file
 //! shows two such rows to be two.
 
 use std::collections::{HashMap, HashSet};
@@ -21,6 +21,8 @@ pub struct Names {
     makers: HashMap<u64, (u32, u32)>,
     /// How many of each set of identical rows have come.
     copies: HashMap<u64, u32>,
+    /// For each `partial` row that names a card, what it shares with its identical rows, and that card.
+    cards: Vec<(u64, u64)>,
 }
 
 impl Names {
@@ -29,6 +31,20 @@ impl Names {
         if row.event.step == Step::UNNUMBERED && row.reference == RowName::None {
             self.unnamed_parts.insert(row.purchase);
         }
+        if let Some(content) = row.content.filter(|_| !row.event.is_final) {
+            self.cards.push((digest_of(0, row, content), row.holder));
+        }
+    }
+
+    /// Every row has been added.
+    pub fn finish(&mut self, names_cards: bool) {
+        if names_cards { self.cards.sort_unstable() } else { self.cards = Vec::new() }
+    }
+
+    fn copies_on_lower_cards(&self, row: &Row, content: u64) -> u32 {
+        let shared = digest_of(0, row, content);
+        let before = |card| self.cards.partition_point(|&it| it < (shared, card));
+        (before(row.holder) - before(0)) as u32
     }
 
     /// The row has been [numbered](super::parts) as the earlier rules need, which is all that it gets until the upgrade `is_finalized`.
@@ -39,20 +55,27 @@ impl Names {
             self.makers.entry(digest_of(holder, row, row.event.digest)).or_insert((0, content as u32));
         let (earlier, is_like_the_first) = (std::mem::replace(makers, *makers + 1), *first == content as u32);
         let (is_final, has_reference) = (row.event.is_final, row.reference != RowName::None);
-        // The earlier rules would take it for a repeat. That is right only for an exact copy of a final row with a reference.
-        if earlier > 0 && !(is_final && has_reference && is_like_the_first) {
-            let other = Event::digest_of(&[&earlier.to_le_bytes()]);
-            row.event.digest ^= 1 + other % u64::from(Part::MOST - 1);
+        // The earlier rules would take it for a repeat. That is right only for an exact copy of a row with a reference.
+        if earlier > 0 && !(has_reference && is_like_the_first) {
+            let other = 1 + Event::digest_of(&[&earlier.to_le_bytes()]) % u64::from(Part::MOST - 1);
+            // It may have been posted as the first, before a card was linked. So a part gets another group, which is left to a person.
+            row.event.digest = match Part::of(&row.event) {
+                Some(part) => Part { group: part.group ^ other, ..part }.digest(),
+                None => row.event.digest ^ other,
+            };
         }
         if !is_finalized {
             return;
         }
         // Most holds have only a final row, which needs no second count.
-        let copy = if is_final && earlier == 0 {
+        let copy = if !is_final {
+            let copies = self.copies.entry(digest_of(row.holder, row, content)).or_default();
+            std::mem::replace(copies, *copies + 1) + self.copies_on_lower_cards(row, content)
+        } else if earlier == 0 {
             0
         } else {
             let copies = self.copies.entry(digest_of(holder, row, content));
-            let copies = copies.or_insert((is_final && is_like_the_first).into());
+            let copies = copies.or_insert(is_like_the_first.into());
             std::mem::replace(copies, *copies + 1)
         };
         // A refund cannot say that another follows, as a `partial` row does.
@@ -101,6 +124,7 @@ mod tests {
         let (mut parts, mut names) = (Parts::default(), Names::default());
         rows.iter().for_each(|row| parts.add(Line(0), row).map(|()| names.add(row)).unwrap());
         rows.iter().for_each(|row| parts.note_final(row));
+        names.finish(true);
         for row in &mut rows {
             parts.number(row);
             names.name(row, Some(AccountId(1)), is_finalized);

@@ -56,6 +56,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 observer.advanced(Pass::Reading, source.share(&rows.records));
             }
         }
+        names.finish(rows.names_cards());
         if !parts.is_empty() {
             let mut rows = Rows::new(source.open()?, now)?;
             while let Some((_, row)) = rows.read()? {

@@ -7,11 +7,12 @@ use archive::{Archive, ArchiveError};
 use edge::Order;
 use types::feed::{Change, Detail};
 use types::{
-    AccountId, Annotations, CardId, Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, UnixTime,
+    AccountId, Annotations, CardId, Choice, Event, EventClass, Exception, ExceptionKey, Outcome, RequestId,
+    RowName, UnixTime,
 };
 
 use super::Sent;
-use super::reasons::is_lasting;
+use super::reasons::{is_lasting, is_mendable};
 use super::unknown_cards::accounts_of;
 use crate::bulk::{Sender, patiently};
 
@@ -81,6 +82,18 @@ impl Case {
         let is_conflict =
             [Outcome::ID_CONFLICT, Outcome::OTHER_CURRENCY].contains(&self.sent.exception.reason);
         is_conflict && self.resolution.is_none() && self.sent.currency().is_some()
+    }
+
+    /// Whether the change has posted it from a corrected file, once its cause was mended. A row without a step or a reference is
+    /// [named](RowName) after its file, so only the lower half of its digest is then the same.
+    fn is_renamed_in(&self, change: &Change) -> bool {
+        let Exception { event, reason, .. } = self.sent.exception;
+        let unnamed = |event: Event| Event { digest: (event.digest as u32).into(), ..event };
+        (self.resolution.is_none() && is_mendable(reason))
+            && (change.id == self.sent.purchase && change.time > self.last_seen)
+            && change.fact().is_some_and(|fact| {
+                matches!(fact.row_name(), RowName::File(_)) && unnamed(fact.event) == unnamed(event)
+            })
     }
 
     /// The choice to apply it just as it was sent.
@@ -255,6 +268,10 @@ impl Cases {
     /// A remedy that has become an exception itself is that one's business.
     pub(super) fn close(&mut self, is_wanted: fn(&Case) -> bool, archive: &Archive) -> anyhow::Result<()> {
         let keys = Vec::from_iter(self.0.values().filter(|case| is_wanted(case)).map(|case| case.key));
+        let listed =
+            BTreeSet::from_iter(self.0.values().map(|it| (it.sent.purchase, it.sent.exception.event)));
+        // A posted row that has an exception of its own closes no other.
+        let is_listed = |it: &Change| it.fact().is_some_and(|fact| listed.contains(&(it.id, fact.event)));
         for keys in keys.chunks(BATCH_KEYS) {
             let cases = keys.iter().map(|key| &self.0[key]);
             let remedies = Vec::from_iter(cases.filter_map(|it| Some((it.key, it.remedy(it.resolution)?))));
@@ -267,8 +284,12 @@ impl Cases {
                 let successor = Some(remedy.sent.key()).filter(|it| it != key && self.0.contains_key(it));
                 let case = self.0.get_mut(key).expect("the key is the case's own");
                 let may_be_it = |it: &&Change| !case.may_be_foreign() || it.annotations().currency.is_some();
-                case.is_open =
-                    successor.is_none() && !remedy.is_among(record.into_iter().flatten().filter(may_be_it));
+                let is_renamed = (record.into_iter().flatten()).any(|it| {
+                    case.is_renamed_in(it) && may_be_it(&it) && remedy.has_currency_of(it) && !is_listed(it)
+                });
+                case.is_open = successor.is_none()
+                    && !is_renamed
+                    && !remedy.is_among(record.into_iter().flatten().filter(may_be_it));
                 case.successor = successor;
             }
         }
