@@ -1,0 +1,33 @@
+# What do the fixes since release 0.3 cost at the peak?
+
+**Answer.** The median latency is about 0.2 ms higher, p99 about 0.7 ms, and the nodes use about 2% more cores. The ranges of the last two overlap. Every check of answers and balances was clean.
+
+**Date.** 2027-01-09. **Status.** The figures stand for a whole shard. A shard that runs beside a witness now takes a second commit for each answer, and that was not timed. Neither were card events and the edge.
+
+Each set ran on a fresh virtual machine with 32 cores of an AMD EPYC, with release builds of `33a85660` and of the fixes in turn. The rows are in the order of the runs.
+
+```sh
+clockwork bench --accounts 80M --gateways 2000 --history-share 0.01 --rate 3M --seconds 15
+```
+
+| Commit | p50 in ms | p99 | p99.9 | Longest | Nodes' cores | Refused or unknown | Stolen, in s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `33a85660` | 6.88 | 16.78 | 22.94 | 37.81 | 11.41 | 0 | 0.91 |
+| `ebf69e7d` | 6.98 | 16.91 | 30.67 | 49.76 | 11.44 | 0 | 0.80 |
+| `33a85660` | 6.29 | 15.40 | 32.64 | 46.10 | 10.90 | 0 | 0.28 |
+| `ebf69e7d` | 7.18 | 15.60 | 20.71 | 36.18 | 11.59 | 0 | 1.06 |
+| `33a85660` | 6.91 | 16.19 | 22.68 | 35.42 | 11.19 | 0 | 0.38 |
+| `ebf69e7d` | 7.11 | 17.43 | 24.90 | 58.50 | 11.14 | 0 | 0.23 |
+
+An earlier set had 20 million accounts and 20 s, just after the check of results had been added. The host took much of the cores away in one run of each build, and both then refused requests.
+
+| Commit | p50 in ms | p99 | p99.9 | Longest | Nodes' cores | Refused or unknown | Stolen, in s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `33a85660` | 6.82 | 15.60 | 21.63 | 45.76 | 11.43 | 0 | 8.89 |
+| `377f4dc7` | 20.71 | missed | missed | missed | 10.34 | 3,829,896 | 119.99 |
+| `33a85660` | missed | missed | missed | missed | 7.05 | 30,265,431 | 303.15 |
+| `377f4dc7` | 6.88 | 16.71 | 23.20 | 48.88 | 11.14 | 0 | 4.70 |
+| `33a85660` | 6.23 | 14.29 | 20.05 | 41.00 | 10.64 | 0 | 0.74 |
+| `377f4dc7` | 6.39 | 15.99 | 24.12 | 49.18 | 10.80 | 0 | 0.85 |
+
+Nothing was tuned.
