@@ -470,7 +470,8 @@ impl<'a> View<'a> {
     /// A restored shard has answered nothing yet, so any one folder that reaches its cut will do.
     fn members_on_other_folders(&self) -> ReplicaSet {
         let cut = self.configuration.last_cut();
-        let members = self.configuration.member_set().filter(|_| !self.configuration.awaits_replicas);
+        let will_any_do = self.configuration.awaits_replicas || Bug::ColdStartFromAnyDisk.is_planted();
+        let members = self.configuration.member_set().filter(|_| !will_any_do);
         members & self.such_that(|report| report.standing.has_other_folder(cut))
     }
 

@@ -20,7 +20,7 @@ pub type Published = watch::Receiver<Option<SnapshotMetaOf<Types>>>;
 
 pub enum Piece {
     Part(Part),
-    End(Image, SnapshotMetaOf<Types>),
+    End(Box<Image>, SnapshotMetaOf<Types>),
 }
 
 pub struct Checkpoints {
@@ -60,7 +60,7 @@ impl Checkpoints {
         for piece in pieces {
             match piece {
                 Piece::Part(part) => self.write(part),
-                Piece::End(image, meta) => self.publish(image, meta),
+                Piece::End(image, meta) => self.publish(*image, meta),
             }
         }
     }

@@ -173,7 +173,9 @@ impl Applier {
         let piece = match self.ledger.poll_snapshot() {
             SnapshotStep::Working => return,
             SnapshotStep::Part(part) => Piece::Part(part),
-            SnapshotStep::Done(image) => Piece::End(image, self.snapshot.take().expect("it was running")),
+            SnapshotStep::Done(image) => {
+                Piece::End(Box::new(image), self.snapshot.take().expect("it was running"))
+            }
         };
         self.pieces.send(piece).expect("the checkpoints never end");
     }
