@@ -13,6 +13,10 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **What is left.** A published file that has a merged copy, or is in a page, is named but not written again. A damaged run that has yet to be published holds up a repair until `--accept-gap` gives it up.
 
+That wait is a right refusal, and so no known issue. We staged it twice. After an accepted loss the archiver could write the run again from the feed, and went on.
+After a restore the feed lacked its changes, and archiving waited, as the run was the only record of a payment that stands. The log named the file and said to put a sound copy back.
+`--accept-gap`, which docs/operating/archive.md names for this case, then let archiving go on.
+
 **Tests.** `a_repair_gets_past_a_damaged_published_file_which_stops_queries_until_a_sound_copy_is_back`, and the two `found/damaged_published_file_*.py`.
 
 **Cost.** None on a request's path.

@@ -1,6 +1,6 @@
 # A replica with one hung file looked healthy, and stopped its shard
 
-Severity: stall. Status: fixed. Date: 2027-01-09.
+Severity: stall. Status: fixed in part. Date: 2027-01-09.
 
 **Who found it.** An independent test of storage, with a preloaded library that hangs one call on a checkpoint's file.
 
@@ -23,4 +23,5 @@ In `testing/regressions/storage`: `hung_replica_is_healthy_again_at_each_seal.py
 
 **Cost.** None on a request's path. One call that takes over 5 s now marks a disk as hung although others end meanwhile.
 
-**What is left.** A disk that is only slow for checkpoints still throttles its shard. That was read in the code, and not staged.
+**What is left.** A disk that is only slow for checkpoints still throttles its shard. `found/slow_checkpoint_disk_throttles_the_shard.py` shows that, and is expected to fail.
+With 1.5 s for each call, under half of the load was decided for 16 of 30 s, the replica stayed, and `status` named nothing. With 3 s, the replica was left out, but only after as long a stall.

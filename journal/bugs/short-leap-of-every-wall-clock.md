@@ -1,6 +1,6 @@
 # A short leap of every wall clock expired holds, and stopped the shard for days
 
-Severity: wrong answer. Status: fixed. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 
 An independent test of the stated limits found it. All wall clocks were eight days ahead for 3 s, as one bad time server can make them. A hold of seven days expired, and its money was spent. Once the clocks were right the shard decided nothing, since ledger time never goes back.
 Seed 7100330 of the simulator met the same leap when the only right clock, a voter's, fell silent.
@@ -20,4 +20,5 @@ One clock that has seen the time pass is enough, so a suspended replica is not h
 
 **Cost.** A true step of all clocks by over 10 s, or a suspension of all hosts, refuses requests for 5 minutes or until the command. That includes a `dev` cluster on a laptop that slept. A voter's reply has one more field, which older releases skip. A voter of 0.3 does not send it, and so bears nothing out.
 
-**What is left.** Members that all start while every clock is ahead follow those clocks. They have seen nothing that an outage would not have shown them.
+**What is left.** Members that all start while every clock is ahead follow those clocks. They have seen nothing that an outage would not have shown them. They do so even if the voters ran on.
+In `found/members_that_start_during_a_leap_follow_it.py`, which is expected to fail, the held money is spent, and the shard then decides nothing.
