@@ -54,5 +54,5 @@ So a witness that was sized for sparse traffic fills up to twice as fast, and a 
 
 - Two replicas answer up to 100 ms before the record is made. If both restart in that time, the replay of those entries is compared only between them. To close that, every answer would need the second commit.
 - If a result's check cannot come, as the log stands still or is full, the replica stores it unchecked. It still gives it to no reader as a member.
-- The records of a backup's last entries lie beyond its end, so a restore cannot check those.
+- The records of a backup's last entries lie beyond its end, so a restore cannot check those. `inspect --accounts` does not check its replay at all.
 - A lone replica whose memory is wrong gives wrong answers, as nobody else has a ledger. The next replay now shows that, and the runbook's "A replay differs" says what to do.
