@@ -31,3 +31,6 @@ Independent readers named all but the first and the last two of these. None has 
 - `query_silently_misses_a_shard.py` no longer checks a plain query, the seeded store excuses any damaged private file, and the alert for `archive_damaged` lost a check of silence.
 - The test of unknown answers pauses one shard at a time, as an edge without a card key now asks one shard before each card's payment.
 - `purchases/one_hold_with_many_captures_stops_exceptions_and_clear.py` no longer sets its stage, probably because of [the refused bursts](burst-on-long-purchases-is-refused.md).
+
+Three more regression scripts fail, and need successors. `membership/replaced_replica_cannot_give_its_last_copy.py` demands [a refusal that was itself a bug](blank-members-bar-the-last-folder.md).
+`operating/runbook_discards_the_sound_replica.py` and `power/power_cuts_lose_nothing.py` expect a cold start beside an empty folder. By reading, they now wait for `accept-loss`.
