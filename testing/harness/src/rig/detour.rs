@@ -40,6 +40,7 @@ struct State {
     meddling: Meddling,
     random: Xoshiro256PlusPlus,
     saw_plaintext: bool,
+    lost: u64,
 }
 
 impl Harness {
@@ -53,8 +54,12 @@ impl Harness {
         let (socket, listener) = (0..100).find_map(bind).context("no port is free for both TCP and UDP")?;
         socket.set_read_timeout(Some(LOOK_EVERY))?;
         listener.set_nonblocking(true)?;
-        let state =
-            State { meddling, random: Xoshiro256PlusPlus::seed_from_u64(self.seed), saw_plaintext: false };
+        let state = State {
+            meddling,
+            random: Xoshiro256PlusPlus::seed_from_u64(self.seed),
+            saw_plaintext: false,
+            lost: 0,
+        };
         let detour = Arc::new(Detour {
             socket,
             node: self.cluster().node(node).gateways.resolve()?,
@@ -84,6 +89,11 @@ impl Detour {
         self.socket.local_addr()
     }
 
+    /// How many datagrams it has lost.
+    pub fn lost(&self) -> u64 {
+        self.state().lost
+    }
+
     /// Whether a datagram had a run of zeros in its body, as every note has before it is encrypted.
     pub fn saw_plaintext(&self) -> bool {
         self.state().saw_plaintext
@@ -106,10 +116,10 @@ impl Detour {
         sender: (&UdpSocket, SocketAddr),
         (socket, to): (&UdpSocket, SocketAddr),
     ) {
-        let State { meddling, random, saw_plaintext } = &mut *self.state();
+        let State { meddling, random, saw_plaintext, lost } = &mut *self.state();
         *saw_plaintext |= genuine[COUNTER.end..].windows(6).any(|window| window == [0; 6]);
         match *meddling {
-            Meddling::Lose(share) if random.random_bool(share) => {}
+            Meddling::Lose(share) if random.random_bool(share) => *lost += 1,
             Meddling::Lose(_) => _ = socket.send_to(genuine, to),
             Meddling::Tamper => {
                 let [other_host, other_port] = &self.bystanders;

@@ -43,7 +43,7 @@ use tempfile::TempDir;
 use types::{NodeId, NodeSet};
 
 use self::clock_errors::ClockErrors;
-pub use self::detour::Meddling;
+pub use self::detour::{Detour, Meddling};
 pub use self::disks::DataFile;
 use self::processes::Life;
 pub use self::processes::Target;

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use server::admin::NodeReport;
 
 use crate::chaos::setup::{Because, grid};
-use crate::rig::{Harness, Meddling};
+use crate::rig::{Detour, Harness, Meddling};
 
 const CLEAR: Meddling = Meddling::Lose(0.0);
 const BLACK: Meddling = Meddling::Lose(1.0);
@@ -31,13 +31,17 @@ scenarios! {
         let detour = harness.divert_load("r0s0", CLEAR)?;
         let before = harness.calm()?;
         wait_for(harness, 300, "datagrams", |report| report.router.datagrams_received)?;
-        let fallbacks = harness.report("r0s0")?.router.fallbacks;
-        harness.meddle(&detour, BLACK);
-        harness.wait("a gateway falls back", |harness| Ok(harness.report("r0s0")?.router.fallbacks > fallbacks))?;
-        wait_for(harness, 300, "writes to streams", |report| report.router.writes)?;
-        harness.expect_undisturbed(before)?;
-        harness.meddle(&detour, CLEAR);
-        wait_for(harness, 300, "datagrams", |report| report.router.datagrams_received)?;
+        // If the host holds up the detour, the gateways fall back before the hole opens. That round shows nothing, so another follows.
+        harness.wait("a gateway falls back", |harness| {
+            let fallbacks = harness.report("r0s0")?.router.fallbacks;
+            harness.meddle(&detour, BLACK);
+            wait_until_only_probes_are_lost(harness, &detour)?;
+            let has_fallen_back = harness.report("r0s0")?.router.fallbacks > fallbacks;
+            harness.expect_undisturbed(before)?;
+            harness.meddle(&detour, CLEAR);
+            wait_for(harness, 300, "datagrams", |report| report.router.datagrams_received)?;
+            Ok(has_fallen_back)
+        })?;
         harness.expect_undisturbed(before)
     }
 
@@ -52,6 +56,14 @@ scenarios! {
         ensure!(!detour.bystander_was_hit()?, "the node sent a datagram to a bystander");
         Ok(())
     }
+}
+
+fn wait_until_only_probes_are_lost(harness: &mut Harness, detour: &Detour) -> Result<()> {
+    harness.wait("every gateway has left the path", |harness| {
+        let lost = detour.lost();
+        wait_for(harness, 300, "writes to streams", |report| report.router.writes)?;
+        Ok(detour.lost() - lost < 30)
+    })
 }
 
 fn wait_for(harness: &mut Harness, more: u64, what: &str, count: fn(&NodeReport) -> u64) -> Result<()> {
