@@ -20,8 +20,11 @@ const SEGMENT_LINES: usize = 8;
 const SEGMENT_BYTES: usize = SEGMENT_LINES * size_of::<Line>();
 /// One cell in eight stays empty, so that searches end soon.
 const SEGMENT_KEYS: usize = SEGMENT_LINES * LINE_CELLS / 8 * 7;
-/// A level is cleared at once, and for this many keys that takes about a slot.
-const MOST_KEYS_IN_LEVEL: usize = 2 << 20;
+/// Clearing this many segments takes about a slot. A larger level has the rest cleared ahead.
+const MOST_CLEARED_AT_ONCE: usize = (2_usize << 20).div_ceil(SEGMENT_KEYS);
+/// A large table grows by at least one part in so many. Were its levels of one size, a sender that gave all IDs one time could
+/// make a search as long as `id_memory` is large.
+const PARTS_OF_LEAST_GROWTH: usize = 4;
 /// So many bits of a block's number lie apart. Any others share a word with the hash.
 const LOW_BITS: u32 = 24;
 /// Address space for the tables that are forgotten, but that an undo may still bring back.
@@ -143,6 +146,9 @@ pub struct Home {
 pub struct Tables {
     lines: Region<Line>,
     recycled: Vec<u32>,
+    /// Segments that are ready for a large table's next level.
+    cleared: Vec<u32>,
+    most_cleared_at_once: usize,
     /// The bits of a tag that are the hash's.
     tag_mask: i16,
     keys: usize,
@@ -157,6 +163,8 @@ impl Tables {
         Ok(Self {
             lines: Region::likely_to_reach(likely, most, memory)?,
             recycled: Vec::new(),
+            cleared: Vec::new(),
+            most_cleared_at_once: MOST_CLEARED_AT_ONCE,
             tag_mask: -1 << (block_limit.ilog2() + 1).saturating_sub(LOW_BITS),
             keys: 0,
         })
@@ -176,7 +184,16 @@ impl Tables {
     /// Makes space in the table for about so many more `keys`.
     #[cold]
     pub fn add_level(&mut self, table: &mut Table, keys: usize) {
-        let segments = keys.clamp(1, MOST_KEYS_IN_LEVEL).div_ceil(SEGMENT_KEYS);
+        let wanted = keys.max(1).div_ceil(SEGMENT_KEYS);
+        let mut level = self.clear(wanted.min(self.most_cleared_at_once));
+        level.extend(self.cleared.drain(self.cleared.len().saturating_sub(wanted - level.len())..));
+        table.capacity += level.len() * SEGMENT_KEYS;
+        let last = std::mem::replace(&mut table.newest, Level(level.into()));
+        table.full.extend(Some(last).filter(|last| !last.0.is_empty()));
+    }
+
+    /// Takes so many segments from the pool, and empties them.
+    fn clear(&mut self, segments: usize) -> Vec<u32> {
         let mut level = self.recycled.split_off(self.recycled.len().saturating_sub(segments));
         let (used, lacking) = (self.lines.len() / SEGMENT_LINES, segments - level.len());
         self.lines.grow_to((used + lacking) * SEGMENT_LINES);
@@ -185,13 +202,22 @@ impl Tables {
         for &segment in &level {
             self.lines[segment as usize * SEGMENT_LINES..][..SEGMENT_LINES].zero();
         }
-        let last = std::mem::replace(&mut table.newest, Level(level.into()));
-        table.full.extend(Some(last).filter(|last| !last.0.is_empty()));
-        table.capacity += segments * SEGMENT_KEYS;
+        level
+    }
+
+    /// Prepares one segment of a large table's next level. Enough keys find their home full for that to be ready in time.
+    fn clear_ahead(&mut self, table: &Table) {
+        if self.most_cleared_at_once + self.cleared.len() < table.keys / PARTS_OF_LEAST_GROWTH / SEGMENT_KEYS
+        {
+            let segment = self.clear(1);
+            self.cleared.extend(segment);
+        }
     }
 
     pub fn recycle(&mut self, table: Table) {
         self.keys -= table.keys;
+        let needed = (self.keys / PARTS_OF_LEAST_GROWTH / SEGMENT_KEYS).min(self.cleared.len());
+        self.recycled.extend(self.cleared.drain(needed..));
         table.full.iter().chain([&table.newest]).for_each(|level| self.recycled.extend(&level.0));
     }
 
@@ -267,6 +293,7 @@ impl Tables {
             // The first guess is seldom short by much. Once it has been, the table doubles.
             self.add_level(table, if table.full.is_empty() { table.keys / 2 } else { table.keys });
         }
+        self.clear_ahead(table);
         let (mut line, mut further) = (table.newest.home(hash), table.newest.beyond_home(hash));
         while usize::from(self.lines[line].taken) == LINE_CELLS {
             self.lines[line].passed |= hash.passing_bit();
@@ -284,5 +311,37 @@ impl Tables {
             self.recycled.extend(&emptied.0);
             table.capacity = table.keys;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::Digest;
+
+    use super::*;
+
+    /// At a scale of 1 to 1,000, these are two billion IDs with one time. Levels of one size would be about 1,000.
+    #[test]
+    fn a_search_of_a_crowded_table_reads_few_levels_and_finds_every_key() {
+        const KEYS: u32 = 2_000_000;
+        let mut pool = Tables::new(16 << 20, KEYS as usize, &Memory::default()).unwrap();
+        pool.most_cleared_at_once /= 1_000;
+        let (mut table, hash_of) =
+            (Table::default(), |key: u32| KeyHash::of(Digest(0).then(&key.to_le_bytes()).0));
+        pool.add_level(&mut table, 1);
+        for key in 0..KEYS {
+            let (home, lines) = (pool.home(&table, hash_of(key)), pool.lines.len());
+            pool.insert(&mut table, home, hash_of(key), Block(key));
+            assert!(pool.lines.len() - lines <= (pool.most_cleared_at_once + 1) * SEGMENT_LINES);
+            assert!(key < KEYS / 10 || pool.unfilled_bytes() < pool.lines.len() * size_of::<Line>() / 4);
+        }
+        assert!(table.full.len() < 40, "{}", table.full.len());
+        for key in (0..KEYS).step_by(97) {
+            let mut is_found = false;
+            pool.visit(&table, hash_of(key), |block| is_found |= block == Block(key));
+            assert!(is_found, "{key}");
+        }
+        pool.recycle(table);
+        assert_eq!(pool.unfilled_bytes(), 0);
     }
 }
