@@ -459,9 +459,9 @@ impl Annexes {
         Some(Purchase::from_bytes(id, bytes).expect("a copy is written here, or checked as it is loaded"))
     }
 
-    /// The length of that copy, or 0 if there is none.
-    pub fn copy_length(&self, account: AccountId, id: RequestId) -> usize {
-        self.copies.get(&(account, id)).map_or(0, |bytes| bytes.len())
+    /// About how many events and captures that copy has, if there is one.
+    pub fn copy_length(&self, account: AccountId, id: RequestId) -> Option<usize> {
+        self.copies.get(&(account, id)).map(|bytes| Purchase::length_of_copy(bytes))
     }
 
     /// Replaces an open hold's copy, or drops it if the new one does not fit. `free_bytes` are left of `account_memory`.

@@ -5,6 +5,9 @@ use types::{Event, Facts, Kind, Malformed, Reader, RequestId, RulesVersion};
 
 use crate::idempotency::{Origin, StoredResponse};
 
+/// About the least that the answer to an event takes in a copy.
+const ANSWER_BYTES: usize = 48;
+
 /// It is the same on every replica, in whatever order its parts were found.
 #[derive(Clone, Debug, Default)]
 pub struct Purchase {
@@ -54,6 +57,11 @@ impl Purchase {
             bytes.extend(&space[..length]);
         }
         bytes
+    }
+
+    /// About how many events and captures such a copy has, without reading them.
+    pub fn length_of_copy(bytes: &[u8]) -> usize {
+        Facts::count_in(bytes) + bytes.len() / ANSWER_BYTES
     }
 
     pub fn from_bytes(id: RequestId, bytes: &[u8]) -> Result<Self, Malformed> {

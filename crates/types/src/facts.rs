@@ -239,6 +239,11 @@ impl Facts {
         }
     }
 
+    /// How many events and captures `encode` wrote at the start of `bytes`, without reading them.
+    pub fn count_in(bytes: &[u8]) -> usize {
+        usize::from(bytes[2]) + usize::from(bytes[3])
+    }
+
     /// Takes what `encode` wrote.
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         const WRONG: Malformed = Malformed("a purchase's record makes no sense");

@@ -74,9 +74,9 @@ impl IdempotencyTable {
         chain
     }
 
-    /// Whether a chain has more than two links. It takes one search.
-    pub fn is_long(&self, hash_key: &HashKey, first: &RequestKey) -> bool {
-        !self.all_under(&key_of_link(hash_key, first, 2)).is_empty()
+    /// Whether a chain has more than `count` events or notes, which must fill whole links. It takes one search.
+    pub fn is_longer_than(&self, hash_key: &HashKey, first: &RequestKey, count: usize) -> bool {
+        !self.all_under(&key_of_link(hash_key, first, (count / IN_ONE_LINK) as u64)).is_empty()
     }
 
     /// Files a note under the ID of `hold`, unless the last one about its request says the same, or they are too many to be of use.

@@ -531,7 +531,7 @@ impl State {
         }
         let mut all = Vec::new();
         if !recalled.is_empty() {
-            self.afford_record(valid, key.id)?;
+            self.afford_own_record(valid, &recalled)?;
             all = self.idempotency_table.chain(&self.hash_key, key).entries;
         }
         let earlier = Earlier::stored(&all);

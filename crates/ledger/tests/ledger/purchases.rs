@@ -367,7 +367,7 @@ fn a_shard_reads_records_only_so_fast_and_still_decides_the_requests_that_need_n
     let honest = [Ask::new(Kind::AUTHORIZE, 1, payment, 1), step(new, 1)];
     let captures = (0..2_000).map(|_| Ask::instruct(1, shard.new_id(), Instruction::Capture(long, 500)));
     for (flood, read) in [
-        (Vec::from_iter(captures), 128),
+        (Vec::from_iter(captures), 1_024),
         (vec![Ask::new(Kind::AUTHORIZE, 1, long, 1); 2_000], 4),
         (vec![step(long, 64); 2_000], 4),
         (vec![Ask::new(Kind::AUTHORIZE, 1, short, 1); 2_000], 128),
@@ -382,5 +382,21 @@ fn a_shard_reads_records_only_so_fast_and_still_decides_the_requests_that_need_n
         shard.ledger = shard.load().unwrap();
         assert_eq!(replies[..2_000].iter().filter(|it| it.outcome != Outcome::OVERLOADED).count(), read);
         assert!(replies[2_000..].iter().all(|reply| reply.outcome == Outcome::OK));
+    }
+}
+
+#[test]
+fn a_record_is_charged_by_its_length_and_an_idle_shard_takes_a_whole_batch_about_any() {
+    for (events, at_once, per_slot) in [(9, 4_096, 16), (26, 2_048, 8), (64, 1_024, 4)] {
+        let shard = &mut shard(Settings::default());
+        let id = shard.new_id();
+        let step =
+            |number| event_of(1, id, Event::new(format!("A{number:02}").parse().unwrap(), Request, 1), EUROS);
+        shard.apply_frames(&[&Vec::from_iter((1..=events).map(step))]);
+        (0..32).for_each(|_| _ = shard.apply_frames(&[]));
+        for taken in [at_once, per_slot] {
+            let replies = shard.apply_frames(&[&vec![step(1); 5_000]]);
+            assert_eq!(replies.iter().filter(|it| it.outcome == Outcome::OK).count(), taken, "{events}");
+        }
     }
 }
