@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -136,3 +137,13 @@ def test_callers_that_stop_halfway_are_given_their_time_and_then_dropped(cluster
     assert last_words == ("", "HTTP/1.1 408", "")
     assert all(wait >= promised for wait, promised in zip(waits, [5, 10, 10]))
     assert curl.balance(card) == 10_000
+
+
+def test_a_change_stops_nothing_if_the_cluster_file_is_mounted_by_itself(tmp_path):
+    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind cluster.toml cluster.toml && exec "$@"', "sh"]
+    with Cluster(tmp_path, crash_after=5000, options="--shards 1 --routers 2") as cluster:
+        if subprocess.run([*mounted, "true"], cwd=tmp_path, check=False).returncode:
+            pytest.skip("this machine allows no mount namespace")
+        change = cluster.start("routers remove", through=mounted)
+        assert change.process.wait(TIMEOUT) == 1 and "nothing was changed" in change.output.read_text()
+        eventually("both routers", lambda: [it["state"] for it in cluster.status()["routers"]] == ["serving"] * 2)

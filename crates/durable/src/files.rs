@@ -5,7 +5,10 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr, syncfs};
+use rustix::fs::{
+    AtFlags, CWD, StatxAttributes, StatxFlags, XattrFlags, fremovexattr, fsetxattr, getxattr, rmdir, statx,
+    syncfs,
+};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
@@ -28,7 +31,17 @@ pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
 
 /// Fails if this user could not [`replace`] the file. It changes nothing.
 pub fn expect_replaceable(path: &Path) -> io::Result<()> {
-    successor_of(&behind_links(path)?, 0o600).map(drop)
+    let path = &behind_links(path)?;
+    fill(successor_of(path, 0o600)?, &fs::read(path)?)?;
+    // The kernel judges the right to take a name away, as a rename does, before it sees that this is no folder.
+    if let Err(error @ Errno::PERM) = rmdir(path) {
+        return Err(error.into());
+    }
+    let attributes = statx(CWD, path, AtFlags::empty(), StatxFlags::empty()).map(|it| it.stx_attributes);
+    if attributes.is_ok_and(|it| it.contains(StatxAttributes::MOUNT_ROOT)) {
+        return Err(io::Error::new(ErrorKind::ResourceBusy, "it is mounted by itself; mount its folder"));
+    }
+    Ok(())
 }
 
 fn successor_of(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
