@@ -252,6 +252,36 @@ def test_an_edge_that_starts_in_an_outage_is_ready_only_once_its_file_has_the_ri
     eventually("readiness", lambda: page(edge, "/readyz")[0] == 200)
 
 
+def test_an_edge_that_cannot_compare_its_key_is_ready_only_until_it_misses_every_card(tmp_path):
+    with Cluster(tmp_path, crash_after=30_000, options="--shards 2") as cluster:
+        for name in "card", "own":
+            cluster.run(f"card new-key {name}.key")
+        curl = Curl(cluster.start_edge(KEY).http)
+        curl.decide("PUT", 1, body={"balance": 10_000, "currency": 978})
+        numbers = [link(curl, 1)[0] for _ in range(100)]
+        # The first link is the key's fingerprint.
+        shard = int(cluster.changes()[0]["place"]) >> 32
+        for node in cluster.nodes_once_serving():
+            if node["shard"] == shard:
+                os.kill(node["pid"], signal.SIGKILL)
+        right, wrong = cluster.start_edge(KEY), cluster.start_edge("--card-key own.key")
+        for edge in right, wrong:
+            eventually("readiness", lambda edge=edge: page(edge, "/readyz")[0] == 200)
+
+        def readiness_after_cards(edge):
+            line = Line(edge.iso8583)
+            for number in numbers:
+                line.send(message("0200", number, 1))
+            for _ in numbers:
+                line.receive()
+            return page(edge, "/readyz")[1]
+
+        eventually("the verdict", lambda: readiness_after_cards(wrong) == "wrong card key")
+        assert readiness_after_cards(right) != "wrong card key"
+        shutil.copy(tmp_path / "card.key", tmp_path / "own.key")
+        eventually("readiness", lambda: all(page(edge, "/readyz")[0] == 200 for edge in (right, wrong)))
+
+
 def test_an_edge_takes_up_a_newer_file_that_is_not_the_newest(keyed):
     link(Curl(keyed.http), 1)
     shutil.copy(keyed.folder / "card.key", keyed.folder / "own.key")

@@ -2,6 +2,7 @@
 //!
 //! The edge asks the ledger each time and keeps no card, so a card that has been blocked is blocked at every edge.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,6 +19,9 @@ use crate::{ASK_AGAIN_AFTER, Order};
 /// While the ledger has not said whether the key is right, one payment in this long waits for another try.
 const BETWEEN_COMPARISONS: Duration = Duration::from_secs(1);
 
+/// A key that cannot be compared, as a shard is down, is taken for a wrong one once it has missed so many cards and found none.
+const MOST_MISSES: usize = 16;
+
 /// An edge's card key, and what the ledger has said of it.
 #[derive(Debug)]
 pub struct Cards {
@@ -33,13 +37,37 @@ struct State {
     fit: Option<KeyFit>,
     /// When a card that is found next has the key compared. `None` once the ledger has the key's fingerprints.
     next_comparison: Option<Instant>,
+    /// The first cards that the key has missed. `None` once it has found one.
+    missed: Option<BTreeSet<CardId>>,
+}
+
+impl State {
+    fn new(key: CardKey) -> Self {
+        Self {
+            key: Arc::new(key),
+            fit: None,
+            next_comparison: Some(Instant::now()),
+            missed: Some(BTreeSet::new()),
+        }
+    }
+
+    fn note(&mut self, found: FoundCard) {
+        if found.link.is_some() {
+            self.missed = None;
+        } else if let Some(missed) = self.missed.as_mut().filter(|it| it.len() < MOST_MISSES) {
+            missed.insert(found.id);
+        }
+    }
+
+    fn seems_wrong(&self) -> bool {
+        self.fit.is_none() && self.missed.as_ref().is_some_and(|it| it.len() == MOST_MISSES)
+    }
 }
 
 impl Cards {
     /// Reads the key. The file is read again once a second, and whenever the ledger has a key that it lacks.
     pub fn load(file: &Path) -> io::Result<Self> {
-        let key = Arc::new(CardKey::load(file)?);
-        let state = Mutex::new(State { key, fit: None, next_comparison: Some(Instant::now()) });
+        let state = Mutex::new(State::new(CardKey::load(file)?));
         Ok(Self { file: file.into(), state, is_probed: false.into() })
     }
 
@@ -56,10 +84,11 @@ impl Cards {
         self.state().fit
     }
 
-    /// The same, for a load balancer.
+    /// The same, for a load balancer. Until there has been a comparison, the cards are all that tells.
     pub(crate) fn probe(&self) -> Option<KeyFit> {
         self.is_probed.store(true, Relaxed);
-        self.fit()
+        let state = self.state();
+        state.fit.or(state.seems_wrong().then_some(KeyFit::Wrong))
     }
 
     /// Keeps the key in step with its file and with the ledger. Cards cannot see to that, as an edge that is not ready gets none.
@@ -112,6 +141,7 @@ impl Cards {
 
     async fn find_with(&self, key: &CardKey, caller: &Caller, number: u64) -> Result<FoundCard, Outcome> {
         let found = key.find(number, |card| read_card(caller, card)).await?;
+        self.state().note(found);
         let is_trusted = if found.link.is_some() {
             self.confirm(key, caller.client()).await;
             self.fit() != Some(KeyFit::Wrong)
@@ -156,7 +186,10 @@ impl Cards {
             return false;
         };
         let Some(key) = changed else { return true };
-        let Ok(fit) = key.fit(client).await else { return false };
+        let Ok(fit) = key.fit(client).await else {
+            let mut state = self.state();
+            return state.seems_wrong().then(|| *state = State::new(key)).is_some();
+        };
         let is_as_good = fit.finds_every_card()
             || (fit == KeyFit::Outdated && key.covers(&self.key(), client).await == Ok(true));
         if is_as_good {
