@@ -1,4 +1,4 @@
-"""Power cuts and full disks lose no answer, damage no folder, and everything comes back by itself.
+"""Power cuts and full disks lose no answer, damage no folder, and everything comes back by itself, but for a cold start beside a destroyed disk.
 
     python3 power_cuts_lose_nothing.py BINARY [SEED]
 
@@ -397,6 +397,7 @@ class Round:
         s.style, sizes = style, SIZES | {'usual': {}, 'patient': dict(replace_after_millis=9000, hung_after=600),
                                          'witnesses': {f'spares.{n}.witness_only': 'true' for n in others} | {'witness_bytes': '12MiB'}}[style]
         s.c = c = lib.Cluster(BINARY, setting('PORT', 24000), replicas, shards, spares=spares, feed_bytes=feed, **sizes, **folders)
+        s.destroyed = set()
         c.env = {n: aim.env for n, aim in s.aims.items()}
         s.archive, s.down, s.held, s.load = s.disks['archive'].path + '/archive', set(s.names), set(), None
         s.cut(['arbiter'], counts=False)  # The power fails just after `init`.
@@ -418,12 +419,23 @@ class Round:
                 last = s.c.log(n).strip().splitlines()[-1]; s.down.add(n); say('exit of', n, last)
                 is_excused = n in s.was_full and re.search('disk is full|No space left|an earlier write failed', last) or n == 'archive' and 'no replica' in last
                 expect(is_excused, f'{n} ended by itself with {s.c.procs[n].returncode}: {last}')
+    def destroy(s, n): s.disks[n].wipe(); s.destroyed.add(n); COUNTS['disks destroyed'] += 1; say('destroyed', n)
+    def give_up_destroyed(s):
+        """Only a destroyed disk may need an operator. A good one is left, so the checks excuse nothing for it."""
+        for shard, names in s.c.awaited().items() if s.destroyed else []:
+            if names and names <= s.destroyed: COUNTS['folders given up'] += s.c.accept_loss(shard).returncode == 0; say('gave up', names)
+    def expect_wait(s, n):
+        s.start(); end = time.time() + 45
+        while not any(n in names for names in s.c.awaited().values()):
+            expect(time.time() < end and not s.c.ready(n), f'a cold start did not wait for the empty folder of {n}'); s.notice_exits(); s.start()
+        COUNTS['waits asserted'] += 1
     def heal(s):
         """Starts what is down, and waits until the cluster is whole and answers."""
         end = time.time() + 45
         while True:
             s.notice_exits(); s.start(); r = s.c.cli('wait', '--seconds', 3)
-            if r.returncode == 0: break
+            if r.returncode == 0: s.destroyed.clear(); break
+            s.give_up_destroyed()
             expect(time.time() < end, 'the cluster did not come back within 45 s: ' + r.stderr.strip()[-300:])
         latest = s.load and s.load.latest
         while s.load and not s.load.is_over and s.load.latest == latest:
@@ -503,16 +515,15 @@ class Round:
         elif stage == 'archive': s.strike('archive', rng.choice(['the archive', 'publishing']), 3)
         elif stage == 'backup': s.backup()
         elif stage == 'copy':
-            s.kill([first]); s.disks[first].wipe(); COUNTS['disks destroyed'] += 1
+            s.kill([first]); s.destroy(first)
             for _ in range(rng.randint(1, 2)): s.strike(first, rng.choice(['a copy', 'an install', 'a manifest']))
             s.heal()
         elif stage == 'survivor' and spares:
             # Witnesses may stand in for f replicas. Then all power fails, and f disks are destroyed, the last replica's among them.
             if rng.random() < .6: s.cut(replicas[:s.f]); time.sleep(.4 + rng.random())
             s.cut(s.names)
-            for n in [replicas[-1], *rng.sample(replicas[:s.f] + spares, s.f - 1)]:
-                s.disks[n].wipe(); COUNTS['disks destroyed'] += 1; say('destroyed', n)
-            s.heal()
+            for n in [replicas[-1], *rng.sample(replicas[:s.f] + spares, s.f - 1)]: s.destroy(n)
+            s.expect_wait(replicas[-1]); s.heal()
         elif stage == 'drain':
             s.c.sig(first, signal.SIGTERM); time.sleep(rng.random() ** 2 * .3); s.cut(rng.choice([[first], [first, second], [first, 'arbiter'], s.names]))
         elif stage == 'replace' and s.style == 'patient':
