@@ -23,6 +23,15 @@ def eventually(what, found):
     return value
 
 
+def has_ended(pid):
+    """For another's child, which nobody may reap."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
+    return "\tZ (zombie)" in status and "Threads:\t1\n" in status
+
+
 class Background:
     """A command that keeps running, with all that it prints in a file."""
 

@@ -7,7 +7,7 @@ import ssl
 
 import pytest
 from clients import Curl, Line, life_cycle, message, metric, new_key
-from processes import TIMEOUT, Cluster, eventually
+from processes import TIMEOUT, Cluster, eventually, has_ended
 
 
 def callers(cluster, edge, name):
@@ -196,9 +196,29 @@ def test_status_and_restart_fail_for_each_process_whose_revocation_list_has_gone
         assert ran.returncode == 1, ran
         for name in sorted(names - {"edge"}):
             refused = cluster.run(f"restart {name}", check=False)
-            assert refused.returncode == 1 and "which a restart would forget" in refused.stderr, refused
+            assert refused.returncode == 1 and "it lacks revocations that it had" in refused.stderr, refused
         path.write_text(after)
         eventually("their end", lambda: cluster.run("status", check=False).returncode == 0)
+
+
+def test_a_process_that_is_killed_beside_an_older_list_keeps_a_revoked_holder_out(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--shards 1 --routers 1") as cluster:
+        path, edge = tmp_path / "certificates/revoked.pem", secure_edge(cluster, "edge-1", "issuer")
+        before, status = path.read_text(), cluster.status()
+        kinds = {"nodes": "node", "routers": "router", "voters": "arbiter"}
+        processes = {it["name"]: (command, it["pid"]) for kind, command in kinds.items() for it in status[kind]}
+        cluster.run("certificate revoke gateway")
+        eventually("the copies", lambda: {it.parent.name for it in tmp_path.rglob("revocations-*")} >= {*processes, "edge-1"})
+        path.write_text(before)
+        edge.kill()
+        cluster.dev.kill()
+        eventually("their end", lambda: all(has_ended(pid) for _, pid in processes.values()))
+        for name, (command, _) in processes.items():
+            cluster.start(f"{command} --name {name}")
+        eventually("the notes", lambda: {it.split(":")[0] for it in cluster.status()["notes"] if "revoked.pem" in it} == {*processes})
+        assert "revoked" in cluster.run("authorize --account 1 --amount 1", check=False).stderr
+        edge = cluster.start_edge(f"--tls --identity {cluster.holder('edge-1')}")
+        assert [callers(cluster, edge, name)[0].once("GET", "/openapi.json").status for name in ("issuer", "gateway")] == [200, 0]
 
 
 def test_a_chunked_body_takes_only_the_space_of_what_has_come(cluster, card):

@@ -1,5 +1,6 @@
 //! Which certificate each process and command speaks with.
 
+use std::env;
 use std::path::PathBuf;
 
 use tls::{Credentials, Folder, Identity, Role, TrustError};
@@ -41,6 +42,16 @@ impl Cluster {
             return Err(TrustError::OtherHolder(path, credentials.identity().clone(), process.clone()));
         }
         credentials.watch()
+    }
+
+    /// Where a router or an edge keeps its revocations, as it has no `data_dir`: the folder that systemd has made for it, or else
+    /// one beside the cluster file.
+    pub fn state_folder_of(&self, holder: &Identity) -> PathBuf {
+        let given = env::var_os("STATE_DIRECTORY").filter(|it| !it.is_empty());
+        given.and_then(|it| env::split_paths(&it).next()).unwrap_or_else(|| {
+            let beside = self.file.as_ref().unwrap_or(&self.certificates.folder.0);
+            beside.with_file_name("state").join(holder.name())
+        })
     }
 
     /// The credentials of a command that needs `role`. Whether a chosen certificate has it is for the cluster

@@ -57,9 +57,12 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     }
     let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
     versions::check_at_start(cluster, me, &credentials)?;
-    if !me.is_router() {
+    if me.is_router() {
+        credentials.keep_revocations_in(&cluster.state_folder_of(credentials.identity()))?;
+    } else {
         // A second process on this folder should hear that, and not that its ports are taken.
         drop(FileDisk::open(&node.data_dir)?);
+        credentials.keep_revocations_in(&node.data_dir)?;
     }
     let existing = existing_folders(cluster, me);
     let has_room = me.is_node() || me.is_spare() && has_room(cluster, me, machine, &existing);

@@ -9,7 +9,7 @@ use x509_parser::extensions::GeneralName;
 use crate::Identity;
 
 /// Tells one certificate of an authority from its others.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub struct Serial(pub(crate) Vec<u8>);
 
 impl Serial {

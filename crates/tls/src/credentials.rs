@@ -2,11 +2,12 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, RwLock, Weak};
+use std::sync::{Arc, Mutex, OnceLock, RwLock, Weak};
 use std::time::Duration;
 use std::{fmt, thread};
 
 use crate::files::PemFile;
+use crate::kept::KeptFile;
 use crate::peer::PeerRegistry;
 use crate::policy::{Policy, Sources};
 use crate::revocations::Lists;
@@ -29,6 +30,8 @@ struct Shared {
     /// Whoever reads the files has this lock until the policy is replaced.
     lists: Mutex<Lists>,
     lacks_list: AtomicBool,
+    /// The thread that saves the revocations.
+    keeper: OnceLock<thread::Thread>,
     roll: PeerRegistry,
 }
 
@@ -51,6 +54,7 @@ impl Credentials {
             policy: RwLock::new(Arc::new(policy)),
             lists: Mutex::new(lists),
             lacks_list: false.into(),
+            keeper: OnceLock::new(),
             roll: PeerRegistry::default(),
         })))
     }
@@ -61,6 +65,20 @@ impl Credentials {
         let watcher = thread::Builder::new().name("certificates".into());
         watcher.spawn(move || keep_fresh(&shared)).map_err(TrustError::Thread)?;
         Ok(self)
+    }
+
+    /// Takes up the revocations that earlier lives of this process have kept in `folder`, and keeps all further ones there.
+    /// Whoever lets holders in calls this once, before it listens.
+    pub fn keep_revocations_in(&self, folder: &Path) -> Result<(), TrustError> {
+        let (file, shared) = (KeptFile::new(folder, self.identity().cluster()), Arc::downgrade(&self.0));
+        self.0.lists.lock().expect(NEVER_POISONED).recall(&file);
+        // Whoever watches the files reports their faults.
+        self.refresh_each();
+        // It has a thread of its own, so that a disk that hangs delays no revocation.
+        let keeper = thread::Builder::new().name("revocations".into());
+        let keeper = keeper.spawn(move || keep_saved(&shared, &file)).map_err(TrustError::Thread)?;
+        _ = self.0.keeper.set(keeper.thread().clone());
+        Ok(())
     }
 
     /// Takes up whatever has changed in the files, and dismisses the peers that are no longer trusted.
@@ -108,12 +126,13 @@ impl Credentials {
     }
 
     fn reload(&self) -> Vec<TrustError> {
-        let Shared { folder, holder, lists, lacks_list, .. } = &*self.0;
+        let Shared { folder, holder, lists, lacks_list, keeper, .. } = &*self.0;
         let mut lists = lists.lock().expect(NEVER_POISONED);
         let current = self.policy();
         let old = &current.sources;
         let listed = PemFile::read(&folder.revoked()).and_then(|file| lists.take_up(file, &old.authorities));
         lacks_list.store(listed.is_err(), Relaxed);
+        keeper.get().inspect(|it| it.unpark());
         let mut faults = Vec::from_iter(listed.err());
         let mut read = |path: &Path, old: &PemFile| {
             let new = PemFile::read(path).map_err(|error| faults.push(error)).ok().filter(|new| new != old);
@@ -156,6 +175,26 @@ fn keep_fresh(shared: &Weak<Shared>) {
             tracing::warn!("the earlier certificate files stay in force: {text}");
         }
         last_complaints = complaints;
+    }
+}
+
+fn keep_saved(shared: &Weak<Shared>, file: &KeptFile) {
+    let (mut saved, mut has_failed) = (0, false);
+    while let Some(shared) = shared.upgrade() {
+        let lists = shared.lists.lock().expect(NEVER_POISONED);
+        let (edition, news) = (lists.edition, (lists.edition > saved).then(|| lists.to_keep()).flatten());
+        drop(lists);
+        drop(shared);
+        let written = news.map_or(Ok(()), |it| file.write(&it));
+        match &written {
+            Ok(()) => saved = edition,
+            Err(_) if has_failed => {}
+            Err(error) => tracing::warn!(
+                "a start beside an old revoked.pem would forget revocations, as {file} cannot be written: {error}"
+            ),
+        }
+        has_failed = written.is_err();
+        thread::park_timeout(LOOK_EVERY);
     }
 }
 

@@ -20,6 +20,7 @@ mod files;
 pub mod fixture;
 mod frames;
 mod identity;
+mod kept;
 mod peer;
 mod policy;
 mod revocations;

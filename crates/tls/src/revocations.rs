@@ -4,16 +4,18 @@
 //! can only shut somebody out, and its file is guarded as the authorities' is. So its signature and dates are not checked.
 //!
 //! A copy that fails leaves a file that is empty, or that ends between two lists, and both look sound. So a process adds what it
-//! reads to what it knows, and never takes anything away.
+//! reads to what it knows, and never takes anything away. One that lets holders in also [keeps](crate::kept) what it knows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustls::pki_types::CertificateRevocationListDer;
+use serde::{Deserialize, Serialize};
 use x509_parser::oid_registry::OID_X509_EXT_ISSUER;
 use x509_parser::x509::ReasonCode;
 
 use crate::files::PemFile;
+use crate::kept::{Kept, KeptFile};
 use crate::{Serial, TrustError};
 
 /// With this line in `authorities.pem`, a process that has just started can tell that an empty list is a damaged one. Readers of
@@ -31,11 +33,16 @@ pub(crate) const BUILT_IN: &str = "Clockwork";
 pub(crate) struct Lists {
     /// Every revocation that it has seen.
     pub known: Arc<Revocations>,
-    /// The file when it was last sound, and what it had.
-    sound: Option<(PemFile, Revocations)>,
+    /// The file when it was last sound.
+    sound: Option<PemFile>,
+    /// What it had then, perhaps in an earlier life of the process.
+    listed: Revocations,
+    kept_in: Option<KeptFile>,
+    /// Counts the changes of `known` and `listed`.
+    pub edition: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Revocations {
     /// Serials by the encoded name of their issuer. Those two identify a certificate (RFC 5280, 4.1.2.2).
     serials: BTreeMap<Vec<u8>, BTreeSet<Serial>>,
@@ -50,28 +57,51 @@ impl Lists {
     pub(crate) fn take_up(&mut self, file: PemFile, authorities: &PemFile) -> Result<(), TrustError> {
         if file.is_blank() && authorities.has_line(NEVER_EMPTY) {
             return Err(file.unusable("it is empty"));
-        } else if self.sound.as_ref().is_some_and(|(sound, _)| *sound == file) {
+        } else if self.sound.as_ref().is_some_and(|sound| *sound == file) {
             return Ok(());
         }
         let read = Revocations::read(&file)?;
-        for (issuer, serial) in read.each() {
-            if !self.known.has(issuer, serial) {
-                Arc::make_mut(&mut self.known)
-                    .serials
-                    .entry(issuer.into())
-                    .or_default()
-                    .insert(serial.clone());
-            }
-        }
+        self.add(&read);
         if file.has_line(FIRST_LINE) && !file.has_line(LAST_LINE) {
             return Err(file.unusable("its end is cut off"));
-        } else if let Some(serial) = self.sound.as_ref().and_then(|(_, before)| read.lost_of(before)) {
-            return Err(file.unusable(format!(
-                "it lacks revocations that it had, such as that of {serial}, which a restart would forget"
-            )));
+        } else if let Some(serial) = read.lost_of(&self.listed) {
+            let kept = self.kept_in.as_ref().map_or(String::new(), |it| format!(", which is kept in {it}"));
+            return Err(
+                file.unusable(format!("it lacks revocations that it had, such as that of {serial}{kept}"))
+            );
         }
-        self.sound = Some((file, read));
+        (self.sound, self.listed) = (Some(file), read);
+        self.edition += 1;
         Ok(())
+    }
+
+    fn add(&mut self, more: &Revocations) {
+        for (issuer, serial) in more.each() {
+            if !self.known.has(issuer, serial) {
+                let serials = &mut Arc::make_mut(&mut self.known).serials;
+                serials.entry(issuer.into()).or_default().insert(serial.clone());
+                self.edition += 1;
+            }
+        }
+    }
+
+    /// Goes on from what the process's earlier lives have kept. `revoked.pem` is judged by that when it is next taken up.
+    pub(crate) fn recall(&mut self, file: &KeptFile) {
+        match file.read() {
+            Ok(Some(Kept { known, listed })) => {
+                self.add(&known);
+                (self.sound, self.listed) = (None, listed);
+            }
+            Ok(None) => {}
+            Err(error) => tracing::warn!("going by revoked.pem alone, as {file} cannot be used: {error}"),
+        }
+        self.kept_in = Some(file.clone());
+    }
+
+    /// What there is to keep, unless nobody has been revoked.
+    pub(crate) fn to_keep(&self) -> Option<Kept> {
+        self.known.each().next()?;
+        Some(Kept { known: Revocations::clone(&self.known), listed: self.listed.clone() })
     }
 }
 

@@ -35,6 +35,7 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
     crate::check_release(cluster, &credentials)?;
     let store = Arc::new(Store::open(cluster, voter)?);
     take_up_version(&store)?;
+    credentials.keep_revocations_in(&voter.data_dir)?;
     let (listener, metrics) = (listen(&voter.address)?, listen(&voter.metrics)?);
     let server = Server::new(listener, TERMS, credentials.clone(), MAX_CONNECTIONS)
         .map_err(|error| ArbiterError::Listen(voter.address.clone(), error))?;

@@ -67,6 +67,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         matches!(holder.role(), Role::Gateway | Role::Issuer),
         "{holder} may not send requests; use a gateway's or an issuer's certificate"
     );
+    credentials.keep_revocations_in(&cluster.state_folder_of(holder))?;
     server::check_version(&cluster, &credentials)?;
     net::host::raise_descriptor_limit();
     let mut edge = Edge::new(credentials.clone())?;

@@ -143,6 +143,32 @@ fn a_list_that_is_emptied_or_goes_back_readmits_nobody_and_is_reported() {
 }
 
 #[test]
+fn a_process_that_starts_beside_an_older_list_has_what_its_earlier_lives_saw() {
+    let (fixture, disk) = (Fixture::default(), tempfile::tempdir().unwrap());
+    let (list, kept) = (fixture.folder().revoked(), disk.path().join(format!("revocations-{CLUSTER}")));
+    let (gateway, older) = (fixture.credentials("gateway"), fs::read(&list).unwrap());
+    let start = || {
+        let node = fixture.credentials("r0s0");
+        node.keep_revocations_in(disk.path()).unwrap();
+        node
+    };
+    fs::write(&kept, "a damaged file").unwrap();
+    let node = start();
+    revoke(&fixture, "gateway");
+    node.refresh().unwrap();
+    while fs::read(&kept).unwrap() == b"a damaged file" {
+        thread::sleep(Duration::from_millis(5));
+    }
+    let newer = fs::read(&list).unwrap();
+    for (text, is_stale) in [(&older, true), (&older, true), (&newer, false)] {
+        fs::write(&list, text).unwrap();
+        let node = start();
+        assert!(objection(&gateway, &node).contains("revoked"));
+        assert_eq!(node.lacks_revocation_list(), is_stale);
+    }
+}
+
+#[test]
 fn the_lists_of_a_retired_authority_are_not_missed() {
     let fixture = Fixture::default();
     revoke(&fixture, "gateway");
