@@ -348,7 +348,7 @@ def read_feed(c, start):
 
 def read_archive(folder):
     rows, ends = [], {}
-    for name in sorted(glob.glob(folder + '/changes/*/*.parquet')):
+    for name in sorted(glob.glob(folder + '/changes/*/*.parquet'), key=lambda it: int(re.search(r'(\d+)\.parquet', it)[1])):
         try: table = pyarrow.parquet.read_table(pyarrow.BufferReader(open(name, 'rb').read()), columns=['slot', 'place', 'id', 'account', 'balance']).to_pydict()
         except pyarrow.ArrowException as error: raise Broken(f'{name} is damaged: {error}')
         for row in sorted(zip(table['slot'], table['place'], (int.from_bytes(i, 'big') for i in table['id']), table['account'], table['balance'])):
