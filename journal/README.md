@@ -135,6 +135,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [import](decisions/import.md) | Resuming after IDs are forgotten. |
 | [clearing](decisions/clearing.md) | Posting a file exactly once, with its progress kept in the ledger. The next entry has replaced it. |
 | [clearing-by-events](decisions/clearing-by-events.md) | A `clear` that keeps no state, and exceptions. |
+| [rows-without-a-step](decisions/rows-without-a-step.md) | Which row is which, and who may post one that is in doubt. |
 | [settings](decisions/settings.md) | Which settings an operator sees, what `dev` takes, and the production build. |
 | [shipping](decisions/shipping.md) | The units, under a real systemd. |
 | [runbook](runs/runbook.md) | Every alert and procedure, followed by a newcomer. |

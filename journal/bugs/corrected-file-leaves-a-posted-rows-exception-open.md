@@ -16,3 +16,5 @@ of its own, since either may be another day's shipment. Naming a row after only 
 **Cost.** If the file is not run again, an identical row of the same hold in a later file closes the exception, as under release 0.3.
 
 **Limit,** from reading the code and not staged. If both versions of the file were run while the card was unknown, the row is listed twice. The posting closes one, and a person must dismiss the other.
+
+[Another rule](../decisions/rows-without-a-step.md) has since replaced this fix for finalized clusters.

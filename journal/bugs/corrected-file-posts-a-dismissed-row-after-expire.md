@@ -1,13 +1,15 @@
-# A corrected file posts a dismissed row after `archive expire`
+# A corrected file posted a dismissed row after `archive expire`
 
-Severity: wrong answer. Status: open. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of clearing. Release 0.3 does the same.
 
-**How it shows.** A refund without a step or a reference is `unknown_card`, and is dismissed. The archive is expired, and the card is linked. The file, with one more line, then credits the refund.
+**How it showed.** A refund without a step or a reference was `unknown_card`, and was dismissed. The archive was expired, and the card was linked. The file, with one more line, then credited the refund.
 
-**Cause.** `Names::name` names the row after its whole file, so `leave_out_resolved` reads another key.
+**Cause.** The row is named after its file, so `clear` read another key. Only the archive could lead from a card to its dismissals, although the card's shard has each of them whole.
 
-**What was tried.** No fix yet, for lack of time. The dismissal could also be kept under a key without the file's name, and a row that meets it could become an exception.
+**Fix.** That shard now lists them. Before `clear` sends a row without a step, and before `resolve` posts an unknown card's event, they give the account the card's dismissals for that purchase. The account's shard then doubts the row, which becomes `id_conflict`.
 
-**Test.** `testing/regressions/found/corrected_file_posts_a_dismissed_row_after_expire.py`, which is expected to fail.
+**Tests.** `test_a_row_that_was_dismissed_with_its_card_is_not_posted_from_a_longer_file_after_an_expiry`, and the script `found/corrected_file_posts_a_dismissed_row_after_expire.py`.
+
+**Cost.** `clear` makes one more read for each card key, for each card that has a row without a step.

@@ -14,16 +14,18 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 | After `archive expire`, nothing gave the dismissal to the account. | `clear` does when it meets the row. | `expire_unbinds_the_dismissal_of_an_unknown_card.py` |
 | An accepted loss took the one of two hashes that the edges read. | They read both, and `clear` and `resolve` mend a lost mark. | `loss_takes_half_of_a_cards_dismissal.py` |
 | Before finalizing, `resolve` took a dismissal that no shard would heed. | It asks for finalizing, as for other such choices. | `unfinalized_resolve_dismisses_a_row_that_a_repeat_posts.py` |
+| A sender that named the account posted the event just after the link. | The card's shard lists its dismissals. `card link`, `card import` and an edge give them to the account before they answer. | `account_takes_a_row_that_was_dismissed_with_its_card.py` |
 
-**What remains.** From the card's link until the next `clear` or `resolve`, a sender that names the account can still post the event. So can one that names the card's new ID, if an edge or Python has linked it after a change of key.
-If the exception has expired from the archive, that lasts until `clear` meets the row. `found/account_takes_a_row_that_was_dismissed_with_its_card.py` shows the first case, and is expected to fail.
+**What remains.** `link_card` in Python or Rust is one request to the card's shard. After it, a sender that names the account can still post the event until the next `clear` or `resolve`. So can one that names the card's new ID after a change of key.
+If the exception has expired from the archive, that lasts until `clear` meets the row. A program in Rust can call `finish_link`. `found/card_linked_from_python_leaves_its_dismissal_behind.py` shows the first case, and is expected to fail.
 
 | Option for that | Why not |
 | --- | --- |
 | Keep the dismissal on every shard, by its purchase alone | A mistyped card number is the usual reason to dismiss. The corrected row would then be `resolved`, and never be posted. |
 | Dismiss only once the card is linked | A stranger's card never is. |
 | Have the link carry the dismissals | A link is one request to the card's shard, which any issuer's client may send, and no request spans two shards. |
+| Decline a bare link of a card that has dismissals | A documented program could then not link that card at all. |
 
-**Cost.** Such a dismissal takes 256 more bytes of `account_memory`, and leaves one more `resolve` in the feed, with a key of zeros.
+**Cost.** Such a dismissal takes 256 more bytes of `account_memory`, and leaves one more `resolve` in the feed, with a key of zeros. A link by a command or an edge takes two more reads, and one for each older card key. If those get no answer, its outcome is `unknown`.
 
-**Test.** `test_a_dismissal_follows_its_card_to_its_account`, and the scripts.
+**Tests.** `test_a_dismissal_follows_its_card_to_its_account`, `test_a_cards_account_takes_its_dismissals_without_the_archive`, and the scripts.

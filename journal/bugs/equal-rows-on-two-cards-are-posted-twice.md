@@ -25,3 +25,5 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Limits,** from reading the code and not staged. Final rows, and all rows before finalizing, are still counted by account. A link can then make an exception of a posted row, or post one of two equal rows that were both dismissed
 while their cards were unknown. If two accounts have identical parts under one hold's ID, correcting a card's number can renumber them.
+
+[Another rule](../decisions/rows-without-a-step.md) has since replaced this fix for finalized clusters.

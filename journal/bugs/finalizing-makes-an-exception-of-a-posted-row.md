@@ -1,13 +1,15 @@
-# Finalizing makes an exception of a posted row
+# Finalizing made an exception of a posted row
 
-Severity: wrong answer. Status: open. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of [the fix for rows without a step](rows-without-a-step-are-posted-twice-or-dropped.md).
 
-**How it shows.** Before finalizing, one file posts a `partial` row, and the next has it again beside the final row. If that file is run again after finalizing, the part is `id_conflict`. No money moves unless a person takes it for another payment.
+**How it showed.** Before finalizing, one file posted a `partial` row with a reference, and the next had it again beside the final row. When that file was run again after finalizing, the part was `id_conflict`.
 
-**Cause.** `follow_posted_parts` mends the bit for the final row only before finalizing, and never in the former digest.
+**Cause.** A part's former digest has a bit for its file's final row. `clear` mends that from the archive only before finalizing.
 
-**What was tried.** No fix yet, for lack of time. Mending the former digest in the same way would make every file with such parts wait for the archive, long after the upgrade.
+**Fix.** A row with a reference is the same in any file, so under rules 9 its former digest counts with either value of the bit. That needs no archive. A part without a reference stays an exception, as it is in any other file.
 
-**Test.** `testing/regressions/found/finalizing_makes_an_exception_of_a_posted_row.py`, which is expected to fail.
+**Tests.** `a_part_from_before_rules_9_is_known_by_its_reference_in_a_file_that_has_gained_the_final_row`, and the script `found/finalizing_makes_an_exception_of_a_posted_row.py`.
+
+**Cost.** For such a row `clear` reads one more key of a resolution, and one more for each card key.

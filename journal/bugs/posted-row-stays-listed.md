@@ -1,18 +1,18 @@
-# A posted row without a step stays listed, and `resolve --new` posts it again
+# A posted row without a step stayed listed, and `resolve --new` posted it again
 
-Severity: wrong answer. Status: open. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** The second independent test of the new names for rows without a step. Release 0.3 passes these scripts.
 
 **How it showed.** A row that had been an exception was posted from a changed file. Its old exception stayed open, and resolving that paid it twice.
 
-**Cause.** The row has another name in the changed file. Its posting does not close an exception with the reason `may_be_captured`, one of a second card with
-the same reference, or both of those that two versions of the file made.
+**Cause.** The row has another name in the changed file. The shard never doubted a person's choice, so all rested on the list's guess of which posting closes which exception. That guess missed three cases, and could also close
+the exception of a true second shipment.
 
-**Fix.** None has been tried. The new names stay, since the old ones posted an unchanged row twice in plain use. But a row's name still depends on its
-neighbours, and mending three such cases caused others, so the rule itself must change.
+**Fix.** [The guess is gone, and the shard doubts `resolve` as it does `clear`](../decisions/rows-without-a-step.md). The command says whether the row was listed as `id_conflict`. If it was not, and is one now, the shard declines it, and `resolve` lists it anew.
+That also covers a row with a step whose corrected version has been posted. A row with a reference is the same event on any card.
 
-**Tests.** `found/corrected_file_leaves_may_be_captured_open.py`, `found/posted_reference_stays_listed_on_a_second_card.py`,
-`found/row_listed_by_two_versions_is_posted_twice.py` are expected to fail.
+**Tests.** `no_history_of_files_links_and_choices_posts_a_payment_twice_or_loses_it`, `test_a_listed_row_that_another_file_may_have_posted_is_resolved_only_by_one_who_knows_that`, and the scripts
+`found/corrected_file_leaves_may_be_captured_open.py`, `found/posted_reference_stays_listed_on_a_second_card.py` and `found/row_listed_by_two_versions_is_posted_twice.py`.
 
-**Cost.** None.
+**Cost.** The exception of a row without a reference stays listed after a file with other rows has posted its like, and a person must dismiss it. The command has one more byte.

@@ -1,18 +1,17 @@
-# Equal rows without a step on several cards are renumbered, and one is posted wrongly
+# Equal rows without a step on several cards were renumbered, and one was posted wrongly
 
-Severity: wrong answer. Status: open. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** The second independent test of the new names for rows without a step. Release 0.3 passes these scripts.
 
 **How it showed.** Equal `partial` rows were on an unknown card and a linked one. After the unknown number was corrected, the unchanged row was posted again.
 And of two equal refunds that had been dismissed as unknown cards, one was credited once both cards were linked to one account.
 
-**Cause.** `Names::name` numbers equal `partial` rows by the order of their cards, and equal final rows by account. A correction or a link changes those
-numbers.
+**Cause.** `Names::name` numbered equal `partial` rows by the order of their cards, and equal final rows by account. A correction or a link changed those
+numbers but not the file's name, so one row took the identity of another.
 
-**Fix.** None has been tried. The new names stay, since the old ones posted an unchanged row twice in plain use. But a row's name still depends on its
-neighbours, and mending three such cases caused others, so the rule itself must change.
+**Fix.** [A row's identity comes from its file alone](../decisions/rows-without-a-step.md). Links have no part in it. Where only their cards tell two rows apart, the cards are part of the name, so correcting one renames the hold's rows, and they are left to a person.
 
-**Tests.** `found/corrected_card_posts_its_neighbour_twice.py`, `found/linking_cards_credits_a_dismissed_refund.py` are expected to fail.
+**Tests.** `no_history_of_files_links_and_choices_posts_a_payment_twice_or_loses_it`, and the scripts `found/corrected_card_posts_its_neighbour_twice.py` and `found/linking_cards_credits_a_dismissed_refund.py`.
 
-**Cost.** None.
+**Cost.** After such a correction the row that was posted is `id_conflict`, where release 0.3 said `done_before`. Before finalizing, rows have that release's digests, and equal ones are still counted by account.

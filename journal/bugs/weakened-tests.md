@@ -27,7 +27,7 @@ Independent readers named all but the first and the last two of these. None has 
 - Fourteen scenarios, the random runs and four chaos scenarios now have an operator give up an empty folder. Three models use a damaged folder for an empty one, so they never try that wait. `cold_start_with_an_empty_disk` does not assert that the shard waits first.
 - `survivor-wakes-beside-the-arbiter` and the random runs have an operator accept the time. `clock-set-back-behind-closed-slots` steps by 9 s, and not by an hour.
 - `only-witness-has-no-room-to-save` and `witness-without-room-misses-its-successor` have lower rates, and several other scenarios larger witnesses. No test asserts `stretch_stranded`. The storage tests log under the old rules, and so without records of results.
-- The checker takes two old rules for the whole of a run that spans an upgrade. The clearing fuzzer checks only tagged rows. No test checks that a final row ends its hold after a resolution.
+- The checker takes two old rules for the whole of a run that spans an upgrade.
 - `query_silently_misses_a_shard.py` no longer checks a plain query, the seeded store excuses any damaged private file, and the alert for `archive_damaged` lost a check of silence.
 - The test of unknown answers pauses one shard at a time, as an edge without a card key now asks one shard before each card's payment.
 - `purchases/one_hold_with_many_captures_stops_exceptions_and_clear.py` no longer sets its stage, probably because of [the refused bursts](burst-on-long-purchases-is-refused.md).

@@ -4,7 +4,10 @@ import json
 import time
 
 import pytest
+from clockwork import CardKey, new_id
 from processes import Cluster, eventually
+from python_calls import connect
+from test_cards import post
 from test_clearing import Holder, clear, conflict, write
 
 from clients import Curl, Line, about, life_cycle, message, new_card_number, page
@@ -68,7 +71,7 @@ def test_a_resolved_row_is_posted_by_no_sender_once_its_cause_has_passed(ada, ch
     row = {"hold": hold, "amount": 55, "type": "partial", "step": "P02", "reference": "7402"}
     assert ada.clear(row) == ["may_be_captured"]
     [key] = ada.keys
-    assert ada.clear({"hold": hold, "amount": 40}) == ["posted_before"]
+    assert ada.clear({"hold": hold, "amount": 40, "step": "P01"}) == ["posted_before"]
     assert ada.resolve(f"{key} {choice}").returncode == 0
     assert ada.clear(row, row | {"currency": 978}) == ["resolved"] * 2
     assert send_row(ada.curl, ada.account, hold, 55, step="P02", keep_hold=True, digest="7402") == "resolved"
@@ -217,6 +220,42 @@ def test_a_dismissal_follows_its_card_to_its_account(alone, meanwhile):
     if meanwhile == "expiry":
         assert clear(cluster, line)[0] == 0
     assert (send_row(alone.curl, alone.account, row["life_cycle"], 700, digest=row["reference"]), alone.books()) == ("resolved", (0, 0))
+
+
+def link_from_python(ada, number, key):
+    """Such a link is a single request, so it takes no dismissal to the account."""
+    with connect(ada.cluster) as client:
+        assert client.link_card(CardKey(ada.cluster.folder / key).card_id(number), new_id(), int(ada.account))
+
+
+@pytest.mark.parametrize("linker", ["card link", "card import", "an edge", "Python"])
+def test_a_cards_account_takes_its_dismissals_without_the_archive(alone, linker):
+    cluster, number = alone.cluster, new_card_number()
+    row, line, key = unknown_cards_exception(alone, number)
+    assert (alone.resolve(f"{key} --dismiss").returncode, expire_all(alone).returncode) == (0, 0)
+    if linker == "card link":
+        cluster.run(f"card link --account {alone.account} --card-key key", input=number)
+    elif linker == "card import":
+        cluster.run(f"card import {write(cluster.folder / 'cards.csv', [{'card': number, 'account': alone.account}])} --card-key key")
+    elif linker == "an edge":
+        assert post(Curl(cluster.start_edge("--card-key key").http), "cards", {"number": number, "account": alone.account})["outcome"] == "ok"
+    else:
+        link_from_python(alone, number, "key")
+        assert clear(cluster, line)[0] == 0
+    assert (send_row(alone.curl, alone.account, row["life_cycle"], 700, digest=row["reference"]), alone.books()) == ("resolved", (0, 0))
+
+
+def test_a_row_that_was_dismissed_with_its_card_is_not_posted_from_a_longer_file_after_an_expiry(alone):
+    cluster, number = alone.cluster, new_card_number()
+    cluster.run("card new-key key")
+    refund = {"card": number, "hold": life_cycle(), "amount": 100, "type": "refund"}
+    assert clear(cluster, f"{write(cluster.folder / 'day.csv', [refund])} --card-key key")[0] == 1
+    [listed] = json.loads(cluster.run("exceptions --json").stdout)["exceptions"]
+    assert (alone.resolve(f"{listed['key']} --dismiss").returncode, expire_all(alone).returncode) == (0, 0)
+    link_from_python(alone, number, "key")
+    sale = {"card": number, "hold": life_cycle(), "amount": 50}
+    assert clear(cluster, f"{write(cluster.folder / 'day.csv', [refund, sale])} --card-key key")[0] == 1
+    assert ([it["reason"] for it in alone.listed()], alone.books()) == (["id_conflict"], (50, 0))
 
 
 def test_a_row_that_has_only_become_another_exception_is_not_called_applied(alone):

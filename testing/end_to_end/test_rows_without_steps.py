@@ -4,6 +4,8 @@ import pytest
 from processes import Cluster
 from test_clearing import Holder
 
+from clients import life_cycle
+
 
 @pytest.fixture(scope="module")
 def archived(tmp_path_factory):
@@ -51,3 +53,45 @@ def test_a_dismissed_row_is_not_posted_from_an_edited_file(ada):
     assert ada.resolve(f"{ada.keys[0]} --dismiss").returncode == 0
     assert ada.cluster.request(f"reverse --account {ada.account} --id {capture}")["outcome"] == "ok"
     assert (ada.clear(part), ada.clear(part | {"note": "again"}), ada.books()) == (["resolved"], ["id_conflict"], (0, 260))
+
+
+def captured_part(ada):
+    """Returns a row that has been listed as `may_be_captured`, and its key. The capture has been reversed since."""
+    hold = ada.plain("/holds", 400)
+    capture = ada.plain(f"/holds/{hold}/captures", 30)
+    part = {"hold": hold, "amount": 100, "type": "partial"}
+    assert ada.clear(part) == ["may_be_captured"]
+    assert ada.cluster.request(f"reverse --account {ada.account} --id {capture}")["outcome"] == "ok"
+    return part, ada.keys[0]
+
+
+@pytest.mark.parametrize("choice, paid", [("--dismiss", 105), ("--new", 205)])
+def test_a_listed_row_that_another_file_may_have_posted_is_resolved_only_by_one_who_knows_that(ada, choice, paid):
+    part, key = captured_part(ada)
+    assert "id_conflict" not in ada.clear(part, part | {"amount": 5, "type": "purchase"})
+    refused = ada.resolve(f"{key} --new")
+    assert (refused.returncode, "may be this very payment" in refused.stderr, ada.books()) == (1, True, (105, 0))
+    assert [(it["key"], it["reason"]) for it in ada.listed()] == [(key, "id_conflict")]
+    assert (ada.resolve(f"{key} {choice}").returncode, ada.listed(), ada.books()) == (0, [], (paid, 0))
+
+
+def test_a_part_is_resolved_with_the_step_that_the_list_shows_but_only_under_its_own_id(ada):
+    part, key = captured_part(ada)
+    [step] = (it["step"] for it in ada.listed())
+    assert "its own ID" in ada.resolve(f"{key} --purchase {life_cycle()} --step {step}").stderr
+    assert ada.resolve(f"{key} --purchase {part['hold']} --step {step}").returncode == 0
+    assert (ada.clear(part), ada.listed(), ada.books()) == (["done_before"], [], (100, 270))
+
+
+def test_a_final_row_ends_its_hold_when_a_person_posts_it(ada):
+    part = {"hold": ada.plain("/holds", 400), "amount": 100, "type": "partial"}
+    assert ada.clear(part) + ada.clear(part | {"type": "purchase"}) == ["matched", "id_conflict"]
+    assert ada.books() == (100, 300)
+    assert (ada.resolve(f"{ada.keys[0]} --purchase {part['hold']} --step P02").returncode, ada.books()) == (0, (200, 0))
+
+
+def test_a_final_row_ends_its_hold_after_a_person_has_posted_a_part(ada):
+    part = {"hold": ada.plain("/holds", 400), "amount": 100, "type": "partial", "reference": "741"}
+    assert ada.clear(part) + ada.clear(part | {"amount": 110}) == ["matched", "id_conflict"]
+    assert (ada.resolve(f"{ada.keys[0]} --purchase {part['hold']} --step P02").returncode, ada.books()) == (0, (210, 190))
+    assert (ada.clear(part | {"type": "purchase", "reference": "742"}), ada.books()) == (["matched"], (310, 0))

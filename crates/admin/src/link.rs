@@ -11,7 +11,7 @@ use client::{AccountId, CardId, CardKey, Client, FoundCard, Outcome, wait_for};
 use serde::Serialize;
 
 use crate::bulk::{Columns, Line, Observer, Pass, ROUNDED, Records, Sender, Settled, Source};
-use crate::exceptions::UnknownCards;
+use crate::exceptions::{UnknownCards, hand_over_dismissals};
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 const BATCH_ROWS: usize = 16_384;
@@ -55,23 +55,24 @@ pub fn find_cards(sender: &mut Sender, key: &CardKey, numbers: &[u64]) -> anyhow
     let keys = ids.len() / numbers.len();
     let of_each = ids.chunks(keys).zip(reads.chunks(keys));
     let cards = of_each.map(|(ids, reads)| FoundCard::among(ids.iter().zip(reads).map(found))).collect();
-    let fit = patiently(|| wait_for(key.fit(sender.client())))?;
+    let fit = until_answered(|| wait_for(key.fit(sender.client()))).map_err(key_error)?;
     if fit.finds_every_card() { Ok(cards) } else { Err(key_error(Outcome::WRONG_CARD_KEY)) }
 }
 
 /// Fails unless cards may be linked under `key`, and has the ledger refuse any file that lacks it from then on.
 pub fn register_key(client: &Client, key: &CardKey) -> anyhow::Result<()> {
-    patiently(|| wait_for(key.register(client)))
+    until_answered(|| wait_for(key.register(client))).map_err(key_error)
 }
 
-fn patiently<T>(attempt: impl Fn() -> Result<T, Outcome>) -> anyhow::Result<T> {
+/// Repeats an attempt while the cluster cannot answer.
+pub(crate) fn until_answered<T>(attempt: impl Fn() -> Result<T, Outcome>) -> Result<T, Outcome> {
     let began = Instant::now();
     loop {
         match attempt() {
             Err(Outcome::UNAVAILABLE | Outcome::OVERLOADED) if began.elapsed() < Sender::TIMEOUT => {
                 thread::sleep(BETWEEN_ATTEMPTS);
             }
-            result => return result.map_err(key_error),
+            result => return result,
         }
     }
 }
@@ -137,10 +138,10 @@ impl<O: Observer> Linker<'_, O> {
             |_| 0,
             |client, id, &(link, card)| client.link_card(card, id, link.account),
         )?;
-        let mut existing = Vec::new();
+        let (mut existing, mut linked) = (Vec::new(), Vec::new());
         for (&(link, card), answer) in sound.iter().zip(answers) {
             match answer.decision.outcome {
-                Outcome::OK => self.tally.linked += 1,
+                Outcome::OK => linked.push((link, true)),
                 Outcome::CARD_EXISTS => existing.push((link, card, answer.was_in_doubt)),
                 outcome => bail!("line {}: the ledger declined it as `{outcome}`", link.line.0),
             }
@@ -151,13 +152,20 @@ impl<O: Observer> Linker<'_, O> {
         for (&(link, _, was_in_doubt), read) in existing.iter().zip(reads) {
             match read.decision.card().filter(|card| card.account == link.account) {
                 None => self.report(link.line, "the card leads to another account"),
-                Some(_) if was_in_doubt => self.tally.linked += 1,
-                Some(_) => self.tally.done_before += 1,
+                Some(_) => linked.push((link, was_in_doubt)),
             }
         }
+        for &(_, is_new) in &linked {
+            *if is_new { &mut self.tally.linked } else { &mut self.tally.done_before } += 1;
+        }
+        let cards =
+            linked.iter().flat_map(|(it, _)| self.key.card_ids(it.number).map(|card| (card, it.account)));
+        hand_over_dismissals(&mut self.sender, cards, |_| true)?;
         // Whoever has a newer key may have found these cards unknown, and linked them too.
         ensure!(
-            patiently(|| wait_for(self.key.fit(self.sender.client())))?.finds_every_card(),
+            until_answered(|| wait_for(self.key.fit(self.sender.client())))
+                .map_err(key_error)?
+                .finds_every_card(),
             "the card key was changed meanwhile; run this again with the current file. A card that was also linked to \
              another account in that time counts as blocked, and must be replaced"
         );

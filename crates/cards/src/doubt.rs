@@ -3,16 +3,15 @@
 //! Such a row is posted beside another only if something shows the two to be different payments: each has a reference of its own, or
 //! one file has both. Their amounts and types show nothing, as a correction changes those. Whatever is in doubt is left to a person.
 
-use types::{EventClass, Fact, Part, Plain, RowName, Step};
+use types::{Event, EventClass, Fact, Part, Plain, RowName, Step};
 
 use crate::Record;
 
-/// Whether two different rows may be one payment, if either has brought a former digest and so is known to have had no step.
-pub fn may_be_one_payment(one: &Fact, other: &Fact) -> bool {
+/// Whether two different rows may be one payment, if either had no step.
+pub fn may_be_one_payment(one: &Event, other: &Event) -> bool {
     match (one.row_name(), other.row_name()) {
         (RowName::Reference(one), RowName::Reference(other)) => one == other,
-        (file @ RowName::File(_), _) => !file.is_in(&other.event),
-        (_, file @ RowName::File(_)) => !file.is_in(&one.event),
+        (RowName::File(one), RowName::File(other)) => one != other,
         _ => true,
     }
 }
@@ -21,7 +20,7 @@ impl Record {
     /// Whether a row that is no repeat may be a payment that the record has.
     pub fn doubts(&self, sent: &Fact) -> bool {
         let may_be = |earlier: &Fact| {
-            (sent.former_digest, earlier.former_digest) != (0, 0) && may_be_one_payment(sent, earlier)
+            (sent.is_named_row() || earlier.is_named_row()) && may_be_one_payment(&sent.event, &earlier.event)
         };
         self.is_checked() && sent.event.class == EventClass::Row && self.row_facts().any(may_be)
     }
@@ -42,7 +41,7 @@ impl Record {
                     && [event.step, earlier.step].contains(&Step::P01)
             }
         };
-        let is_earlier = |it: &Fact| it.former_digest == 0 || !self.is_checked();
+        let is_earlier = |it: &Fact| !self.is_checked() || !it.is_named_row();
         let is_alike = |it: &&Fact| is_earlier(it) && it.event.amount == event.amount;
         event.class == EventClass::Row && is_earlier(sent) && self.row_facts().filter(is_alike).any(may_be)
     }

@@ -94,10 +94,14 @@ impl Resolutions {
         (self.all.len() as u64).wrapping_mul(RESOLUTION_BYTES)
     }
 
-    /// Whether it has any of this account. An unknown card that has dismissals has one under its key.
+    /// Whether it has any of this account. An unknown card has its dismissals under its key.
     pub fn has_any(&self, account: AccountId) -> bool {
-        let all = (account, RequestId(0), 0)..=(account, RequestId(u128::MAX), usize::MAX);
-        self.index.range(all).next().is_some()
+        self.of_account(account).next().is_some()
+    }
+
+    /// By purchase, and then in the order of their making.
+    pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = &Resolved> {
+        self.between(account, RequestId(0), RequestId(u128::MAX))
     }
 
     pub fn sum(&self) -> Sum {
@@ -111,7 +115,16 @@ impl Resolutions {
 
     /// Those that were sent under this account and ID.
     pub fn of_purchase(&self, account: AccountId, purchase: RequestId) -> impl Iterator<Item = &Resolved> {
-        let places = self.index.range((account, purchase, 0)..=(account, purchase, usize::MAX));
+        self.between(account, purchase, purchase)
+    }
+
+    fn between(
+        &self,
+        account: AccountId,
+        first: RequestId,
+        last: RequestId,
+    ) -> impl Iterator<Item = &Resolved> {
+        let places = self.index.range((account, first, 0)..=(account, last, usize::MAX));
         places.filter_map(|(&(.., place), ())| self.all[place].as_ref())
     }
 

@@ -280,7 +280,8 @@ impl Trail {
     /// The record of a resolution's command that has moved no money. It has the choice that stands, or else the one that was declined.
     fn resolution(&self, request: Request, answer: &Answer) -> Option<Change> {
         let (request, usual) = self.annotated(request, answer).expect("it was decided");
-        let wished = Resolving::parse(&request).filter(|it| it.mode != ResolvingMode::Read)?.resolution;
+        let only_tells = |mode| matches!(mode, ResolvingMode::Read | ResolvingMode::List);
+        let wished = Resolving::parse(&request).filter(|it| !only_tells(it.mode))?.resolution;
         let detail =
             Resolution::in_answer(answer.payload).map_or(Detail::Resolution(wished), Detail::Resolved);
         Some(Change {

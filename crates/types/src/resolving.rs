@@ -4,8 +4,8 @@
 //! From then on that shard answers the event `resolved`, whoever sends it. An archive only brings records, as for a [late](Late) request.
 
 use crate::{
-    AccountId, Choice, Event, Exception, Instruction, Kind, Late, Malformed, Reader, Request, RequestId,
-    Resolution, Step,
+    AccountId, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Instruction, Kind, Late,
+    Malformed, Outcome, Reader, Request, RequestId, Resolution, Step,
 };
 
 /// How much a [`Resolving`] asks for.
@@ -19,15 +19,19 @@ pub enum ResolvingMode {
     Keep,
     /// Only tell which choice stands, if any.
     Read,
+    /// Only tell one of the account's choices. The key is its number, from 0 on. See [`Resolving::in_listing`].
+    List,
 }
 
-/// `mode u8 | resolution | purchase u128 | event | note's digest u64 | own record | remedy's record`. A record is 0, or 1 and a [`Late`].
+/// `mode u8 | knows of a conflict u8 | resolution | purchase u128 | event | note's digest u64 | own record | remedy's record`. A record is 0, or 1 and a [`Late`].
 ///
 /// The exception's currency and reference are among the request's annotations. The command can be repeated under any ID.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resolving {
     /// How much it asks for.
     pub mode: ResolvingMode,
+    /// Whether whoever chose has been told that the event is an `id_conflict`, and so may be a payment that has been dealt with.
+    pub knows_conflict: bool,
     /// The choice. The key only names it in the feed.
     pub resolution: Resolution,
     /// The ID under which the event was sent, or 0.
@@ -51,7 +55,31 @@ impl Resolving {
         exception: &Exception,
     ) -> Self {
         let (event, note) = (exception.event, exception.note_digest());
-        Self { mode, resolution, purchase, event, note, own_record: None, remedys_record: None }
+        let knows_conflict = exception.reason == Outcome::ID_CONFLICT;
+        Self {
+            mode,
+            knows_conflict,
+            resolution,
+            purchase,
+            event,
+            note,
+            own_record: None,
+            remedys_record: None,
+        }
+    }
+
+    /// The command that asks an account, or an unknown card's key, for the choice with this `number`.
+    pub fn list(number: u64) -> Self {
+        let any = Exception::new(Event::new(Step::P01, EventClass::Row, 0), Outcome::UNKNOWN);
+        let resolution = Resolution { key: ExceptionKey(number), choice: Choice::Dismiss };
+        Self::new(ResolvingMode::List, resolution, RequestId(0), &any)
+    }
+
+    /// Reads the answer to that: `currency u16, or 0 | command`, or nothing if there is no such choice. With that currency, the
+    /// command has another account keep the same choice.
+    pub fn in_listing(payload: &[u8]) -> Option<(Option<Currency>, Self)> {
+        let reader = &mut Reader::new(payload);
+        Some((Currency::new(reader.u16().ok()?), Self::decode(reader).ok()?))
     }
 
     /// The choice to apply the event just as it was sent.
@@ -62,16 +90,21 @@ impl Resolving {
     /// The request that carries it, whose payload is kept in `buffer`.
     pub fn request<'a>(&self, account: AccountId, id: RequestId, buffer: &'a mut Vec<u8>) -> Request<'a> {
         buffer.clear();
-        buffer.push(self.mode as u8);
-        self.resolution.encode(buffer);
-        buffer.extend(self.purchase.0.to_le_bytes());
-        self.event.encode(buffer);
-        buffer.extend(self.note.to_le_bytes());
-        for record in [&self.own_record, &self.remedys_record] {
-            buffer.push(record.is_some().into());
-            record.iter().for_each(|late| late.encode(buffer));
-        }
+        self.encode(buffer);
         Request { kind: Kind::RESOLVE_EVENT, id, account, amount: 0, payload: buffer }
+    }
+
+    /// Appends it to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.extend([self.mode as u8, self.knows_conflict.into()]);
+        self.resolution.encode(out);
+        out.extend(self.purchase.0.to_le_bytes());
+        self.event.encode(out);
+        out.extend(self.note.to_le_bytes());
+        for record in [&self.own_record, &self.remedys_record] {
+            out.push(record.is_some().into());
+            record.iter().for_each(|late| late.encode(out));
+        }
     }
 
     /// The command that a request without annotations carries. `None` if it is of another kind, or invalid.
@@ -80,7 +113,7 @@ impl Resolving {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        use ResolvingMode::{Apply, Keep, Read, Vouch};
+        use ResolvingMode::{Apply, Keep, List, Read, Vouch};
         const WRONG: Malformed = Malformed("a resolution's command makes no sense");
         let record = |reader: &mut Reader| match reader.u8()? {
             0 => Ok(None),
@@ -88,7 +121,8 @@ impl Resolving {
             _ => Err(WRONG),
         };
         Ok(Self {
-            mode: *[Apply, Vouch, Keep, Read].get(usize::from(reader.u8()?)).ok_or(WRONG)?,
+            mode: *[Apply, Vouch, Keep, Read, List].get(usize::from(reader.u8()?)).ok_or(WRONG)?,
+            knows_conflict: *[false, true].get(usize::from(reader.u8()?)).ok_or(WRONG)?,
             resolution: Resolution::decode(reader)?,
             purchase: RequestId(reader.u128()?),
             event: Event::decode(reader)?,

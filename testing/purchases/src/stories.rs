@@ -177,7 +177,7 @@ pub fn without_steps() -> Vec<Story> {
     let with_row =
         |mut story: Story, &(payment, amount, is_final, name, group): &(usize, _, _, Option<RowName>, _)| {
             let former = Part { group, has_final: false, ordinal: payment as u32 }.digest();
-            let digest = name.map_or(former, |name| name.digest(former));
+            let digest = name.map_or(former, |name| name.digest(former as u32));
             let step = if is_final { Step::P01 } else { Step::UNNUMBERED };
             story.paid += if story.payments.len() < payment { amount } else { 0 };
             let row = Event { is_final, digest, ..Event::new(step, Row, amount) };

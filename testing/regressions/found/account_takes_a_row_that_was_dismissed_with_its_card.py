@@ -2,12 +2,14 @@
 
 Expected: `resolved`.
 Came: `ok`, and 700 are debited.
---control: the file is run again first, which gives the dismissal to the account's shard.
+--control: the file is run again first, which gives the dismissal to the account's shard. --python: a program links the card.
 """
 
 import json
+import sys
 from pathlib import Path
 
+import clockwork
 from _operating import CONTROL, Ledger, need, verdict
 from lib import give_up, key
 
@@ -22,7 +24,11 @@ path.write_text(f"card,life_cycle,amount,currency,step,reference\n{number},{purc
 c.run("clear", path)
 [listed] = json.loads(c.cli("exceptions", "--json", check=True).stdout)["exceptions"]
 c.run("resolve", listed["key"], "--dismiss", check=True)
-if c.card(number, "link", "--account", 1).returncode:
+if "--python" in sys.argv:
+    client = clockwork.Client.connect(clockwork.Endpoints.from_cluster_file(c.file, holder="issuer"))
+    if not client.link_card(clockwork.CardKey(c.dir + "/card.key").card_id(str(number)), clockwork.new_id(), 1):
+        give_up("the link")
+elif c.card(number, "link", "--account", 1).returncode:
     give_up("the link")
 if CONTROL:
     c.run("clear", path, check=True)

@@ -1,6 +1,6 @@
 //! Sending one batch of rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Mutex;
 
 use anyhow::{Context, bail};
@@ -76,6 +76,14 @@ impl<'a> Poster<'a> {
         if is_dry_run {
             return rehearse(&mut ready, sender);
         }
+        if let Some(key) = self.card_key.filter(|_| self.is_finalized) {
+            // Another version of such a row has another key, so only its account's shard can tell whether it may have been dismissed.
+            let named = ready.iter().filter(|job| job.row().needs_a_name());
+            let holds = HashSet::<_>::from_iter(named.clone().map(|job| job.row().purchase));
+            let cards =
+                named.flat_map(|job| key.card_ids(job.row().holder).map(|card| (card, job.account())));
+            exceptions::hand_over_dismissals(sender, cards, |hold| holds.contains(&hold))?;
+        }
         self.send(&mut ready, sender)?;
         if let Some(key) = self.card_key {
             self.unknown_cards.forward(sender, key, jobs.iter().map(|job| job.row().holder))?;
@@ -125,8 +133,8 @@ impl<'a> Poster<'a> {
         for (index, job) in jobs.iter().enumerate() {
             let cards = self.card_key.into_iter().flat_map(|key| key.card_ids(job.row().holder));
             for card in cards.map(Some).chain([None]) {
-                let former = job.row().as_sent().former_event().filter(|&it| it != job.row().event);
-                for event in former.into_iter().chain([job.row().event]) {
+                let former = job.row().as_sent().former_events().filter(|&it| it != job.row().event);
+                for event in former.chain([job.row().event]) {
                     let mut sent = job.as_exception(Outcome::UNKNOWN, card);
                     sent.exception.event = event;
                     keys.push(sent.key());

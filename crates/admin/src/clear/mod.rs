@@ -5,6 +5,8 @@
 //! A file that has rows without a step is read once more in between.
 
 mod batch;
+#[cfg(test)]
+mod histories;
 mod names;
 mod naming;
 mod parts;

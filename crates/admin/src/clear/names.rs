@@ -1,113 +1,117 @@
 //! Giving each row that has no step its identity.
 //!
-//! That is its [name](RowName), its content, and its number among the identical rows of its file. Those are counted by card, so a
-//! row is the same in any order, whichever cards are linked. A row without a reference is named after its file, since only being in one file
-//! shows two such rows to be two.
+//! That comes from the file alone, so no link of a card and no other run can change it. A row with a reference is [named](RowName)
+//! after that, and a hold's only row after its own content if it says that no other follows. Any other row is named after its file,
+//! since only being in one file shows two such rows to be two. It then has a place among its hold's rows, and the name covers all that
+//! decides the places. So an edit never makes one row into another: it leaves a hold's rows as they were, or renames them all.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-use types::{AccountId, Event, Part, RequestId, RowName, Step};
+use client::CardKey;
+use types::{Event, RowName, Step};
 
-use super::Row;
+use super::{Row, RowType};
 
 /// The names of one file's rows. It is shown every row twice: to [add](Self::add), and to [name](Self::name).
 #[derive(Debug, Default)]
 pub struct Names {
-    /// Stands for all the file's rows, in any order and spelling. Mending an account or a currency does not change it.
+    /// Stands for all the file's rows, in any order and spelling. Mending an account or a currency does not change it, and nor
+    /// does mending the amount of a row that can come only once.
     file: u64,
-    /// The holds that have a `partial` row without a reference.
-    unnamed_parts: HashSet<RequestId>,
-    /// For each event of the earlier rules, how many rows have made it, and a part of the first one's content.
-    makers: HashMap<u64, (u32, u32)>,
-    /// How many of each set of identical rows have come.
-    copies: HashMap<u64, u32>,
-    /// For each `partial` row that names a card, what it shares with its identical rows, and that card.
-    cards: Vec<(u64, u64)>,
+    /// The rows without a reference. Once all are here, they are sorted.
+    rows: Vec<Traits>,
+    /// What stands for those of each hold that has several.
+    holds: HashMap<u64, u64>,
+    /// How many of each set of identical rows have been named.
+    copies: HashMap<Traits, u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Traits {
+    hold: u64,
+    content: u64,
+    holder: u64,
+}
+
+impl Traits {
+    fn of(row: &Row, content: u64) -> Self {
+        let hold = Event::digest_of(&[&row.purchase.0.to_le_bytes()]);
+        Self { hold, content: row.digest_as(Event { digest: content, ..row.event }), holder: row.holder }
+    }
 }
 
 impl Names {
     pub fn add(&mut self, row: &Row) {
-        self.file = self.file.wrapping_add(digest_of(0, row, row.content.unwrap_or(row.event.digest)));
-        if row.event.step == Step::UNNUMBERED && row.reference == RowName::None {
-            self.unnamed_parts.insert(row.purchase);
+        let comes_once =
+            row.content.is_none() || (row.event.step != Step::UNNUMBERED && !row.event.is_refund);
+        let amount = if comes_once { 0 } else { row.event.amount };
+        let digest = row.content.unwrap_or(row.event.digest);
+        self.file = self.file.wrapping_add(row.digest_as(Event { amount, digest, ..row.event }));
+        if let Some(content) = row.content.filter(|_| row.needs_a_name() && row.reference == RowName::None) {
+            self.rows.push(Traits::of(row, content));
         }
-        if let Some(content) = row.content.filter(|_| !row.event.is_final) {
-            self.cards.push((digest_of(0, row, content), row.holder));
+    }
+
+    /// Every row has been added. `card_key` is for a file that names cards, whose numbers no digest may give away.
+    pub fn finish(&mut self, card_key: Option<&CardKey>) {
+        let hidden =
+            |holder| card_key.and_then(|key| key.card_ids(holder).next()).map_or(holder.into(), |it| it.0);
+        self.rows.sort_unstable();
+        for rows in self.rows.chunk_by(|one, next| one.hold == next.hold).filter(|rows| rows.len() > 1) {
+            let sum = self.holds.entry(rows[0].hold).or_default();
+            for equal in rows.chunk_by(|one, next| one.content == next.content) {
+                // A card or an account counts only where nothing else tells two rows apart.
+                let holders_differ = equal.first() != equal.last();
+                for row in equal {
+                    let holder: u128 = if holders_differ { hidden(row.holder) } else { 0 };
+                    *sum = sum
+                        .wrapping_add(Event::digest_of(&[&row.content.to_le_bytes(), &holder.to_le_bytes()]));
+                }
+            }
         }
     }
 
-    /// Every row has been added.
-    pub fn finish(&mut self, names_cards: bool) {
-        if names_cards { self.cards.sort_unstable() } else { self.cards = Vec::new() }
-    }
-
-    fn copies_on_lower_cards(&self, row: &Row, content: u64) -> u32 {
-        let shared = digest_of(0, row, content);
-        let before = |card| self.cards.partition_point(|&it| it < (shared, card));
-        (before(row.holder) - before(0)) as u32
-    }
-
-    /// The row has been [numbered](super::parts) as the earlier rules need, which is all that it gets until the upgrade `is_finalized`.
-    pub fn name(&mut self, row: &mut Row, account: Option<AccountId>, is_finalized: bool) {
+    /// The row has its digest under [the earlier rules](super::parts), which becomes its former one.
+    pub fn name(&mut self, row: &mut Row) {
         let content = row.content.expect("it has no step");
-        let holder = account.map_or(row.holder, |it| it.0);
-        let (makers, first) =
-            self.makers.entry(digest_of(holder, row, row.event.digest)).or_insert((0, content as u32));
-        let (earlier, is_like_the_first) = (std::mem::replace(makers, *makers + 1), *first == content as u32);
-        let (is_final, has_reference) = (row.event.is_final, row.reference != RowName::None);
-        // The earlier rules would take it for a repeat. That is right only for an exact copy of a row with a reference.
-        if earlier > 0 && !(has_reference && is_like_the_first) {
-            let other = 1 + Event::digest_of(&[&earlier.to_le_bytes()]) % u64::from(Part::MOST - 1);
-            // It may have been posted as the first, before a card was linked. So a part gets another group, which is left to a person.
-            row.event.digest = match Part::of(&row.event) {
-                Some(part) => Part { group: part.group ^ other, ..part }.digest(),
-                None => row.event.digest ^ other,
-            };
-        }
-        if !is_finalized {
-            return;
-        }
-        // Most holds have only a final row, which needs no second count.
-        let copy = if !is_final {
-            let copies = self.copies.entry(digest_of(row.holder, row, content)).or_default();
-            std::mem::replace(copies, *copies + 1) + self.copies_on_lower_cards(row, content)
-        } else if earlier == 0 {
-            0
-        } else {
-            let copies = self.copies.entry(digest_of(holder, row, content));
-            let copies = copies.or_insert(is_like_the_first.into());
-            std::mem::replace(copies, *copies + 1)
-        };
-        // A refund cannot say that another follows, as a `partial` row does.
-        let may_have_others = row.event.is_refund || self.unnamed_parts.contains(&row.purchase);
-        let name = match row.reference {
-            RowName::None if may_have_others => RowName::File((self.file as u32).max(1)),
-            name => name,
-        };
-        let is_bare = name == RowName::None && content == Row::content_of([b""; 3]) && copy == 0;
+        let own = Traits::of(row, content);
         row.former_digest = row.event.digest;
-        if !(is_final && (has_reference || (is_bare && earlier == 0))) {
-            let fields = [&row.event.amount.to_le_bytes()[..], &content.to_le_bytes()];
-            row.event.digest = name.digest(Event::digest_of(&fields).wrapping_add(copy.into()));
-        }
+        row.event.digest = match row.reference {
+            RowName::None => self.digest_without_reference(row, own),
+            _ if row.event.is_final => row.event.digest,
+            name => name.digest((own.content as u32).wrapping_add(self.count(own))),
+        };
     }
-}
 
-fn digest_of(holder: u64, row: &Row, digest: u64) -> u64 {
-    let event = Event { digest, ..row.event };
-    Event::digest_of(&[
-        &holder.to_le_bytes(),
-        &row.purchase.0.to_le_bytes(),
-        &event.amount.to_le_bytes(),
-        &event.payload(),
-    ])
+    fn digest_without_reference(&mut self, row: &Row, own: Traits) -> u64 {
+        let (file, of_hold, place) = match self.holds.get(&own.hold) {
+            Some(&sum) => {
+                let first = self.rows.partition_point(|it| it.hold < own.hold);
+                let before = self.rows[first..].partition_point(|&it| it < own);
+                (self.file, sum, before as u32 + self.count(own))
+            }
+            // A refund cannot say whether another follows.
+            None if RowType::of(&row.event) != RowType::Purchase => (self.file, own.content, 0),
+            None if row.content == Some(Row::content_of([b""; 3])) => return RowName::None.digest(0),
+            None => (0, own.content, 0),
+        };
+        let beyond = place / RowName::PLACES;
+        let name = Event::digest_of(&[&file.to_le_bytes(), &of_hold.to_le_bytes(), &beyond.to_le_bytes()]);
+        RowName::File(name as u32).digest(place)
+    }
+
+    /// How many such rows have come before this one.
+    fn count(&mut self, row: Traits) -> u32 {
+        let copies = self.copies.entry(row).or_default();
+        std::mem::replace(copies, *copies + 1)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
-    use types::UnixTime;
+    use types::{AccountId, UnixTime};
 
     use super::super::Rows;
     use super::super::parts::Parts;
@@ -124,10 +128,13 @@ mod tests {
         let (mut parts, mut names) = (Parts::default(), Names::default());
         rows.iter().for_each(|row| parts.add(Line(0), row).map(|()| names.add(row)).unwrap());
         rows.iter().for_each(|row| parts.note_final(row));
-        names.finish(true);
+        names.finish(None);
         for row in &mut rows {
             parts.number(row);
-            names.name(row, Some(AccountId(1)), is_finalized);
+            parts.keep_apart(row, Some(AccountId(1)));
+            if is_finalized {
+                names.name(row);
+            }
         }
         rows.iter().map(|row| row.event.digest).collect()
     }
@@ -158,7 +165,7 @@ mod tests {
         let mut lines = ["4,partial,100,74,", "4,partial,100,,a", "4,purchase,50,,", "4,purchase,50,,b"];
         assert_eq!(
             digests(&lines, true),
-            [9871998398776427800, 11724919897551905311, 11724919897510439968, 11724919897570565315]
+            [9871998399171047789, 7695723358750506753, 7695723358750506754, 7695723358750506752]
         );
         let forward = BTreeSet::from_iter(digests(&lines, true));
         lines.reverse();

@@ -1,8 +1,9 @@
-//! What the cluster must tell before the rows without a step can be [named](super::names).
+//! Giving a batch's rows without a step their digests. Only those of [the earlier rules](super::parts) need anything from the cluster.
 
 use types::{AccountId, Part};
 
 use super::names::Names;
+use super::parts::Parts;
 use super::report::Entry;
 use super::{Poster, Row};
 use crate::bulk::{Sender, patiently};
@@ -11,21 +12,30 @@ use crate::link::find_cards;
 
 impl Poster<'_> {
     /// The batches must come in the file's order.
-    pub(super) fn name_rows(&self, entries: &mut [Entry], names: &mut Names) -> anyhow::Result<()> {
+    pub(super) fn name_rows(
+        &self,
+        entries: &mut [Entry],
+        parts: &mut Parts,
+        names: &mut Names,
+    ) -> anyhow::Result<()> {
+        entries.iter_mut().flat_map(|entry| &mut entry.row).for_each(|row| parts.number(row));
         let rows = entries.iter_mut().flat_map(|entry| &mut entry.row);
-        let rows = Vec::from_iter(rows.filter(|row| row.content.is_some() && row.quote.is_none()));
+        let rows = Vec::from_iter(rows.filter(|row| row.needs_a_name()));
         let (sender, holders) = (&mut self.sender.clone(), Vec::from_iter(rows.iter().map(|row| row.holder)));
         let accounts: Vec<_> = match self.card_key {
             Some(key) => find_cards(sender, key, &holders)?.iter().map(|it| Some(it.link?.account)).collect(),
             None => holders.into_iter().map(|holder| Some(AccountId(holder))).collect(),
         };
-        let mut parts = Vec::new();
+        let mut earlier = Vec::new();
         for (row, account) in rows.into_iter().zip(accounts) {
-            names.name(row, account, self.is_finalized);
-            let is_earlier_part = !self.is_finalized && Part::of(&row.event).is_some();
-            parts.extend(account.filter(|_| is_earlier_part).map(|account| (account, row)));
+            parts.keep_apart(row, account);
+            if self.is_finalized {
+                names.name(row);
+            } else if Part::of(&row.event).is_some() {
+                earlier.extend(account.map(|account| (account, row)));
+            }
         }
-        if parts.is_empty() { Ok(()) } else { self.follow_posted_parts(&mut parts, sender) }
+        if earlier.is_empty() { Ok(()) } else { self.follow_posted_parts(&mut earlier, sender) }
     }
 
     /// To the earlier rules a part is another row once its file has gained or lost the hold's final row. So it is sent as its group

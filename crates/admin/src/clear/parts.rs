@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 
 use anyhow::ensure;
-use types::{Event, Part, Step};
+use types::{AccountId, Event, Part, RowName, Step};
 
 use super::Row;
 use crate::bulk::Line;
@@ -21,6 +21,8 @@ pub struct Parts {
     /// The next row of each group.
     next: HashMap<u64, Part>,
     rows: u32,
+    /// For each event of an account, how many rows have made it, and a part of the first one's content.
+    makers: HashMap<u64, (u32, u32)>,
 }
 
 impl Parts {
@@ -57,6 +59,24 @@ impl Parts {
         {
             row.event.digest = part.digest();
             part.ordinal += 1;
+        }
+    }
+
+    /// Changes the digest of a numbered row that would be taken for a repeat of another in its file, unless it is an exact copy of a
+    /// row with a reference.
+    pub fn keep_apart(&mut self, row: &mut Row, account: Option<AccountId>) {
+        let (content, holder) =
+            (row.content.expect("it has no step") as u32, account.map_or(row.holder, |it| it.0));
+        let event = Event::digest_of(&[&holder.to_le_bytes(), &row.digest_as(row.event).to_le_bytes()]);
+        let (makers, first) = self.makers.entry(event).or_insert((0, content));
+        let earlier = std::mem::replace(makers, *makers + 1);
+        if earlier > 0 && (row.reference == RowName::None || *first != content) {
+            let other = 1 + Event::digest_of(&[&earlier.to_le_bytes()]) % u64::from(Part::MOST - 1);
+            // It may have been posted as the first, before a card was linked. So a part gets another group, which is left to a person.
+            row.event.digest = match Part::of(&row.event) {
+                Some(part) => Part { group: part.group ^ other, ..part }.digest(),
+                None => row.event.digest ^ other,
+            };
         }
     }
 }

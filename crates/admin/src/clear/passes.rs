@@ -56,7 +56,6 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 observer.advanced(Pass::Reading, source.share(&rows.records));
             }
         }
-        names.finish(rows.names_cards());
         if !parts.is_empty() {
             let mut rows = Rows::new(source.open()?, now)?;
             while let Some((_, row)) = rows.read()? {
@@ -72,6 +71,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         let mut books = Books::new(poster.sender.clone(), report.map(Report::create).transpose()?);
         let mut rows = Rows::new(self.source.open()?, self.now)?;
         let Self { source, parts, names, observer, .. } = &mut self;
+        names.finish(poster.card_key);
         thread::scope(|scope| {
             // One more batch waits at each end.
             let (begun, in_flight) = sync_channel(BATCHES_IN_FLIGHT - 2);
@@ -80,8 +80,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
                     let batch = iter::from_fn(|| rows.read().transpose()).take(BATCH_ROWS);
                     let batch = batch.map(|row| row.map(|(line, row)| Entry::new(line, row)));
                     let mut entries = batch.collect::<anyhow::Result<Vec<_>>>()?;
-                    entries.iter_mut().flat_map(|entry| &mut entry.row).for_each(|row| parts.number(row));
-                    poster.name_rows(&mut entries, names)?;
+                    poster.name_rows(&mut entries, parts, names)?;
                     source.check_unchanged()?;
                     let is_last = entries.len() < BATCH_ROWS;
                     let batch = scope.spawn(move || poster.post(&mut entries, is_dry_run).map(|()| entries));

@@ -110,6 +110,16 @@ impl Row {
         Fact { former_digest: self.former_digest, ..Fact::of(self.event) }
     }
 
+    /// Whether it has an ID, and no step.
+    pub(super) fn needs_a_name(&self) -> bool {
+        self.content.is_some() && self.quote.is_none()
+    }
+
+    /// Stands for this event of its purchase.
+    pub(super) fn digest_as(&self, event: Event) -> u64 {
+        Event::digest_of(&[&self.purchase.0.to_le_bytes(), &event.amount.to_le_bytes(), &event.payload()])
+    }
+
     pub(super) fn content_of([reference, retrieval_number, note]: [&[u8]; 3]) -> u64 {
         Event::digest_of(&[without_leading_zeros(reference), without_leading_zeros(retrieval_number), note])
     }

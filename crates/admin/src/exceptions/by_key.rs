@@ -3,9 +3,14 @@
 //! They are those from before the upgrade from release 0.3 was finalized, and the dismissals of unknown cards, which have no account.
 //! Each is *bound*, which is to say kept by its account's shard too, as soon as that can be done.
 
-use anyhow::{Context, ensure};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use anyhow::{Context, anyhow, ensure};
 use archive::Archive;
-use types::{AccountId, CardId, Choice, ExceptionKey, Outcome, Resolution, Resolving, ResolvingMode};
+use client::wait_for;
+use types::{
+    AccountId, CardId, Choice, ExceptionKey, Outcome, RequestId, Resolution, Resolving, ResolvingMode,
+};
 
 use super::catch_up::catch_up;
 use super::command::{is_finalized, send_choices};
@@ -13,6 +18,7 @@ use super::reasons::is_lasting;
 use super::unknown_cards::accounts_of;
 use super::{Case, Cases, Sent};
 use crate::bulk::Sender;
+use crate::link::until_answered;
 
 /// The [digest](Resolution::digest) of the choice that is kept under each key, if any is.
 pub(crate) fn digests_by_key(sender: &mut Sender, keys: &[ExceptionKey]) -> anyhow::Result<Vec<Option<u64>>> {
@@ -39,7 +45,7 @@ pub(super) fn dismiss_unknown_card(sender: &mut Sender, sent: &Sent) -> anyhow::
         "nothing was done, since its card's shard has no memory left for the choice; raise `account_memory`"
     );
     let keys = [AccountId(0), card.key()].map(|account| Sent { account, ..sent.clone() }.key());
-    let keys = std::collections::BTreeSet::from_iter(keys.into_iter().chain([sent.key()]));
+    let keys = BTreeSet::from_iter(keys.into_iter().chain([sent.key()]));
     keep_by_key(
         sender,
         &Vec::from_iter(keys.into_iter().map(|key| Resolution { key, choice: Choice::Dismiss })),
@@ -53,14 +59,46 @@ fn mark_card(sender: &mut Sender, card: CardId, sent: &Sent) -> anyhow::Result<b
     keep_dismissals(sender, &[(card.key(), ExceptionKey(0), sent.clone())])
 }
 
-/// Marks each of these dismissals' cards that has no mark, since release 0.3 made none or a loss has taken it.
+/// Has each card's shard keep those of these dismissals that it lacks, since release 0.3 made them or a loss has taken them.
 fn mend_marks(sender: &mut Sender, cases: &[Case]) -> anyhow::Result<()> {
     let cases = cases.iter().filter(|it| !is_lasting(it.sent.exception.reason));
     let cards = Vec::from_iter(cases.filter_map(|it| Some((it.sent.exception.card?, &it.sent))));
-    let reads =
-        sender.settle(&cards, |_| 0, |client, _, it| client.send(it.0.ask_for_dismissals(&mut [0; _])))?;
-    for (&(card, sent), _) in cards.iter().zip(reads).filter(|(_, read)| read.decision.balance == 0) {
-        mark_card(sender, card, sent)?;
+    let mut kept = HashSet::new();
+    for card in marked_among(sender, cards.iter().map(|it| it.0))? {
+        let found = until_answered(|| wait_for(sender.client().dismissals_of(card)));
+        let found = found
+            .map_err(|it| anyhow!("a card's dismissals cannot be read, as the ledger answers `{it}`"))?;
+        kept.extend(found.into_iter().map(|(currency, it)| (card, it.purchase, it.event, currency)));
+    }
+    for (card, sent) in cards {
+        if !kept.contains(&(card, sent.purchase, sent.exception.event, sent.currency())) {
+            mark_card(sender, card, sent)?;
+        }
+    }
+    Ok(())
+}
+
+/// Those of the cards that have dismissals.
+fn marked_among(sender: &mut Sender, cards: impl Iterator<Item = CardId>) -> anyhow::Result<Vec<CardId>> {
+    let cards = BTreeSet::from_iter(cards);
+    let marks =
+        sender.settle(&cards, |_| 0, |client, _, it| client.send(it.ask_for_dismissals(&mut [0; _])))?;
+    Ok(cards.into_iter().zip(marks).filter(|(_, mark)| mark.decision.balance != 0).map(|it| it.0).collect())
+}
+
+/// Has the account of each of these cards keep what was dismissed while the card was unknown, for each purchase that `is_wanted`.
+/// This needs no archive.
+pub(crate) fn hand_over_dismissals(
+    sender: &mut Sender,
+    cards: impl IntoIterator<Item = (CardId, AccountId)>,
+    is_wanted: impl Fn(RequestId) -> bool,
+) -> anyhow::Result<()> {
+    let accounts = BTreeMap::from_iter(cards);
+    for card in marked_among(sender, accounts.keys().copied())? {
+        let hand_over = || wait_for(sender.client().hand_over_dismissals(card, accounts[&card], &is_wanted));
+        until_answered(hand_over).map_err(|outcome| {
+            anyhow!("an account cannot take what was dismissed with its card, as the ledger answers `{outcome}`; run this again")
+        })?;
     }
     Ok(())
 }

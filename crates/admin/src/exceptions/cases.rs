@@ -5,14 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use archive::{Archive, ArchiveError};
 use edge::Order;
-use types::feed::{Change, Detail};
+use types::feed::{Change, Detail, FeedPosition};
 use types::{
-    AccountId, Annotations, CardId, Choice, Event, EventClass, Exception, ExceptionKey, Outcome, RequestId,
-    RowName, UnixTime,
+    AccountId, Annotations, CardId, Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, UnixTime,
 };
 
 use super::Sent;
-use super::reasons::{is_lasting, is_mendable};
+use super::reasons::is_lasting;
 use super::unknown_cards::accounts_of;
 use crate::bulk::{Sender, patiently};
 
@@ -84,20 +83,8 @@ impl Case {
         is_conflict && self.resolution.is_none() && self.sent.currency().is_some()
     }
 
-    /// Whether the change has posted it from a corrected file, once its cause was mended. A row without a step or a reference is
-    /// [named](RowName) after its file, so only the lower half of its digest is then the same.
-    fn is_renamed_in(&self, change: &Change) -> bool {
-        let Exception { event, reason, .. } = self.sent.exception;
-        let unnamed = |event: Event| Event { digest: (event.digest as u32).into(), ..event };
-        (self.resolution.is_none() && is_mendable(reason))
-            && (change.id == self.sent.purchase && change.time > self.last_seen)
-            && change.fact().is_some_and(|fact| {
-                matches!(fact.row_name(), RowName::File(_)) && unnamed(fact.event) == unnamed(event)
-            })
-    }
-
     /// The choice to apply it just as it was sent.
-    pub(super) fn own_choice(&self) -> Choice {
+    pub(crate) fn own_choice(&self) -> Choice {
         Choice::Purchase(self.sent.purchase, self.sent.exception.event.step)
     }
 
@@ -217,14 +204,17 @@ impl Cases {
             Ok(cases)
         };
         let mut cases = patiently(|| archive.read(gather))?;
-        let resolutions = resolutions(archive)?;
+        cases.take_choices(&resolutions(archive)?);
+        Ok(cases)
+    }
+
+    fn take_choices(&mut self, resolutions: &BTreeMap<ExceptionKey, Standing>) {
         for (case, found) in
-            cases.0.values_mut().filter_map(|case| resolutions.get(&case.key).map(|it| (case, it)))
+            self.0.values_mut().filter_map(|case| resolutions.get(&case.key).map(|it| (case, it)))
         {
             (case.resolution, case.is_bound) = (Some(found.choice), found.bound_on.is_some());
             case.account = found.bound_on.or(case.account);
         }
-        Ok(cases)
     }
 
     fn add(&mut self, change: &Change) {
@@ -267,35 +257,50 @@ impl Cases {
 
     /// A remedy that has become an exception itself is that one's business.
     pub(super) fn close(&mut self, is_wanted: fn(&Case) -> bool, archive: &Archive) -> anyhow::Result<()> {
+        Ok(self.close_by(is_wanted, |names| records(archive, names))?)
+    }
+
+    fn close_by(
+        &mut self,
+        is_wanted: fn(&Case) -> bool,
+        records: impl Fn(Vec<Name>) -> Result<BTreeMap<Name, Vec<Change>>, ArchiveError>,
+    ) -> Result<(), ArchiveError> {
         let keys = Vec::from_iter(self.0.values().filter(|case| is_wanted(case)).map(|case| case.key));
-        let listed =
-            BTreeSet::from_iter(self.0.values().map(|it| (it.sent.purchase, it.sent.exception.event)));
-        // A posted row that has an exception of its own closes no other.
-        let is_listed = |it: &Change| it.fact().is_some_and(|fact| listed.contains(&(it.id, fact.event)));
         for keys in keys.chunks(BATCH_KEYS) {
             let cases = keys.iter().map(|key| &self.0[key]);
             let remedies = Vec::from_iter(cases.filter_map(|it| Some((it.key, it.remedy(it.resolution)?))));
-            let records = records(
-                archive,
-                remedies.iter().filter(|(key, _)| !self.0[key].is_bound).map(|(_, it)| it.sent.name()),
-            )?;
+            let unbound = remedies.iter().filter(|(key, _)| !self.0[key].is_bound);
+            let records = records(unbound.map(|(_, it)| it.sent.name()).collect())?;
             for (key, remedy) in &remedies {
                 let record = records.get(&remedy.sent.name());
                 let successor = Some(remedy.sent.key()).filter(|it| it != key && self.0.contains_key(it));
                 let case = self.0.get_mut(key).expect("the key is the case's own");
                 let may_be_it = |it: &&Change| !case.may_be_foreign() || it.annotations().currency.is_some();
-                let is_renamed = (record.into_iter().flatten()).any(|it| {
-                    case.is_renamed_in(it) && may_be_it(&it) && remedy.has_currency_of(it) && !is_listed(it)
-                });
-                case.is_open = successor.is_none()
-                    && !is_renamed
-                    && !remedy.is_among(record.into_iter().flatten().filter(may_be_it));
+                case.is_open =
+                    successor.is_none() && !remedy.is_among(record.into_iter().flatten().filter(may_be_it));
                 case.successor = successor;
             }
         }
         let done = self.0.values_mut().filter(|it| it.is_bound || it.resolution == Some(Choice::Dismiss));
         done.for_each(|case| case.is_open = false);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+impl Cases {
+    /// What [`Self::read`] makes of an archive that has these changes.
+    pub(crate) fn in_feed(feed: &[Change], account_of: impl Fn(CardId) -> Option<AccountId>) -> Self {
+        let mut cases = Self(BTreeMap::new());
+        feed.iter().for_each(|change| cases.add(change));
+        cases.take_choices(&standing(feed.iter().filter_map(ranked_choice).collect()));
+        for case in cases.0.values_mut() {
+            case.account = case.account.or(case.sent.exception.card.and_then(&account_of));
+        }
+        let record =
+            |name| (name, Vec::from_iter(feed.iter().filter(|it| (it.account, it.id) == name).cloned()));
+        cases.close_by(|_| true, |names| Ok(names.into_iter().map(record).collect())).unwrap();
+        cases
     }
 }
 
@@ -312,20 +317,28 @@ pub(crate) struct Standing {
 pub(crate) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<ExceptionKey, Standing>> {
     let gather = |view: &archive::View| {
         let mut found = Vec::new();
-        view.for_each_exception(|change| {
-            let (it, bound_on) = match (change.detail.as_deref(), change.outcome) {
-                (Some(Detail::Resolved(it)), _) => (it, Some(change.account)),
-                (Some(Detail::Resolution(it)), Outcome::OK) => (it, None),
-                _ => return,
-            };
-            let rank = (bound_on.is_some(), change.account.0 != it.key.0, Reverse(change.position));
-            found.push((rank, it.key, Standing { choice: it.choice, bound_on }));
-        })?;
+        view.for_each_exception(|change| found.extend(ranked_choice(change)))?;
         Ok(found)
     };
-    let mut found = patiently(|| archive.read(gather))?;
-    found.sort_by_key(|&(rank, ..)| rank);
-    Ok(found.into_iter().map(|(_, key, standing)| (key, standing)).collect())
+    Ok(standing(patiently(|| archive.read(gather))?))
+}
+
+/// A choice for an exception. Of several, that with the highest rank stands.
+type RankedChoice = ((bool, bool, Reverse<FeedPosition>), ExceptionKey, Standing);
+
+fn ranked_choice(change: &Change) -> Option<RankedChoice> {
+    let (it, bound_on) = match (change.detail.as_deref()?, change.outcome) {
+        (Detail::Resolved(it), _) => (it, Some(change.account)),
+        (Detail::Resolution(it), Outcome::OK) => (it, None),
+        _ => return None,
+    };
+    let rank = (bound_on.is_some(), change.account.0 != it.key.0, Reverse(change.position));
+    Some((rank, it.key, Standing { choice: it.choice, bound_on }))
+}
+
+fn standing(mut choices: Vec<RankedChoice>) -> BTreeMap<ExceptionKey, Standing> {
+    choices.sort_by_key(|&(rank, ..)| rank);
+    choices.into_iter().map(|(_, key, standing)| (key, standing)).collect()
 }
 
 /// The archive's record under each name, read once however often it is named. One that is too long to be read is left out, so

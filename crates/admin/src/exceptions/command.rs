@@ -6,10 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use archive::{Archive, ArchiveError, Settlement};
 use client::Reply;
-use types::{
-    AccountId, Choice, Event, EventClass, Exception, ExceptionKey, Lineage, Outcome, RequestId, Resolution,
-    Resolving, ResolvingMode, Step,
-};
+use types::{AccountId, Choice, Lineage, Outcome, Resolution, Resolving, ResolvingMode};
 
 use super::Case;
 use crate::bulk::{Sender, patiently};
@@ -30,9 +27,7 @@ struct Attempt<'a> {
 
 /// Whether the cluster's rules have the command, as they have once the upgrade from release 0.3 is finalized.
 pub fn is_finalized(sender: &mut Sender) -> anyhow::Result<bool> {
-    let any = Exception::new(Event::new(Step::P01, EventClass::Row, 0), Outcome::UNKNOWN);
-    let resolution = Resolution { key: ExceptionKey(0), choice: Choice::Dismiss };
-    let read = Resolving::new(ResolvingMode::Read, resolution, RequestId(0), &any);
+    let read = Resolving::list(0);
     let replies = sender.settle_once([&read], |client, it| {
         client.send(it.request(AccountId(0), client.new_id(), &mut Vec::new()))
     })?;
@@ -48,12 +43,7 @@ pub(super) fn send_choices(
 ) -> anyhow::Result<Vec<Ending>> {
     let mut attempts = Vec::new();
     for &(ref case, choice) in choices {
-        let command = Resolving::new(
-            mode,
-            Resolution { key: case.key, choice },
-            case.sent.purchase,
-            &case.sent.exception,
-        );
+        let command = case.command(mode, choice);
         let account = case.account.context("an exception's card leads to no account")?;
         attempts.push(Attempt { case, account, command, was_declined: false, ending: None });
     }
@@ -91,6 +81,16 @@ pub(super) fn send_choices(
         );
     }
     Ok(attempts.into_iter().filter_map(|it| it.ending).collect())
+}
+
+impl Case {
+    /// The command that makes this choice, without any records. A choice that stands already is not questioned again.
+    pub(crate) fn command(&self, mode: ResolvingMode, choice: Choice) -> Resolving {
+        let resolution = Resolution { key: self.key, choice };
+        let mut command = Resolving::new(mode, resolution, self.sent.purchase, &self.sent.exception);
+        command.knows_conflict |= self.resolution.is_some();
+        command
+    }
 }
 
 impl Attempt<'_> {

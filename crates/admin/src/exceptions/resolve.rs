@@ -6,7 +6,7 @@ use types::{
     Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Resolution, ResolvingMode, Step,
 };
 
-use super::by_key::{bind_choices_by_key, digests_by_key, dismiss_unknown_card};
+use super::by_key::{bind_choices_by_key, digests_by_key, dismiss_unknown_card, hand_over_dismissals};
 use super::catch_up::catch_up;
 use super::command::{Ending, is_finalized, send_choices};
 use super::reasons::{is_lasting, is_mendable};
@@ -127,6 +127,10 @@ impl<'a> Resolver<'a> {
             event.needs_an_issuer() || !remedy.needs_an_issuer(),
             "nothing was done, since it is only about a pending refund; give a step from A01 to A99"
         );
+        ensure!(
+            remedy.step != Step::UNNUMBERED || choice == case.own_choice(),
+            "nothing was done, since P00 is only for a row that has no step, under its own ID; give a step from P01 to P99"
+        );
         remedy.check().map_err(|why| anyhow!("nothing was done, since {why}"))?;
         let account = case.account.with_context(|| refusal(choice, Outcome::UNKNOWN_CARD))?;
         let summary = self.sender.settle([&account], |_| 0, |client, _, &it| client.read_summary(it))?;
@@ -153,6 +157,8 @@ impl<'a> Resolver<'a> {
     }
 
     pub(super) fn resolve_finalized(&mut self, case: &Case, choice: Choice) -> anyhow::Result<Ending> {
+        let card = case.sent.exception.card.zip(case.account);
+        hand_over_dismissals(&mut self.sender, card, |purchase| purchase == case.sent.purchase)?;
         let chosen = [(case.clone(), choice)];
         match send_choices(&mut self.sender, self.archive, ResolvingMode::Apply, &chosen)?[0] {
             // A choice that is kept under its key stands, whether it has been carried out before or cannot be.
@@ -161,6 +167,13 @@ impl<'a> Resolver<'a> {
                 let failure = has_failed.then(|| self.leave_successor(case, choice, reason)).transpose()?;
                 let ending = send_choices(&mut self.sender, self.archive, ResolvingMode::Keep, &chosen)?[0];
                 failure.map_or(Ok(ending), Err)
+            }
+            Err(Outcome::POSTED_OTHERWISE) if !case.is_earlier_row() => {
+                record(&mut self.sender, &[case.sent.clone().with_reason(Outcome::ID_CONFLICT)])?;
+                bail!(
+                    "nothing was done, since a row that may be this very payment has been posted or resolved, as from another version \
+                     of its file; it is now listed as `id_conflict`, so --dismiss it if it is a copy, or choose again if it is another payment"
+                )
             }
             // Whoever chooses again must know why it cannot be applied now, or that it may have been.
             Err(reason)

@@ -2,6 +2,7 @@
 
 mod cards;
 mod clearing;
+mod dismissals;
 mod pending;
 mod purchases;
 mod worker;

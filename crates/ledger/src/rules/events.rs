@@ -10,6 +10,7 @@ use crate::accounts::Row;
 use crate::annex::History;
 use crate::idempotency::{Detail, StoredEvent, StoredResponse};
 use crate::live_account::LiveAccount;
+use crate::resolutions::Resolved;
 use crate::trail::Balances;
 
 /// What has become of an event that joins its record.
@@ -28,7 +29,7 @@ impl State {
         let id = valid.command.request.id;
         let sent = Fact::sent_in(&valid.command.request).expect("it carries the event");
         let is_resolved = |event| self.choice_for(&valid.command, (id, event, 0), valid.currency).is_some();
-        if is_resolved(event) || sent.former_event().is_some_and(is_resolved) {
+        if is_resolved(event) || sent.former_events().any(is_resolved) {
             return Err(Outcome::RESOLVED);
         } else if self.lacks_record(valid, id) == Ok(true) {
             return self.take_earlier_event(valid, event);
@@ -44,10 +45,7 @@ impl State {
         };
         let record = purchase.record(valid.rules);
         let mut admission = record.admit_sent(&sent, id.millis() + HOLD_LIFETIME_MILLIS <= valid.now_millis);
-        if admission == Admission::New
-            && !valid.is_remedy
-            && (record.doubts(&sent) || self.may_be_resolved(valid, &sent))
-        {
+        if admission == Admission::New && !valid.is_remedy && self.doubts(valid, &record, &sent) {
             admission = Admission::Refused(Outcome::ID_CONFLICT);
         } else if let Admission::Repeat(event) = admission {
             let first = purchase.answer_to(&event).or_else(|| self.marked(valid, &event));
@@ -66,17 +64,21 @@ impl State {
         Ok(answer)
     }
 
-    /// Whether a row without a step may be an edited copy of one that a person has resolved. One that was dismissed may come again
-    /// with its amount or its currency corrected.
-    fn may_be_resolved(&self, valid: &Valid, sent: &Fact) -> bool {
+    /// Whether a row that is no repeat may be another version of one that has been posted or resolved, since one of the two has no
+    /// step. One that was dismissed may come again with its amount or its currency corrected.
+    pub(super) fn doubts(&self, valid: &Valid, record: &Record, sent: &Fact) -> bool {
         let Request { account, id, .. } = valid.command.request;
-        let has_no_step = sent.former_digest != 0 || sent.event.step == Step::UNNUMBERED;
-        has_no_step
-            && self.resolutions.of_purchase(account, id).any(|it| {
-                (it.event.class == EventClass::Row && it.event != sent.event)
-                    && (it.choice != Choice::Dismiss || it.event.amount == sent.event.amount)
-                    && cards::may_be_one_payment(sent, &Fact::of(it.event))
-            })
+        let has_no_step = |it: &Fact| it.is_named_row() || it.event.step == Step::UNNUMBERED;
+        let may_be = |it: &Resolved| {
+            let counts = match it.choice {
+                Choice::Dismiss => has_no_step(sent) && it.event.amount == sent.event.amount,
+                _ => has_no_step(sent) || has_no_step(&Fact::of(it.event)),
+            };
+            (counts && it.event.class == EventClass::Row && it.event != sent.event)
+                && cards::may_be_one_payment(&sent.event, &it.event)
+        };
+        sent.event.class == EventClass::Row
+            && (record.doubts(sent) || self.resolutions.of_purchase(account, id).any(may_be))
     }
 
     /// The decline of a request that is not to reach the funds. The error is the refusal of any event.

@@ -3,11 +3,14 @@
 //! An event is applied, or it is resolved, and never both. One command sees that it has been neither, applies the remedy and keeps
 //! the choice. If the remedy is refused, is a repeat or would change nothing, no choice is kept. The reason that the exception's
 //! sender gave has no part in this.
+//!
+//! Only a person can say that a row in conflict is another payment, and only one who knows of the conflict. It may have arisen since the
+//! row was listed, as when a corrected file has posted another version of it. The choice is then declined.
 
 use cards::{Admission, Record};
 use types::{
-    Annotations, Answer, Choice, Currency, Event, EventClass, Exception, Fact, Kind, Outcome, Request,
-    RequestId, Resolution, Resolving, ResolvingMode, Unwrapped,
+    Annotations, Answer, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Fact, Kind, Outcome,
+    Request, RequestId, Resolution, Resolving, ResolvingMode, Unwrapped,
 };
 
 use super::{Change, Command, MOST_BYTES_ADDED, State, Valid};
@@ -19,6 +22,8 @@ use crate::resolutions::{RESOLUTION_BYTES, Resolved};
 enum Ending {
     /// It has moved no money. It has this outcome, and this choice stands.
     Stands(Outcome, Option<Choice>),
+    /// It has asked for this choice.
+    Listed(Resolved),
     /// Its remedy has been decided in its place.
     Remedy(StoredResponse),
 }
@@ -66,6 +71,13 @@ impl State {
                 choice.into_iter().for_each(|choice| Resolution { key, choice }.encode(&mut self.payload));
                 outcome
             }
+            Ok((_, Ending::Listed(Resolved { purchase, event, currency, note, choice, .. }))) => {
+                self.payload.extend(currency.map_or(0, Currency::code).to_le_bytes());
+                let (mode, resolution) = (ResolvingMode::Keep, Resolution { key: ExceptionKey(0), choice });
+                Resolving { mode, resolution, purchase, event, note, ..Resolving::list(0) }
+                    .encode(&mut self.payload);
+                Outcome::OK
+            }
             Err(decline) if decline.class() == types::Class::Decided => decline,
             Err(refusal) => return Answer::undecided(refusal),
         };
@@ -80,7 +92,12 @@ impl State {
         annotations: &Annotations,
         resolving: &Resolving,
     ) -> Result<Ending, Outcome> {
-        let &Resolving { mode, resolution: Resolution { choice, .. }, purchase, event, note, .. } = resolving;
+        let &Resolving { mode, resolution: Resolution { key, choice }, purchase, event, note, .. } =
+            resolving;
+        if mode == ResolvingMode::List {
+            let found = self.resolutions.of_account(valid.command.request.account).nth(key.0 as usize);
+            return Ok(found.map_or(Ending::Stands(Outcome::OK, None), |&it| Ending::Listed(it)));
+        }
         let stands = |standing| {
             Ending::Stands(
                 if standing == choice { Outcome::OK } else { Outcome::ALREADY_RESOLVED },
@@ -109,6 +126,11 @@ impl State {
             let record = record?;
             if let Some(remedy) = choice.remedy(event) {
                 let request = self.remedy_for(&own, annotations, resolving, remedy, record.as_ref())?;
+                if !resolving.knows_conflict
+                    && record.is_some_and(|it| self.is_row_in_conflict(&own, &it, event))
+                {
+                    return Err(Outcome::POSTED_OTHERWISE);
+                }
                 let decided = self.apply_remedy(valid, resolving, request)?;
                 ending = Ending::Remedy(decided);
                 // An event counts although its hold has found no room.
@@ -148,6 +170,14 @@ impl State {
             Err(Outcome::TOO_OLD) if resolving.mode == ResolvingMode::Vouch => Ok(None),
             purchase => Ok(Some(purchase?.record(own.rules))),
         }
+    }
+
+    /// An exception does not show whether a final row had its step from its file, so that is taken to have had none.
+    fn is_row_in_conflict(&self, own: &Valid, record: &Record, event: Event) -> bool {
+        let former_digest = if event.may_lack_its_step() { event.digest } else { 0 };
+        let is_refused = record.admit(&event, false) == Admission::Refused(Outcome::ID_CONFLICT);
+        event.class == EventClass::Row
+            && (is_refused || self.doubts(own, record, &Fact { former_digest, ..Fact::of(event) }))
     }
 
     /// A request is an exception only as a conflict, so one like it in the record is not this one.

@@ -293,6 +293,23 @@ fn a_row_with_a_former_digest_is_invalid_before_rules_9_and_then_repeats_that_ro
     assert_eq!(ends, [(Outcome::INVALID, 70), (Outcome::OK, 70)]);
 }
 
+#[test]
+fn a_part_from_before_rules_9_is_known_by_its_reference_in_a_file_that_has_gained_the_final_row() {
+    use types::{Fact, Part, RowName};
+    let former = |has_final| Part { group: 7, has_final, ordinal: 0 }.digest();
+    let outcomes = [RowName::Reference(74), RowName::File(1)].map(|name| {
+        before_and_after(Settings::default(), |shard| {
+            let (purchase, part) = (shard.new_id(), Event::new(Step::UNNUMBERED, Row, 30));
+            shard.ask(&event_of(1, purchase, Event { digest: former(false), ..part }, 978));
+            let named =
+                Fact { former_digest: former(true), ..Fact::of(Event { digest: name.digest(0), ..part }) };
+            let reply = shard.ask(&named.request(types::AccountId(1), purchase, &mut Vec::new()).into());
+            (reply.outcome, statement(shard).posted)
+        })[1]
+    });
+    assert_eq!(outcomes, [(Outcome::OK, 70), (Outcome::ID_CONFLICT, 70)]);
+}
+
 /// Sends an advice, at once or when the ledger has forgotten its purchase, and returns the balance.
 fn advise(shard: &mut Shard, purchase: RequestId, step: &str, amount: i64, is_late: bool) -> i64 {
     let advice = event_of(1, purchase, Event::new(step.parse().unwrap(), Advice, amount), 978);

@@ -67,6 +67,21 @@ fn the_feed_has_the_remedy_and_then_the_choice_each_with_the_balance() {
 }
 
 #[test]
+fn a_listed_choice_can_be_kept_by_another_account_and_the_list_leaves_nothing_in_the_feed() {
+    let shard = &mut shard(Settings::default(), 2);
+    shard.ask(&choose(1, id(1), row(7), Choice::Dismiss));
+    shard.take_changes();
+    let [first, second] = [0, 1].map(|number| {
+        let list = Resolving::list(number).request(AccountId(1), id(97), &mut Vec::new()).into();
+        Resolving::in_listing(&shard.ask(&list).payload)
+    });
+    let (currency, command) = first.unwrap();
+    assert_eq!((currency, second, shard.take_changes().len()), (Currency::new(EUROS), None, 0));
+    shard.ask(&Ask::from(command.request(AccountId(2), id(97), &mut Vec::new())).annotated(EUROS, false));
+    assert_eq!(shard.ask(&event_of(2, id(1), row(7), EUROS)).outcome, Outcome::RESOLVED);
+}
+
+#[test]
 fn a_dismissal_binds_before_its_account_exists_but_neither_a_corrected_currency_nor_another_note() {
     let shard = &mut shard(Settings::default(), 0);
     let unread = Exception { note: "0220".into(), ..Exception::new(row(9), Outcome::UNREADABLE) };

@@ -1,0 +1,45 @@
+# Which row is which, when rows have no step
+
+Date: 2027-01-09.
+
+Three rounds of mending single cases had left [two](../bugs/rows-on-two-cards-are-renumbered.md) [kinds](../bugs/posted-row-stays-listed.md) of wrong balance that release 0.3 does not have. Both came from guesses. `clear` let an edit or a link
+give one row the identity of another, and the list guessed from the archive which posting had closed which exception.
+
+## The rule
+
+1. A row's identity comes from its file alone. An edit leaves a hold's rows without a reference as they were or renames them all, and never makes one into another.
+2. Only that very event, or a person, closes an exception.
+3. The account's shard posts no row that may be another version of one that it has posted or resolved, for `clear` or for `resolve`, unless a person chooses so after it has been listed as `id_conflict`.
+
+The third part makes the second safe: an exception may outlive the posting of its twin, since nobody can post it unawares.
+
+## Options
+
+These were weighed by reasoning. Only the last was built.
+
+| Option | Result |
+| --- | --- |
+| Close an exception when a row like it is posted, as before, with more cases | Tuesday's equal shipment closes Monday's exception, and that payment is lost. The archive may also lag. |
+| `clear` never posts a row that may be a listed one | The shard would have to keep every exception, and cannot keep that of an unknown card. Both versions are then listed, so `resolve` needs the third part anyway. Mending a cause and running a longer file would post nothing. |
+| Name a row by its content alone, as 0.3 nearly did | The next day's equal shipment is dropped with exit code 0. |
+| Number equal rows within each card | Equal rows on two cards of one account are one event, so posting one closes the other's exception. |
+| Put the card in every row's name | Each corrected or replaced card makes an exception. An unkeyed hash would also give away the number. |
+| Never post equal rows on several cards | It is safe, but a card that is replaced between two shipments then needs a person for both. |
+| **Let the shard doubt `resolve` too** | Chosen. It needs no new state, and deletes the list's guess. |
+
+## What follows from it
+
+- **The event shows its name.** An exception and a resolution have only the event, so the digest now says whether its name is a reference or a file. Before, that took the former digest. One reference in 16 million looks like a file's name, which can only add doubt.
+- **The name covers what decides a row's place.** A row without a reference has its place among its hold's sorted rows. Cards count only where they alone tell two rows apart, and then by their IDs under the oldest card key.
+- **A file is the same after a correction of an amount that cannot be another payment's:** that of a row with a step, or of a final `purchase` row. Otherwise the usual correction would leave every `partial` row of the file in doubt, and would not close their exceptions.
+  So a day's file that differs from an earlier one only in such amounts, in accounts and in currencies is taken for a version of it.
+
+## The test
+
+`crates/admin/src/clear/histories` draws 2,000 histories of 80 steps on the real ledger. Files grow, are corrected and are reordered, cards are unknown, corrected and linked, runs overlap, and an operator believes a list that may be old.
+After each step no payment has moved money twice or against its dismissal, and each is posted, dismissed or listed. It has one shard, no upgrade and no forgotten IDs, and restates what the commands do between the real parts.
+
+## What no design can tell
+
+Two days' files with the same rows, a reference that is changed to another, and two equal rows of different files that both call themselves final each have a sound history with the very same input.
+A person who is shown two versions of one payment as `id_conflict`, and posts both, pays it twice.
