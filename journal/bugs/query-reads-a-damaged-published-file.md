@@ -1,6 +1,6 @@
-# A query gives a wrong sum from a file that was damaged after it was published
+# A query gave a wrong sum from a file that was damaged after it was published
 
-Severity: wrong answer. Status: open. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** We did, when we asked what [the check before publishing](damaged-run-is-published.md) leaves.
 
@@ -8,10 +8,16 @@ Severity: wrong answer. Status: open. Date: 2027-01-09.
 
 **Cause.** Our checksums are in a form that only our own reader knows.
 
-**Fix.** None yet. We tried Parquet's own checksums for pages: DuckDB 2.0.1 read a damaged file that had them, and gave a wrong sum too. What is left to try is
-a control total in the manifest and in `_coverage.json`, which the query would compare. It must cover every column that the query reads, and files of earlier
-releases would have none. Until then, keep the archive on storage that has checksums, as buckets do.
+**Fix.** An archiver records each published file's SHA-256, before `_coverage.json` counts that file. The query hashes every file that it counts, before it decodes
+any, and fails with the name of one that has no such digest. A digest is the name of a small file in `_digests/`. A repair adds one and replaces none, so a frozen
+writer cannot put a wrong one back. Files of earlier releases get theirs from the keeper or from `--until-now`, if their own checksums are right.
 
-**Tests.** `testing/regressions/leads/damaged_published_file_changes_a_querys_sum.py`, which is expected to fail.
+**Rejected.** We tried Parquet's own checksums for pages: DuckDB 2.0.1 read a damaged file that had them, and gave a wrong sum too. Control totals in the manifest
+were designed but not built. Sums miss a changed merchant or ID, so each row would need a hash that both SQL and Rust compute. Release 0.3 would drop them with its
+next commit, and the manifest's older pages cannot take them. A hash inside the file would leave earlier releases' files unchecked.
 
-**Cost.** None.
+**Tests.** `test_the_query_fails_wherever_a_published_file_is_damaged`, and `leads/damaged_published_file_changes_a_querys_sum.py`. The archive's own tests, the seeded
+one too, end by checking that each file has its digest.
+
+**Cost.** The query reads every byte of the files once more. An archiver hashes each file, and writes one more object for it. After the upgrade it reads the published
+files once, and until then the new query fails and `--until-now` does not end. A query of one's own is protected only if it makes the same check.

@@ -51,9 +51,6 @@ def test_archivers_divide_the_shards_and_one_that_is_frozen_is_replaced_and_publ
             before = len(store.published())
             eventually("more files", lambda: time.sleep(0.2) or len(store.published()) > before + 1)
 
-        def shares(archiver):
-            return [it.split("]")[0] for it in archiver.output.read_text().split("the feed of shards [")[1:]]
-
         # Each is the one that publishes when it is frozen, as the last to join is.
         for frozen, other in [(second, first), (second, first), (first, second)]:
             publishes()
@@ -61,9 +58,8 @@ def test_archivers_divide_the_shards_and_one_that_is_frozen_is_replaced_and_publ
             frozen.process.send_signal(signal.SIGSTOP)
             eventually("a takeover", lambda: other.output.read_text().count("shards [0, 1]") > terms)  # noqa: B023
             publishes()
-            had = len(shares(frozen))
             frozen.process.send_signal(signal.SIGCONT)
-            eventually("its return", lambda: len(shares(frozen)) > had and {shares(it)[-1] for it in (first, second)} == {"0", "1"})  # noqa: B023
+            eventually("its return", lambda: "shards [1]" in other.output.read_text().rsplit("shards [0, 1]", 1)[1])  # noqa: B023
         load.kill()
         last = cluster.start(f"{command} --until-now", through=store.keys)
         assert last.process.wait() == 0, last.output.read_text()

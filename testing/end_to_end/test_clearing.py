@@ -1,6 +1,7 @@
 """`clear`, `exceptions` and `resolve`, with files from Python's csv module, messages from pyiso8583, and reports read by DuckDB."""
 
 import csv
+import hashlib
 import itertools
 import json
 import os
@@ -471,4 +472,7 @@ def test_the_settlement_query_gives_each_merchant_what_stands_also_across_days(t
     (tmp_path / "days").mkdir()
     (tmp_path / "days/_coverage.json").symlink_to(tmp_path / "archive/_coverage.json")
     duckdb.sql(f"COPY (SELECT * REPLACE ({day} AS date, if(kind = 'reverse', NULL, hold) AS hold) FROM {published}) TO '{tmp_path}/days/changes' (FORMAT parquet, PARTITION_BY date)")
+    for file in tmp_path.glob("days/changes/*/*"):
+        (folder := tmp_path / "days/_digests" / file.parent.name).mkdir(parents=True, exist_ok=True)
+        (folder / f"{file.name}.{hashlib.sha256(file.read_bytes()).hexdigest()}").touch()
     assert settle(tmp_path / "days") == common | {("BAKERY", 978): -1_250, ("TAXI", 978): -800, ("SHOP", 978): 30}

@@ -1,6 +1,7 @@
 """The guide's settlement query gives the right sums, or fails and says why."""
 
 import json
+import shutil
 import time
 from datetime import UTC, datetime
 
@@ -79,6 +80,25 @@ def test_the_query_fails_while_any_file_is_missing_or_there_twice(cluster):
         with pytest.raises(duckdb.Error, match="not what was published"):
             settle(cluster)
         copy.unlink()
+    assert settle(cluster) == [("HOTEL", 10)]
+
+
+def test_the_query_fails_wherever_a_published_file_is_damaged(cluster):
+    cluster.request("open --account 1 --balance 100")
+    pay(cluster, 1, 10)
+    cluster.run("archive --to out --until-now")
+    file = max(cluster.folder.glob("out/changes/*/*.parquet"))
+    sound = file.read_bytes()
+    for at in [*range(0, len(sound), len(sound) // 20), sound.index(b"HOTEL")]:
+        file.write_bytes(sound[:at] + bytes([sound[at] ^ 16]) + sound[at + 1 :])
+        with pytest.raises(duckdb.Error, match=f"{file.name} is not what was published"):
+            settle(cluster)
+
+    # Release 0.3 leaves no digests. Only a sound file gets one afterward.
+    shutil.rmtree(cluster.folder / "out/_digests")
+    with pytest.raises(duckdb.Error, match="is not what was published"):
+        settle(cluster)
+    assert "is written again from the feed" in cluster.run("archive --to out --until-now").stderr
     assert settle(cluster) == [("HOTEL", 10)]
 
 

@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use client::feed::Change;
+use client::feed::{Change, FeedPosition};
 use place::Place;
 use serde::{Deserialize, Serialize};
-use types::{Slot, UnixTime};
+use types::{ShardId, Slot, UnixTime};
 
 use crate::error::damaged;
 use crate::manifest::{Loss, parse};
@@ -45,21 +45,27 @@ pub struct Entry {
 }
 
 /// A run has every change of these slots of each shard, and no others.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSlots(BTreeMap<u16, Span<Slot>>);
 
 impl ShardSlots {
     pub fn of<'a>(changes: impl Iterator<Item = &'a Change>) -> Self {
-        let mut spans = BTreeMap::<_, Span<Slot>>::new();
-        for Change { position, .. } in changes {
-            let own = Span(position.slot, position.slot);
-            spans.entry(position.shard().0).and_modify(|it| *it = it.join(own)).or_insert(own);
-        }
-        Self(spans)
+        let mut slots = Self::default();
+        changes.for_each(|change| slots.add(change.position));
+        slots
+    }
+
+    pub fn add(&mut self, position: FeedPosition) {
+        let own = Span(position.slot, position.slot);
+        self.0.entry(position.shard().0).and_modify(|it| *it = it.join(own)).or_insert(own);
     }
 
     pub fn contains(&self, Change { position, .. }: &Change) -> bool {
-        self.0.get(&position.shard().0).is_some_and(|slots| slots.contains(position.slot))
+        self.has(position.shard(), position.slot)
+    }
+
+    pub fn has(&self, shard: ShardId, slot: Slot) -> bool {
+        self.0.get(&shard.0).is_some_and(|slots| slots.contains(slot))
     }
 }
 

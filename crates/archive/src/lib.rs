@@ -12,6 +12,7 @@
 mod cache;
 mod commits;
 mod deadline;
+mod digests;
 mod entry;
 mod error;
 mod index;

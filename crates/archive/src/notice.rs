@@ -9,6 +9,8 @@
 //! The cluster that a backup was taken of is gone when the writer crosses the restore. So that notice also says which history the backup has,
 //! and whether anything changed between the archive's end and the backup.
 
+mod register;
+
 use std::collections::BTreeSet;
 
 use place::Place;
@@ -94,6 +96,7 @@ impl Notice {
             text.extend(manifest::to_json(history));
         }
         place.write(&name, &text.into())?;
+        register::update(place, Some(&name))?;
         // A writer may have looked for notices just before, and be about to publish the first file of a day.
         let runs = Commits::at(place.clone()).expect_latest()?.runs.clone();
         let unpublished = runs.iter().filter(|run| !run.is_settled());
@@ -126,6 +129,7 @@ pub(crate) fn remove(place: &Place, notice: &str) -> Result<()> {
     let names = place.list(published::FOLDER)?;
     let copies = names.iter().filter(|&name| name != notice && leaf_of(name) == leaf_of(notice));
     copies.map(String::as_str).chain([notice]).try_for_each(|name| place.remove(name))?;
+    register::update(place, None)?;
     spread(place, [])
 }
 
@@ -138,8 +142,15 @@ fn leaving(cluster: ClusterId) -> String {
 }
 
 /// Other tools may leave files of their own in the folder.
+fn is_name(name: &str) -> bool {
+    folder_of(name) == FOLDER && leaf_of(name).starts_with(PREFIX) && !name.contains(char::is_control)
+}
+
+/// Earlier releases register none, so the folder is listed too.
 pub(crate) fn posted(place: &Place) -> Result<Vec<String>> {
-    Ok(place.list_twice(FOLDER)?.into_iter().filter(|name| leaf_of(name).starts_with(PREFIX)).collect())
+    let mut names = register::read(place)?;
+    names.extend(place.list_twice(FOLDER)?.into_iter().filter(|name| is_name(name)));
+    Ok(names.into_iter().collect())
 }
 
 pub(crate) fn expect_none(place: &Place) -> Result<()> {

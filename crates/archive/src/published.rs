@@ -9,7 +9,7 @@ use place::Place;
 use types::{Slot, UnixTime};
 
 use crate::entry::Extent;
-use crate::{Result, format_time};
+use crate::{Result, digests, format_time};
 
 pub const FOLDER: &str = "changes";
 
@@ -41,14 +41,25 @@ pub fn folder_of(name: &str) -> &str {
 
 /// All that the place has, by their first slots.
 pub fn list(place: &Place) -> Result<Vec<Published>> {
-    let mut files: Vec<_> = place.list_twice(FOLDER)?.into_iter().filter_map(parse).collect();
+    Ok(in_order(place.list_twice(FOLDER)?))
+}
+
+/// The same, and all that have a digest. So it has those that the listings leave out, but also those that were taken away.
+pub fn ever(place: &Place) -> Result<Vec<Published>> {
+    let mut names = digests::files(place)?;
+    names.extend(place.list_twice(FOLDER)?);
+    Ok(in_order(names))
+}
+
+fn in_order(names: impl IntoIterator<Item = String>) -> Vec<Published> {
+    let mut files: Vec<_> = names.into_iter().filter_map(parse).collect();
     files.sort_by_key(|file| file.first);
     // An earlier format's file ends where the next of its generation begins.
     let mut next_first = HashMap::new();
     for file in files.iter_mut().rev().filter(|file| file.commit == 0) {
         file.last = next_first.insert(file.generation, file.first).unwrap_or(Slot::NEVER);
     }
-    Ok(files)
+    files
 }
 
 pub fn parse(name: String) -> Option<Published> {

@@ -65,6 +65,21 @@ pub const PLACE: usize = 2;
 pub const TIME: usize = 3;
 pub const ID: usize = 4;
 
+/// Some columns that tell one change from all others.
+pub struct Key {
+    pub(super) columns: &'static [usize],
+    pub of: fn(&Change) -> [u64; 3],
+}
+
+/// No column is in both.
+pub const KEYS: [Key; 2] = [
+    Key { columns: &[SLOT, ID], of: |it| [it.position.slot.0, (it.id.0 >> 64) as u64, it.id.0 as u64] },
+    Key {
+        columns: &[ACCOUNT, PLACE, TIME],
+        of: |it| [it.account.0, it.position.place.cast_unsigned(), it.time.0 / 1_000],
+    },
+];
+
 pub const COLUMNS: &[Column] = &[
     Column {
         declaration: "required int64 _ (INTEGER(64, false))",

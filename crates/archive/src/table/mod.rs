@@ -19,6 +19,7 @@ mod write;
 pub use checksums::check_file;
 #[cfg(test)]
 pub use columns::blank;
+pub use columns::{KEYS, Key};
 pub use read::{Filter, MOST_NAMESAKES, Table};
 pub use thrift::{signed_varint, varint};
 pub use write::encode;

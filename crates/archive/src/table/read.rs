@@ -11,7 +11,7 @@ use place::{Place, Tail, Version};
 use types::{AccountId, Malformed, RequestId, UnixTime};
 
 use super::checksums::{Checksums, Opened};
-use super::columns::{self, ACCOUNT, COLUMNS, ID, PLACE, SLOT, TIME};
+use super::columns::{self, ACCOUNT, COLUMNS, ID, Key, PLACE, SLOT, TIME};
 use super::metadata::{self, Group, Location};
 use super::page::Page;
 use crate::deadline::Deadline;
@@ -73,6 +73,7 @@ pub struct Table {
     checksums: Checksums,
     groups: Vec<Group>,
     tail_bytes: usize,
+    is_checked: bool,
 }
 
 impl Table {
@@ -97,7 +98,15 @@ impl Table {
                 Opened::Sound(checksums, footer) => {
                     let groups = metadata::groups(&footer).map_err(damaged(name))?;
                     let (place, name, tail_bytes) = (place.clone(), name.into(), bytes.len());
-                    return Ok(Some(Self { place, name, version, checksums, groups, tail_bytes }));
+                    return Ok(Some(Self {
+                        place,
+                        name,
+                        version,
+                        checksums,
+                        groups,
+                        tail_bytes,
+                        is_checked: true,
+                    }));
                 }
             }
         }
@@ -156,6 +165,17 @@ impl Table {
         }
         let mut changes = Vec::with_capacity(self.records() as usize);
         self.for_each(|change| changes.push(change)).map(|()| changes)
+    }
+
+    /// The `key` of every row, whatever the checksums say. Any of them may be wrong.
+    pub fn salvage(mut self, key: &Key) -> Result<Vec<[u64; 3]>> {
+        self.is_checked = false;
+        let mut keys = Vec::new();
+        for group in &self.groups {
+            let (index, columns) = (self.read_index(group)?, key.columns.iter().copied());
+            keys.extend(self.read(&index, columns, 0..group.rows, Deadline::NEVER)?.iter().map(key.of));
+        }
+        Ok(keys)
     }
 
     /// Some rows, in which only `columns` are filled in.
@@ -222,6 +242,7 @@ impl Table {
         let parts: Vec<_> = ranges.iter().map(|range| range.start).zip(parts).collect();
         parts
             .iter()
+            .filter(|_| self.is_checked)
             .try_for_each(|(start, bytes)| self.checksums.check(*start, bytes))
             .map_err(damaged(&self.name))?;
         Ok(Fetched(parts))

@@ -14,7 +14,7 @@ use crate::entry::{Entry, Extent, Role};
 use crate::manifest::List;
 use crate::published::{self, day_of, folder_of};
 use crate::table::Table;
-use crate::{ArchiveError, Result, format_time, index};
+use crate::{ArchiveError, Result, digests, format_time, index};
 
 /// Removes the changes from `before` a time from the archive at `place`. Returns how many published files went. It can be repeated.
 pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
@@ -27,7 +27,7 @@ pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
     writer.insist(|work| work.commit(|it| Ok(std::mem::replace(&mut it.horizon, before) < before)))?;
     writer.publish_coverage()?;
     writer.insist(|work| work.publish_all())?;
-    let files = published::list(&writer.place)?;
+    let files = published::ever(&writer.place)?;
     let horizon = writer.head().horizon;
     let day = &*day_of(horizon);
     if day_of(UnixTime(horizon.0.saturating_sub(1))) == day {
@@ -36,8 +36,11 @@ pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
         }
     }
     while writer.insist(|work| work.prune_next())? {}
-    let old: Vec<_> = files.iter().filter(|file| folder_of(&file.name) < day).collect();
-    old.iter().try_for_each(|file| writer.place.remove(&file.name))?;
+    let is_old = |name: &String| folder_of(name) < day;
+    let count = published::list(&writer.place)?.iter().filter(|file| is_old(&file.name)).count();
+    let old_digests = digests::list(&writer.place)?.filter(|(_, file)| is_old(file)).map(|(name, _)| name);
+    let mut old = files.into_iter().map(|file| file.name).filter(is_old).chain(old_digests);
+    old.try_for_each(|name| writer.place.remove(&name))?;
     writer.remove_superseded(Duration::ZERO)?;
     // A run that was killed has left files unlisted. Only a later term may sweep those away, which any archiver does as that begins.
     writer.insist(|work| {
@@ -47,7 +50,7 @@ pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
         })
     })?;
     writer.insist(|work| if work.manifest.archivers.is_empty() { work.sweep() } else { Ok(()) })?;
-    Ok(old.len())
+    Ok(count)
 }
 
 impl Work<'_> {

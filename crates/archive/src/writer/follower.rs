@@ -88,7 +88,13 @@ pub fn follow(
         spawn(move || task(&contact, &writer, &sources, &has_ended));
     }
     let follower = Follower { writer, sources, options, is_stopped, end, contact };
-    let followed = follower.follow(cluster).and_then(|()| follower.finish(&notices));
+    let followed = thread::scope(|scope| {
+        let (ending, Follower { writer, contact, .. }) = (Ending::default(), &follower);
+        let has_ended = ending.0.clone();
+        scope.spawn(move || writer.keep_beating(contact, &has_ended));
+        follower.follow(cluster)
+    });
+    let followed = followed.and_then(|()| follower.finish(&notices));
     if followed.is_err() {
         _ = follower.writer.close();
     }
@@ -152,6 +158,7 @@ impl<F: Fn() -> bool> Follower<'_, F> {
             if writer.head().archivers.len() == 1 {
                 writer.tidy()?;
             }
+            writer.insist(|work| work.record_missing_digests())?;
             notice::spread(&writer.place, [])?;
             for name in notices {
                 writer.clear_notice(name, |_| Ok(end), sources)?;

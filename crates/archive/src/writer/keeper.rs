@@ -27,6 +27,10 @@ impl Work<'_> {
             scope.spawn(|| {
                 self.sweep().unwrap_or_else(|error| tracing::warn!("unused files are left: {error}"))
             });
+            scope.spawn(|| match self.record_missing_digests() {
+                Ok(()) | Err(ArchiveError::Overtaken) => {}
+                Err(error) => tracing::warn!("some published files are left without a digest: {error}"),
+            });
             let (mut taken, mut merges) =
                 (Taken::default(), Vec::<ScopedJoinHandle<(Merge, Result<()>)>>::new());
             // Files may have been put back since the last repair.

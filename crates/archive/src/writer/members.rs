@@ -54,6 +54,17 @@ impl Writer {
         self.insist(|work| work.commit(join)).map(drop)
     }
 
+    /// Shows that this archiver runs, until it `has_ended`. This belongs to no term, as the work of one may take long to wind down.
+    pub(super) fn keep_beating(&self, contact: &Contact, has_ended: &AtomicBool) {
+        while !has_ended.load(Ordering::Relaxed) {
+            let is_due = self.rounds.idle_time() >= BETWEEN_HEARTBEATS && !contact.is_cut_off();
+            let beat = is_due.then(|| self.commit(self.head().term, |it| Ok(self.rank_in(it).is_some())));
+            // The term's own work meets the same trouble with the place, and tells of it.
+            let has_failed = matches!(beat, Some(Err(ArchiveError::Place(_))));
+            thread::sleep(if has_failed { BETWEEN_REFRESHES } else { BETWEEN_LOOKS });
+        }
+    }
+
     /// Lets the others take its shards at once.
     pub(super) fn leave(&self) -> Result<()> {
         self.insist(|work| work.remove_member(|member| member.id == self.id))
@@ -77,7 +88,7 @@ impl Watch {
 }
 
 impl Work<'_> {
-    /// Reads the others' commits, shows that this archiver runs, and replaces those that do not, until the term ends. Returns why that was.
+    /// Reads the others' commits, and replaces the archivers that are silent, until the term ends. Returns why that was.
     pub fn watch(&self, watch: &mut Watch, contact: &Contact) -> ArchiveError {
         let (writer, mut refreshed_at) = (self.writer, Instant::now());
         let mut step = || {
@@ -97,11 +108,7 @@ impl Work<'_> {
             self.remove_member(|it| {
                 it.id != writer.id && (silent.contains(&it.last_commit) || has_ended(it))
             })?;
-            self.tell_unreached(contact)?;
-            if writer.rounds.idle_time() >= BETWEEN_HEARTBEATS {
-                self.commit(|_| Ok(true))?;
-            }
-            Ok(())
+            self.tell_unreached(contact).map(drop)
         };
         loop {
             if let Err(error) = step() {

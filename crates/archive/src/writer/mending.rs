@@ -98,7 +98,7 @@ impl Writer {
             let mut ending = Ok(());
             for (entry, error) in left {
                 if accepts_gap && !entry.is_settled() {
-                    self.insist(|work| work.give_up(&entry))?;
+                    self.insist(|work| work.give_up(&entry, feed))?;
                 } else if matches!(entry.role, Role::Recent | Role::Published) {
                     ending = ending.and(Err(error));
                 } else {
@@ -226,7 +226,15 @@ impl Work<'_> {
     /// Returns whether it could.
     fn rewrite(&self, group: &Group, feed: &impl Reread) -> Result<bool> {
         let ((list, first), mut new, mut whole) = (&group[0], Group::new(), Vec::new());
-        let is_found = self.find_contents(group, feed, |items| {
+        let mut described = group.clone();
+        for (_, run) in described.iter_mut().filter(|(_, it)| !it.is_settled() && it.shard_slots.is_none()) {
+            run.shard_slots = match self.salvage_slots(run, feed) {
+                // The silent shard may have had nothing in it.
+                Err(ArchiveError::Feed(_)) => None,
+                slots => slots?,
+            };
+        }
+        let is_found = self.find_contents(&described, feed, extent_of(group).records, |items| {
             let changes = items.iter().map(|&(_, change)| change);
             if *list != List::Runs {
                 let newest = changes.map(|change| change.time).max().unwrap_or_default();
@@ -255,11 +263,12 @@ impl Work<'_> {
         }
     }
 
-    /// Gives `take` what `group` had, a part at a time. Returns whether that was surely all of it, and nothing else.
+    /// Gives `take` what `group` had, a part at a time, but no more than `most` in all. Returns whether that was surely all of it, and nothing else.
     fn find_contents(
         &self,
         group: &Group,
         feed: &impl Reread,
+        most: u64,
         mut take: impl FnMut(&[Item]) -> Result<()>,
     ) -> Result<bool> {
         let (manifest, Extent { records, slots, .. }) = (&*self.manifest, extent_of(group));
@@ -268,21 +277,20 @@ impl Work<'_> {
         let mut flush = |window: &mut Vec<Change>| {
             let (items, is_exact) = self.not_in_others(group, window)?;
             (found, may_exceed) = (found + items.len() as u64, may_exceed || !is_exact);
-            if found <= records {
+            if found <= most {
                 take(&items)?;
             }
             window.clear();
             Ok(())
         };
-        for (shard, track) in manifest.shards_and_tracks() {
-            let slots = Span(slots.0.max(manifest.born_after(shard).next()), slots.1.min(track.slot));
+        for (shard, slots) in self.archived_within(slots) {
             let mut gather = |changes: Vec<Change>| {
                 window.extend(changes.into_iter().filter(|change| change.time >= manifest.horizon));
                 if window.len() >= self.writer.limits.records / 2 { flush(&mut window) } else { Ok(()) }
             };
-            match (slots.0 <= slots.1).then(|| feed.reread(manifest, shard, slots, &mut gather)) {
-                Some(Err(error @ ArchiveError::Feed(_))) => (may_lack, silent) = (true, Some(error)),
-                has_all => may_lack |= has_all.transpose()? == Some(false),
+            match feed.reread(manifest, shard, slots, &mut gather) {
+                Err(error @ ArchiveError::Feed(_)) => (may_lack, silent) = (true, Some(error)),
+                has_all => may_lack |= !has_all?,
             }
         }
         flush(&mut window)?;
@@ -293,6 +301,14 @@ impl Work<'_> {
             false => found <= records && !may_exceed && !may_lack,
         };
         silent.filter(|_| !is_found).map_or(Ok(is_found), Err)
+    }
+
+    /// Each shard of which the archive has some of these `slots`, and which those are.
+    pub(super) fn archived_within(&self, slots: Span<Slot>) -> impl Iterator<Item = (ShardId, Span<Slot>)> {
+        let spans = self.manifest.shards_and_tracks().map(move |(shard, track)| {
+            (shard, Span(slots.0.max(self.manifest.born_after(shard).next()), slots.1.min(track.slot)))
+        });
+        spans.filter(|(_, Span(first, last))| first <= last)
     }
 
     /// What no file outside `group` has of `changes`, and whether all of those could be read.
@@ -342,7 +358,15 @@ impl Work<'_> {
         Ok(())
     }
 
-    fn give_up(&self, run: &Entry) -> Result<()> {
+    /// The feed may still have its changes, mixed with those of a file that was taken away. They are kept for whoever has that file.
+    fn give_up(&self, run: &Entry, feed: &impl Reread) -> Result<()> {
+        let group = vec![(List::Runs, run.clone())];
+        self.find_contents(&group, feed, u64::MAX, |items| {
+            if let Some(name) = self.keep_apart(items.iter().map(|&(_, change)| change), "unpublished")? {
+                tracing::warn!("{name} has {} changes that may have been in {}", items.len(), run.name);
+            }
+            Ok(())
+        })?;
         let after = UnixTime(run.extent.times.1.0.saturating_add(1));
         let is_done = self.commit(|manifest| {
             manifest
@@ -350,7 +374,7 @@ impl Work<'_> {
                 .iter_mut()
                 .for_each(|it| it.gapless_since = it.gapless_since.map(|it| it.max(after)));
             manifest.term += 1;
-            Ok(exchange(manifest, &vec![(List::Runs, run.clone())], &Group::new()))
+            Ok(exchange(manifest, &group, &Group::new()))
         })?;
         if is_done {
             let Extent { records, slots: Span(first, last), .. } = run.extent;

@@ -17,6 +17,7 @@ mod mending;
 mod merges;
 mod publish;
 mod restore;
+mod salvage;
 mod shard;
 #[cfg(test)]
 mod tests;

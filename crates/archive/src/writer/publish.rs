@@ -18,7 +18,7 @@ use crate::error::damaged;
 use crate::manifest::{List, Manifest, Sieve};
 use crate::published::{self, Published, day_of, folder_of};
 use crate::table::{self, Table};
-use crate::{ArchiveError, Result, notice};
+use crate::{ArchiveError, Result, digests, notice};
 
 /// No writer makes a larger file.
 const MOST_FILE_BYTES: u64 = 1 << 30;
@@ -126,13 +126,17 @@ impl Work<'_> {
         // Query engines check no checksum.
         let bytes = place.read(staged)?;
         bytes.iter().try_for_each(table::check_file).map_err(damaged(staged))?;
-        match bytes.map(|bytes| place.create(&run.name, &bytes)).transpose()? {
+        match bytes.as_ref().map(|bytes| place.create(&run.name, bytes)).transpose()? {
             Some(Creation::Made) => {}
             _ if !self.still_lists(listed)? => return Ok(true),
             Some(Creation::Taken) => return Err(ArchiveError::Replaced(run.name.clone())),
             // The earlier formats renamed it, and may have been killed just afterward.
             None if run.generation.is_none() => {}
             None => drop(Table::of(place, run, &Sieve::default())?),
+        }
+        match bytes {
+            Some(bytes) => digests::record(place, &run.name, &bytes)?,
+            None => self.record_digest(&run.name)?,
         }
         let settled = Entry { staged_as: None, shard_slots: None, ..run.clone() };
         let replaced = self.replace(List::Runs, listed, &[settled]);
@@ -143,11 +147,35 @@ impl Work<'_> {
         replaced.map(|_| true)
     }
 
+    /// Checks each published file that has no digest, as an earlier release wrote it, and gives it one.
+    pub fn record_missing_digests(&self) -> Result<()> {
+        let place = &self.writer.place;
+        let (files, recorded) = (published::list(place)?, digests::files(place)?);
+        for Published { name, .. } in files.iter().filter(|file| !recorded.contains(&file.name)) {
+            match self.next()?.record_digest(name) {
+                Err(error) if error.is_lasting() => self.writer.suspect([name]),
+                recorded => recorded?,
+            }
+        }
+        Ok(())
+    }
+
+    fn record_digest(&self, name: &str) -> Result<()> {
+        let place = &self.writer.place;
+        let Some(bytes) = place.read_within(name, MOST_FILE_BYTES)? else { return Ok(()) };
+        digests::record(
+            place,
+            name,
+            &bytes.map_err(|_| damaged(name)("it is larger than any writer makes it"))?,
+        )
+    }
+
     /// Takes every loss out of every published file, also of those that were away the last time. Each step can be repeated.
     pub fn repair(&self) -> Result<()> {
         self.publish_all()?;
-        for file in published::list(&self.writer.place)? {
+        for file in published::ever(&self.writer.place)? {
             if self.manifest.losses_after(file.generation, file.last).next().is_some() {
+                self.next()?;
                 self.sift_or_withdraw(&file)?;
             }
         }
@@ -194,7 +222,7 @@ impl Work<'_> {
                 changes => changes?,
             };
             if changes.iter().all(|change| sieve.keeps(change)) {
-                break;
+                return self.record_digest(&file.name);
             }
             self.set_aside(&changes, &sieve)?;
             place.write(&file.name, &table::encode(changes.iter().filter(|change| sieve.keeps(change))))?;
@@ -211,14 +239,25 @@ impl Work<'_> {
 
     /// Keeps those of `changes` that the cluster has given up in `lost/`, since cardholders were told of them.
     pub fn set_aside(&self, changes: &[Change], sieve: &Sieve) -> Result<()> {
-        let lost = || changes.iter().filter(|change| change.time >= sieve.horizon && !sieve.keeps(change));
-        let Some(first) = lost().map(|change| change.position).min() else { return Ok(()) };
-        let (slot, shard, count) = (first.slot.0, first.shard().0, lost().count());
-        let bytes = table::encode(lost());
-        let name = format!("lost/from-{slot:020}-s{shard}-{:016x}.lost", xxhash_rust::xxh3::xxh3_64(&bytes));
-        self.writer.place.create_alone(&name, &bytes)?;
-        tracing::warn!("the cluster has lost {count} changes, which are moved to {name}");
+        let lost = changes.iter().filter(|change| change.time >= sieve.horizon && !sieve.keeps(change));
+        if let Some(name) = self.keep_apart(lost.clone(), "lost")? {
+            tracing::warn!("the cluster has lost {} changes, which are moved to {name}", lost.count());
+        }
         Ok(())
+    }
+
+    /// Writes a file in `lost/` with this `ending`, and returns its name, unless there are no `changes`.
+    pub fn keep_apart<'c>(
+        &self,
+        changes: impl Iterator<Item = &'c Change> + Clone,
+        ending: &str,
+    ) -> Result<Option<String>> {
+        let Some(first) = changes.clone().map(|change| change.position).min() else { return Ok(None) };
+        let (slot, shard, bytes) = (first.slot.0, first.shard().0, table::encode(changes));
+        let name =
+            format!("lost/from-{slot:020}-s{shard}-{:016x}.{ending}", xxhash_rust::xxh3::xxh3_64(&bytes));
+        self.writer.place.create_alone(&name, &bytes)?;
+        Ok(Some(name))
     }
 }
 

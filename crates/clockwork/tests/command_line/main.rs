@@ -3,6 +3,7 @@
 mod arbiters;
 mod archive;
 mod archive_notices;
+mod archive_terms;
 mod backup;
 mod backup_to_s3;
 mod bad_input;

@@ -38,7 +38,7 @@ impl Faults for Store {
         world.below(300) == 0
     }
 
-    /// Nothing could be done about a store that always hides a file, so no writer is lied to twice in a row.
+    /// No writer is lied to twice in a row. `hidden_files.rs` has a store that always hides the same file.
     fn omit(&self, names: &mut Vec<String>) {
         let Some(world) = self.world.upgrade().filter(|_| DEPTH.get() > 0) else { return };
         if self.has_just_lied.swap(false, Ordering::Relaxed) {

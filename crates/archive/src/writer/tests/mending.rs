@@ -1,7 +1,9 @@
 //! Files that are missing or damaged, while the feed has their changes and when it no longer does.
 
+use std::os::unix::fs::FileExt;
+
 use super::*;
-use crate::entry::{Entry, Span, walk};
+use crate::entry::{Entry, ShardSlots, Span, walk};
 use crate::writer::mending::Reread;
 
 /// Has these changes, but says that it lacks those before the slot.
@@ -200,18 +202,55 @@ fn queries_are_told_to_count_no_file_that_has_only_been_named() {
     assert_eq!(told["records"], 18 * 8);
 }
 
-#[test]
-fn nothing_is_published_twice_although_a_neighbour_has_been_taken_away() {
+/// Its one unpublished run is listed as by release 0.3, and overlaps a file that was taken away. Returns that run's path too.
+fn rig_with_a_run_of_0_3() -> (Rig, std::path::PathBuf) {
     let mut rig = Rig::new(1_000, 0);
     rig.slots[1] += 500;
     rig.feed(3);
     rig.add(&SHARDS, 3);
-    // Release 0.3 lists a run like this.
     rig.edit(|manifest| manifest.runs[1].shard_slots = None);
     fs::remove_dir_all(rig.path().join(published::FOLDER)).unwrap();
-    flip_a_bit(&rig.path().join(&rig.writer.head().runs[1].name));
+    let run = rig.path().join(&rig.writer.head().runs[1].name);
+    (rig, run)
+}
+
+#[test]
+fn a_damaged_run_of_0_3_is_written_again_without_its_neighbour() {
+    let (mut rig, run) = rig_with_a_run_of_0_3();
+    flip_a_bit(&run);
+    assert!(rig.writer.close().is_err());
+    mend(&rig, Slot(0), false).unwrap();
+    rig.writer.close().unwrap();
+    assert!(rig.files_of(published::FOLDER) == sorted(rig.expected.split_off(6)));
+}
+
+#[test]
+fn no_flipped_bit_gives_a_run_other_slots_than_it_had() {
+    let (rig, run) = rig_with_a_run_of_0_3();
+    let (sound, work, feed) = (fs::read(&run).unwrap(), rig.work(), Feed(rig.expected.clone(), Slot(0)));
+    let (slots, file) = (ShardSlots::of(rig.expected[6..].iter()), fs::File::options().write(true).open(run));
+    let (file, mut found) = (file.unwrap(), 0);
+    for (at, byte) in (0..).zip(sound) {
+        file.write_all_at(&[byte ^ 1 << (at % 8)], at).unwrap();
+        let salvaged = work.salvage_slots(&work.manifest.runs[1], &feed).unwrap();
+        assert!(salvaged.as_ref().is_none_or(|it| *it == slots), "byte {at}");
+        found += usize::from(salvaged.is_some());
+        file.write_all_at(&[byte], at).unwrap();
+    }
+    assert!(found > 1_000, "{found}");
+}
+
+#[test]
+fn nothing_is_published_twice_or_dropped_although_a_run_and_its_neighbour_are_both_gone() {
+    let (rig, run) = rig_with_a_run_of_0_3();
+    fs::write(run, "nothing is left of it").unwrap();
     assert!(
         rig.writer.close().is_err() && mend(&rig, Slot(0), false).is_err() && rig.writer.close().is_err()
     );
     assert_eq!(rig.files_of(published::FOLDER), []);
+    mend(&rig, Slot(0), true).unwrap();
+    rig.writer.close().unwrap();
+    assert_eq!(rig.files_of(published::FOLDER), []);
+    let kept = rig.files_of("lost");
+    assert!(rig.expected[6..].iter().all(|change| kept.contains(change)));
 }

@@ -2,6 +2,7 @@
 
 mod earlier_formats;
 mod faulty_store;
+mod hidden_files;
 mod losses;
 mod mending;
 mod several;
@@ -263,11 +264,22 @@ impl Rig {
         serde_json::from_slice(&self.place().read(coverage::NAME).unwrap().unwrap()).unwrap()
     }
 
+    /// Each file of this format has the digest of its present bytes.
+    fn check_digests(&self) {
+        let place = self.place();
+        let count = crate::digests::list(&place).unwrap().count();
+        for file in published::list(&place).unwrap().iter().filter(|file| file.commit > 0) {
+            crate::digests::record(&place, &file.name, &place.read(&file.name).unwrap().unwrap()).unwrap();
+        }
+        assert_eq!(crate::digests::list(&place).unwrap().count(), count);
+    }
+
     fn check_closed(mut self) {
         self.writer.close().unwrap();
         assert!(self.files_of(published::FOLDER) == sorted(self.expected.iter().cloned()));
         assert_eq!(self.told_to_queries()["records"], self.expected.len());
         self.check_lookups(&self.archive(), 1_000);
+        self.check_digests();
         self.restart();
         let listed = self.work().private_files(&Vec::from_iter(self.writer.head().entries().cloned()));
         assert_eq!(listed.unwrap(), self.place().list(PRIVATE).unwrap().into_iter().collect());
