@@ -1,6 +1,6 @@
 # A replay and the feed were one replica's word
 
-Severity: lost data and wrong answer. Status: fixed. Date: 2027-01-09.
+Severity: lost data and wrong answer. Status: fixed in part. Date: 2027-01-09.
 
 **Who found it.** An independent test that followed the operator's manual, and a staging of the known bugs, both on real processes.
 
@@ -17,6 +17,8 @@ Severity: lost data and wrong answer. Status: fixed. Date: 2027-01-09.
 - The first replica records the matched digests in a later entry. Beside a witness, an answer and the feed wait until that record is committed.
 - Every replay is held to the records, and a replica that differs stops alone. The feed's files and checkpoints wait for the check too, so a restart mends what bad memory has done.
 - Checkpoints are also compared when a replica becomes a member.
+- The records of a backup's last entries lie beyond its end. `backup` follows the log until it has them, and keeps them in its manifest. That takes up to 100 ms more.
+- `inspect --accounts` holds its replay to the records too, also to those beyond `--to`. It still lists the accounts, which the runbook needs, and then fails.
 
 Records need version 16. The rest works between any two replicas of this release.
 
@@ -31,6 +33,7 @@ Records need version 16. The rest works between any two replicas of this release
 - The simulator's broken ledger first had other settings than its folder, so the folder was refused, and no replay was tried.
 
 **Tests.** The scenarios `rule-4-replay-from-a-witness-differs` and `rule-4-replay-after-a-power-cut-differs`, and `cargo xtask model --only "Rule 4"`, which fails without records.
+Also `a_backups_last_entry_is_held_to_its_record` and `inspect_says_that_its_replay_differs_from_what_a_lone_replica_answered`.
 In `testing/regressions`: `manual/archive_keeps_the_wrong_replicas_approval.py`, `manual/replay_drops_a_lone_replicas_approval.py` and `known/restore_with_two_currencies_loses_a_payment.py`.
 
 About twenty scenarios count on how fast a small log fills, or on an idle log's end. They got a lower rate, a larger witness or a wait for the last record, and each still fails with its planted bug.
@@ -53,6 +56,6 @@ So a witness that was sized for sparse traffic fills up to twice as fast, and a 
 **What is left.** Each of these takes a faulty replay and a further fault at once.
 
 - Two replicas answer up to 100 ms before the record is made. If both restart in that time, the replay of those entries is compared only between them. To close that, every answer would need the second commit.
+  The scenario `rule-4-replay-of-the-last-answers-differs` is expected to fail.
 - If a result's check cannot come, as the log stands still or is full, the replica stores it unchecked. It still gives it to no reader as a member.
-- The records of a backup's last entries lie beyond its end, so a restore cannot check those. `inspect --accounts` does not check its replay at all.
 - A lone replica whose memory is wrong gives wrong answers, as nobody else has a ledger. The next replay now shows that, and the runbook's "A replay differs" says what to do.

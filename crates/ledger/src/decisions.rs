@@ -36,9 +36,9 @@ impl Decisions {
         }
     }
 
-    /// Adds what `entry` records to the `verdict` of those before it. Only the first record of an entry's results counts.
-    pub fn judge(&self, mut verdict: Verdict, entry: &Entry) -> Verdict {
-        for record in entry.recorded() {
+    /// Adds some `records` to the `verdict` of those before them. Only the first record of an entry's results counts.
+    pub fn judge(&self, mut verdict: Verdict, records: impl IntoIterator<Item = Decided>) -> Verdict {
+        for record in records {
             if record.slot > verdict.recorded {
                 let own = self.kept.binary_search_by_key(&record.slot, |(it, _)| it.slot);
                 let differs = own.is_ok_and(|index| self.kept[index].0 != record);

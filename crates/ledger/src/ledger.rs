@@ -321,6 +321,11 @@ impl Ledger {
         self.applied.verdict.differs_at
     }
 
+    /// The same, given also the `records` of entries that it is not going to apply.
+    pub fn differs_with(&self, records: impl IntoIterator<Item = Decided>) -> Option<Slot> {
+        self.decisions.judge(self.applied.verdict, records).differs_at
+    }
+
     /// From now on each entry leaves a [`Trail`].
     pub fn leave_trails(&mut self) {
         self.state.notes = Some(Notes::default());
@@ -434,7 +439,7 @@ impl Ledger {
 
     fn finish_entry(&mut self, entry: &Entry, results: Vec<u8>) -> Reached {
         let (last, lineage) = (self.newest(), self.state.lineage);
-        let verdict = self.decisions.judge(last.verdict, entry);
+        let verdict = self.decisions.judge(last.verdict, entry.recorded());
         self.decisions.note(last.point.slot, entry, &results);
         if let Some(notes) = self.state.notes.as_mut().map(std::mem::take) {
             let (shard, after, entry) = (self.shard(), last.point, entry.clone());

@@ -34,8 +34,13 @@ pub fn read(file: File) {
         File::Manifest(inner, outer) => {
             let segments = vec![PartId::of(b"entries")];
             let witness = Some(entry.point);
-            let shards =
-                vec![ShardFiles { checkpoint: Checkpoint::empty(), segments, end: entry.point, witness }];
+            let shards = vec![ShardFiles {
+                checkpoint: Checkpoint::empty(),
+                segments,
+                end: entry.point,
+                witness,
+                last_records: Vec::new(),
+            }];
             let settings = Settings::default();
             let honest = Manifest {
                 has_archive: false,

@@ -59,6 +59,9 @@ pub struct ShardFiles {
     pub end: Point,
     /// The slot of a checkpoint that a replica took during that log, and the digest of its whole state there.
     pub witness: Option<Point>,
+    /// What later entries [record](types::Decided::encode) of the last ones' results (Rule 4). Releases up to 0.3 have no records.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub last_records: Vec<u8>,
 }
 
 impl ShardFiles {
@@ -218,6 +221,7 @@ mod tests {
     #[test]
     fn every_flipped_bit_and_every_truncation_is_found() {
         let shard = ShardFiles {
+            last_records: Vec::new(),
             checkpoint: Checkpoint::empty(),
             segments: vec![],
             end: Point::default(),

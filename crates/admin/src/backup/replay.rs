@@ -6,7 +6,7 @@ use bytes::Bytes;
 use config::Size;
 use ledger::{Ledger, LoadError, Loader, Memory, Stats, Trail};
 use serde::Serialize;
-use types::{Digest, Entry, Lineage, Malformed, ShardId, ShardMap, Slot};
+use types::{Decided, Digest, Entry, Lineage, Malformed, ShardId, ShardMap, Slot};
 
 use crate::backup::files::{decode_segment, read_all, read_unchecked};
 use crate::backup::manifest::Contents;
@@ -207,7 +207,8 @@ impl ShardReader<'_> {
             }
             Ok(())
         })?;
-        if let Some(slot) = ledger.differs_at().filter(|&it| Some(it) > self.backup.trust_replay_through) {
+        let differs_at = ledger.differs_with(Decided::decode(&files.last_records));
+        if let Some(slot) = differs_at.filter(|&it| Some(it) > self.backup.trust_replay_through) {
             return Err(BackupError::ReplayDiffers(self.shard, slot));
         }
         if ledger.applied() != *end {

@@ -75,7 +75,8 @@ fn reads_and_retries_leave_a_backup_unchanged_unless_a_hold_expires_or_a_checkpo
     let entries = [(2, 9, &read), (3, 9, &life), (4, 9, &read)]
         .map(|(slot, second, commands)| apply(&mut ledger, slot, second, commands));
     let segments = vec![writer.write_segment(&entries).unwrap()];
-    let files = ShardFiles { checkpoint, segments, end: ledger.applied(), witness: None };
+    let files =
+        ShardFiles { checkpoint, segments, end: ledger.applied(), witness: None, last_records: Vec::new() };
     writer.finish(&files.ids().collect()).unwrap();
     Manifest { settings, shards: vec![files], ..sample }.write_to(&place).unwrap();
     let backup = Backup::open(place).unwrap();
@@ -193,7 +194,7 @@ fn write_shard(place: &Place, shard: ShardId, settings: &Settings) -> ShardFiles
     let entries: Vec<_> = after.into_iter().map(|account| apply_life_of(account, &mut ledger)).collect();
     let (segments, end) = (vec![writer.write_segment(&entries).unwrap()], ledger.applied());
     let witness = Some(Point { slot: end.slot, digest: ledger.state_digest() });
-    let files = ShardFiles { checkpoint, segments, end, witness };
+    let files = ShardFiles { checkpoint, segments, end, witness, last_records: Vec::new() };
     writer.finish(&files.ids().collect()).unwrap();
     files
 }

@@ -48,7 +48,7 @@ fn write_shard(place: &Place, settings: &Settings, (shard, checkpoint_at): (Shar
     let entries = Vec::from_iter((checkpoint_at + 1..=ACCOUNTS).map(|slot| apply(&mut ledger, slot)));
     let (segments, end) = (vec![writer.write_segment(&entries).unwrap()], ledger.applied());
     let witness = Some(types::Point { slot: end.slot, digest: ledger.state_digest() });
-    let files = ShardFiles { checkpoint, segments, end, witness };
+    let files = ShardFiles { checkpoint, segments, end, witness, last_records: Vec::new() };
     writer.finish(&files.ids().collect()).map(|()| files).unwrap()
 }
 

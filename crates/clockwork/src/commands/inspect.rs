@@ -163,9 +163,12 @@ fn list_accounts(folder: &Path, last: Slot) -> anyhow::Result<()> {
     let mut ledger = inspect::ledger(folder)?.map_err(unusable)?;
     let start = ledger.applied();
     ensure!(start.slot <= last, "the checkpoint is at slot {}; give that or a later one", start.slot);
+    let mut last_records = Vec::new();
     let report = inspect::folder(folder, Verify::LogOnly, |entry, _| {
         if entry.point.slot <= last {
             ledger.apply(entry, |_, _| {});
+        } else {
+            last_records.extend(entry.recorded().filter(|it| it.slot <= last));
         }
     })?;
     report.damage.into_iter().next().map_or(Ok(()), |damage| Err(unusable(damage)))?;
@@ -188,7 +191,14 @@ fn list_accounts(folder: &Path, last: Slot) -> anyhow::Result<()> {
         }
         out.flush()
     };
-    finish_listing(write())
+    // The runbook needs the list all the more if the replay differs.
+    finish_listing(write())?;
+    ledger.differs_with(last_records).map_or(Ok(()), |slot| {
+        Err(anyhow!(
+            "the replay differs: it decides the requests of slot {slot} otherwise than they were answered, so do not rely on \
+             this list; see \"A replay differs\" in the runbook"
+        ))
+    })
 }
 
 fn finish_listing(written: io::Result<()>) -> anyhow::Result<()> {

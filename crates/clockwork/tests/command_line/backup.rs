@@ -461,6 +461,21 @@ fn a_backup_has_the_clusters_settings_whatever_its_own_file_says() {
 }
 
 #[test]
+fn a_backups_last_entry_is_held_to_its_record() {
+    let harness = Harness::serving();
+    harness.run("backup --to saved").exits(0);
+    harness.run("backup --verify saved").exits(0);
+    let file = harness.path().join("saved/manifest");
+    let mut manifest = admin::backup::Manifest::decode(&fs::read(&file).unwrap()).unwrap();
+    // As if that entry had been answered otherwise.
+    *manifest.shards[0].last_records.last_mut().expect("its record lies beyond the end") ^= 1;
+    fs::write(file, manifest.encode()).unwrap();
+    harness
+        .run("backup --verify saved")
+        .fails_with(&format!("the requests of slot {} otherwise", manifest.slot));
+}
+
+#[test]
 fn a_backup_gives_up_on_a_shard_whose_clock_is_behind_although_its_log_moves() {
     let harness = Harness::with_clocks_apart(Layout::small(Grid::new(2, 2)));
     // On a busy machine the backup itself may be slower than the clock is behind, or meet a failover.

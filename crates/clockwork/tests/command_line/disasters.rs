@@ -104,6 +104,21 @@ fn replicas_that_disagree_only_in_memory_are_repaired_by_a_restart() {
 }
 
 #[test]
+fn inspect_says_that_its_replay_differs_from_what_a_lone_replica_answered() {
+    let (mut harness, [faulty, sound]) = with_a_flipped_bit(Layout::small(SQUARE));
+    harness.kill(sound);
+    let answer = harness.decide(&format!("balance --account {CARD}")).exits(0).json();
+    assert_eq!(answer["balance"], FLIPPED);
+    for end in [String::new(), format!("--to {}", answer["slot"])] {
+        let ran = eventually("the record", || {
+            let ran = harness.run(&format!("inspect {} --accounts {end}", SQUARE.name(faulty)));
+            ran.stderr.contains("the replay differs").then_some(ran)
+        });
+        ran.exits(1).says(&format!("{CARD} {BALANCE}"));
+    }
+}
+
+#[test]
 fn a_wrong_balance_that_reached_a_checkpoint_is_found_and_replaced_under_checked_load() {
     let (mut harness, replicas) = with_a_flipped_bit(Layout::small(SQUARE).set("checkpoint_every", "256KiB"));
     let load = harness.checked_load(10);

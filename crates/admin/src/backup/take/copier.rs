@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use config::Size;
 use ledger::PartKey;
 use storage::{Checkpoint, PartId};
-use types::{Entry, Point, Slot, UnixTime};
+use types::{Decided, Entry, Point, RulesVersion, Slot, UnixTime};
 
 use super::PAUSE;
 use super::backup_sources::{BackupSources, LogRange};
@@ -21,6 +21,8 @@ use crate::backup::{BackupError, ShardFiles};
 const SEGMENT_BYTES: usize = 2 << 20;
 /// Each start finds more of its parts here already. One that needs more than this is not gaining.
 const MOST_STARTS: u32 = 10;
+/// An idle shard takes a tenth of a second, which is no outage.
+const TIME_TO_RECORD: Duration = Duration::from_secs(2);
 const BETWEEN_REPORTS: Duration = Duration::from_secs(10);
 
 pub(super) struct Copier {
@@ -41,6 +43,8 @@ struct Draft {
     unwritten_bytes: usize,
     /// Of the last entry.
     time: Option<UnixTime>,
+    /// The last entry with commands, if the record of its results is still to come.
+    unrecorded: Option<Slot>,
 }
 
 impl Copier {
@@ -97,9 +101,10 @@ impl Copier {
         let mut parts: Vec<_> = checkpoint.image.parts.iter().zip(checkpoint.parts.iter().copied()).collect();
         parts.sort_by_key(|(key, _)| matches!(key, PartKey::Profiles(_)));
         let missing = parts.into_iter().rev().map(|(_, id)| id).filter(|&id| !self.writer.has(id)).collect();
-        let files = ShardFiles { checkpoint, segments: Vec::new(), end, witness: None };
+        let files =
+            ShardFiles { checkpoint, segments: Vec::new(), end, witness: None, last_records: Vec::new() };
         self.next_report = Instant::now() + BETWEEN_REPORTS;
-        Ok(Draft { files, missing, unwritten: Vec::new(), unwritten_bytes: 0, time: None })
+        Ok(Draft { files, missing, unwritten: Vec::new(), unwritten_bytes: 0, time: None, unrecorded: None })
     }
 
     /// A newer checkpoint's digest lets a replay of the log be compared with what the cluster made of it.
@@ -115,6 +120,10 @@ impl Copier {
                 return Err(BackupError::Forked(self.backup_sources.shard(), draft.files.end.slot));
             }
             (draft.files.end, draft.time) = (entry.point, Some(entry.time));
+            draft.take_record_of(&entry);
+            if entry.rules >= RulesVersion::CHECKED && entry.frames().any(|(_, it)| !it.is_empty()) {
+                draft.unrecorded = Some(entry.point.slot);
+            }
             draft.unwritten_bytes += size_of::<Entry>() + entry.body.len();
             draft.unwritten.push(entry);
             if draft.unwritten_bytes >= SEGMENT_BYTES {
@@ -153,8 +162,8 @@ impl Copier {
             let entries = through(slot, draft.files.end, entries).ok_or(forked)?;
             self.append(&mut draft, entries)?;
             if last >= slot {
-                self.draft = Some(draft);
-                return Ok(true);
+                self.draft = self.fetch_last_records(&mut draft)?.then_some(draft);
+                return Ok(self.draft.is_some());
             }
             if is_level {
                 let behind = behind_since.get_or_insert_with(|| self.backup_sources.outage_from_now());
@@ -162,6 +171,35 @@ impl Copier {
             }
         }
         Ok(false)
+    }
+
+    /// Rule 4: the records of the last results lie beyond the backup's end. False if the log no longer reaches back to there.
+    fn fetch_last_records(&mut self, draft: &mut Draft) -> Result<bool, BackupError> {
+        let (mut seen, end) = (draft.files.end, draft.files.end.slot);
+        let (due, mut outage) = (Instant::now() + TIME_TO_RECORD, None);
+        while draft.unrecorded.is_some() {
+            let Some(range) = self.backup_sources.entries_after(seen.slot, Slot(0))? else {
+                return Ok(false);
+            };
+            for entry in &range.entries {
+                if !entry.follows(std::mem::replace(&mut seen, entry.point)) {
+                    return Err(BackupError::Forked(self.backup_sources.shard(), end));
+                }
+                draft
+                    .files
+                    .last_records
+                    .extend(Decided::encode(entry.recorded().filter(|it| it.slot <= end)));
+                draft.take_record_of(entry);
+            }
+            if range.entries.is_empty() && Instant::now() < due {
+                thread::sleep(PAUSE);
+            } else if range.entries.is_empty() {
+                self.backup_sources.turn_to_next();
+                let outage = outage.get_or_insert_with(|| self.backup_sources.outage_from_now());
+                outage.wait("it has not recorded its last results")?;
+            }
+        }
+        Ok(true)
     }
 
     /// Returns once every file is stored. The log must have been ended.
@@ -182,6 +220,10 @@ fn through(slot: Slot, end: Point, mut entries: Vec<Entry>) -> Option<Vec<Entry>
 }
 
 impl Draft {
+    fn take_record_of(&mut self, entry: &Entry) {
+        self.unrecorded.take_if(|&mut slot| entry.recorded().any(|it| it.slot >= slot));
+    }
+
     fn write_segment(&mut self, writer: &mut Writer) -> Result<(), BackupError> {
         self.files.segments.push(writer.write_segment(&self.unwritten)?);
         self.unwritten.clear();
