@@ -1,6 +1,6 @@
 # A shard let its witness go while the older feed was on one disk
 
-Severity: lost data. Status: fixed in part. Date: 2027-01-09.
+Severity: lost data. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of the known limits: `testing/regressions/known/second_loss_takes_the_older_feed.py`.
 
@@ -22,7 +22,7 @@ is released within a second. It would also have stopped payments if the witness 
 **Cost.** A witness stands in for longer, by the time of that fetch. With `archiver` that is about one file. Without it, it is the whole feed: about two minutes
 for 50 GiB at the default rate.
 
-[One restart during the fetch](restart-during-the-fetch-frees-the-witness.md) still ends the wait.
+[One restart during the fetch](restart-during-the-fetch-frees-the-witness.md) ends the wait, but no longer the recovery.
 
 **What no fix can change.** With two replicas, the older feed is on one disk from the first loss until the fetch ends. A second loss in that time is beyond f,
-and takes it. Where no witness can stand in, the new replica serves meanwhile, `status` says to erase no disk, and `clockwork wait` does not end.
+and takes it. Where no witness can stand in, the new replica takes requests meanwhile and is `fetching`, `status` says to erase no disk, and `clockwork wait` does not end.

@@ -146,10 +146,10 @@ fn of_edge(edge: &EdgeConfig) -> Program {
     }
 }
 
-/// The members, the retired, and whoever has a place or is recruited for one.
+/// The disks that a shard relies on, and whoever has a place or is recruited for one.
 fn counted_disks(cluster: &Cluster, configurations: &[Configuration]) -> NodeSet {
     let grid = cluster.grid;
     let of_shard =
-        |it: &Configuration| grid.nodes_of(it.shard, it.listed() | it.roster(grid.replicas)).iter();
+        |it: &Configuration| grid.nodes_of(it.shard, it.relied_on() | it.roster(grid.replicas)).iter();
     configurations.iter().flat_map(of_shard).collect()
 }

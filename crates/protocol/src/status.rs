@@ -100,6 +100,9 @@ pub struct Status {
     pub feed_is_short: bool,
     /// Whether it is short because a replica that it has heard has more, or has yet to answer.
     pub feed_is_fetching: bool,
+    /// Whether it is a member that has yet to fetch from another member some changes that no archive has.
+    #[serde(default)]
+    pub is_completing_feed: bool,
     /// The processes that make it short only because it has not heard them since it started. They may have nothing more.
     #[serde(with = "types::node_list")]
     pub feed_not_compared_with: NodeSet,

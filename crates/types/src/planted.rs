@@ -395,6 +395,10 @@ pub enum Bug {
     FifthCopyDropsOldState,
     /// A displaced replica erases its feed without a look at what the members have.
     EraseLastFeed,
+    /// A replica that is admitted without the older feed says that it is ready, and fetches that slowly.
+    AdmissionEndsRecovery,
+    /// The operator cannot give up a witness that has only a closed stretch.
+    ClosedStretchIsNeverGivenUp,
     /// The successor of a replica that is moved is ready before it has the older feed.
     SuccessorLacksTheFeed,
     /// A member that lacks a part of the feed calls itself whole, if no replica that it has heard since its start has that.

@@ -348,8 +348,9 @@ fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
     let file = fs::read_to_string(harness.local().file()).unwrap();
     fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
     let _node = Background::start(harness.path(), "node --name r0s0 --cluster slow.toml");
-    status_when(harness.path(), "both to serve", |status| states(status) == ["serving"; 2]);
+    status_when(harness.path(), "the admission", |status| states(status) == ["fetching", "serving"]);
     harness.run("status").exits(0).says("r0s0: it has yet to fetch the older feed");
+    crate::monitoring::wait_for_page(&harness, "/readyz", 503, "fetching");
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn get_at(address: &config::Address, path: &str) -> Option<(u16, String)> {
 }
 
 #[track_caller]
-fn wait_for_page(harness: &Harness, path: &str, code: u16, body: &str) {
+pub fn wait_for_page(harness: &Harness, path: &str, code: u16, body: &str) {
     eventually(&format!("{path} to be {code} {body}"), || {
         get(harness, R0S0, path).filter(|page| page.0 == code && page.1.trim() == body)
     });

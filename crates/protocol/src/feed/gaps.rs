@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use storage::{FeedRepair, Job};
-use types::feed::Ranges;
+use types::feed::{Ranges, Run};
 use types::planted::Bug;
 use types::{Epoch, ReplicaId, ReplicaSet, Slot};
 
@@ -30,7 +30,7 @@ pub struct Holders {
     pub gone: ReplicaSet,
     /// Those that may have a folder, even if it has never heard them.
     pub possible: ReplicaSet,
-    /// Whether its shard waits for it, so that it fetches as fast as it would copy a checkpoint.
+    /// Whether it is still recovering, so that it fetches as fast as it would copy a checkpoint.
     pub is_hurried: bool,
 }
 
@@ -138,6 +138,15 @@ impl Gaps {
     /// The entries after this slot are in the replicas' feeds alone.
     pub fn unarchived_after(&self) -> Slot {
         self.archived().max(self.own.archived).max(self.origin)
+    }
+
+    /// Whether it lacks entries that no archive has, and that one of these `peers` has, or has yet to be asked for.
+    pub fn lacks_unarchived_of(&self, peers: ReplicaSet) -> bool {
+        let is_unarchived = |gap: Run| gap.through > self.unarchived_after();
+        peers.iter().any(|peer| match self.theirs.get(&peer) {
+            Some(theirs) => self.own.lacking_of(theirs).any(is_unarchived),
+            None => self.own.gaps().any(is_unarchived),
+        })
     }
 
     /// Whether it has the entries after `slot`, or has asked every replica that had them.
@@ -249,8 +258,6 @@ impl Gaps {
 
 #[cfg(test)]
 mod tests {
-    use types::feed::Run;
-
     use super::*;
     use crate::Action;
 

@@ -40,7 +40,7 @@ const SLOTS_BETWEEN_WRITES: u32 = 8;
 const JOB_BYTES: usize = 8 << 20;
 /// With this much waiting for the disk the replica takes no further entry, as with a full log. Nothing is dropped.
 const MOST_WAITING_BYTES: usize = 256 << 20;
-/// Gaps are filled at this part of the rate at which a joiner copies, as the replica is serving meanwhile.
+/// Gaps that an archive covers are filled at this part of the rate at which a joiner copies, as the replica is serving meanwhile.
 const REPAIR_PART_OF_COPY_RATE: u64 = 8;
 const BETWEEN_SEARCHES: Duration = Duration::from_secs(1);
 

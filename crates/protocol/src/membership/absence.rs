@@ -100,7 +100,11 @@ impl Absences {
         let unseen = seen_to_be_away(cx, evidence);
         let expected = (configuration.listed() | cx.replicas()).without(cx.me());
         self.away.retain(|&node, _| expected.contains(node));
-        self.given_up = self.given_up & configuration.listed();
+        let counted = match Bug::ClosedStretchIsNeverGivenUp.is_planted() {
+            true => configuration.listed(),
+            false => configuration.relied_on(),
+        };
+        self.given_up = self.given_up & counted;
         let stranded = stranded_without_room(evidence);
         let since = (!stranded.is_empty()).then(|| self.stranded_witnesses.0.unwrap_or(cx.awake));
         let has_lasted = since.is_some_and(|at| cx.since(at) >= cx.timing.hung);

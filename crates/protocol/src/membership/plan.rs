@@ -161,6 +161,7 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
     let dropped = old.listed() - members - lists.retired.keys().copied().collect();
     let needs_space = !(view.such_that(|report| report.is_half_full) & members).is_empty();
     let is_due = !(dropped.replicas() | (dropped & view.lost)).is_empty()
+        || !(old.with_closed_stretch() & view.lost).is_empty()
         || (needs_space && lists.floor() != old.floor())
         || (&places.recruits, &places.replacements) != (&old.recruits, &old.replacements)
         || view.closes_stretch(members)
@@ -170,7 +171,7 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
     let names = |nodes: ReplicaSet| {
         Some(nodes - members).filter(|it| !it.is_empty()).map(|it| Names::all(old.shard, it))
     };
-    let reason = names(view.lost & old.listed()).map(Reason::GivenUp);
+    let reason = names(view.lost & old.relied_on()).map(Reason::GivenUp);
     is_due.then(|| reason.or(names(view.overdue | view.lost).map(Reason::Overdue)).unwrap_or(Reason::Upkeep))
 }
 

@@ -95,6 +95,14 @@ impl Node {
             && !Bug::CopierSkipsFeed.is_planted()
     }
 
+    /// Whether it was admitted so that payments go on, and has yet to fetch from these `peers` some feed that no archive has.
+    ///
+    /// Its recovery ends with that fetch, and not with its admission. No witness has the older feed, so none could stand in for it.
+    pub(super) fn is_still_fetching_from(&self, peers: ReplicaSet) -> bool {
+        self.feed_as_member().is_some_and(|feed| feed.gaps.lacks_unarchived_of(peers.replicas()))
+            && !Bug::AdmissionEndsRecovery.is_planted()
+    }
+
     /// Whether its shard can serve with a witness in its place. It goes by each member's latest word, so a change of epoch does not end that.
     fn is_stood_in_for(&self) -> bool {
         let Some(configuration) = self.configuration.as_ref().filter(|it| it.shard == self.shard()) else {
@@ -287,8 +295,9 @@ impl Node {
             !known.contains(it) || without_replica.contains(it.as_witness()) && !alive.contains(it)
         };
         let asked = self.feed().map(|feed| feed.gaps.holders()).unwrap_or_default();
-        let is_hurried = !self.is_member() && !self.has_lost_place() && self.lacks_feed_to_join();
-        let heard = (self.report.standing == Standing::Open || is_hurried).then_some(heard);
+        let is_awaited = !self.is_member() && !self.has_lost_place() && self.lacks_feed_to_join();
+        let is_hurried = is_awaited || self.is_still_fetching_from(heard);
+        let heard = (self.report.standing == Standing::Open || is_awaited).then_some(heard);
         let possible = self.possible_holders();
         Holders { epoch: self.epoch(), heard, gone: (asked | possible).filter(is_gone), possible, is_hurried }
     }

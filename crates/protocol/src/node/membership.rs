@@ -302,7 +302,7 @@ impl Node {
     /// Takes the operator's word that the disk of `node`, which is listed in `epoch`, is gone for good. The shard then has
     /// a copy fewer until it is whole again. Returns whether that is still the epoch.
     pub fn give_up(&mut self, node: ReplicaId, epoch: Epoch) -> bool {
-        let is_listed = |it: &Configuration| it.epoch == epoch && it.listed().contains(node);
+        let is_listed = |it: &Configuration| it.epoch == epoch && it.relied_on().contains(node);
         let applies = self.configuration.as_ref().is_some_and(is_listed) && node != self.cx.me();
         if applies {
             self.reconfiguration.give_up(node);

@@ -278,6 +278,7 @@ impl Node {
             feed_has_gap: self.feed().is_some_and(|feed| feed.gaps.has_gap()),
             feed_unarchived: self.unarchived_share(),
             feed_is_short: self.feed_as_member().is_some_and(|it| it.gaps.is_short()),
+            is_completing_feed: self.is_still_fetching_from(members.without(cx.me())),
             feed_is_fetching: self.feed_as_member().is_some_and(|it| it.gaps.expects_more()),
             feed_not_compared_with: processes(
                 self.feed_as_member().map_or(ReplicaSet::EMPTY, |it| it.gaps.not_compared_with()),

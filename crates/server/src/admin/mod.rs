@@ -79,9 +79,13 @@ pub struct Report<S> {
 }
 
 impl ProcessReport {
+    /// The state of a replica that takes requests, but has yet to fetch the feed that no archive has.
+    pub const FETCHING: &str = "fetching";
+
     /// What it is doing, in a word. A router on its own that is `stalled` reaches no shard.
     pub fn state_name(&self) -> &'static str {
         match &self.status {
+            Some(status) if status.state == State::Serving && status.is_completing_feed => Self::FETCHING,
             Some(status) => status.state.name(),
             None if self.is_draining_router => "draining",
             None if let Some(witness) = self.busiest_witness() => match witness.state {
@@ -91,6 +95,11 @@ impl ProcessReport {
             None if self.is_serving => State::Serving.name(),
             None => State::Stalled.name(),
         }
+    }
+
+    /// Whether it takes requests, and has recovered so far that another replica of its shard may go.
+    pub fn is_ready(&self) -> bool {
+        self.is_serving && !self.status.as_ref().is_some_and(|it| it.is_completing_feed)
     }
 
     /// What its replica and its witnesses say.

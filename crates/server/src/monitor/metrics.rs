@@ -68,8 +68,9 @@ impl Subject<'_> {
         page.flag("entry_point", "1 if gateways connect to this process", self.is_entry_point());
         page.gauge("uptime_seconds", "How long the process has run", self.report.uptime.as_secs_f64());
         page.gauges("state", "1 for what the node is doing");
-        let own_state = if self.me.is_router() { "draining" } else { "witness" };
-        for state in STATES.map(State::name).into_iter().chain([own_state]) {
+        let own_states: &[_] =
+            if self.me.is_router() { &["draining"] } else { &["witness", ProcessReport::FETCHING] };
+        for state in STATES.map(State::name).into_iter().chain(own_states.iter().copied()) {
             page.sample(&[("state", state)], u8::from(state == self.report.state_name()));
         }
         page.flag("ready", "1 if the process takes requests", self.report.is_serving);

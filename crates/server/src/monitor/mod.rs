@@ -72,7 +72,7 @@ impl Monitor {
             ("/metrics", Some(report)) => self.metrics(&report),
             // It fails only if the core thread is stuck: a restart cures nothing else, and slows a joiner down.
             ("/healthz", Some(report)) => check(true, &report),
-            ("/readyz", Some(report)) => check(report.is_serving, &report),
+            ("/readyz", Some(report)) => check(report.is_ready(), &report),
             ("/metrics" | "/healthz" | "/readyz", None) => Response::text(Response::UNAVAILABLE, "stuck"),
             _ => page::get(path, &self.directory.cluster()).unwrap_or_else(|| {
                 Response::text(Response::NOT_FOUND, "try /, /metrics, /healthz or /readyz")

@@ -310,6 +310,8 @@ pub enum Condition {
     Payment { shards: Vec<u16> },
     /// Every member replica has the feed from its start, and says that it lacks nothing.
     WholeFeed,
+    /// The node serves, and tells its operator that another replica may go.
+    Recovered { node: String },
     /// Every request so far has its answer.
     Answers,
     /// The node says that no next epoch can be proposed.

@@ -431,6 +431,9 @@ impl<'a> Player<'a> {
             Condition::Cleared { node } => self.bytes_used(node, "log") == 0,
             Condition::Payment { .. } => world.unfinished(Purpose::Proof) == 0,
             Condition::WholeFeed => world.members().iter().all(|node| world.has_whole_feed(node)),
+            Condition::Recovered { node } => {
+                status(node).is_some_and(|it| it.state == State::Serving && !it.is_completing_feed)
+            }
             Condition::Answers => world.unfinished_errands() == 0,
             Condition::Stuck { node } => status(node).is_some_and(|status| status.stuck.is_some()),
             Condition::Alarm { node, event } => {

@@ -122,7 +122,10 @@ impl World {
         self.checker.copies[shard.index()].note_loss(node);
         for holder in self.roles(shard).holders.iter() {
             let process = self.hosts[holder].process.as_mut();
-            process.and_then(|it| it.core.replica_mut()).map(|it| it.give_up(replica, epoch));
+            if let Some(holder) = process.and_then(|it| it.core.replica_mut()) {
+                holder.give_up(replica, epoch);
+                holder.give_up(replica.as_witness(), epoch);
+            }
         }
     }
 

@@ -147,8 +147,9 @@ fn expect_whole_among(cluster: &Cluster, among: NodeSet) -> anyhow::Result<()> {
         let replicas = report.status.as_ref().map_or(grid.replicas, |status| status.replicas);
         ensure!(replicas == grid.replicas, "{name} has {replicas} replicas in its file");
         ensure!(!report.is_draining(), "{name} is draining");
+        // `OlderFeed` sees to the feed, unless the operator gives that up.
         ensure!(
-            state == State::Serving.name() || report.is_standing_by(),
+            [State::Serving.name(), ProcessReport::FETCHING].contains(&state) || report.is_standing_by(),
             "{name} is {state}; see `clockwork status`"
         );
     }

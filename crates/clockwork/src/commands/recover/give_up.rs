@@ -65,7 +65,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 /// The parts of the process with this name that the shard relies on. It may have been taken out of the cluster file.
 fn counted(configuration: &Configuration, name: &str) -> ReplicaSet {
-    configuration.listed().filter(|it| it.process_name(configuration.shard) == name)
+    configuration.relied_on().filter(|it| it.process_name(configuration.shard) == name)
 }
 
 fn expect_gone(cluster: &Cluster, configuration: &Configuration, name: &str) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ const MOST_LARGE_CARDS = 3;
 const MOST_CARDS = 32;
 /** Nodes refuse payments at 1. The alert has the same limit. */
 const MOST_UNARCHIVED = 0.25;
-const TONES = { serving: "good", standby: "good", witness: "busy", joining: "busy", sealed: "busy", draining: "busy", "out of reach": "busy" };
+const TONES = { serving: "good", standby: "good", witness: "busy", joining: "busy", fetching: "busy", sealed: "busy", draining: "busy", "out of reach": "busy" };
 const STAGES = {
   recovering: () => "Reading its own disk",
   waiting: () => "Looking for a replica to fetch from",
