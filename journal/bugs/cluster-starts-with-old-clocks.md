@@ -1,6 +1,6 @@
 # A cluster that starts with old clocks denies their correction
 
-Severity: stall. Status: open. Date: 2027-01-09.
+Severity: stall. Status: no fix possible. Date: 2027-01-09.
 
 **Who found it.** Seed 7200000185 of the simulator.
 
@@ -10,7 +10,14 @@ Severity: stall. Status: open. Date: 2027-01-09.
 Neither the log nor any clock had ever shown the right time, so the correction looks just like a bad time server's leap.
 
 **Fix.** None. [Three similar stalls](monotonic-clocks-deny-true-time.md) were fixed with what the log or some clock had shown, and here there is no such evidence.
-To follow this step would be to follow a false one too. `recover accept-time` ends the wait: with that command added, the scenario passes.
+Take the same run, and call the true time 97 s earlier. The cluster now starts with right clocks, and a bad time server puts them all ahead. Every process reads the same clocks, disks and messages in both runs.
+A rule that follows the correction in the first thus follows the leap in the second, where holds expire early and the shard stops once the clocks are right. So the shard refuses, and `status` says why. `recover accept-time` ends the wait: with that command added, the scenario passes.
+
+**Rejected.**
+
+- Following any step while the log is empty. Nothing could expire, but one entry that is eight days ahead stops the shard for eight days.
+- Asking the kernel whether its clock had been synchronized. The first time server that it hears may be the bad one.
+- Starting the units after `time-sync.target`. Where that target waits for a time server, a host that reaches none would start no node.
 
 **Tests.** The scenario `rule-5-cluster-starts-with-old-clocks` is expected to fail.
 

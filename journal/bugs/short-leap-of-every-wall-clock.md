@@ -18,7 +18,28 @@ One clock that has seen the time pass is enough, so a suspended replica is not h
 
 **Tests.** The scenarios `rule-5-short-leap-of-every-clock-moves-nothing` and `rule-5-lasting-leap-of-every-clock-is-followed`, `testing/regressions/known/bad_time_server_expires_holds_and_stops_the_shard.py`, and `operator_confirms_a_leap_of_every_clock.py` beside it.
 
-**Cost.** A true step of all clocks by over 10 s, or a suspension of all hosts, refuses requests for 5 minutes or until the command. That includes a `dev` cluster on a laptop that slept. A voter's reply has one more field, which older releases skip. A voter of 0.3 does not send it, and so bears nothing out.
+**Cost.** A true step of all clocks by over 10 s, or a hypervisor's suspension of all hosts, refuses requests for 5 minutes or until the command. A voter's reply has one more field, which older releases skip. A voter of 0.3 does not send it, and so bears nothing out.
 
-**What is left.** Members that all start while every clock is ahead follow those clocks. They have seen nothing that an outage would not have shown them. They do so even if the voters ran on.
-In `found/members_that_start_during_a_leap_follow_it.py`, which is expected to fail, the held money is spent, and the shard then decides nothing.
+## Members that all started during the leap
+
+**Who found it.** An independent test of the fix above.
+
+**How it showed.** Both replicas and the spare restarted during the leap, while the voters ran on. The held money was spent, and the shard then decided nothing.
+
+**Cause.** Only nodes counted. A voter told its monotonic clock, which means nothing to a node that has not heard it before.
+
+**Fix.** Each voter counts by its own clocks, and tells that count for 5 minutes after its wall clock has leapt. A node that has no count makes no leap while half or more of the voters deny one.
+It does not take their count over, so its wait ends with theirs. A peer's count or the log can overrule them.
+
+**Rejected.**
+
+- Letting one voter deny. One clock that is set right would then delay every cold start in the next 5 minutes.
+- Letting voters that have run for 5 minutes bear a time out. It was built, and its scenario passed without it: a standby that had heard those voters before counts by them already.
+
+**Tests.** The scenario `rule-5-every-node-restarts-during-a-leap`, the model `leaps.rs`, and `found/members_that_start_during_a_leap_follow_it.py`.
+
+**Cost.** A cold start within 5 minutes of a true step of most voters' clocks waits for the rest of that time, or for `recover accept-time`.
+
+## What is left
+
+If every member and most voters start during the leap, and no standby denies it yet, the shard follows it. Their clocks and disks then show just what they would after a true outage, from which the shard must resume by itself. So no rule can tell the two apart.

@@ -5,6 +5,7 @@
 //! and has a size limit; and every call has a deadline that a slow drip of bytes cannot stretch. All of it
 //! blocks, and none of it belongs on the slot path. Every port, the gateways' too, begins with a [`HandshakeQueue`].
 
+mod boot_clock;
 mod connection;
 mod error;
 pub mod greeting;
@@ -26,6 +27,7 @@ mod wakeup;
 
 use std::time::Duration;
 
+pub use boot_clock::since_boot;
 pub use connection::Connection;
 pub use error::NetError;
 pub use greeting::{Mismatch, Service};

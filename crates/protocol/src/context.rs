@@ -247,7 +247,7 @@ impl Context {
         Self::new(
             config,
             MemberId { shard: ShardId(0), replica: ReplicaId(0) },
-            Now { monotonic: Moment(0), wall: types::UnixTime(0), slot_clock_error: 0 },
+            Now::default(),
         )
     }
 }

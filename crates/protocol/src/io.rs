@@ -1,6 +1,7 @@
 //! What goes into a [`Node`](crate::Node) and what comes out. The driver does the I/O and decides nothing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::Ledger;
@@ -42,7 +43,7 @@ pub struct Config {
 }
 
 /// The host's clocks at one instant.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
     /// Never runs backward.
     pub monotonic: Moment,
@@ -50,6 +51,8 @@ pub struct Now {
     pub wall: UnixTime,
     /// Nanoseconds that the clock layer adds to the slot clock, after the steering.
     pub slot_clock_error: i64,
+    /// How much `monotonic` has missed while the host knew that it was suspended.
+    pub slept: Duration,
 }
 
 /// Something that the driver must do.

@@ -113,8 +113,6 @@ pub struct Timing {
     pub lease: Duration,
     /// After an accepted loss the new members wait this long, which outlasts a lease on a clock that runs slow (6 s).
     pub fence: Duration,
-    /// A leap of the wall clocks that every monotonic clock denies is followed once it has lasted this long (5 minutes).
-    pub denied_leap: Duration,
     /// A witness that is not needed sends a heartbeat this often (100 ms).
     pub rest: Duration,
     /// It reads the configuration this often (5 s, and longer from 32 shards on), in case all the replicas that it knows of have been replaced.
@@ -238,7 +236,6 @@ impl Timing {
             replace_after: millis(tuning.replace_after_millis.into()),
             lease: millis(5_000),
             fence: millis(6_000),
-            denied_leap: millis(300_000),
             rest,
             rest_between_reads: millis(5_000) * settings.idle_call_spacing(),
             arbiter_retry: slot * 10,

@@ -9,13 +9,19 @@ use types::{Moment, UnixTime};
 /// The host's clocks, with the clock layer on top.
 pub(crate) struct Clock {
     origin: Instant,
+    origin_since_boot: Moment,
     host: HostClock,
     layer: ClockLayer,
 }
 
 impl Clock {
     pub(crate) fn new(seed: u64) -> Self {
-        Self { origin: Instant::now(), host: HostClock::default(), layer: ClockLayer::new(seed) }
+        Self {
+            origin: Instant::now(),
+            origin_since_boot: net::since_boot(),
+            host: HostClock::default(),
+            layer: ClockLayer::new(seed),
+        }
     }
 
     pub(crate) fn set_faults(&mut self, faults: ClockFaults) {
@@ -35,6 +41,7 @@ impl Clock {
         let sound = self.sound_monotonic();
         let wall = UnixTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let (monotonic, wall) = (self.host.monotonic(sound), self.host.wall(sound, wall));
-        Now { monotonic, wall, slot_clock_error: self.layer.error(monotonic) }
+        let slept = Moment(0) + (net::since_boot() - self.origin_since_boot) - monotonic;
+        Now { monotonic, wall, slot_clock_error: self.layer.error(monotonic), slept }
     }
 }

@@ -42,6 +42,7 @@ mod shard_map;
 mod statement;
 pub mod tagged;
 mod time;
+pub mod time_count;
 mod top_senders;
 mod version;
 
@@ -64,7 +65,7 @@ pub use instruction::{Instruction, NO_CAP, SECONDS_IN_A_DAY};
 pub use kind::Kind;
 pub use late::{Approval, Late, LateStep, Unwrapped};
 pub use lineage::{Branch, Lineage, Origin};
-pub use machine_time::MachineTime;
+pub use machine_time::{MachineTime, VoterClock};
 pub use patience::Patience;
 pub use profile_key::ProfileKey;
 pub use request::{AccountId, Request, RequestId, Requests, Ticket};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::time_count::{LeapWait, TimeCount};
 use crate::{Incarnation, Moment, UnixTime};
 
 /// A reading of one machine's wall clock.
@@ -18,6 +19,9 @@ pub struct MachineTime {
     /// The voter's life, and its monotonic clock at the same instant. Release 0.3 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monotonic: Option<(Incarnation, Moment)>,
+    /// The time that it had seen come by then, if its wall clock has lately leapt beyond that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen_before_leap: Option<UnixTime>,
 }
 
 impl MachineTime {
@@ -26,6 +30,62 @@ impl MachineTime {
 
     /// A reading that was made during the call.
     pub fn fresh(machine: u32, time: UnixTime) -> Self {
-        Self { machine, time, age: Duration::ZERO, monotonic: None }
+        Self { machine, time, age: Duration::ZERO, monotonic: None, seen_before_leap: None }
+    }
+}
+
+/// The clocks of one life of a voter. It counts the time that passes for the nodes that start later (Rule 5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct VoterClock {
+    life: Incarnation,
+    count: TimeCount,
+    wait: LeapWait,
+}
+
+impl VoterClock {
+    /// Begins to count from what the wall clock shows.
+    pub fn start(life: Incarnation, monotonic: Moment, wall: UnixTime) -> Self {
+        Self { life, count: TimeCount { monotonic, wall, seen: wall }, wait: LeapWait::default() }
+    }
+
+    /// What the voter says when its `machine` has these readings.
+    pub fn tell(&mut self, machine: u32, monotonic: Moment, wall: UnixTime) -> MachineTime {
+        self.count.advance(monotonic, wall);
+        self.wait.note(monotonic, wall - self.count.seen);
+        if self.wait.is_over(monotonic) {
+            *self = Self::start(self.life, monotonic, wall);
+        }
+        MachineTime {
+            monotonic: Some((self.life, monotonic)),
+            seen_before_leap: self.wait.has_begun().then_some(self.count.seen),
+            ..MachineTime::fresh(machine, wall)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The count with which a voter denies a leap after these readings of its monotonic and wall clocks, all in seconds.
+    fn word(readings: &[(u64, u64)]) -> Option<u64> {
+        const SECOND: u64 = 1_000_000_000;
+        let clocks = |&(monotonic, wall): &(u64, u64)| (Moment(monotonic * SECOND), UnixTime(wall * SECOND));
+        let (monotonic, wall) = clocks(&readings[0]);
+        let mut clock = VoterClock::start(Incarnation(1), monotonic, wall);
+        let told: Vec<_> = readings.iter().map(clocks).map(|it| clock.tell(0, it.0, it.1)).collect();
+        told.last()?.seen_before_leap.map(|time| time.0 / SECOND)
+    }
+
+    #[test]
+    fn a_voter_denies_a_leap_until_it_has_lasted() {
+        assert_eq!(word(&[(5, 1_000), (6, 9_001), (304, 9_299)]), Some(1_303));
+        assert_eq!(word(&[(5, 1_000), (6, 9_001), (306, 9_301)]), None);
+    }
+
+    #[test]
+    fn a_second_leap_does_not_end_with_the_wait_for_the_first() {
+        assert_eq!(word(&[(5, 1_000), (6, 1_101), (306, 9_301)]), Some(1_305));
+        assert_eq!(word(&[(5, 1_000), (6, 1_101), (306, 1_401), (307, 1_502)]), Some(1_402));
     }
 }

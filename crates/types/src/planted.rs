@@ -56,6 +56,12 @@ pub enum Bug {
     CountTimeAlone,
     /// Rule 5: a node counts the time that passes from what most wall clocks show, although the log or another clock is far beyond.
     CountFromOldClocks,
+    /// Rule 5: the count of time goes on from the last commit, so small steps of all wall clocks do not add up.
+    CountFromLastCommit,
+    /// Rule 5: nodes that all start during a leap of all wall clocks believe them, whatever the voters have seen.
+    VotersDenyNoLeap,
+    /// Rule 5: a node denies the time for which its host knows that it was suspended.
+    SleepIsNoTime,
     /// Rule 5: the silence of all other clocks ends a member's doubt about its slot clock.
     SilenceEndsDoubt,
     /// Rule 5: so does a voter's clock that was read before the call, and perhaps before the machine was suspended.

@@ -91,7 +91,7 @@ impl Cluster {
                 .collect(),
             disks: (0..grid.size() as u64).map(MemoryDisk::new).collect(),
             processes: (0..grid.size()).map(|_| None).collect(),
-            now: Now { monotonic: Moment(0), wall: START, slot_clock_error: 0 },
+            now: Now { monotonic: Moment(0), wall: START, ..Now::default() },
             serial: 0,
             calls: Default::default(),
             ambush: None,

@@ -38,6 +38,8 @@ pub struct Clock {
     /// When the monotonic clock stood still.
     stood_still_at: Duration,
     stood_still_for: Duration,
+    /// Whether the kernel suspended the machine itself. A hypervisor may do so without its knowledge.
+    pub knows_of_standstill: bool,
     faults: HostClock,
 }
 
@@ -51,6 +53,7 @@ impl Clock {
             wall_step: 0,
             stood_still_at: Duration::ZERO,
             stood_still_for: Duration::ZERO,
+            knows_of_standstill: false,
             faults: HostClock::default(),
         }
     }
@@ -81,8 +84,16 @@ impl Clock {
     }
 
     fn sound_monotonic(&self, now: Duration) -> Moment {
-        let missed = now.saturating_sub(self.stood_still_at).min(self.stood_still_for);
-        self.origin + self.counted(now - missed)
+        self.origin + self.counted(now - self.missed(now))
+    }
+
+    fn missed(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.stood_still_at).min(self.stood_still_for)
+    }
+
+    /// What the kernel knows the monotonic clock to have missed.
+    pub fn slept(&self, now: Duration) -> Duration {
+        if self.knows_of_standstill { self.missed(now) } else { Duration::ZERO }
     }
 
     pub fn wall(&self, now: Duration) -> UnixTime {

@@ -10,8 +10,9 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use config::{Cluster, VoterConfig};
+use net::since_boot;
 use register::{Chain, ChainState, Life, Misses, Record, Reply, Request, Seat, Summary, Voter, VoterId};
-use types::{Configuration, Incarnation, MachineTime, Moment, ReplicaId, VersionState};
+use types::{Configuration, Incarnation, MachineTime, Moment, ReplicaId, VersionState, VoterClock};
 
 use super::log::Log;
 use crate::ArbiterError;
@@ -23,7 +24,7 @@ const NEVER_POISONED: &str = "nothing panics while it has the voter's lock";
 pub(crate) struct Store {
     folder: PathBuf,
     machine: u32,
-    incarnation: Incarnation,
+    clock: Mutex<VoterClock>,
     state: Mutex<State>,
     synced: Condvar,
 }
@@ -64,7 +65,7 @@ impl Store {
         Ok(Self {
             folder,
             machine,
-            incarnation: life.incarnation,
+            clock: Mutex::new(VoterClock::start(life.incarnation, since_boot(), wall_clock())),
             state: Mutex::new(state),
             synced: Condvar::new(),
         })
@@ -75,10 +76,7 @@ impl Store {
     }
 
     pub fn clock(&self) -> MachineTime {
-        MachineTime {
-            monotonic: Some((self.incarnation, now())),
-            ..MachineTime::fresh(self.machine, wall_clock())
-        }
+        self.clock.lock().expect(NEVER_POISONED).tell(self.machine, since_boot(), wall_clock())
     }
 
     /// They may be ahead of the disk.
@@ -267,9 +265,9 @@ mod tests {
     #[test]
     fn a_reply_tells_the_monotonic_clock_of_this_life() {
         let (_folder, store) = &open();
-        let (before, reply) = (now(), ask(store, 0, Ask::Read).unwrap().remove(0));
+        let (before, reply) = (since_boot(), ask(store, 0, Ask::Read).unwrap().remove(0));
         let (life, monotonic) = reply.clock.monotonic.unwrap();
-        assert!(life == reply.from.life.incarnation && (before..=now()).contains(&monotonic));
+        assert!(life == reply.from.life.incarnation && (before..=since_boot()).contains(&monotonic));
     }
 
     #[test]

@@ -6,25 +6,13 @@
 
 use std::collections::BTreeMap;
 
+use types::time_count::TimeCount;
 use types::{Incarnation, Moment, UnixTime};
 
-use super::steady_time::GAINS_ONE_IN;
-
-/// A count that is ahead of its wall clock loses one part in this many, which is more than a crystal gains. So the steps back by
-/// which a fast clock is kept right do not add up.
-const LOSES_ONE_IN: u32 = 4096;
-
-/// One machine's latest readings, and the time that it had seen come by then.
-struct Count {
-    life: Incarnation,
-    monotonic: Moment,
-    wall: UnixTime,
-    seen: UnixTime,
-}
-
 /// The time that each monotonic clock has seen come. `S` names a source of readings.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Elapsed<S> {
-    counts: BTreeMap<S, Count>,
+    counts: BTreeMap<S, (Incarnation, TimeCount)>,
     /// A time that is known to have come.
     since: UnixTime,
 }
@@ -42,24 +30,20 @@ impl<S: Ord> Elapsed<S> {
 
     /// The latest time that any has seen.
     pub fn furthest(&self) -> UnixTime {
-        self.counts.values().map(|it| it.seen).fold(self.since, UnixTime::max)
+        self.counts.values().map(|(_, it)| it.seen).fold(self.since, UnixTime::max)
     }
 
     /// Takes both clocks of one life of a process.
     ///
     /// A process that has just started has seen nothing pass, so a restart bears out no leap.
     pub fn hear(&mut self, source: S, (life, monotonic): (Incarnation, Moment), wall: UnixTime) {
-        let seen = match self.counts.get(&source).filter(|last| last.life == life) {
-            Some(last) if monotonic <= last.monotonic => return,
-            Some(last) => {
-                let (ran, turned) = (monotonic - last.monotonic, wall - last.wall);
-                // A wall clock keeps the monotonic one in check. One that has been set back does so by its pace.
-                let by_wall = wall.max(last.seen + (turned - turned / LOSES_ONE_IN));
-                by_wall.min(last.seen + ran + ran / GAINS_ONE_IN).max(self.since.min(wall))
-            }
-            None => self.furthest().min(wall),
+        let mut count = match self.counts.get(&source) {
+            Some(&(last, count)) if last == life => count,
+            _ => TimeCount { monotonic, wall, seen: self.furthest().min(wall) },
         };
-        self.counts.insert(source, Count { life, monotonic, wall, seen });
+        count.advance(monotonic, wall);
+        count.seen = count.seen.max(self.since.min(count.wall));
+        self.counts.insert(source, (life, count));
     }
 }
 

@@ -4,12 +4,13 @@
 //! included. So two questions are kept apart:
 //!
 //! - *How late may a slot be?* [`WallClocks::limit`] answers from what machines were heard to say, and from nothing
-//!   else. [`SteadyTime::limit`] lowers that while any clock contradicts a leap, and [`Elapsed`] while all monotonic clocks do.
+//!   else. [`SteadyTime::limit`] lowers that while any clock contradicts a leap, and [`Denial`] while all monotonic clocks do.
 //! - *How late is it?* [`SlotClock`] answers from the same readings, carried forward by the local monotonic clock.
 //!   That is only an estimate, which sets the pace. When it is wrong, requests wait until it has been corrected.
 //!
 //! The only input is that a machine was heard to say a time. This module knows nothing of epochs, members or messages.
 
+mod denial;
 mod elapsed;
 mod peer_clock;
 mod slot_clock;
@@ -19,11 +20,12 @@ mod wall_clocks;
 
 use std::time::Duration;
 
-pub(crate) use elapsed::Elapsed;
+pub use denial::{ClocksHeard, Denial};
 pub(crate) use peer_clock::{PeerClock, WINDOW};
 pub(crate) use slot_clock::{Pacers, SlotClock, time_to_part};
-pub(crate) use steady_time::{MAX_LEAP, SteadyTime};
+pub use steady_time::SteadyTime;
 pub use tree::{pacer_shards, pacer_shards_of_router};
+pub(crate) use types::time_count::MAX_LEAP;
 use types::{Moment, NodeId, ShardId, UnixTime};
 pub(crate) use wall_clocks::WallClocks;
 

@@ -12,18 +12,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use types::planted::Bug;
+use types::time_count::{GAINS_ONE_IN, MAX_LEAP};
 use types::{Moment, UnixTime};
 
-/// Ledger time may get this far beyond the steady time on the word of most clocks. Anything more is a leap.
-pub const MAX_LEAP: Duration = Duration::from_secs(10);
 /// A clock that is further behind the steady time has no say. It is more than [`MAX_LEAP`] and the age of a reading,
 /// so that no step which is allowed can silence the clocks that it went against.
 const KNOWN_WRONG: Duration = Duration::from_secs(12);
-/// The steady time runs fast by one part in this many. It thus keeps up with a crystal that is slow, and slowly makes up
-/// for short pauses.
-pub(super) const GAINS_ONE_IN: u32 = 64;
 
 /// `S` names a source of readings. All [`Moment`]s count the time for which this process has run.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SteadyTime<S> {
     /// Unknown until the node has been a member, or has heard one.
     time: Option<UnixTime>,
@@ -31,11 +28,14 @@ pub struct SteadyTime<S> {
     heard: BTreeMap<S, (UnixTime, Moment)>,
 }
 
-impl<S: Copy + Ord> SteadyTime<S> {
-    pub fn new() -> Self {
+impl<S> Default for SteadyTime<S> {
+    fn default() -> Self {
         Self { time: None, heard: BTreeMap::new() }
     }
+}
 
+impl<S: Copy + Ord> SteadyTime<S> {
+    /// How far ledger time is known to have come.
     pub fn time(&self) -> Option<UnixTime> {
         self.time
     }
@@ -45,11 +45,12 @@ impl<S: Copy + Ord> SteadyTime<S> {
         self.time = self.time.max(Some(time));
     }
 
+    /// Takes a clock's latest reading.
     pub fn hear(&mut self, source: S, reading: UnixTime, now: Moment) {
         self.heard.insert(source, (reading, now));
     }
 
-    pub fn forget_silent_for(&mut self, span: Duration, now: Moment) {
+    pub(crate) fn forget_silent_for(&mut self, span: Duration, now: Moment) {
         self.heard.retain(|_, &mut (_, heard_at)| now - heard_at < span);
     }
 
@@ -58,7 +59,7 @@ impl<S: Copy + Ord> SteadyTime<S> {
         self.time.is_none_or(|time| time - reading <= KNOWN_WRONG) || Bug::HeedClockBehindLedger.is_planted()
     }
 
-    pub fn hears_wrong_clock(&self) -> bool {
+    pub(crate) fn hears_wrong_clock(&self) -> bool {
         self.heard.values().any(|&(reading, _)| !self.has_say(reading))
     }
 
@@ -114,7 +115,7 @@ mod tests {
 
     /// The steady time is 1,000 s.
     fn hearing(readings: &[u64]) -> SteadyTime<usize> {
-        let mut steady = SteadyTime::new();
+        let mut steady = SteadyTime::default();
         steady.reach(time(1_000));
         readings.iter().enumerate().for_each(|(source, &it)| steady.hear(source, time(it), Moment(0)));
         steady

@@ -283,7 +283,7 @@ mod tests {
         let mut run = RunOfCalls::default();
         let calls = [0, 10, 20, 520, 1_500, 9_000, 9_500].map(|millis| {
             let since = Duration::from_millis(millis);
-            let now = Now { monotonic: Moment(0) + since, wall: UnixTime(0) + since, slot_clock_error: 0 };
+            let now = Now { monotonic: Moment(0) + since, wall: UnixTime(0) + since, ..Now::default() };
             run.extend(Stamp::of(now), now, Duration::from_millis(500))
         });
         assert_eq!(calls, [false, false, false, true, true, false, true]);

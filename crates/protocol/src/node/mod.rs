@@ -32,7 +32,7 @@ use types::{
     UnixTime,
 };
 
-use crate::clock::{Elapsed, SlotClock, SteadyTime, Vote, WallClocks};
+use crate::clock::{Denial, SlotClock, SteadyTime, Vote, WallClocks};
 use crate::context::Context;
 use crate::feed::Handover;
 use crate::membership::arbiter_client::ArbiterClient;
@@ -116,10 +116,8 @@ pub struct Node {
     /// Those that count toward the majority, by machine.
     wall_clocks: WallClocks<u32>,
     steady: SteadyTime<Reader>,
-    /// How far the monotonic clocks bear the wall clocks out, once those have agreed on a time.
-    elapsed: Option<Elapsed<Reader>>,
-    /// Until when a leap waits that they all deny.
-    denied_until: Option<Moment>,
+    /// How far the monotonic clocks bear the wall clocks out.
+    denial: Denial<Reader>,
     /// When the steady time was last moved on, by the monotonic clock.
     watched_at: Moment,
     /// The latest time that a slot may have, as far as leaps go.
@@ -202,9 +200,8 @@ impl Node {
             clock: SlotClock::default(),
             clock_set_at: None,
             wall_clocks: WallClocks::new(),
-            steady: SteadyTime::new(),
-            elapsed: None,
-            denied_until: None,
+            steady: SteadyTime::default(),
+            denial: Denial::default(),
             watched_at: now.monotonic,
             leap_limit: None,
             stepped_at: None,

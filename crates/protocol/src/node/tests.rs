@@ -13,7 +13,12 @@ use crate::transport::datagram::{Header, Standing};
 use crate::{Action, Config, Fatal, Now};
 
 const CLUSTER: ClusterId = ClusterId(7);
-const NOW: Now = Now { monotonic: Moment(0), wall: UnixTime(1 << 60), slot_clock_error: 0 };
+const NOW: Now = Now {
+    monotonic: Moment(0),
+    wall: UnixTime(1 << 60),
+    slot_clock_error: 0,
+    slept: std::time::Duration::ZERO,
+};
 
 /// One of two nodes, which has found its disk empty and has asked the arbiter for the configuration.
 fn started(me: NodeId) -> Node {

@@ -2,15 +2,16 @@
 //!
 //! Two questions are put to them. *Most* machines must have nearly reached a slot's time. Those are the machines of the
 //! shard's replicas and witnesses and of one of the arbiter's voters, each counted once. And for a [leap](crate::clock::SteadyTime), *every*
-//! clock that is heard must agree, a standby's and each voter's too, and it waits while [no monotonic clock](Elapsed) has seen that time pass.
+//! clock that is heard must agree, a standby's and each voter's too, and it waits while [no monotonic clock](crate::clock::Denial) has seen that time pass.
 
+use std::iter::once;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, ReplicaId, ReplicaSet, Slot, UnixTime};
+use types::{Configuration, MachineTime, ReplicaId, ReplicaSet, Slot, UnixTime};
 
 use super::Node;
-use crate::clock::{Elapsed, MAX_LEAP, Reading};
+use crate::clock::{ClocksHeard, MAX_LEAP, Reading};
 use crate::transport::datagram::TimeSeen;
 use crate::{Contradictor, Event, Now};
 
@@ -113,7 +114,12 @@ impl Node {
         let committed = configuration.schedule().time_of(last_slot);
         if self.is_member() && self.steady.time().is_none() {
             // No member was left to tell it, so only the log can. A ledger with no entry has no time to leap from.
-            self.steady.reach(if last_slot == Slot(0) { most } else { committed });
+            if last_slot == Slot(0) {
+                self.steady.reach(most);
+            } else {
+                self.steady.reach(committed);
+                self.denial.check_against_log(&self.steady);
+            }
         }
         let has_stepped = self.steady.gap_to(self.clock.time(now.monotonic).max(most)) > STEP;
         self.stepped_at = has_stepped.then(|| self.stepped_at.unwrap_or(self.cx.awake));
@@ -133,62 +139,38 @@ impl Node {
 
     /// The latest time that some monotonic clock bears out, where `most` wall clocks show this one.
     fn time_seen_to_pass(&mut self, now: Now, most: UnixTime) -> Option<UnixTime> {
-        if let Some(time) = self.time_to_count_from(most) {
-            self.elapsed = Some(Elapsed::since(time));
-        }
-        let elapsed = self.elapsed.as_mut()?;
-        elapsed.reach(self.steady.time().unwrap_or_default());
-        elapsed.hear(Reader::Process(self.cx.me()), (self.cx.incarnation, now.monotonic), now.wall);
-        for node in self.peers.alive().iter() {
-            if let Some((monotonic, wall)) = self.peers.monotonic_of(node).zip(self.peers.wall_of(node)) {
-                elapsed.hear(Reader::Process(node), monotonic, wall.time);
-            }
-        }
-        for clock in self.arbiter_client.latest_clocks() {
-            if let Some(monotonic) = clock.monotonic {
-                elapsed.hear(Reader::Arbiter(clock.machine), monotonic, clock.time);
-            }
-        }
-        let is_denied = most - elapsed.furthest() > MAX_LEAP;
-        self.denied_until =
-            is_denied.then(|| self.denied_until.unwrap_or(self.cx.awake + self.cx.timing.denied_leap));
-        Some(elapsed.furthest())
-    }
-
-    /// Where the count begins, if it is to begin or to begin afresh. What a peer has seen goes before what the wall clocks say.
-    fn time_to_count_from(&self, most: UnixTime) -> Option<UnixTime> {
-        let told = self.peers.alive().iter().filter_map(|node| self.peers.time_seen_by(node));
-        let told = told.map(|it| it.time).max().filter(|_| !Bug::CountTimeAlone.is_planted());
-        let uncontradicted =
-            self.wall_clocks.limit().min(self.leap_limit).filter(|&it| most <= it).and(Some(most));
-        if self.elapsed.is_none() {
-            return told.or(uncontradicted.filter(|&time| !self.may_be_behind(time)));
-        }
-        let is_due = self.cx.awake >= self.denied_until?;
-        let ends_denial = |time: UnixTime| most - time <= MAX_LEAP;
-        if self.elapsed.as_ref().is_some_and(|it| ends_denial(it.furthest())) {
-            return None;
-        }
-        told.filter(|&time| ends_denial(time)).or(uncontradicted.filter(|_| is_due))
-    }
-
-    /// Whether the log or any wall clock is far beyond `time`. To count from there would make a leap of its correction.
-    fn may_be_behind(&self, time: UnixTime) -> bool {
-        let voters = self.arbiter_client.latest_clocks().iter().map(|it| it.time);
-        let latest = voters.chain(self.steady.latest()).max();
-        latest.is_some_and(|it| it - time > MAX_LEAP) && !Bug::CountFromOldClocks.is_planted()
+        let (peers, voters) = (&self.peers, self.arbiter_client.latest_clocks());
+        let told = peers.alive().iter().filter_map(|node| peers.time_seen_by(node)?.time).max();
+        let heard = ClocksHeard {
+            awake: self.cx.awake,
+            most,
+            is_uncontradicted: self.wall_clocks.limit().min(self.leap_limit).is_some_and(|it| most <= it),
+            steady: &self.steady,
+            told: told.filter(|_| !Bug::CountTimeAlone.is_planted()),
+            voters,
+        };
+        let slept = if Bug::SleepIsNoTime.is_planted() { Duration::ZERO } else { now.slept };
+        let own = (Reader::Process(self.cx.me()), (self.cx.incarnation, now.monotonic + slept), now.wall);
+        let of_peer = |it| Some((Reader::Process(it), peers.monotonic_of(it)?, peers.wall_of(it)?.time));
+        let of_voter = |it: &MachineTime| Some((Reader::Arbiter(it.machine), it.monotonic?, it.time));
+        self.denial.watch(&heard, || {
+            once(own)
+                .chain(peers.alive().iter().filter_map(of_peer))
+                .chain(voters.iter().filter_map(of_voter))
+        });
+        self.denial.seen()
     }
 
     /// The count, if this node or the peer denies a leap. The peer may have started during it, or may not hear who bears it out.
     pub(super) fn time_seen_for(&self, peer: ReplicaId) -> Option<TimeSeen> {
-        let denies_leap = self.denied_until.is_some();
-        let is_wanted = denies_leap || self.peers.time_seen_by(peer).is_some_and(|it| it.denies_leap);
-        self.elapsed.as_ref().filter(|_| is_wanted).map(|it| TimeSeen { time: it.furthest(), denies_leap })
+        let (time, denies_leap) = (self.denial.count(), self.denial.denies_leap());
+        let is_asked = self.peers.time_seen_by(peer).is_some_and(|it| it.denies_leap);
+        (denies_leap || (is_asked && time.is_some())).then_some(TimeSeen { time, denies_leap })
     }
 
     /// Follows a leap of the wall clocks that the monotonic clocks deny now, and no later one.
     pub fn accept_time(&mut self) {
-        self.denied_until = self.denied_until.and(Some(self.cx.awake));
+        self.denial.accept();
     }
 
     fn hear_every_clock(&mut self, now: Now) {
@@ -229,8 +211,7 @@ impl Node {
             Reader::Arbiter(_) => Contradictor::Arbiter,
         });
         if let (None, Some(clock), Some((reading, _))) = (self.contradictor, contradictor, earliest) {
-            let reading =
-                self.elapsed.as_ref().filter(|_| !is_by_wall_clock).map_or(reading, Elapsed::furthest);
+            let reading = self.denial.seen().filter(|_| !is_by_wall_clock).unwrap_or(reading);
             self.cx.tell(Event::TimeContradicted { clock, seconds: (most - reading).as_secs() });
         }
         self.contradictor = contradictor;

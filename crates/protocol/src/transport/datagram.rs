@@ -243,7 +243,8 @@ pub struct Clocks {
 /// How far the monotonic clocks that the sender hears have seen time come (Rule 5).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct TimeSeen {
-    pub time: UnixTime,
+    /// A sender that denies a leap on the voters' word has no count of its own.
+    pub time: Option<UnixTime>,
     /// Whether the wall clocks are far beyond that.
     pub denies_leap: bool,
 }
@@ -270,14 +271,14 @@ impl Clocks {
         seen.map_or(self, |TimeSeen { time, denies_leap }| Self {
             steered: None,
             steady_lag: Some(denies_leap.into()),
-            lag: Some((sender, time.0.cast_signed())),
+            lag: Some((sender, time.map_or(-1, |it| it.0.cast_signed()))),
             ..self
         })
     }
 
     pub(crate) fn time_seen(&self) -> Option<TimeSeen> {
         let (mark, (_, time)) = self.steady_lag.zip(self.lag).filter(|_| self.steered.is_none())?;
-        Some(TimeSeen { time: UnixTime(time.try_into().ok()?), denies_leap: mark != 0 })
+        Some(TimeSeen { time: time.try_into().ok().map(UnixTime), denies_leap: mark != 0 })
     }
 }
 

@@ -638,7 +638,7 @@ mod tests {
     const GRID: Grid = Grid { replicas: 2, shards: 128, routers: 2, spares: 0 };
 
     pub fn at(millis: u64) -> Now {
-        Now { monotonic: Moment(millis * 1_000_000), wall: UnixTime(0), slot_clock_error: 0 }
+        Now { monotonic: Moment(millis * 1_000_000), wall: UnixTime(0), ..Now::default() }
     }
 
     fn forwarder(me: NodeId) -> Forwarder {

@@ -133,6 +133,9 @@ pub enum ProcessEvent {
         /// The whole machine is suspended, so its monotonic clock stands still too.
         #[arg(long)]
         suspend: bool,
+        /// Its kernel suspends it, and so knows for how long. Otherwise a hypervisor does.
+        #[arg(long, requires = "suspend")]
+        knowingly: bool,
     },
     /// Ends a pause.
     Resume { nodes: Vec<String> },

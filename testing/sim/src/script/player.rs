@@ -210,6 +210,7 @@ impl<'a> Player<'a> {
                 Drain { .. } => self.world.drain(node),
                 FindSuccessor { .. } => self.world.find_successor(node),
                 Pause { span, suspend: false, .. } => self.world.pause(node, **span),
+                Pause { span, knowingly: true, .. } => self.world.put_to_sleep(node, **span),
                 Pause { span, suspend: true, .. } => self.world.suspend(node, **span),
                 Resume { .. } => self.world.pause(node, Duration::ZERO),
                 Starve { longest, .. } => self.world.starve(node, Some(**longest)),

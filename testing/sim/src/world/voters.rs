@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use register::{
     Chain, ChainState, DiskId, Life, Peer, Record, Reply, Request, Seat, Steward, Voter, VoterId,
 };
-use types::{Configuration, Incarnation, MachineTime};
+use types::{Configuration, Incarnation, Moment, UnixTime, VoterClock};
 
 use super::arbiter::Asker;
 use super::{World, WorldEvent};
@@ -54,6 +54,7 @@ pub struct VoterHost {
 
 struct VoterProcess {
     voter: Voter,
+    clock: VoterClock,
     steward: Steward,
     /// The changes that have yet to be synced, oldest first, each with the number of its write.
     unsynced: VecDeque<(u64, ChainState)>,
@@ -171,11 +172,13 @@ impl World {
             return;
         }
         self.say(Trace::Events, format_args!("{id}: STARTS"));
+        let (_, monotonic, wall) = self.voters_clocks(id);
         let (parameters, host) = (&self.parameters, &mut self.arbiter.voters[usize::from(id.0)]);
         let life = Life { incarnation: Incarnation(self.rng.random()), disk: host.disk.id };
         let seat = Seat { peer: Peer { id, address: String::new() }, life };
         host.process = Some(VoterProcess {
             voter: Voter::new(seat.clone(), host.disk.chains.values().cloned()),
+            clock: VoterClock::start(life.incarnation, monotonic, wall),
             steward: Steward::new(
                 seat,
                 parameters.directory(),
@@ -248,7 +251,8 @@ impl World {
     }
 
     pub(super) fn run_voter(&mut self, id: VoterId, life: Incarnation, event: VoterEvent) -> Step {
-        let (now, shards, clock) = (self.now, self.parameters.most_shards(), self.voters_clock(id));
+        let (now, shards) = (self.now, self.parameters.most_shards());
+        let (machine, monotonic, wall) = self.voters_clocks(id);
         let host = &mut self.arbiter.voters[usize::from(id.0)];
         let is_its_life = |it: &&mut VoterProcess| it.voter.seat().life.incarnation == life;
         let Some(process) = host.process.as_mut().filter(is_its_life) else { return Ok(()) };
@@ -258,7 +262,7 @@ impl World {
         }
         match event {
             VoterEvent::Request(asker, request) => {
-                let reply = process.voter.handle(&request, clock);
+                let reply = process.voter.handle(&request, process.clock.tell(machine, monotonic, wall));
                 for state in process.voter.take_changes() {
                     process.writes += 1;
                     process.unsynced.push_back((process.writes, state));
@@ -294,13 +298,12 @@ impl World {
         requests.into_iter().try_for_each(|(to, request)| self.ask_voter(Asker::Steward(id), to.id, request))
     }
 
-    fn voters_clock(&self, id: VoterId) -> MachineTime {
+    /// The voter's machine, the time since that booted, and its wall clock.
+    fn voters_clocks(&self, id: VoterId) -> (u32, Moment, UnixTime) {
         let own = (u32::MAX - u32::from(id.0), &self.arbiter.voters[usize::from(id.0)].clock);
         let of_host = |host| (self.parameters.spares.machine_of(host).0.into(), &self.hosts[host].clock);
         let (machine, clock) = self.parameters.voters[usize::from(id.0)].map_or(own, of_host);
-        let life = self.arbiter.voters[usize::from(id.0)].incarnation();
-        let monotonic = life.map(|life| (life, clock.monotonic(self.now)));
-        MachineTime { monotonic, ..MachineTime::fresh(machine, clock.wall(self.now)) }
+        (machine, clock.monotonic(self.now) + clock.slept(self.now), clock.wall(self.now))
     }
 
     pub(super) fn describe_voters(&self) -> String {

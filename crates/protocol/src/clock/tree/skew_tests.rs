@@ -23,7 +23,7 @@ struct Machine {
 impl Machine {
     fn now(&self, nanos: f64) -> Now {
         let monotonic = Moment((nanos * (1.0 + self.crystal_ppm / 1e6)) as u64);
-        Now { monotonic, wall: shifted(NOON, nanos as i64 + self.wall_error), slot_clock_error: 0 }
+        Now { monotonic, wall: shifted(NOON, nanos as i64 + self.wall_error), ..Now::default() }
     }
 
     fn time(&self, nanos: f64) -> UnixTime {

@@ -104,7 +104,7 @@ fn a_reply_that_was_on_its_way_when_the_node_testified_is_discarded() {
         least_loan_bytes: crate::Loan::WORTHWHILE_BYTES,
         seed: 1,
     };
-    let mut now = Now { monotonic: Moment(0), wall: UnixTime(0), slot_clock_error: 0 };
+    let mut now = Now::default();
     let mut node = Node::new(config, types::MemberId { shard: ShardId(0), replica: ReplicaId(0) }, now);
     let mut run_until_it_asks = |node: &mut Node| {
         while !std::iter::from_fn(|| node.poll_action()).any(|it| matches!(it, crate::Action::Arbiter(_))) {

@@ -1,0 +1,126 @@
+//! Where a node's [count of time](Elapsed) begins, and how long it denies a leap of all wall clocks (Rule 5).
+//!
+//! A process that starts during a leap has seen nothing that an outage would not have shown it. So it goes by those that ran on:
+//! by a peer that denies the leap, or failing that by most of the voters. Only if neither does are the wall clocks believed.
+
+use std::time::Duration;
+
+use types::planted::Bug;
+use types::time_count::LeapWait;
+use types::{Incarnation, MachineTime, Moment, UnixTime};
+
+use super::elapsed::Elapsed;
+use super::{MAX_LEAP, SteadyTime, reached_by_most};
+
+/// What a node hears of the time at one instant. `S` names a source of readings.
+pub struct ClocksHeard<'a, S> {
+    /// For how long this process has run.
+    pub awake: Moment,
+    /// What most wall clocks show.
+    pub most: UnixTime,
+    /// Whether the wall clocks alone would let a slot have that time.
+    pub is_uncontradicted: bool,
+    /// What the log and every wall clock show.
+    pub steady: &'a SteadyTime<S>,
+    /// The furthest count that a peer tells.
+    pub told: Option<UnixTime>,
+    /// One reading for each machine with a voter.
+    pub voters: &'a [MachineTime],
+}
+
+/// The part of Rule 5 that rests on monotonic clocks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Denial<S> {
+    /// Unknown until there is a time to count from.
+    elapsed: Option<Elapsed<S>>,
+    seen: Option<UnixTime>,
+    wait: LeapWait,
+}
+
+impl<S> Default for Denial<S> {
+    fn default() -> Self {
+        Self { elapsed: None, seen: None, wait: LeapWait::default() }
+    }
+}
+
+impl<S: Copy + Ord> Denial<S> {
+    /// The latest time that monotonic clocks bear out. No slot may be a leap beyond it.
+    pub fn seen(&self) -> Option<UnixTime> {
+        self.seen
+    }
+
+    /// The same, if it is this node's own count.
+    pub fn count(&self) -> Option<UnixTime> {
+        self.elapsed.as_ref().and(self.seen)
+    }
+
+    /// Whether most wall clocks are a leap beyond it.
+    pub fn denies_leap(&self) -> bool {
+        self.wait.has_begun()
+    }
+
+    /// Follows the leap that is denied now, and no later one.
+    pub fn accept(&mut self) {
+        self.wait.cut_short();
+    }
+
+    /// Gives up a count that was taken from a peer before the log showed it to be wrong.
+    pub fn check_against_log(&mut self, steady: &SteadyTime<S>) {
+        self.elapsed.take_if(|it| !steady.has_say(it.furthest()));
+    }
+
+    /// Counts on by these `clocks`: the life, the monotonic clock and the wall clock of each process that is heard.
+    pub fn watch<C>(&mut self, heard: &ClocksHeard<'_, S>, clocks: impl Fn() -> C)
+    where
+        C: Iterator<Item = (S, (Incarnation, Moment), UnixTime)>,
+    {
+        self.count_on(heard, clocks());
+        if let Some(time) = self.time_to_count_from(heard) {
+            self.elapsed = Some(Elapsed::since(time));
+            self.count_on(heard, clocks());
+        }
+    }
+
+    fn count_on(
+        &mut self,
+        heard: &ClocksHeard<'_, S>,
+        clocks: impl Iterator<Item = (S, (Incarnation, Moment), UnixTime)>,
+    ) {
+        if let Some(elapsed) = &mut self.elapsed {
+            // The log may be this far beyond the count by the count's own leave. To go on from there would let small steps add up.
+            let leave = if Bug::CountFromLastCommit.is_planted() { Duration::ZERO } else { MAX_LEAP };
+            let steady = heard.steady.time().unwrap_or_default();
+            elapsed.reach(UnixTime(steady.0.saturating_sub(leave.as_nanos() as u64)));
+            clocks.for_each(|(source, monotonic, wall)| elapsed.hear(source, monotonic, wall));
+        }
+        self.seen = self.elapsed.as_ref().map(Elapsed::furthest).or_else(|| heard.denial_of_voters());
+        self.wait.note(heard.awake, self.seen.map_or(Duration::ZERO, |seen| heard.most - seen));
+    }
+
+    /// Where the count begins, if it is to begin or to begin afresh.
+    fn time_to_count_from(&self, heard: &ClocksHeard<'_, S>) -> Option<UnixTime> {
+        let by_walls = heard.is_uncontradicted.then_some(heard.most);
+        let taken_over = heard.told.filter(|&time| self.elapsed.is_none() && heard.steady.has_say(time));
+        if !self.denies_leap() {
+            return taken_over.or(by_walls.filter(|&it| self.elapsed.is_none() && !heard.may_be_behind(it)));
+        }
+        let borne_out = heard.told.filter(|&time| heard.most - time <= MAX_LEAP);
+        borne_out.or(by_walls.filter(|_| self.wait.is_over(heard.awake))).or(taken_over)
+    }
+}
+
+impl<S: Copy + Ord> ClocksHeard<'_, S> {
+    /// How far time has come by the log and by the voters, if half of those or more deny a leap. One wrong clock thus stops nothing.
+    fn denial_of_voters(&self) -> Option<UnixTime> {
+        let any_time = UnixTime(u64::MAX);
+        let seen = reached_by_most(self.voters.iter().map(|it| it.seen_before_leap.unwrap_or(any_time)))?;
+        let has_say = seen < any_time && self.steady.has_say(seen) && !Bug::VotersDenyNoLeap.is_planted();
+        has_say.then(|| seen.max(self.steady.time().unwrap_or_default()))
+    }
+
+    /// Whether the log or any wall clock is far beyond `time`. To count from there would make a leap of its correction.
+    fn may_be_behind(&self, time: UnixTime) -> bool {
+        let latest = self.voters.iter().map(|it| it.time).chain(self.steady.latest()).max();
+        latest.is_some_and(|it| it - time > MAX_LEAP) && !Bug::CountFromOldClocks.is_planted()
+    }
+}
