@@ -1,6 +1,6 @@
 # A replica with one hung file looked healthy, and stopped its shard
 
-Severity: stall. Status: fixed in part. Date: 2027-01-09.
+Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of storage, with a preloaded library that hangs one call on a checkpoint's file.
 
@@ -23,5 +23,17 @@ In `testing/regressions/storage`: `hung_replica_is_healthy_again_at_each_seal.py
 
 **Cost.** None on a request's path. One call that takes over 5 s now marks a disk as hung although others end meanwhile.
 
-**What is left.** A disk that is only slow for checkpoints still throttles its shard. `found/slow_checkpoint_disk_throttles_the_shard.py` shows that, and is expected to fail.
-With 1.5 s for each call, under half of the load was decided for 16 of 30 s, the replica stayed, and `status` named nothing. With 3 s, the replica was left out, but only after as long a stall.
+## A disk that was only slow for checkpoints
+
+**How it showed.** With 1.5 s for each call, under half of the load was decided for 16 of 30 s, the replica stayed, and `status` named nothing.
+
+**Cause.** A member was slow only if it was late for slots. One that throttles the shard is on time for the few that remain.
+
+**Fix.** A member also counts as late once it has throttled the shard to 1/64 of its frames for `hung_after`, unless the replica that judges it has throttled meanwhile too. It then makes way like any slow replica.
+An overload fills both logs, so it evicts nobody.
+
+**Rejected.** A shorter limit for each call. Any limit leaves a disk that is just within it.
+
+**Tests.** The scenarios `slow-checkpoint-throttles-alone` and `slow-checkpoints-on-both-replicas`, and `found/slow_checkpoint_disk_throttles_the_shard.py`.
+
+**Cost.** The shard is throttled for over a second before the replica makes way, and again whenever that is tried anew, at intervals that double from 5 s to 320 s.

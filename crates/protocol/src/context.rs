@@ -244,11 +244,7 @@ impl Context {
             least_loan_bytes: crate::Loan::WORTHWHILE_BYTES,
             seed: 1,
         };
-        Self::new(
-            config,
-            MemberId { shard: ShardId(0), replica: ReplicaId(0) },
-            Now::default(),
-        )
+        Self::new(config, MemberId { shard: ShardId(0), replica: ReplicaId(0) }, Now::default())
     }
 }
 

@@ -412,6 +412,8 @@ pub enum Event {
     LossAccepted { shard: ShardId },
     #[error("the replicas of shard {} disagree, so it answers nothing more: {about}", .shard.0)]
     Diverged { shard: ShardId, about: Disagreement },
+    #[error("{}; this replica has fallen silent, and the spare's witnesses go on", Fatal::ReplayDiffers { slot: *.slot })]
+    ReplayDiffers { slot: Slot },
 }
 
 impl Event {
@@ -420,6 +422,7 @@ impl Event {
         matches!(
             self,
             Self::Diverged { .. }
+                | Self::ReplayDiffers { .. }
                 | Self::ConfigurationLost { .. }
                 | Self::Released(_)
                 | Self::NoRecruit(_)

@@ -62,6 +62,12 @@ pub enum Bug {
     VotersDenyNoLeap,
     /// Rule 5: a node denies the time for which its host knows that it was suspended.
     SleepIsNoTime,
+    /// Rule 4: a spare's replica whose replay differs tells its shard that the replicas disagree.
+    DifferingReplayIsHeard,
+    /// The members seal for a hung disk although the shard commits, and nobody can stand in.
+    SealForIndispensableDisk,
+    /// A member that alone throttles the shard for its checkpoint is never slow.
+    SlowCheckpointIsHeeded,
     /// Rule 5: the silence of all other clocks ends a member's doubt about its slot clock.
     SilenceEndsDoubt,
     /// Rule 5: so does a voter's clock that was read before the call, and perhaps before the machine was suspended.

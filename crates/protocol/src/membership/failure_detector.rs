@@ -232,14 +232,19 @@ impl Evidence<'_> {
     }
 
     /// Whether sealing for `trouble` would do any good. A member that still works would only be named again if the shard
-    /// has nobody to put in its place. One that does not stops the shard either way, and the seal has it refuse requests.
-    pub fn is_worth_a_seal(&self, cx: &Context, trouble: Reason) -> bool {
+    /// has nobody to put in its place. If the shard `has_stopped` committing anyway, the seal has it refuse requests.
+    pub fn is_worth_a_seal(&self, cx: &Context, trouble: Reason, has_stopped: bool) -> bool {
         match trouble {
+            Reason::Unhealthy(_, Unhealthy::Disk)
+                if has_stopped || Bug::SealForIndispensableDisk.is_planted() =>
+            {
+                true
+            }
             Reason::Unhealthy(names, Unhealthy::Clock | Unhealthy::Path) | Reason::Slow(names) => {
                 self.can_do_without(cx, names.replicas)
             }
-            // Without the arbiter it would not even seal for a replica that is ready. Its successor need not hear it.
-            Reason::Unhealthy(names, Unhealthy::Arbiter) => {
+            // It may be unable to seal for a replica that is ready. Its successor need not hear it.
+            Reason::Unhealthy(names, Unhealthy::Arbiter | Unhealthy::Disk) => {
                 let rest = self.configuration.member_set() - names.replicas;
                 self.are_enough(cx, rest | self.caught_up_with(cx, rest))
             }

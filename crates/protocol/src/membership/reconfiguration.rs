@@ -92,6 +92,8 @@ pub struct Reconfiguration {
     has_proposed_loss: bool,
     /// Whether its log has entries that are not yet on its disk, and so not in its report.
     is_syncing: bool,
+    /// Whether something has waited for a commit for as long as marks a disk as hung.
+    has_stopped: bool,
     /// Whether a plan for this epoch has failed for want of copies.
     lacked_copies: bool,
     slowness: Slowness,
@@ -165,7 +167,8 @@ impl Reconfiguration {
     /// Once a slot, for a replica. `late` are the members that it has long been waiting for.
     pub fn tick(&mut self, cx: &mut Context, evidence: Evidence<'_>, late: ReplicaSet) {
         self.absences.tick(cx, evidence);
-        self.slowness.tick(cx, late);
+        let throttling = self.slowness.throttling_alone(cx, evidence);
+        self.slowness.tick(cx, late | throttling);
         let failing = evidence.peers.with_path(..=Verdict::Failing) & evidence.configuration.member_set();
         let has_sick_member = !(failing & evidence.sick(cx)).is_empty();
         self.sick_since = has_sick_member.then(|| self.sick_since.unwrap_or(cx.awake));
@@ -204,6 +207,10 @@ impl Reconfiguration {
     /// An accepted loss waits for what has been fetched. Those entries may be answers, even if no log marks them as committed.
     pub fn set_syncing(&mut self, is_syncing: bool) {
         self.is_syncing = is_syncing && !Bug::ProposeLossWhileFetching.is_planted();
+    }
+
+    pub fn set_stopped(&mut self, has_stopped: bool) {
+        self.has_stopped = has_stopped;
     }
 
     /// The nodes that have been of no use for `replace_after`.
@@ -319,7 +326,7 @@ impl Reconfiguration {
         if let Some(reason) = evidence.sealers(cx) {
             return Some(self.seal(cx, evidence, reason));
         }
-        let trouble = (evidence.trouble(cx).filter(|&it| evidence.is_worth_a_seal(cx, it)))
+        let trouble = (evidence.trouble(cx).filter(|&it| evidence.is_worth_a_seal(cx, it, self.has_stopped)))
             .or(situation.has_closed_ahead.then_some(Reason::ClockSetBack));
         let has_lasted = match self.phase {
             Phase::Watching { since } => cx.since(since) >= evidence.peers.patience_with_trouble(cx),
@@ -439,7 +446,7 @@ impl Reconfiguration {
             |it| evidence.peers.round_trip(it).is_some_and(|(_, queue)| queue < cx.timing.late / 2);
         let stand_ins = evidence.ready_joiners(cx).witnesses() & evidence.peers.with_path(Verdict::Clean..);
         let has_stand_in = stand_ins.iter().any(is_prompt);
-        (has_stand_in && evidence.is_worth_a_seal(cx, slow)).then_some(slow)
+        (has_stand_in && evidence.is_worth_a_seal(cx, slow, self.has_stopped)).then_some(slow)
     }
 
     fn slow(&self) -> ReplicaSet {

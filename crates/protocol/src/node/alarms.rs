@@ -4,7 +4,7 @@
 //! here, and a replay is held to what the log records.
 
 use types::planted::Bug;
-use types::{Point, ReplicaId, Version};
+use types::{Point, ReplicaId, Slot, Version};
 
 use super::{CatchUp, LocalCopy, Node, Role, ShardState};
 use crate::transport::datagram::Report;
@@ -34,11 +34,7 @@ impl Node {
         if let Some(slot) =
             ledger.differs_at().filter(|&it| Some(it) > self.cx.config.tuning.trust_replay_through)
         {
-            // A spare's process has other shards' witnesses, which must go on.
-            return match self.cx.config.me.is_spare() {
-                true => self.diverge(Disagreement::Results(slot)),
-                false => self.cx.stop(Fatal::ReplayDiffers { slot }),
-            };
+            return self.stop_alone(slot);
         }
         let checked = match role {
             Role::Open(open) => match open.check(self.cx.me(), ledger) {
@@ -59,6 +55,17 @@ impl Node {
             replica.checkpoints.begin(&self.cx, ledger, &replica.log.file);
         }
         replica.note_checked(&self.cx, checked, is_displaced);
+    }
+
+    /// A spare's process has other shards' witnesses, which must go on. So its replica only falls silent, as if it had stopped.
+    fn stop_alone(&mut self, slot: Slot) {
+        if !self.cx.config.me.is_spare() {
+            return self.cx.stop(Fatal::ReplayDiffers { slot });
+        }
+        (self.has_diverged, self.takes_requests) = (true, false);
+        self.is_mute = !Bug::DifferingReplayIsHeard.is_planted();
+        self.sequencer.give_up();
+        self.cx.tell(Event::ReplayDiffers { slot });
     }
 
     /// Replicas take their checkpoints at the same slots, so they can compare their whole states now and then.

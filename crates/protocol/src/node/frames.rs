@@ -96,6 +96,9 @@ impl Node {
 
     /// Replaces `out` with the next datagram to send, and says where to.
     pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
+        if self.is_mute {
+            self.paths.due = ReplicaSet::EMPTY;
+        }
         let Some(to) = self.paths.due.iter().next().filter(|_| !self.cx.stopped) else {
             return self.poll_router_datagram(now, out);
         };

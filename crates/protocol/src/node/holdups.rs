@@ -5,7 +5,7 @@ use std::time::Duration;
 use types::planted::Bug;
 use types::{Configuration, Moment, Slot};
 
-use super::{LocalCopy, Node, Role, ShardState};
+use super::{Node, Role, ShardState};
 use crate::membership::failure_detector::Evidence;
 use crate::{Holdup, Now};
 
@@ -33,18 +33,23 @@ impl Holdups {
 impl Node {
     /// Once a slot, before a replica closes that slot.
     pub(super) fn find_holdup(&mut self, now: Now) {
-        let ShardState::Loaded(LocalCopy::Replica(replica), Role::Open(_)) = &self.shard_state else {
+        let ShardState::Loaded(copy, Role::Open(_)) = &self.shard_state else {
             let waiting = self.holdups.waiting.filter(|_| self.is_member());
             self.holdups = Holdups { waiting, current: None, ..self.holdups };
             return;
         };
-        let (log, waiting) = (&replica.log, &mut self.holdups.waiting);
+        let (log, waiting) = (copy.log(), &mut self.holdups.waiting);
         // An interim epoch holds back entries before the cut, and those wait for no member.
         let cut = self.configuration.as_ref().map(|it| it.last_cut().slot).unwrap_or_default();
         let committed = log.committed().slot.max(cut);
         let is_waiting = log.end().slot > committed || log.is_out_of_space() || !self.sequencer.is_idle();
         let since = waiting.filter(|&(slot, _)| slot == committed).map_or(self.cx.awake, |(_, since)| since);
         *waiting = is_waiting.then_some((committed, since));
+        self.reconfiguration.set_stopped(is_waiting && self.cx.since(since) > self.cx.timing.hung);
+        if self.cx.is_witness() {
+            self.holdups.current = None;
+            return;
+        }
         let is_stuck = is_waiting && self.cx.since(since) > self.cx.timing.hung * 2;
         let stuck = if log.is_out_of_space() { Holdup::FullLog } else { Holdup::NoCommit };
 

@@ -143,6 +143,8 @@ pub struct Node {
     takes_requests: bool,
     /// Whether the shard's replicas disagree. Only a restart clears it.
     has_diverged: bool,
+    /// Whether it sends its shard nothing more, as only its own replay differs.
+    is_mute: bool,
     /// When it was last a member of an open epoch that missed nobody, with a slot clock within the limit.
     whole_at: Moment,
     /// Whether its epoch waits for the clock to reach the first slot.
@@ -217,6 +219,7 @@ impl Node {
             report: Report::default(),
             takes_requests: false,
             has_diverged: false,
+            is_mute: false,
             whole_at: cx.awake,
             is_early: false,
             holdups: Holdups::default(),

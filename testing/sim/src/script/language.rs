@@ -236,9 +236,11 @@ pub enum DiskEvent {
     HangParts { node: String },
     /// Each job of the disk takes this much longer.
     SlowDisk { node: String, span: Duration },
+    /// The same for the parts of its checkpoints alone.
+    SlowParts { node: String, span: Duration },
     /// Another program takes all but this much of the disk, for each folder.
     LimitDisk { node: String, free: ByteSize },
-    /// Ends all four.
+    /// Ends all of those.
     RepairDisk { node: String },
     /// Remembers these disks as they are.
     SaveDisk { nodes: Vec<String> },

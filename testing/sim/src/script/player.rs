@@ -324,6 +324,7 @@ impl<'a> Player<'a> {
             HangDisk { node }
             | HangParts { node }
             | SlowDisk { node, .. }
+            | SlowParts { node, .. }
             | LimitDisk { node, .. }
             | RepairDisk { node } => self.named(node),
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
@@ -345,6 +346,7 @@ impl<'a> Player<'a> {
                     HangDisk { .. }
                         | HangParts { .. }
                         | SlowDisk { .. }
+                        | SlowParts { .. }
                         | LimitDisk { .. }
                         | RepairDisk { .. }
                         | SaveDisk { .. }
@@ -357,6 +359,7 @@ impl<'a> Player<'a> {
                 HangDisk { .. } => world.disk_trouble(node).is_hung_once_read = true,
                 HangParts { .. } => world.disk_trouble(node).are_parts_hung = true,
                 SlowDisk { span, .. } => world.disk_trouble(node).delay = **span,
+                SlowParts { span, .. } => world.disk_trouble(node).part_delay = **span,
                 LimitDisk { free, .. } => {
                     world.disk(node).all().for_each(|it| it.set_capacity(Some(it.bytes_used() + free.0)))
                 }

@@ -24,13 +24,20 @@ pub struct DiskTrouble {
     pub is_hung_once_read: bool,
     /// No part of a checkpoint is written or read, while all else goes on.
     pub are_parts_hung: bool,
+    /// Each job on such a part takes this much longer.
+    pub part_delay: Duration,
     /// Whether some operation has been set to fail.
     pub is_trapped: bool,
 }
 
+fn is_on_part(job: &Job) -> bool {
+    matches!(job, Job::WritePart(_) | Job::WritePage { .. } | Job::ReadPart { .. })
+}
+
 impl World {
     pub(super) fn queue_job(&mut self, pid: Pid, member: MemberId, job: Job) {
-        let wait = self.half_a_job(pid.node) + self.disk_trouble(pid.node).delay;
+        let DiskTrouble { delay, part_delay, .. } = *self.disk_trouble(pid.node);
+        let wait = self.half_a_job(pid.node) + delay + part_delay * is_on_part(&job).into();
         self.after(wait, WorldEvent::DiskJob(pid, member, Box::new(job)));
     }
 
@@ -41,8 +48,7 @@ impl World {
         let trouble = self.disk_trouble(pid.node);
         if trouble.is_hung
             || (trouble.is_hung_once_read && !matches!(*job, Job::Recover))
-            || (trouble.are_parts_hung
-                && matches!(*job, Job::WritePart(_) | Job::WritePage { .. } | Job::ReadPart { .. }))
+            || (trouble.are_parts_hung && is_on_part(&job))
         {
             let wait = self.rng.about(self.parameters.slots(4));
             self.after(wait, WorldEvent::DiskJob(pid, member, job));

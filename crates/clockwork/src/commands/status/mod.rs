@@ -449,8 +449,10 @@ impl<'a> Overview<'a> {
             }),
             (state == State::Stalled && !unheard.is_empty())
                 .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
-            (state == State::Diverged)
-                .then(|| "replicas disagree; follow \"Replicas disagree\" in docs/operating/runbook.md".into()),
+            (state == State::Diverged).then(|| match node.is_spare() && !members.contains(node) {
+                true => "its replay differs; follow \"A replay differs\" in docs/operating/runbook.md".into(),
+                false => "replicas disagree; follow \"Replicas disagree\" in docs/operating/runbook.md".into(),
+            }),
             (!forked.is_empty()).then(|| {
                 let forked = names(self.cluster, forked);
                 format!("its log differs from that of {forked} at the same slot; stop the cluster at once")
