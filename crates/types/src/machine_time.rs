@@ -79,13 +79,13 @@ mod tests {
 
     #[test]
     fn a_voter_denies_a_leap_until_it_has_lasted() {
-        assert_eq!(word(&[(5, 1_000), (6, 9_001), (304, 9_299)]), Some(1_303));
+        assert_eq!(word(&[(5, 1_000), (6, 9_001), (304, 9_299)]), Some(1_300));
         assert_eq!(word(&[(5, 1_000), (6, 9_001), (306, 9_301)]), None);
     }
 
     #[test]
     fn a_second_leap_does_not_end_with_the_wait_for_the_first() {
-        assert_eq!(word(&[(5, 1_000), (6, 1_101), (306, 9_301)]), Some(1_305));
+        assert_eq!(word(&[(5, 1_000), (6, 1_101), (306, 9_301)]), Some(1_302));
         assert_eq!(word(&[(5, 1_000), (6, 1_101), (306, 1_401), (307, 1_502)]), Some(1_402));
     }
 }

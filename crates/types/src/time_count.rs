@@ -11,6 +11,8 @@ pub const GAINS_ONE_IN: u32 = 64;
 /// A count that is ahead of its wall clock loses one part in this many, which is more than a crystal gains. So the steps back by
 /// which a fast clock is kept right do not add up.
 const LOSES_ONE_IN: u32 = 4096;
+/// Between two readings a count gains no more than this or than a crystal may, or a clock that was long unheard would bear out a leap.
+const MOST_GAIN: Duration = Duration::from_secs(1);
 /// A leap that the monotonic clocks deny is followed once it has lasted this long.
 pub const LEAP_WAIT: Duration = Duration::from_secs(300);
 
@@ -32,7 +34,8 @@ impl TimeCount {
             let (ran, turned) = (monotonic - self.monotonic, wall - self.wall);
             // A wall clock keeps the monotonic one in check. One that has been set back does so by its pace.
             let by_wall = wall.max(self.seen + (turned - turned / LOSES_ONE_IN));
-            *self = Self { monotonic, wall, seen: by_wall.min(self.seen + ran + ran / GAINS_ONE_IN) };
+            let gain = (ran / GAINS_ONE_IN).min(MOST_GAIN.max(ran / LOSES_ONE_IN));
+            *self = Self { monotonic, wall, seen: by_wall.min(self.seen + ran + gain) };
         }
     }
 }

@@ -110,12 +110,12 @@ impl<S: Copy + Ord> Denial<S> {
 }
 
 impl<S: Copy + Ord> ClocksHeard<'_, S> {
-    /// How far time has come by the log and by the voters, if half of those or more deny a leap. One wrong clock thus stops nothing.
+    /// The voters' count, if half of them or more deny a leap that the log leaves open. One wrong clock thus stops nothing.
     fn denial_of_voters(&self) -> Option<UnixTime> {
         let any_time = UnixTime(u64::MAX);
         let seen = reached_by_most(self.voters.iter().map(|it| it.seen_before_leap.unwrap_or(any_time)))?;
         let has_say = seen < any_time && self.steady.has_say(seen) && !Bug::VotersDenyNoLeap.is_planted();
-        has_say.then(|| seen.max(self.steady.time().unwrap_or_default()))
+        has_say.then_some(seen)
     }
 
     /// Whether the log or any wall clock is far beyond `time`. To count from there would make a leap of its correction.

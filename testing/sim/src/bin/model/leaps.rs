@@ -9,7 +9,7 @@ use std::time::Duration;
 use protocol::clock::{ClocksHeard, Denial, SteadyTime};
 use stateright::{Model, Property};
 use types::planted::{Bug, plant};
-use types::time_count::{GAINS_ONE_IN, LEAP_WAIT, MAX_LEAP};
+use types::time_count::{LEAP_WAIT, MAX_LEAP};
 use types::{Incarnation, MachineTime, Moment, UnixTime, VoterClock};
 
 pub const NO_LEAP: &str = "ledger time follows no short leap that a peer or most voters have seen";
@@ -155,10 +155,10 @@ impl State {
         }
     }
 
-    /// A step of less than a leap is believed by a replica that starts, so each start may add one.
+    /// A step of less than a leap is believed by a replica that starts, so each start may add one. The rest allows for slow crystals.
     fn most_lead(&self) -> Duration {
         let restarts: u64 = self.clocks[..REPLICAS].iter().map(|(life, _)| life.0).sum();
-        MAX_LEAP * (1 + restarts as u32) + SECOND * self.events.into() / GAINS_ONE_IN
+        MAX_LEAP * (1 + restarts as u32) + SECOND * 2 + (self.true_time - DAWN) / 4_000
     }
 
     /// Whether both replicas may close slots once they have heard each other.
