@@ -29,7 +29,8 @@ One clock that has seen the time pass is enough, so a suspended replica is not h
 **Cause.** Only nodes counted. A voter told its monotonic clock, which means nothing to a node that has not heard it before.
 
 **Fix.** Each voter counts by its own clocks, and tells that count for 5 minutes after its wall clock has leapt. A node that has no count makes no leap while half or more of the voters deny one.
-It does not take their count over, so its wait ends with theirs. A peer's count or the log can overrule them.
+It does not take their count over, so its wait ends with theirs. A peer's count or the log can overrule them, and so can a voter that has run through that time.
+The first version lacked the last of those, and seed 29 of `long-outage` stalled on three suspended voters of five.
 
 **Rejected.**
 

@@ -19,9 +19,26 @@ pub struct MachineTime {
     /// The voter's life, and its monotonic clock at the same instant. Release 0.3 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monotonic: Option<(Incarnation, Moment)>,
-    /// The time that it had seen come by then, if its wall clock has lately leapt beyond that.
+    /// How far that clock bears its wall clock out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub seen_before_leap: Option<UnixTime>,
+    pub count: Option<VoterCount>,
+}
+
+/// The time that a voter has seen pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum VoterCount {
+    /// Its wall clock has made no leap.
+    Unbroken {
+        /// Where the count began.
+        since: UnixTime,
+    },
+    /// It has made one, which has yet to last.
+    Leapt {
+        /// The last count before that.
+        from: UnixTime,
+        /// The count now.
+        seen: UnixTime,
+    },
 }
 
 impl MachineTime {
@@ -30,7 +47,7 @@ impl MachineTime {
 
     /// A reading that was made during the call.
     pub fn fresh(machine: u32, time: UnixTime) -> Self {
-        Self { machine, time, age: Duration::ZERO, monotonic: None, seen_before_leap: None }
+        Self { machine, time, age: Duration::ZERO, monotonic: None, count: None }
     }
 }
 
@@ -40,12 +57,15 @@ pub struct VoterClock {
     life: Incarnation,
     count: TimeCount,
     wait: LeapWait,
+    began: UnixTime,
+    last_unbroken: UnixTime,
 }
 
 impl VoterClock {
     /// Begins to count from what the wall clock shows.
     pub fn start(life: Incarnation, monotonic: Moment, wall: UnixTime) -> Self {
-        Self { life, count: TimeCount { monotonic, wall, seen: wall }, wait: LeapWait::default() }
+        let count = TimeCount { monotonic, wall, seen: wall };
+        Self { life, count, wait: LeapWait::default(), began: wall, last_unbroken: wall }
     }
 
     /// What the voter says when its `machine` has these readings.
@@ -55,9 +75,15 @@ impl VoterClock {
         if self.wait.is_over(monotonic) {
             *self = Self::start(self.life, monotonic, wall);
         }
+        let count = if self.wait.has_begun() {
+            VoterCount::Leapt { from: self.last_unbroken, seen: self.count.seen }
+        } else {
+            self.last_unbroken = self.count.seen;
+            VoterCount::Unbroken { since: self.began }
+        };
         MachineTime {
             monotonic: Some((self.life, monotonic)),
-            seen_before_leap: self.wait.has_begun().then_some(self.count.seen),
+            count: Some(count),
             ..MachineTime::fresh(machine, wall)
         }
     }
@@ -74,7 +100,8 @@ mod tests {
         let (monotonic, wall) = clocks(&readings[0]);
         let mut clock = VoterClock::start(Incarnation(1), monotonic, wall);
         let told: Vec<_> = readings.iter().map(clocks).map(|it| clock.tell(0, it.0, it.1)).collect();
-        told.last()?.seen_before_leap.map(|time| time.0 / SECOND)
+        let VoterCount::Leapt { seen, .. } = told.last()?.count? else { return None };
+        Some(seen.0 / SECOND)
     }
 
     #[test]

@@ -48,6 +48,8 @@ pub enum Profile {
     Splits,
     /// Up to f machines fail in any way and stay so, amid false alarms, and the rest must serve. It runs only when it is named.
     LastingFaults,
+    /// The same for faults of only a part of a machine, such as one link or one file. It runs only when it is named.
+    PartialFaults,
     /// Sites are 2 to 70 ms apart. After false alarms and sickness one is lost, and the rest must serve. It runs only when it is named.
     Sites,
     /// Partitions come and go, and f voters come back with old or empty disks behind one. It runs only when it is named.
@@ -60,6 +62,8 @@ pub enum Profile {
     Huge,
     /// A rolled-back disk meets a stale peer before the arbiter. It runs only when it is named.
     StalePeer,
+    /// A shard loses power, and one replica comes back with a disk from earlier in the epoch. It runs only when it is named.
+    OldDisk,
     /// A joiner is offered a checkpoint of an epoch that it does not know. It runs only when it is named.
     LaterCheckpoint,
     /// Nodes stand still for over a minute, at some step of a change of epoch. It runs only when it is named.
@@ -295,6 +299,7 @@ impl Profile {
                 | Self::Large
                 | Self::Huge
                 | Self::StalePeer
+                | Self::OldDisk
                 | Self::LaterCheckpoint
                 | Self::LongOutage
                 | Self::Starvation
@@ -315,6 +320,7 @@ fn grid(rng: &mut RandomSource, profile: Profile, has_spares: bool) -> Grid {
                 ..Grid::new(rng.pick(&[2, 2, 3]), rng.pick(&[1, 1, 2]))
             };
         }
+        Profile::OldDisk => return Grid::new(rng.pick(&[2, 3]), 1),
         Profile::StalePeer | Profile::Starvation => return Grid::new(2, 1),
         Profile::LaterCheckpoint | Profile::LongOutage => return Grid::new(3, 1),
         Profile::BadClock | Profile::SecondClock => return Grid::new(rng.pick(&[2, 3]), 1),

@@ -75,6 +75,7 @@ impl Profile {
                 | Self::Splits
                 | Self::Sites
                 | Self::LastingFaults
+                | Self::PartialFaults
                 | Self::OldArbiter
                 | Self::LostFeed
         )
@@ -83,7 +84,10 @@ impl Profile {
     /// Whether its scenario makes sense with them. The others are about a race that needs a lone survivor.
     pub(crate) fn allows_spares(self) -> bool {
         use Profile::*;
-        !matches!(self, StalePeer | LaterCheckpoint | LongOutage | Starvation | BadClock | SecondClock)
+        !matches!(
+            self,
+            StalePeer | OldDisk | LaterCheckpoint | LongOutage | Starvation | BadClock | SecondClock
+        )
     }
 }
 
@@ -112,7 +116,11 @@ impl Parameters {
         let crash = self.slots(self.tuning.crash_after);
         let replace_after = match self.profile {
             Profile::Replacement => rng.span(crash * 4 + self.slots(100), self.slots(1_500)),
-            Profile::LastingFaults | Profile::OldArbiter | Profile::LostFeed | Profile::Splits
+            Profile::LastingFaults
+            | Profile::PartialFaults
+            | Profile::OldArbiter
+            | Profile::LostFeed
+            | Profile::Splits
                 if rng.one_in(2) =>
             {
                 rng.span(crash * 4 + self.slots(100), self.slots(1_500))

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use types::planted::Bug;
 use types::time_count::LeapWait;
-use types::{Incarnation, MachineTime, Moment, UnixTime};
+use types::{Incarnation, MachineTime, Moment, UnixTime, VoterCount};
 
 use super::elapsed::Elapsed;
-use super::{MAX_LEAP, SteadyTime, reached_by_most};
+use super::{MAX_LEAP, SteadyTime, TOLERANCE};
 
 /// What a node hears of the time at one instant. `S` names a source of readings.
 pub struct ClocksHeard<'a, S> {
@@ -112,10 +112,17 @@ impl<S: Copy + Ord> Denial<S> {
 impl<S: Copy + Ord> ClocksHeard<'_, S> {
     /// The voters' count, if half of them or more deny a leap that the log leaves open. One wrong clock thus stops nothing.
     fn denial_of_voters(&self) -> Option<UnixTime> {
-        let any_time = UnixTime(u64::MAX);
-        let seen = reached_by_most(self.voters.iter().map(|it| it.seen_before_leap.unwrap_or(any_time)))?;
-        let has_say = seen < any_time && self.steady.has_say(seen) && !Bug::VotersDenyNoLeap.is_planted();
-        has_say.then_some(seen)
+        let leaps = self.voters.iter().filter_map(|it| match it.count? {
+            VoterCount::Leapt { from, seen } => Some((seen, from)),
+            VoterCount::Unbroken { .. } => None,
+        });
+        if 2 * leaps.clone().count() < self.voters.len() || Bug::VotersDenyNoLeap.is_planted() {
+            return None;
+        }
+        let (seen, from) = leaps.filter(|&(seen, _)| self.steady.has_say(seen)).max()?;
+        // They may only have been suspended, which one that kept running shows.
+        let ran_on = |it: &&MachineTime| matches!(it.count, Some(VoterCount::Unbroken { since }) if since <= from + TOLERANCE);
+        self.voters.iter().filter(ran_on).map(|it| it.time).chain([seen]).max()
     }
 
     /// Whether the log or any wall clock is far beyond `time`. To count from there would make a leap of its correction.

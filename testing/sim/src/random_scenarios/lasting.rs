@@ -1,6 +1,7 @@
 //! The promise of f failures, whatever their kind. Nothing that has failed is mended until the rest have shown that they serve.
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use types::{NodeId, NodeSet, ShardId};
 
 use super::steps::{pass_some_time, warm_up};
@@ -39,16 +40,27 @@ const LASTING: [Fault; 20] = [
 const RECURRING: [Fault; 5] =
     [Fault::Kill, Fault::PowerCut, Fault::FullDisk, Fault::FullDisk, Fault::FailedSync];
 
-/// Many faults stop nothing until the next change of epoch, so sound machines keep looking dead for a moment.
 pub fn faults(world: &mut World) -> Step {
     warm_up(world)?;
     world.fail_some_voters();
+    serve_beside(world, break_machine)
+}
+
+/// These leave their machines looking healthy in most ways.
+pub fn partial_faults(world: &mut World) -> Step {
+    warm_up(world)?;
+    world.slow_some_voters();
+    serve_beside(world, break_one_part)
+}
+
+/// Many faults stop nothing until the next change of epoch, so sound machines keep looking dead for a moment.
+fn serve_beside(world: &mut World, strike: fn(&mut World, NodeId) -> Step<NodeSet>) -> Step {
     let (shard, mut failed) = (any_shard(world), NodeSet::EMPTY);
     for _ in 1..world.parameters.settings.min_copies {
         raise_false_alarms(world, shard, failed)?;
         let victim = any_with_a_part(world, shard);
         if !failed.contains(victim) {
-            failed = failed | break_machine(world, victim)?;
+            failed = failed | strike(world, victim)?;
         }
     }
     for _ in 0..2 {
@@ -97,4 +109,27 @@ fn break_machine(world: &mut World, victim: NodeId) -> Step<NodeSet> {
         }
     }
     Ok(processes)
+}
+
+/// Returns the processes on that machine.
+fn break_one_part(world: &mut World, victim: NodeId) -> Step<NodeSet> {
+    let other = (world.members() | world.standbys())
+        .without(victim)
+        .iter()
+        .choose(&mut world.rng)
+        .expect("it has a peer");
+    match world.rng.random_range(0..4) {
+        0 => world.disk_trouble(victim).are_parts_hung = true,
+        1 => {
+            let delay = world.rng.span(world.parameters.slots(1), world.parameters.slots(2_000));
+            world.disk_trouble(victim).part_delay = delay;
+        }
+        kind => {
+            world.change_layers(victim, |faults| {
+                faults.network.cut_to = NodeSet::only(other);
+                faults.network.cut_from = NodeSet::only(other).filter(|_| kind == 2);
+            });
+        }
+    }
+    Ok(world.parameters.spares.on_machine_of(world.grid(), victim))
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use types::NodeId;
 
 use super::steps::{demand_every_shard_decides, leave_behind, pass_some_time, warm_up};
@@ -40,6 +41,26 @@ pub fn stale_peer(world: &mut World) -> Step {
         "an epoch began from a rolled-back disk"
     );
     world.demand("it says that it is stuck", |world| world.is_stuck(survivor))
+}
+
+/// A replica's disk goes back within its epoch, which nothing on that disk shows. Its peers have lost their memories, and it
+/// must wait for their disks, in whatever order they start (Rule 10). Only a few storms in a thousand bring all that together.
+pub fn old_disk(world: &mut World) -> Step {
+    let node = world.any_node();
+    warm_up(world)?;
+    let past = world.disk(node).snapshot();
+    demand_every_shard_decides(world)?;
+    pass_some_time(world)?;
+
+    let mut replicas: Vec<_> = world.members_with(node).iter().collect();
+    replicas.iter().for_each(|&it| world.stop(it, Death::PowerCut));
+    world.count_as_bad(node, &[world.as_replica(node)]);
+    world.disk(node).restore(&past);
+    replicas.shuffle(&mut world.rng);
+    replicas.into_iter().try_for_each(|it| {
+        world.start(it);
+        pass_some_time(world)
+    })
 }
 
 /// A joiner's call for a checkpoint is slow, and meanwhile its source goes on to a new epoch and takes one there.

@@ -66,8 +66,15 @@ pub fn long_outage(world: &mut World) -> Step {
     }
 
     let is_suspended = world.rng.one_in(3);
+    // An outage that no voter's host has seen is a leap of all wall clocks, which must be denied.
+    let stops_every_voter =
+        world.parameters.voters.iter().all(|it| it.is_some_and(|host| survivors.contains(host)));
     for node in survivors.iter() {
-        if is_suspended { world.suspend(node, OUTAGE) } else { world.pause(node, OUTAGE) }
+        match (is_suspended, stops_every_voter) {
+            (false, _) => world.pause(node, OUTAGE),
+            (true, false) => world.suspend(node, OUTAGE),
+            (true, true) => world.put_to_sleep(node, OUTAGE),
+        }
     }
     world.run_for(OUTAGE - world.parameters.slots(20))?;
     let seen = world.checker.at_nodes.attempts().len();

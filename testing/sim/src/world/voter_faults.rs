@@ -64,6 +64,14 @@ impl World {
         }
     }
 
+    /// Up to f voters get disks that are slow by any amount, until the world is healed.
+    pub fn slow_some_voters(&mut self) {
+        let count = self.rng.random_range(0..=self.parameters.voter_faults());
+        for id in self.parameters.voter_ids().choose_multiple(&mut self.rng, count.into()) {
+            self.voter(id).sync_delay = self.rng.span(Duration::from_millis(1), Duration::from_secs(2));
+        }
+    }
+
     /// Has the voter reach nobody, whatever becomes of the other cuts.
     pub fn unplug_voter(&mut self, id: VoterId) {
         self.voter(id).is_unplugged = true;
@@ -76,9 +84,10 @@ impl World {
         self.voter(id).is_unplugged = false;
     }
 
-    /// The same, and repairs its links.
+    /// The same, and repairs its links and its disk.
     pub fn mend_voter(&mut self, id: VoterId) {
         self.revive_voter(id);
+        self.voter(id).sync_delay = Duration::ZERO;
         self.repair_voters_links(Party::Voter(id));
     }
 }

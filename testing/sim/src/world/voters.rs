@@ -45,6 +45,8 @@ pub struct VoterHost {
     /// It goes by this clock's wall time unless it shares a node's machine.
     pub clock: Clock,
     pub is_unplugged: bool,
+    /// Each sync takes this much longer.
+    pub sync_delay: Duration,
     disk: Disk,
     saved: Disk,
     pasts: Vec<Disk>,
@@ -96,6 +98,7 @@ impl VoterHost {
             let (saved, pasts) = (disk.clone(), vec![disk.clone()]);
             Self {
                 clock: Clock::draw(rng),
+                sync_delay: Duration::ZERO,
                 disk,
                 saved,
                 pasts,
@@ -266,8 +269,9 @@ impl World {
                 for state in process.voter.take_changes() {
                     process.writes += 1;
                     process.unsynced.push_back((process.writes, state));
-                    process.synced_at =
-                        process.synced_at.max(now + self.rng.about(self.parameters.machines.disk_job));
+                    process.synced_at = process
+                        .synced_at
+                        .max(now + host.sync_delay + self.rng.about(self.parameters.machines.disk_job));
                 }
                 let (wait, last) = (process.synced_at.saturating_sub(now), process.writes);
                 if Voter::needs_no_sync(&request) && wait < arbiter::SLOW_WRITE {

@@ -49,6 +49,16 @@ fn every_shard_decides_while_f_faults_last() {
 }
 
 #[test]
+fn every_shard_decides_beside_cut_links_hung_files_and_slow_voters() {
+    demand_scenario_passes(Profile::PartialFaults, 0..20);
+}
+
+#[test]
+fn a_cold_start_loses_nothing_to_a_disk_from_earlier_in_its_epoch() {
+    demand_scenario_passes(Profile::OldDisk, 0..20);
+}
+
+#[test]
 fn the_other_sites_serve_without_one_that_is_lost() {
     demand_scenario_passes(Profile::Sites, 0..12);
 }

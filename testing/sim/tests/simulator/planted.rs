@@ -94,6 +94,11 @@ fn rule_9_trimming_without_undoing_is_caught() {
 }
 
 #[test]
+fn rule_10_a_cold_start_from_any_disk_is_caught() {
+    demand_caught(Bug::ColdStartFromAnyDisk, Profile::OldDisk, LOSS);
+}
+
+#[test]
 fn rule_11_truncating_corruption_is_caught() {
     demand_caught(Bug::TruncateCorruption, Profile::Disaster, LOSS);
 }

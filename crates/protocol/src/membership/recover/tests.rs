@@ -1,6 +1,4 @@
-use types::{
-    ArbiterReply, ClusterId, Grid, HashKey, Incarnation, Moment, NodeId, Point, Settings, Tuning, UnixTime,
-};
+use types::{ArbiterReply, ClusterId, Grid, HashKey, Incarnation, NodeId, Point, Settings, Tuning};
 
 use super::*;
 use crate::{Config, Names, Node, Now};

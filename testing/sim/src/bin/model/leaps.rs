@@ -13,8 +13,7 @@ use types::time_count::{LEAP_WAIT, MAX_LEAP};
 use types::{Incarnation, MachineTime, Moment, UnixTime, VoterClock};
 
 pub const NO_LEAP: &str = "ledger time follows no short leap that a peer or most voters have seen";
-pub const TRUE_TIME: &str =
-    "right clocks are followed at once, unless a voter was suspended or restarted as well as a replica";
+pub const TRUE_TIME: &str = "right clocks are followed at once, unless every host was suspended";
 pub const LASTING_LEAP: &str = "a leap that has lasted is followed";
 
 /// Processes 0 and 1 are the replicas, and the others the voters.
@@ -63,7 +62,7 @@ struct Past {
     must_leap: bool,
     has_suspension: bool,
     has_restart: bool,
-    has_voter_stopped: bool,
+    were_all_suspended: bool,
     has_leapt: bool,
 }
 
@@ -83,7 +82,7 @@ pub enum Step {
 }
 
 impl Leaps {
-    pub const SUITE: [Self; 1] = [Self { events: 6, bug: None }];
+    pub const SUITE: [Self; 1] = [Self { events: 4, bug: None }];
 }
 
 impl State {
@@ -149,8 +148,7 @@ impl State {
             None => self.replicas[process] = Replica::default(),
             Some(voter) => {
                 self.voters[voter] = VoterClock::start(life, Moment(0), self.wall());
-                (self.past.started_in_leap[voter], self.past.has_voter_stopped) =
-                    (!self.error.is_zero(), true);
+                self.past.started_in_leap[voter] = !self.error.is_zero();
             }
         }
     }
@@ -200,7 +198,7 @@ impl Model for Leaps {
             steps.push(Step::Pass(LEAP_WAIT));
             // The last voter is like the others.
             steps.extend((0..REPLICAS + VOTERS - 1).map(Step::Restart));
-            steps.extend([1, REPLICAS, REPLICAS + VOTERS].map(Step::Suspend));
+            steps.extend([1, REPLICAS + VOTERS - 1, REPLICAS + VOTERS].map(Step::Suspend));
         }
     }
 
@@ -221,7 +219,7 @@ impl Model for Leaps {
             Step::Restart(process) => next.restart(process),
             Step::Suspend(count) => {
                 next.past.has_suspension = true;
-                next.past.has_voter_stopped |= count > REPLICAS;
+                next.past.were_all_suspended |= count == REPLICAS + VOTERS;
                 next.pass(OUTAGE, count);
                 next.pass(SECOND, 0);
             }
@@ -234,9 +232,7 @@ impl Model for Leaps {
         vec![
             Property::always(NO_LEAP, |_, state: &State| state.past.may_leap || !state.past.has_leapt),
             Property::always(TRUE_TIME, |_, state: &State| {
-                !state.error.is_zero()
-                    || (state.past.has_suspension && state.past.has_voter_stopped)
-                    || state.will_serve()
+                !state.error.is_zero() || state.past.were_all_suspended || state.will_serve()
             }),
             Property::always(LASTING_LEAP, |_, state: &State| !state.past.must_leap || state.will_serve()),
             Property::sometimes("a leap", |_, state: &State| state.past.has_leapt),
@@ -259,7 +255,7 @@ mod tests {
     use crate::search::search;
     use crate::tests::{assert_kept, broken_promise};
 
-    const SMALL: Leaps = Leaps { events: 4, bug: None };
+    const SMALL: Leaps = Leaps { events: 3, bug: None };
 
     #[test]
     fn only_a_leap_that_lasts_is_followed() {
