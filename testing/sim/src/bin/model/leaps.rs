@@ -74,7 +74,7 @@ pub enum Step {
         hears_peer: bool,
     },
     Pass(Duration),
-    StepClocks(Duration),
+    SetClocksAhead(Duration),
     SetClocksRight,
     Restart(usize),
     /// So many processes, from the first on, are suspended for an hour without their kernels' knowledge.
@@ -193,7 +193,7 @@ impl Model for Leaps {
             steps.extend((0..REPLICAS).map(|replica| Step::Watch { replica, hears_peer }));
         }
         if state.events < self.events {
-            steps.extend(STEPS.map(Step::StepClocks));
+            steps.extend(STEPS.map(Step::SetClocksAhead));
             steps.extend((!state.error.is_zero()).then_some(Step::SetClocksRight));
             steps.push(Step::Pass(LEAP_WAIT));
             // The last voter is like the others.
@@ -214,7 +214,7 @@ impl Model for Leaps {
                 }
             }
             Step::Pass(span) => next.pass(span, 0),
-            Step::StepClocks(step) => next.set_error(next.error + step),
+            Step::SetClocksAhead(step) => next.set_error(next.error + step),
             Step::SetClocksRight => next.set_error(Duration::ZERO),
             Step::Restart(process) => next.restart(process),
             Step::Suspend(count) => {
