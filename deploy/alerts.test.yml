@@ -932,6 +932,7 @@ tests:
       - series: clockwork_edge_answers_total{job="clockwork", instance="b", outcome="insufficient_funds"}
         values: 0+100x80
     alert_rule_test:
+      - { alertname: ClockworkEdgeFailing, eval_time: 45s, exp_alerts: [] }
       - alertname: ClockworkEdgeFailing
         eval_time: 3m
         exp_alerts:

@@ -21,16 +21,22 @@ Two scripts could not set their stage. `strangers_chain_blocks_handshakes.py` lo
 
 ## Tests that this round's fixes made less strict
 
-Independent readers named all but the first and the last two of these. None has a stricter successor yet.
+Independent readers named most of these.
 
 - 600 seeds of the storm no longer catch a cold start from any disk, and it is not known why. The scenario `rule-10-one-old-disk-starts-first` and two models catch it.
-- Fourteen scenarios, the random runs and four chaos scenarios now have an operator give up an empty folder. Three models use a damaged folder for an empty one, so they never try that wait. `cold_start_with_an_empty_disk` does not assert that the shard waits first.
-- `survivor-wakes-beside-the-arbiter` and the random runs have an operator accept the time. `clock-set-back-behind-closed-slots` steps by 9 s, and not by an hour.
-- `only-witness-has-no-room-to-save` and `witness-without-room-misses-its-successor` have lower rates, and several other scenarios larger witnesses. No test asserts `stretch_stranded`. The storage tests log under the old rules, and so without records of results.
-- The checker takes two old rules for the whole of a run that spans an upgrade.
-- `query_silently_misses_a_shard.py` no longer checks a plain query, the seeded store excuses any damaged private file, and the alert for `archive_damaged` lost a check of silence.
-- The test of unknown answers pauses one shard at a time, as an edge without a card key now asks one shard before each card's payment.
-- `purchases/one_hold_with_many_captures_stops_exceptions_and_clear.py` no longer sets its stage, probably because of [the refused bursts](burst-on-long-purchases-is-refused.md).
 
-Three more regression scripts fail, and need successors. `membership/replaced_replica_cannot_give_its_last_copy.py` demands [a refusal that was itself a bug](blank-members-bar-the-last-folder.md).
-`operating/runbook_discards_the_sound_replica.py` and `power/power_cuts_lose_nothing.py` expect a cold start beside an empty folder. By reading, they now wait for `accept-loss`.
+| What was lost | Its successor | What does not come back |
+| --- | --- | --- |
+| `power_cuts_lose_nothing.py`, `scrub_never_repairs_the_log_file.py` and `runbook_discards_the_sound_replica.py` expected a cold start beside an empty folder. | Each asserts that the shard waits for that folder, gives it up, and then demands every answer. The power cuts give up only disks that they destroyed, so a folder that a cut has harmed still fails them. | The start without an operator. |
+| The power cuts checked the archive's order by its files' names, which failed with two shards. | They go by the commits' numbers. A name begins with the earliest slot of any shard, so the file in which a shard catches up sorts too early. | |
+| `replaced_replica_cannot_give_its_last_copy.py` demanded [a refusal that was itself a bug](blank-members-bar-the-last-folder.md). | One blank member now runs on another host, where the refusal is right. The rest is as it was. | |
+| Fourteen scenarios, the random runs and four chaos scenarios have an operator give up an empty folder. | `cold_start_with_an_empty_disk` and seven scenarios assert the wait first. | The other seven were left as they are. Three models use a damaged folder for an empty one, which allows more, so they never try that wait. |
+| `clock-set-back-behind-closed-slots` steps by 9 s, and not by an hour. | `clocks-leap-an-hour-and-back-while-idle` is the old script. | It passes with the old bug planted, as a leap no longer closes an hour of slots. `survivor-wakes-beside-the-arbiter` and the random runs have an operator accept the time, as Rule 5 now demands. |
+| `only-witness-has-no-room-to-save` and `witness-without-room-misses-its-successor` have lower rates. | Their old scripts are back, with `-before-finalizing` in their names, and catch the same planted bugs. | Records of results take space in the log, which is also why other scenarios have larger witnesses. With them, at the old rate, seed 9 of the second throttles while the spare takes over. |
+| No test asserted `stretch_stranded`. | `stranded-stretch-is-told-before-finalizing` is the old script. Only that version raises it. | |
+| The storage tests log under the old rules, and so without records of results. | `a_recovery_feeds_every_recorded_result_and_none_that_is_unchecked_or_differs` has them, through power cuts. | The others keep the old rules. |
+| The checker took two old rules for the whole of a run that spans an upgrade. | The simulator and the chaos scenarios tell it the slot after which only the new rules pass. | |
+| The seeded store excused any damaged private file, and the alert for `archive_damaged` lost a check of silence. | It excuses only the files that it has damaged, and the check is back. | |
+| `query_silently_misses_a_shard.py` checks the guide's query, and not a plain one. | | Each shard has its own progress, so a query must read `_coverage.json`. |
+| The test of unknown answers pauses one shard at a time. | | An edge without a card key [asks one shard first](keyless-edge-takes-silence-for-no-key.md). The test still sees both listeners answer as unknown. |
+| `one_hold_with_many_captures_stops_exceptions_and_clear.py` could not set its stage. | It holds unchanged, now that [bursts are taken](burst-on-long-purchases-is-refused.md). | |

@@ -56,10 +56,10 @@ def test_the_sample_configuration_and_its_rules_are_valid():
 def test_every_alert_is_seen_both_firing_and_silent():
     promtool("test", "rules", "alerts.test.yml")
     tests = (ROOT / "deploy/alerts.test.yml").read_text()
-    assert re.findall(r"alertname: (\w+), eval_time: \w+, exp_alerts: \[\]", tests) == ALERTS
+    silent = re.findall(r"alertname: (\w+), eval_time: \w+, exp_alerts: \[\]", tests)
     # An alert with several causes fires in several tests, which stand together.
     firing = re.findall(r"alertname: (\w+)\n.*\n +exp_alerts:\n +- ", tests)
-    assert [name for name, _ in groupby(firing)] == ALERTS
+    assert [name for name, _ in groupby(firing)] == [name for name, _ in groupby(silent)] == ALERTS
 
 
 def test_every_metric_and_label_in_a_rule_is_exported(metrics, other_metrics):

@@ -65,6 +65,8 @@ pub struct Terms {
     pub clock_error: Duration,
     /// Whether the history may begin before an upgrade from release 0.2 or 0.3 was finalized.
     pub spans_an_upgrade: bool,
+    /// A slot after which every shard has the new rules, if one is known.
+    pub finalized_by_slot: Option<u64>,
 }
 
 impl Terms {
@@ -79,6 +81,7 @@ impl Terms {
             ledger_time_lag: Duration::ZERO,
             clock_error: Duration::ZERO,
             spans_an_upgrade: false,
+            finalized_by_slot: None,
         }
     }
 

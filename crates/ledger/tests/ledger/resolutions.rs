@@ -148,6 +148,21 @@ fn the_rule_credits_up_to_a_pending_refund_from_before_the_upgrade_and_only_once
 }
 
 #[test]
+fn a_final_row_that_a_choice_posts_ends_its_hold_and_a_partial_one_does_not() {
+    for (is_final, balance) in [(true, 58), (false, 40)] {
+        let event = Event { is_final, ..row(42) };
+        let (ref mut earlier, hold) = migrated();
+        assert_eq!(earlier.ask(&choose(1, hold, event, Choice::Earlier(id(2)))).balance, balance);
+
+        let shard = &mut shard(Settings::default(), 1);
+        shard.ask(&event_of(1, id(1), Event::new(Step::A01, Request, 60), EUROS));
+        let exception = Exception { note: "no ID".into(), ..Exception::new(event, Outcome::NO_PURCHASE_ID) };
+        let choice = choose_for(1, RequestId(0), &exception, Choice::Purchase(id(1), Step::P01));
+        assert_eq!(shard.ask(&choice).balance, balance);
+    }
+}
+
+#[test]
 fn the_first_choice_under_a_key_stands_and_a_copy_beside_an_account_is_invalid() {
     let shard = &mut shard(Settings::default(), 1);
     let other = Choice::Earlier(id(1));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledger::Memory;
 use storage::{Allowance, Checkpoint, Disk, Done, FeedRepair, Job, MemoryDisk, Store, StoreError};
 use types::feed::{Block, Call, Frontier, Reach, Reply};
-use types::{Slot, Tuning};
+use types::{Decided, Slot, Tuning};
 
 use crate::rig::{IDENTITY, PAGE, Rig, configuration, intact, recovery, settings};
 
@@ -83,6 +83,36 @@ fn a_power_cut_at_any_step_leaves_the_feed_whole_and_its_budget_in_force() {
         log_entries(&mut rig, 100);
         feed_and_checkpoint(&mut rig).unwrap();
         assert!(read_whole(&rig) > Slot(1) && disk.list("feed").unwrap().len() <= 16, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_recovery_feeds_every_recorded_result_and_none_that_is_unchecked_or_differs() {
+    for seed in 0..144 {
+        let disk = MemoryDisk::new(seed);
+        let mut rig = start(
+            &disk,
+            Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) },
+        );
+        let recorded = (0..12).map(|_| rig.write_recording(10, |it| it)).max().unwrap();
+        let differs = seed >= 96;
+        let forged = |it: Decided| Decided { digest: it.digest.then(b"other"), ..it };
+        rig.write_recording(10, if differs { forged } else { |it| it });
+        disk.fail_after(Some(seed % 48));
+        _ = rig
+            .store
+            .run(Job::AppendFeed(rig.state.ledger.take_trails_through(Slot(recorded.0 - 1), usize::MAX)));
+        drop(rig);
+        disk.crash();
+
+        let (rig, mut after) = (start(&disk, Job::Recover), Slot(0));
+        while let Reply::Page(mut page) = ask(&rig, Call::Read { after, needed: after })
+            && let Ok(block) = Block::take(&mut page.blocks)
+        {
+            assert_eq!(block.head.after.slot, after);
+            after = block.head.point.slot;
+        }
+        assert!(if differs { after < recorded } else { after == recorded }, "seed {seed}: {after}");
     }
 }
 

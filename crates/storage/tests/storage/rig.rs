@@ -8,8 +8,8 @@ use storage::{
     Checkpoint, Disk, Done, Identity, Job, MemoryDisk, PartId, Recovered, Recovery, Store, StoreError,
 };
 use types::{
-    AccountId, ClusterId, Configuration, Entry, Epoch, Kind, Point, ReplicaId, Request, RequestId, Settings,
-    ShardId, Slot, Tuning, UnixTime,
+    AccountId, ClusterId, Configuration, Decided, Entry, Epoch, Kind, Point, ReplicaId, Request, RequestId,
+    Settings, ShardId, Slot, Tuning, UnixTime,
 };
 
 pub const IDENTITY: Identity = Identity { cluster: ClusterId(7), shard: ShardId(0), replica: ReplicaId(1) };
@@ -49,6 +49,11 @@ pub fn recover(disk: &MemoryDisk) -> Recovery {
 
 /// The next entry, in which each of `commands` opens an account of its own. Slots go up in twos.
 pub fn entry_after(previous: Point, epoch: u64, commands: u64) -> Entry {
+    recording_entry_after(previous, epoch, commands, None)
+}
+
+/// The same. With a `record` of earlier results it has today's rules, and otherwise the last that had none.
+fn recording_entry_after(previous: Point, epoch: u64, commands: u64, record: Option<&[u8]>) -> Entry {
     let slot = Slot(previous.slot.0 + 2);
     let mut frame = Vec::new();
     for index in 0..commands {
@@ -58,8 +63,8 @@ pub fn entry_after(previous: Point, epoch: u64, commands: u64) -> Entry {
     }
     let mut body = Vec::new();
     Entry::push_frame(&mut body, ReplicaId(0), &frame);
-    // Under later rules a recovery leaves the feed of results without a record to the node.
-    let rules = types::Version::SPLITS.rules();
+    record.iter().filter(|it| !it.is_empty()).for_each(|it| Entry::push_record(&mut body, it));
+    let rules = record.map_or(types::Version::SPLITS, |_| types::Version::CURRENT).rules();
     Entry::under(rules, previous.digest, Epoch(epoch), slot, UnixTime(slot.0 * 1_000_000), body.into())
 }
 
@@ -108,7 +113,10 @@ impl<D: Disk> Rig<D> {
     }
 
     pub fn append(&mut self, epoch: u64, commands: u64) -> Entry {
-        let entry = entry_after(self.state.log.end(), epoch, commands);
+        self.append_entry(entry_after(self.state.log.end(), epoch, commands))
+    }
+
+    fn append_entry(&mut self, entry: Entry) -> Entry {
         self.state.log.append_entry(&entry);
         self.state.tail.push_back(entry.clone());
         entry
@@ -139,6 +147,16 @@ impl<D: Disk> Rig<D> {
         self.commit(entry.point.slot);
         self.sync().unwrap();
         entry
+    }
+
+    /// The same under today's rules. It records the results that have no record yet, as `told` gives them.
+    pub fn write_recording(&mut self, commands: u64, told: fn(Decided) -> Decided) -> Slot {
+        let record = Decided::encode(self.state.ledger.decided_after(Slot(0)).0.map(told));
+        let entry = recording_entry_after(self.state.log.end(), 1, commands, Some(&record));
+        let slot = self.append_entry(entry).point.slot;
+        self.commit(slot);
+        self.sync().unwrap();
+        slot
     }
 
     pub fn checkpoint(&mut self) -> Result<(), StoreError> {

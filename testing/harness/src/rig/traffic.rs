@@ -202,6 +202,7 @@ impl Harness {
         let terms = Terms {
             retry_window: self.retry_window(),
             spans_an_upgrade: self.releases[0] != self.releases[1],
+            finalized_by_slot: self.finalized_by_slot,
             ..self.workload.accounts.terms()
         };
 

@@ -73,7 +73,7 @@ impl Script {
     /// Runs it on this thread, under all the checks of any other run.
     pub fn run(&self, seed: u64, trace: Trace) -> Performance {
         let mut world =
-            World::new(self.setup.parameters(), types::Version::CURRENT, RandomSource::new(seed), trace);
+            World::new(self.setup.parameters(), self.setup.version(), RandomSource::new(seed), trace);
         let (mut transcript, mut current) = (Vec::new(), 0);
         let ending = world.run_and_check(|world| {
             let mut player = Player::new(world);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use types::{Grid, NodeId, ReplicaId, Settings, ShardId, Tuning};
+use types::{Grid, NodeId, ReplicaId, Settings, ShardId, Tuning, Version};
 
 use crate::parameters::{FaultSchedule, Machines, Parameters, Profile, RequestPath, Traffic};
 use crate::spares::Spares;
@@ -114,6 +114,9 @@ pub struct Setup {
     /// What each router admits for a shard.
     #[arg(long, default_value_t = RequestPath::default().in_flight_limit)]
     in_flight_limit: usize,
+    /// The upgrade from the previous release has yet to be finalized.
+    #[arg(long)]
+    unfinalized: bool,
 }
 
 const USUAL_ID_MEMORY: ByteSize = ByteSize::mib(16);
@@ -121,6 +124,10 @@ const USUAL_ID_MEMORY: ByteSize = ByteSize::mib(16);
 impl Setup {
     fn is_memory_tight(&self) -> bool {
         self.id_memory < USUAL_ID_MEMORY
+    }
+
+    pub fn version(&self) -> Version {
+        if self.unfinalized { Version::PREVIOUS } else { Version::CURRENT }
     }
 
     pub fn parameters(&self) -> Parameters {

@@ -147,6 +147,9 @@ impl World {
                 "epoch {epoch} has version {version}, but {unmarked:?} could go back"
             );
             self.upgrade.cuts.entry(old.shard).or_insert(cut);
+            if self.upgrade.cuts.len() == usize::from(self.grid().shards) {
+                self.checker.terms.finalized_by_slot = self.upgrade.cuts.values().map(|it| it.0).max();
+            }
         }
         Ok(())
     }

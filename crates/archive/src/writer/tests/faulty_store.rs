@@ -64,8 +64,8 @@ struct World {
     /// By shard, how far some writer has been told that its changes are committed. The nodes may drop those.
     confirmed: Mutex<[Slot; 2]>,
     lost: Mutex<Vec<Change>>,
-    /// The file that was damaged last.
-    damaged: Mutex<Option<String>>,
+    /// The files that have been damaged, in order.
+    damaged: Mutex<Vec<String>>,
     acts: AtomicU64,
 }
 
@@ -106,7 +106,7 @@ impl World {
             // A frozen writer may miss a file that has been merged away meanwhile.
             Err(ArchiveError::Place(_) | ArchiveError::Missing(_)) => {}
             Err(ArchiveError::Starting | ArchiveError::BeyondTheEnd(_)) => {}
-            Err(ArchiveError::Damaged(name, _)) if name.starts_with(PRIVATE) => {}
+            Err(ArchiveError::Damaged(name, _)) if self.damaged.lock().unwrap().contains(&name) => {}
             Err(error) => panic!("{error}"),
         }
         self.check();
@@ -178,14 +178,16 @@ impl World {
         let manifest = rig.work().manifest;
         let files =
             Vec::from_iter(manifest.entries().filter(|it| it.level() == 0).filter_map(Entry::private_file));
-        if !files.is_empty() && damaged.as_ref().is_none_or(|last| !files.contains(&last)) {
-            flip_a_bit(&rig.path().join(damaged.insert(files[which % files.len()].clone())));
+        if !files.is_empty() && damaged.last().is_none_or(|last| !files.contains(&last)) {
+            let file = files[which % files.len()];
+            damaged.push(file.clone());
+            flip_a_bit(&rig.path().join(file));
         }
     }
 
     /// The writer that came upon the damage may have been killed since.
     fn mend(&self, writer: &Writer) -> Result<()> {
-        writer.suspect(&*self.damaged.lock().unwrap());
+        writer.suspect(self.damaged.lock().unwrap().last());
         writer.mend(self, false)
     }
 

@@ -165,6 +165,8 @@ scenarios! {
         harness.kill_everything();
         harness.wipe("r0s0")?;
         harness.heal()?;
+        harness.wait_until("r1s0", "waits for r0s0", |status| matches!(status.stuck, Some(protocol::Stuck::Missing { .. })))?;
+        harness.expect_no_service("r1s0")?;
         harness.wait_until_all_serve_without_folders_of(harness.named(&["r0s0"]))?;
         harness.prove_alone("r0s0")
     }

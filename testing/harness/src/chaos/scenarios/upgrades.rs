@@ -117,8 +117,10 @@ fn expect_refusal(harness: &mut Harness, why: &str) -> Result<()> {
 fn finalize(harness: &mut Harness) -> Result<()> {
     harness.operate(&["upgrade", "--finalize", "--seconds", "60"])?;
     for shard in harness.cluster().grid.first_shards() {
-        let version =
-            harness.wait_for("the configuration is read", |it| Ok(it.configuration_of(shard)))?.version;
+        let configuration =
+            harness.wait_for("the configuration is read", |it| Ok(it.configuration_of(shard)))?;
+        harness.finalized_by_slot = harness.finalized_by_slot.max(Some(configuration.last_cut().slot.0));
+        let version = configuration.version;
         ensure!(version == Version::CURRENT, "shard {} uses version {version}", shard.0);
     }
     Ok(())
