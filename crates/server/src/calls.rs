@@ -32,6 +32,9 @@ const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A reason that keeps changing must not flood the log.
+const BETWEEN_REASONS: Duration = Duration::from_secs(5);
+
 /// How often the first stream to a process is dialled, until that is reached.
 const REDIAL: Duration = Duration::from_millis(500);
 
@@ -137,8 +140,8 @@ pub(crate) fn start_arbiter_caller(
         if let Err(error) = arbiter.keep_warm() {
             return inbox.post(Input::Failed(NodeError::Resources(error)));
         }
-        // A node keeps calling through an outage. Its log gets one line for all of it.
-        let mut is_failing = false;
+        // A node keeps calling through an outage. Its log gets a line whenever the reason changes, as each has its own remedy.
+        let mut logged: Option<(Instant, String)> = None;
         for (life, request) in requests {
             let report = arbiter.ask(&request);
             let verdict = match &report {
@@ -149,10 +152,14 @@ pub(crate) fn start_arbiter_caller(
             if let Err(error) = verdict {
                 return inbox.post(Input::Failed(error));
             }
-            if !is_failing && let Err(error) = &report {
-                tracing::warn!("{error}");
+            match (report.as_ref().map_err(ToString::to_string), &logged) {
+                (Ok(_), _) => logged = None,
+                (Err(reason), Some((at, last))) if reason == *last || at.elapsed() < BETWEEN_REASONS => {}
+                (Err(reason), _) => {
+                    tracing::warn!("{reason}");
+                    logged = Some((Instant::now(), reason));
+                }
             }
-            is_failing = report.is_err();
             inbox.post(Input::Arbiter(life, report.map_or(ArbiterReply::Unreachable, Into::into)));
         }
     })

@@ -30,6 +30,7 @@ scenarios! {
         harness.wipe("arbiter")?;
         harness.expect_service()?;
         harness.kill("r1s0");
+        harness.expect_log("r0s0", "too few of its voters count")?;
         harness.start("arbiter")?;
         harness.expect_log("r0s0", "it has lost its disk")?;
         harness.expect_no_service("r0s0")?;
