@@ -19,11 +19,25 @@ Severity: tests. Status: fixed, but for what the last column names. Date: 2027-0
 
 Two scripts could not set their stage. `strangers_chain_blocks_handshakes.py` looked for the old `[arbiter]` table, and `revoked_gateway_keeps_paying.py` could not read an `authorities.pem` with a comment. Only those lines have changed.
 
+## The cold start from any disk
+
+600 seeds of the storm had stopped catching the planted bug `ColdStartFromAnyDisk`. We feared that they no longer reached cold starts, which was wrong: every run proposes some, 7.1 on average at 33a85660 and 7.2 since.
+The bug shows only if a disk goes back within its epoch, all its peers lose power, and it starts well before them. At 33a85660, seed 561 was the only one of those 600 that caught it, so any change in the draws could lose it.
+
+| Storms with the bug planted | 33a85660 | Since |
+| --- | --- | --- |
+| Disks that go back, in 1,200 seeds | 505 | 506 |
+| Of those, with every peer down, and back in that epoch with a log | 69 | 54 |
+| Of those, started over 3 ms before any peer | 30 | 15 |
+| Of those, began an epoch alone | 11 | 1 |
+| Seeds that catch it | 14 of 1,800 | 3 of 2,400 |
+
+That fall is larger than chance would suggest, and five traces showed no cause for it. The test is back with the profile `old-disk`, which stages the first two conditions in every run.
+
 ## Tests that this round's fixes made less strict
 
 Independent readers named most of these.
 
-- 600 seeds of the storm no longer catch a cold start from any disk, and it is not known why. The scenario `rule-10-one-old-disk-starts-first` and two models catch it.
 
 | What was lost | Its successor | What does not come back |
 | --- | --- | --- |

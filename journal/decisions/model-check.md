@@ -181,3 +181,11 @@ No model of Rule 21 lets an arbiter go back to before the first epoch. [That bug
 
 **The whole suite** then ran in one go, on two threads with the dev profile, with these changes on top of aabf8505. Later changes to the protocol and to the model of witnesses were not part of it. All 48 searches ended, over 151 million states, and none of them or of the 124 walked bounds
 broke a promise. It took 23 minutes and 3 GB. Four searches of the seal and of witnesses were also run with the earlier model, and had the same numbers of states.
+
+## Leaps of the wall clocks
+
+`leaps.rs` drives the shipped `SteadyTime`, `Denial` and `VoterClock` for two replicas and three voters. All wall clocks step together, by 9 s or eight days, and processes restart or are suspended between any two readings.
+Every run of four such events takes 10,194,420 states and 30 s on four threads, and keeps the promises. CI tries three. The model has no standby, no single wrong clock and no late reading, which are left to the simulator.
+
+It found three faults in our first versions. [Two let small steps through](../bugs/small-steps-of-every-clock-get-past-the-denial.md). In the third, two voters were suspended, and the log then passed their counts.
+They were taken to deny nothing, and so outvoted the one that had seen a later leap. They now count toward the half, and only their times are passed over.

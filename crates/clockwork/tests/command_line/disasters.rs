@@ -11,7 +11,7 @@ use serde_json::Value;
 use tls::Authority;
 use types::{Grid, NodeId, NodeSet};
 
-use crate::support::{CommandLine, PAIR, R0S0, R1S0, eventually, states, status_when};
+use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, eventually, states, status_when};
 
 const SQUARE: Grid = Grid::new(2, 2);
 const KEY: types::HashKey = types::HashKey::new([1; 16]);
@@ -116,6 +116,56 @@ fn inspect_says_that_its_replay_differs_from_what_a_lone_replica_answered() {
         });
         ran.exits(1).says(&format!("{CARD} {BALANCE}"));
     }
+}
+
+/// Has r0s0 answer alone from a wrong balance, so that r1s0 stops when it returns. Returns the command that starts it all the same.
+fn make_a_replay_differ(harness: &mut Harness) -> String {
+    harness.decide(&format!("open --account {CARD} --balance {}", BALANCE + 5)).exits(0);
+    harness.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
+    harness.wait_until_all_serve().unwrap();
+    harness.kill(R1S0);
+    harness.decide(&format!("open --account {} --balance 1000", CARD + 1)).exits(0);
+    flip_a_bit(harness, R0S0);
+    harness.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
+    Background::start(harness.path(), "node --name r1s0").wait_for("the replay differs");
+    let read = harness.decide(&format!("balance --account {}", CARD + 1)).exits(0).json();
+    format!("node --name r1s0 --trust-replay-through {}", read["slot"])
+}
+
+fn with_a_lasting_witness() -> Layout {
+    Layout::small(Grid { spares: 1, ..PAIR }).set("replace_after_millis", 600_000)
+}
+
+#[test]
+fn a_replica_whose_replay_is_trusted_takes_over_with_every_later_payment() {
+    let mut harness = Harness::started(&with_a_lasting_witness());
+    let trusting = make_a_replay_differ(&mut harness);
+    harness.decide(&format!("authorize --account {} --amount 600", CARD + 1)).exits(0);
+    let _trusted = Background::start(harness.path(), &trusting);
+    let wait_for_both = |harness: &Harness| {
+        status_when(harness.path(), "both serve", |status| states(status) == ["serving"; 2])
+    };
+    wait_for_both(&harness);
+    harness.wipe(R0S0).unwrap();
+    harness.start(R0S0).unwrap();
+    wait_for_both(&harness);
+    let balance = |it| harness.decide(&format!("balance --account {it}")).exits(0).json()["balance"].clone();
+    assert_eq!([CARD, CARD + 1].map(balance), [BALANCE - 5, 400]);
+}
+
+#[test]
+fn a_blank_replica_copies_no_checkpoint_from_before_a_trusted_replay() {
+    let mut harness = Harness::started(&with_a_lasting_witness().set("checkpoint_bytes_per_s", "1MiB"));
+    let rows: String = (1..60_000).map(|account| format!("{account},1,0,\n")).collect();
+    fs::write(harness.path().join("accounts.csv"), format!("number,balance,limit,profile\n{rows}")).unwrap();
+    harness.run("import accounts.csv").exits(0);
+    let trusting = make_a_replay_differ(&mut harness);
+    harness.wipe(R0S0).unwrap();
+    harness.start(R0S0).unwrap();
+    let _trusted = Background::start(harness.path(), &trusting);
+    harness.wait_until_serving("r0s0").unwrap();
+    assert_eq!(harness.decide(&format!("balance --account {CARD}")).exits(0).json()["balance"], BALANCE - 5);
+    assert_eq!(harness.count_in_log("r0s0", "the replay differs"), 0);
 }
 
 #[test]

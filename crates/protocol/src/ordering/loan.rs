@@ -98,6 +98,7 @@ pub struct Receipt {
     stats: Stats,
     id_refusals: u64,
     trail_bytes: usize,
+    differs_at: Option<Slot>,
     pub first: Slot,
     pub last: Slot,
 }
@@ -116,6 +117,7 @@ macro_rules! shown {
 
 impl LedgerSeat {
     shown!(applied: Point, lineage: Lineage, hash_key: HashKey, stats: Stats, id_refusals: u64, trail_bytes: usize);
+    shown!(differs_at: Option<Slot>);
 
     pub fn here(&self) -> Option<&Ledger> {
         if let Self::Here(ledger) = self { Some(ledger) } else { None }
@@ -133,6 +135,7 @@ impl LedgerSeat {
             stats: self.stats(),
             id_refusals: self.id_refusals(),
             trail_bytes: self.trail_bytes(),
+            differs_at: self.differs_at(),
             first: run.entries[0].point.slot,
             last: run.entries[run.entries.len() - 1].point.slot,
         };

@@ -65,6 +65,16 @@ impl Witnessed {
     }
 }
 
+/// Rule 4: whether a replay from its checkpoint may differ, which only this node has an operator's leave for. The next one is then under way.
+///
+/// A shard that is short of copies may be unable to finish that without the copier.
+fn would_stop_a_copier(cx: &Context, replica: &Replica, configuration: &Configuration) -> bool {
+    let is_replaying = replica.ledger.applied().slot < configuration.last_cut().slot;
+    cx.config.tuning.trust_replay_through.is_some()
+        && (is_replaying || replica.ledger.differs_at() > Some(replica.checkpoints.fingerprint().slot))
+        && configuration.members.len() >= configuration.settings.min_copies.into()
+}
+
 #[derive(Default)]
 pub struct Source {
     backlog: Backlog,
@@ -288,7 +298,9 @@ impl Source {
         request: TransferRequest,
     ) {
         let reply = match (request, copy.replica()) {
-            (TransferRequest::Checkpoint, Some(replica)) => {
+            (TransferRequest::Checkpoint, Some(replica))
+                if !would_stop_a_copier(cx, replica, configuration) =>
+            {
                 let checkpoint = replica.checkpoints.published().clone();
                 self.pins.insert(from, Pin::new(cx, checkpoint.image.applied.slot, Some(checkpoint.clone())));
                 TransferReply::Checkpoint(checkpoint)
