@@ -19,5 +19,6 @@ next commit, and the manifest's older pages cannot take them. A hash inside the 
 **Tests.** `test_the_query_fails_wherever_a_published_file_is_damaged`, and `leads/damaged_published_file_changes_a_querys_sum.py`. The archive's own tests, the seeded
 one too, end by checking that each file has its digest.
 
-**Cost.** The query reads every byte of the files once more. An archiver hashes each file, and writes one more object for it. After the upgrade it reads the published
+**Cost.** The query reads every byte of the files once more, and needs DuckDB 1.4: to hash 4 GB, that took 258 MB of memory, and 1.1 took 4.4 GB.
+An archiver hashes each file, and writes one more object for it. After the upgrade it reads the published
 files once, and until then the new query fails and `--until-now` does not end. A query of one's own is protected only if it makes the same check.

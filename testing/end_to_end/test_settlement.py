@@ -19,12 +19,17 @@ def cluster(tmp_path):
         yield cluster
 
 
+def query(cluster):
+    return blocks("operating/archive.md", "sql").replace("ledger/archive", f"{cluster.folder}/out").replace("2027-01-01", "2000-01-01")
+
+
 def settle(cluster, *replacements):
-    sql = blocks("operating/archive.md", "sql").replace("ledger/archive", f"{cluster.folder}/out").replace("2027-01-01", "2000-01-01")
+    sql = query(cluster)
     for old, new in replacements:
         assert old in sql
         sql = sql.replace(old, new)
-    return duckdb.connect().sql(sql).fetchall()
+    with duckdb.connect() as database:
+        return database.sql(sql).fetchall()
 
 
 def pay(cluster, account, amount, path="/authorizations"):
@@ -40,6 +45,10 @@ def test_payments_that_name_no_currency_are_in_that_of_their_account(cluster, is
         if is_set_later:
             assert Curl(cluster.http).decide("PUT", account, "/currency", {"currency": currency})["outcome"] == "ok"
         pay(cluster, account, amount)
+    # A reversal in full may name any currency.
+    curl, events = Curl(cluster.http), f"/purchases/{new_key()}/events"
+    for event in {"class": "request", "amount": 100, "currency": 392}, {"class": "reversal", "amount": 0, "currency": 978}:
+        assert curl.decide("POST", 2, events, {"step": "A01", **event})["outcome"] == "ok"
     cluster.run("archive --to out --until-now")
     with pytest.raises(duckdb.Error, match="select the currency too"):
         settle(cluster)
@@ -100,6 +109,19 @@ def test_the_query_fails_wherever_a_published_file_is_damaged(cluster):
         settle(cluster)
     assert "is written again from the feed" in cluster.run("archive --to out --until-now").stderr
     assert settle(cluster) == [("HOTEL", 10)]
+
+
+def test_the_query_fails_if_a_file_is_replaced_while_it_runs(cluster):
+    cluster.request("open --account 1 --balance 100")
+    pay(cluster, 1, 10)
+    before = datetime.fromtimestamp(cluster.changes()[-1]["time_micros"] / 1e6 - 0.0005, UTC)
+    cluster.run("archive --to out --until-now")
+    *statements, check, result = query(cluster).split(";\n")
+    with duckdb.connect() as database:
+        database.sql(";\n".join(statements))
+        cluster.run(f"archive expire --archive out --before {before:%Y-%m-%dT%H:%M:%S.%fZ}")
+        with pytest.raises(duckdb.Error, match="the files changed during the query"):
+            database.sql(f"{check};{result}").fetchall()
 
 
 def test_after_an_expiry_no_sum_goes_to_the_wrong_merchant_or_currency(cluster):
