@@ -409,6 +409,8 @@ pub enum Bug {
     EraseLastFeed,
     /// A replica that is admitted without the older feed says that it is ready, and fetches that slowly.
     AdmissionEndsRecovery,
+    /// A joiner that has the log and fetches the older feed counts as making no progress.
+    FeedIsNoProgress,
     /// The operator cannot give up a witness that has only a closed stretch.
     ClosedStretchIsNeverGivenUp,
     /// The successor of a replica that is moved is ready before it has the older feed.

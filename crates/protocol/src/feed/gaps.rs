@@ -17,7 +17,7 @@ use super::{BETWEEN_SEARCHES, repair_bytes_per_s};
 use crate::context::{Context, Pace};
 use crate::{CallId, Event, TransferReply, TransferRequest};
 
-/// A joiner does without a replica whose calls fail in so many rounds, or one such would keep it out for ever.
+/// A joiner does without a replica whose calls fail in so many rounds in a row that gain nothing, or one such would keep it out for ever.
 const MOST_FAILED_ROUNDS: u8 = 5;
 
 /// What a node knows of the others, for one slot.
@@ -203,7 +203,8 @@ impl Gaps {
             Some(_) => {}
             None => {
                 let is_flawed = self.has_failure || !(self.sources - heard).is_empty();
-                self.failed_rounds = self.failed_rounds.saturating_add(is_flawed.into());
+                self.failed_rounds =
+                    if self.has_gained { 0 } else { self.failed_rounds.saturating_add(is_flawed.into()) };
                 self.has_had_round |= !is_flawed || self.failed_rounds >= MOST_FAILED_ROUNDS;
                 // What is left may have been too new for the others' files when they were asked, so it asks again at once.
                 if self.has_gained && self.lacks_entries() {
@@ -316,6 +317,18 @@ mod tests {
                 play_round(&mut cx, &mut gaps, reply);
             }
             assert!(gaps.has_fetched_after(Slot(50)));
+        }
+    }
+
+    #[test]
+    fn a_joiner_goes_on_for_as_long_as_its_broken_rounds_gain_something() {
+        let (mut cx, mut gaps) = (Context::example(), Gaps::new(Slot(0)));
+        for filled_after in (10..100).rev() {
+            (gaps.step, gaps.has_failure) = (Step::Storing, true);
+            let ranges = with_run(filled_after, 200);
+            gaps.handle_repaired(&mut cx, FeedRepair { ranges, damage: Vec::new(), has_gap: false });
+            gaps.fetch_next(&mut cx, ReplicaSet::EMPTY);
+            assert!(!gaps.has_fetched_after(Slot(0)));
         }
     }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, Epoch, Incarnation, Moment, ReplicaId, ReplicaSet};
+use types::{Configuration, Epoch, Incarnation, Moment, ReplicaId, ReplicaSet, Slot};
 
 use crate::Unhealthy;
 use crate::context::Context;
@@ -20,6 +20,8 @@ use crate::transport::datagram::{Report, Standing};
 
 /// A node that has started so often without becoming of use gets no more credit for reading or filling its disk.
 const CRASH_LOOP: u32 = 4;
+/// A file of the feed is seldom larger.
+const USUAL_FEED_FILE_BYTES: u64 = 16 << 20;
 
 /// What is known of a node since it was last of use.
 #[derive(Default)]
@@ -29,6 +31,8 @@ struct Absence {
     lives: (u32, Incarnation),
     /// When its lag was last reviewed, how many slots that was, and whether it had grown.
     review: Option<(Moment, u64, bool)>,
+    /// Where the newest gap in its feed ends, and when that was first seen or last moved back.
+    feed_gap: Option<(Slot, Moment)>,
 }
 
 #[derive(Default)]
@@ -61,10 +65,24 @@ impl Absence {
                 if cx.since(*at) >= cx.timing.hung {
                     (*at, *has_grown, *before) = (cx.awake, lag > 0 && lag >= *before, lag);
                 }
-                !*has_grown
+                !*has_grown | self.is_filling_feed(cx, evidence.own, &heard.report)
             }
             _ => true,
         }
+    }
+
+    /// Whether a joiner has lately fetched some of the older feed. That comes a file at a time, each followed by a rest.
+    fn is_filling_feed(&mut self, cx: &Context, own: &Report, theirs: &Report) -> bool {
+        let Some(end) = theirs.feed_whole_after else { return false };
+        let (before, moved_at) = self.feed_gap.get_or_insert((end, cx.awake));
+        if std::mem::replace(before, end) > end {
+            *moved_at = cx.awake;
+        }
+        let tuning = &cx.config.tuning;
+        let rest = tuning.feed_bytes.min(USUAL_FEED_FILE_BYTES).div_ceil(tuning.copy_bytes_per_s);
+        end > own.feed_whole_after.unwrap_or_default()
+            && cx.since(*moved_at) < Duration::from_secs(2 * rest) + cx.timing.hung
+            && !Bug::FeedIsNoProgress.is_planted()
     }
 }
 
