@@ -24,12 +24,20 @@ impl ArchiveNotice {
         self.post_with(cluster, |_| Ok(notice))
     }
 
+    /// The place that was given, as a cluster file in another folder must name it.
+    pub fn place_for_new_file(&self) -> anyhow::Result<Option<String>> {
+        let Some(name) = self.archive.as_ref().filter(|it| !it.contains("://")) else {
+            return Ok(self.archive.clone());
+        };
+        Ok(Some(std::path::absolute(name)?.display().to_string()))
+    }
+
     /// Fails if there is an archive to tell, and neither the file of `cluster` nor an option says what to do about that.
     pub fn expect_named(&self, cluster: &Cluster, has_archive: bool) -> anyhow::Result<()> {
         ensure!(
             !has_archive || self.without_archive || self.archive.is_some() || cluster.archive.is_some(),
             "nothing was changed, as the cluster's archive would go on showing what is given up; give --archive with its place, or \
-             --without-archive if it is gone or this is a rehearsal"
+             --without-archive if it is gone, or if the old cluster goes on, as in a rehearsal"
         );
         Ok(())
     }

@@ -23,6 +23,7 @@ On one machine:
   clockwork restore --from PLACE --dir D [--shards P] [--archive OLD/archive]
   cp OLD/card.key D
   clockwork dev --dir D
+  clockwork archive --cluster D/cluster.toml --after-restore    if you gave --archive
 On several:
   clockwork init --no-configuration --hosts ...
   clockwork restore --from PLACE --name r0s0    on each node's host, before that node starts
@@ -122,8 +123,9 @@ impl Args {
             spares.into(),
         )?;
         let window = Override::new("retry_window_millis", old.retry_window_millis);
-        let layout = Layout::for_development(grid, folder, &[&[window], &self.overrides[..]].concat())?
-            .without_configuration();
+        let archive = self.notice.place_for_new_file()?.map(|place| Override::new("archive", place));
+        let overrides = [&[window], archive.as_slice(), &self.overrides[..]].concat();
+        let layout = Layout::for_development(grid, folder, &overrides)?.without_configuration();
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         self.notice.expect_named(cluster, backup.summary().has_archive)?;

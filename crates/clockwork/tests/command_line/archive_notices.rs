@@ -245,3 +245,16 @@ fn a_restore_does_not_pass_over_the_archive_of_the_old_cluster() {
     old.run(&format!("{restore} --archive out")).exits(0);
     old.run("lookup --archive out --account 1 --cluster absent.toml").fails_with("may have given up changes");
 }
+
+#[test]
+fn a_cluster_that_is_restored_into_a_folder_goes_on_with_the_archive_that_it_was_given() {
+    let old = serving_with_a_feed();
+    old.run("backup --to saved").exits(0);
+    old.run("archive --to out --until-now").exits(0);
+    old.run(&format!("restore --from saved --dir new {SIZES} --archive out")).exits(0);
+    let new = &old.path().join("new");
+    let _restored = Harness::restored(new);
+    clockwork(new, "archive --until-now").fails_with("--after-restore");
+    clockwork(new, "archive --until-now --after-restore").exits(0);
+    wait_for_amounts(old.path(), &[1000]);
+}
